@@ -26,7 +26,7 @@ groups:
           or min without (instance) (
             fairfeed_checkpoint_lag_seconds - fairfeed_resolved_lag_seconds
             and max_over_time(fairfeed_connected_consumers[5m]) >= fairfeed_parts
-            unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed"}
+            unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed|held"}
             unless fairfeed_sink_lag_seconds unless fairfeed_scan_rolling == 0 unless on (job) fairfeed_etcd_failing == 1
           ) > 120
         for: 5m
@@ -57,14 +57,14 @@ groups:
           summary: "A consumer of {{ $labels.subscription }} is connected, but does not read or does not acknowledge."
 
       - alert: FairfeedNoConsumer
-        expr: min without (instance) ((fairfeed_parts - fairfeed_connected_consumers) unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed"}) > 0 unless on (job) fairfeed_etcd_failing == 1
+        expr: min without (instance) ((fairfeed_parts - fairfeed_connected_consumers) unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed|held"}) > 0 unless on (job) fairfeed_etcd_failing == 1
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "Nobody reads {{ $value }} of the parts of {{ $labels.subscription }}, and the store keeps history for them."
 
       - alert: FairfeedSinkFailing
-        expr: sum without (state) (max without (instance) (fairfeed_sink_parts{state!~"starting|delivering"})) > 0 unless ignoring (state) max without (instance) (fairfeed_subscription_state{state="paused"})
+        expr: sum without (state) (max without (instance) (fairfeed_sink_parts{state!~"starting|delivering"})) > 0 unless ignoring (state) max without (instance) (fairfeed_subscription_state{state=~"paused|held"})
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -91,6 +91,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.subscription }} has failed. `fairfeed subscription describe` says why."
+
+      - alert: FairfeedSubscriptionHeld
+        expr: max without (instance) (fairfeed_subscription_state{state="held"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.subscription }} is held, and gets no rows. `fairfeed subscription describe` says why, and what frees it."
 
   - name: fairfeed-cluster
     rules:

@@ -1,5 +1,7 @@
 # Witnesses outside etcd
 
+Superseded by [one owner](one-owner.md).
+
 ## The problem
 
 An etcd that was lost looks new, and one that was put back looks whole. The lead of its Raft index showed only a restore from a snapshot, and only if this release had written that.

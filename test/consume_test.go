@@ -119,7 +119,7 @@ func TestSeekReplaysAndEndsOpenStreams(t *testing.T) {
 	consumer.fails("seek")
 	sh.equals(replay, "put\t2")
 	sh.ok(fmt.Sprint(`fairfeed subscription seek sought --force --snapshot --to `, between))
-	sh.equals(replay, "clear\tsought0", "snapshot\t1", "put\t2")
+	sh.equals(replay, "reassigned\tsought0", "clear\tsought0", "snapshot\t1", "put\t2")
 }
 
 func TestPartsShareTheKeys(t *testing.T) {

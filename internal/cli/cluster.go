@@ -17,7 +17,7 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newGroup("cluster", "Inspect and tune the pullers", newClusterStatusCommand(), newClusterWaitCommand(), newClusterSetCommand())
+	return newGroup("cluster", "Inspect and tune the pullers", newClusterStatusCommand(), newClusterWaitCommand(), newClusterSetCommand(), newClusterClaimCommand())
 }
 
 func newClusterStatusCommand() *cobra.Command {
@@ -65,6 +65,26 @@ func newClusterSetCommand() *cobra.Command {
 			return err
 		}
 		return in.show(cluster, func(p page) { p.linef("The scan cap is %d per storage node.", cluster.GetScanCap()) })
+	})
+}
+
+func newClusterClaimCommand() *cobra.Command {
+	return remote(&cobra.Command{
+		Use:   "claim",
+		Short: "Let every held subscription go on in this cluster",
+		Long: `Let every held subscription go on in this cluster, with the keys that it has here. That holds it in any other cluster.
+Each sends its rows again, unless nothing has changed its copy.`,
+		Args: takes(0),
+	}, func(in *invocation, _ []string) error {
+		list, err := call(in, in.api.ClaimSubscriptions, &fairfeedv1.ClaimSubscriptionsRequest{})
+		if err != nil {
+			return err
+		}
+		return in.show(list, func(p page) {
+			if p.linef("Subscriptions claimed: %d.", len(list.GetSubscriptions())); len(list.GetSubscriptions()) > 0 {
+				p.subscriptions(list.GetSubscriptions())
+			}
+		})
 	})
 }
 

@@ -240,6 +240,9 @@ func (c *consumer) printOldest(event client.Event) (client.Event, error) {
 }
 
 func (c *consumer) handle(event client.Event) {
+	if c.isNew && !c.watermarks && (event.Kind == client.Clear || event.Kind == client.Reassigned) {
+		return // A pipeline that wants only rows would trip over them.
+	}
 	if c.kept != nil && event.Kind != client.Reassigned {
 		c.printer.Keys("reassigned", c.kept, c.openedTS)
 		c.kept = nil
@@ -259,10 +262,8 @@ func (c *consumer) handle(event client.Event) {
 	case client.Rewind:
 		c.printer.Rewind(event.Ranges, event.TS)
 	case client.Clear:
-		if c.watermarks || !c.isNew { // A pipeline that wants only rows would trip over it.
-			c.printer.Keys("clear", event.Keys, c.openedTS)
-			c.printer.ClearedIDs(event.ClearedIDs, c.openedTS)
-		}
+		c.printer.Keys("clear", event.Keys, c.openedTS)
+		c.printer.ClearedIDs(event.ClearedIDs, c.openedTS)
 	case client.ClearOwn:
 		c.printer.Keys("clear_own", event.Keys, c.openedTS)
 	case client.Reassigned:

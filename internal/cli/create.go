@@ -30,6 +30,7 @@ identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGI
 	}
 	draft := newDraft(cmd.Flags())
 	files := cmd.Flags().StringArray("file", nil, "YAML `FILE` of settings, or - for standard input; NAME and flags override it")
+	claim := cmd.Flags().Bool("claim", false, "take the name, and the keys at the sink's destination, from another cluster of this store")
 	wait := cmd.Flags().Bool("wait", false, "show progress until a consumer has read the snapshot")
 	return remote(cmd, func(in *invocation, args []string) error {
 		if len(*files) > 1 || len(*files) == 1 && slices.ContainsFunc(args, namesYAML) {
@@ -44,7 +45,7 @@ identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGI
 		if err != nil {
 			return err
 		}
-		return in.create(spec, *wait)
+		return in.create(spec, *claim, *wait)
 	})
 }
 
@@ -53,8 +54,8 @@ func namesYAML(word string) bool {
 	return strings.HasSuffix(word, ".yaml") || strings.HasSuffix(word, ".yml")
 }
 
-func (in *invocation) create(spec *fairfeedv1.SubscriptionSpec, wait bool) error {
-	sub, err := call(in, in.api.CreateSubscription, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+func (in *invocation) create(spec *fairfeedv1.SubscriptionSpec, claim, wait bool) error {
+	sub, err := call(in, in.api.CreateSubscription, &fairfeedv1.CreateSubscriptionRequest{Spec: spec, Claim: claim})
 	if err != nil {
 		return err
 	}

@@ -7,8 +7,6 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -55,9 +53,6 @@ func (in *invocation) exportAll() (*fairfeedv1.Export, error) {
 	var earlier []*fairfeedv1.ExportedSubscription
 	for after := new(""); ; {
 		export, err := call(in, in.api.ExportSubscriptions, &fairfeedv1.ExportSubscriptionsRequest{After: after})
-		if status.Code(err) == codes.Unimplemented { // The export before an upgrade comes from a puller that has no pages.
-			return call(in, in.api.ExportSubscriptions, &fairfeedv1.ExportSubscriptionsRequest{})
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -89,13 +84,14 @@ func newImportCommand() *cobra.Command {
 		Short: "Restore subscriptions and their positions from an export",
 		Long: `Restore subscriptions and their positions from an export. FILE may be - for standard input.
 
-Each one that has had a snapshot then sends its rows again, in case it was changed or sought after the export.
-That is left out with --current, or if a delete within the last day shows that there is no need.`,
+One that was changed or sought after the export sends its rows again. One that another cluster has is held there.`,
 		Example: "  fairfeed subscription import backup.json",
 		Args:    takes(0, "the FILE to import"),
 	}
-	current := cmd.Flags().Bool("current", false, "no subscription was changed, sought, imported or given another sink after the export, so only Kafka and webhook sinks need a new snapshot")
-	gone := cmd.Flags().Bool("old-cluster-gone", false, "the cluster that was exported will never run again, as after a move to --etcd or the loss of etcd, so release its GC hold")
+	claim := cmd.Flags().Bool("claim", false, "take the subscriptions even from a cluster that is running, or their names from other subscriptions there")
+	cmd.Flags().Bool("current", false, "")
+	_ = cmd.Flags().MarkDeprecated("current", "since the cluster now knows whether an export is") // The flag exists.
+	gone := cmd.Flags().Bool("old-cluster-gone", false, "the cluster that was exported will never run again, so release its GC hold even if it has other subscriptions")
 	return remote(cmd, func(in *invocation, args []string) error {
 		text, err := readAtMost(cmd, args[0], maxExportBytes)
 		if err != nil {
@@ -105,10 +101,7 @@ That is left out with --current, or if a delete within the last day shows that t
 		if err := protojson.Unmarshal(text, export); err != nil {
 			return fmt.Errorf("%s is not an export that this version can read: %w", args[0], err)
 		}
-		export.Current, export.OldClusterGone = *current, nil
-		if *gone { // An earlier puller refuses the field even if it is false.
-			export.OldClusterGone = gone
-		}
+		export.Claim, export.OldClusterGone = *claim, gone
 		list := &fairfeedv1.ListSubscriptionsResponse{}
 		for _, request := range splitExport(export, maxImportBytes) {
 			restored, err := call(in, in.api.ImportSubscriptions, request)
@@ -126,7 +119,7 @@ That is left out with --current, or if a delete within the last day shows that t
 // splitExport returns exports of at most maxBytes, but for a subscription that is larger by itself.
 func splitExport(export *fairfeedv1.Export, maxBytes int) []*fairfeedv1.Export {
 	empty := func() *fairfeedv1.Export {
-		return &fairfeedv1.Export{FormatVersion: export.GetFormatVersion(), ClusterId: export.GetClusterId(), CatalogId: export.GetCatalogId(), Current: export.GetCurrent()}
+		return &fairfeedv1.Export{FormatVersion: export.GetFormatVersion(), ClusterId: export.GetClusterId(), CatalogId: export.GetCatalogId(), Claim: export.GetClaim()}
 	}
 	exports, used, ranges := []*fairfeedv1.Export{empty()}, 0, 0
 	for _, sub := range export.GetSubscriptions() {

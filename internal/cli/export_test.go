@@ -1,22 +1,12 @@
 package cli
 
 import (
-	"cmp"
-	"context"
-	"net"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/protocol"
-	"github.com/fairfeed/fairfeed/internal/base/version"
 )
 
 func TestALargeExportIsImportedInSeveralRequests(t *testing.T) {
@@ -66,44 +56,5 @@ func TestTheDefaultTimeoutGrowsWithAnImport(t *testing.T) {
 	}
 	if err := in.cmd.ParseFlags([]string{"--timeout", "15s"}); err != nil || in.patience(export) != in.timeout {
 		t.Errorf("with --timeout it may take %s: %v", in.patience(export), err)
-	}
-}
-
-// earlierAPI refuses the fields that 9d9df55 does not know.
-type earlierAPI struct {
-	fairfeedv1.UnimplementedFairfeedServer
-}
-
-func (earlierAPI) ExportSubscriptions(_ context.Context, request *fairfeedv1.ExportSubscriptionsRequest) (*fairfeedv1.Export, error) {
-	if request.After != nil {
-		return nil, status.Error(codes.Unimplemented, "this puller does not know field 1")
-	}
-	return &fairfeedv1.Export{FormatVersion: 2, Subscriptions: []*fairfeedv1.ExportedSubscription{{Id: 7}}}, nil
-}
-
-func (earlierAPI) ImportSubscriptions(ctx context.Context, export *fairfeedv1.Export) (*fairfeedv1.ListSubscriptionsResponse, error) {
-	if export.OldClusterGone != nil || len(export.Subscriptions) != 1 {
-		return nil, status.Errorf(codes.Unimplemented, "this puller cannot import %v", export)
-	}
-	return &fairfeedv1.ListSubscriptionsResponse{}, grpc.SetHeader(ctx, protocol.Header(version.Protocol))
-}
-
-func TestAnEarlierPullerExportsAndImports(t *testing.T) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	api := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		return cmp.Or(stream.SendHeader(protocol.Header(version.Protocol)), status.Error(codes.Unimplemented, "it only names its protocol"))
-	}))
-	fairfeedv1.RegisterFairfeedServer(api, earlierAPI{})
-	go func() { _ = api.Serve(listener) }()
-	defer api.Stop()
-	file := filepath.Join(t.TempDir(), "backup.json")
-	for _, verb := range []string{"export", "import"} {
-		var printed strings.Builder
-		if Run(t.Context(), []string{"subscription", verb, file, "--server", listener.Addr().String()}, nil, &printed, &printed) != 0 {
-			t.Fatalf("%s printed %s", verb, &printed)
-		}
 	}
 }

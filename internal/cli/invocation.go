@@ -140,7 +140,7 @@ func (in *invocation) patience(request proto.Message) time.Duration {
 	}
 	patience := in.timeout + time.Duration(proto.Size(request)/requestBytesPerSecond)*time.Second
 	switch request.(type) {
-	case *fairfeedv1.ExportSubscriptionsRequest, *fairfeedv1.Export, *fairfeedv1.SeekSubscriptionRequest, *fairfeedv1.ChangeSubscriptionRequest:
+	case *fairfeedv1.ExportSubscriptionsRequest, *fairfeedv1.Export, *fairfeedv1.ClaimSubscriptionsRequest, *fairfeedv1.SeekSubscriptionRequest, *fairfeedv1.ChangeSubscriptionRequest:
 		patience += storedKeysPatience
 	}
 	return patience

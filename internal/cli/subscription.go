@@ -14,16 +14,28 @@ const scanRateHelp = "most `ROWS` a second in the initial scan; 0 means no limit
 func newSubscriptionCommand() *cobra.Command {
 	cmd := newGroup("subscription", "Create, inspect and change subscriptions",
 		newCreateCommand(), newListCommand(), newDescribeCommand(), newShardsCommand(),
-		newPauseCommand(true, "pause", "Stop delivering, and keep the position"),
-		newPauseCommand(false, "resume", "Deliver again after a pause"),
+		newPauseCommand(), newResumeCommand(),
 		newUpdateCommand(), newPassCommand(), newChangeCommand(), newSeekCommand(), newDeleteCommand(), newExportCommand(), newImportCommand())
 	cmd.Aliases = []string{"sub", "subscriptions", "changefeed"}
 	return cmd
 }
 
-func newPauseCommand(paused bool, verb, summary string) *cobra.Command {
-	return remote(&cobra.Command{Use: verb + " NAME", Short: summary}, func(in *invocation, args []string) error {
-		return in.update(&fairfeedv1.UpdateSubscriptionRequest{Name: args[0], Paused: &paused})
+func newPauseCommand() *cobra.Command {
+	return remote(&cobra.Command{Use: "pause NAME", Short: "Stop delivering, and keep the position"}, func(in *invocation, args []string) error {
+		return in.update(&fairfeedv1.UpdateSubscriptionRequest{Name: args[0], Paused: new(true)})
+	})
+}
+
+func newResumeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "resume NAME", Short: "Deliver again after a pause"}
+	claim := cmd.Flags().Bool("claim", false, "if it is held, let it go on in this cluster, which holds it in any other")
+	return remote(cmd, func(in *invocation, args []string) error {
+		if *claim {
+			if _, err := call(in, in.api.ClaimSubscriptions, &fairfeedv1.ClaimSubscriptionsRequest{Names: args[:1]}); err != nil {
+				return err
+			}
+		}
+		return in.update(&fairfeedv1.UpdateSubscriptionRequest{Name: args[0], Paused: new(false)})
 	})
 }
 

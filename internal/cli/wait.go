@@ -28,6 +28,8 @@ func (in *invocation) waitUntilRunning(name string) (*fairfeedv1.Subscription, e
 			return nil, err
 		case sub.GetState() == fairfeedv1.Subscription_RUNNING:
 			return call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: name})
+		case sub.GetState() == fairfeedv1.Subscription_HELD:
+			return nil, fmt.Errorf("subscription %s is held: %s", name, sub.GetStateReason())
 		case sub.GetState() == fairfeedv1.Subscription_FAILED:
 			return nil, fmt.Errorf("subscription %s failed: %s", name, sub.GetStateReason())
 		default:

@@ -2,6 +2,7 @@
 package puller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -182,7 +183,7 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	}
 	p.catalog, err = catalog.Open(ctx, catalog.Config{
 		Etcd: p.etcd, EtcdTLS: etcdTLS, CompactEtcd: len(config.Etcd) > 0, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger,
-		Smallest: p.smallestMember, Witnesses: []catalog.Witness{scratch.NewNotebook(config.DataDir), p.store},
+		Smallest: p.smallestMember, Ledger: p.pdEtcd, Witness: scratch.NewNotebook(config.DataDir), Self: config.Advertise, LeaseTerm: lease.Term,
 	})
 	if err != nil {
 		return err
@@ -236,8 +237,8 @@ func (p *Puller) assemble(now uint64) {
 	})
 	p.legs = leg.NewService(leg.Config{
 		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Refills: p.refills, Sends: p.headroom.Sends, Metrics: config.Metrics,
-		Logger: config.Logger, Sockets: &p.sockets, Self: config.Advertise, Starts: p.starts, Offers: p.offers, Layout: layout, CheckListed: leases.CheckListed,
-		Selector: p.tables,
+		Logger: config.Logger, Sockets: &p.sockets, Self: config.Advertise, Starts: p.starts, Offers: p.offers, Layout: layout,
+		Selector: p.tables, CheckListed: func() error { return cmp.Or(leases.CheckListed(), p.catalog.CheckLedger()) },
 	})
 	p.sinks = p.newSinkHost(sinkShare, p.backfill.Disk)
 	p.consumers = consumers{p.legs, p.catalog, leases}

@@ -70,11 +70,16 @@ type sinkCatalog struct{ *catalog.Catalog }
 
 func (c sinkCatalog) Sinks() (sinks []sink.Sink) {
 	for _, sub := range c.All() {
-		if uri, _ := sub.Sink(); uri != "" && !sub.Paused && sub.Failure == "" {
+		if uri, _ := sub.Sink(); uri != "" && !sub.Paused && sub.Failure == "" && !c.isHeld(sub) {
 			sinks = append(sinks, sinkOf(sub))
 		}
 	}
 	return sinks
+}
+
+func (c sinkCatalog) isHeld(sub *catalog.Subscription) bool {
+	_, held := c.Withheld(sub)
+	return held
 }
 
 // stillHas returns a check that a subscription's sink is still s.

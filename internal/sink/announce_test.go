@@ -63,7 +63,7 @@ func TestAWatermarkFollowsItsAcknowledgementAndRowsDoNotWaitForThat(t *testing.T
 
 func TestNoWatermarkIsCarriedIntoALaterEpoch(t *testing.T) {
 	writer, events := new(announcements), make(eventQueue, 1)
-	p := &pump{writer: writer, flushed: func(destination.Checkpoint, int) {}, voided: func(uint64) bool { return false }}
+	p := &pump{writer: writer, flushed: func(destination.Checkpoint, int) {}}
 	for _, event := range []client.Event{
 		{Kind: client.Opened, Epoch: 1}, {Kind: client.Checkpoint, Watermark: 5}, {Kind: client.Opened, Epoch: 2}, {Kind: client.Clear, Keys: new(client.Keys)},
 	} {

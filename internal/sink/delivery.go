@@ -129,7 +129,6 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		return err
 	}
 	p.writer, p.strays = writer, strays
-	p.voided = func(epoch uint64) bool { return d.host.Catalog.Voided(d.Name, epoch) }
 	p.empty = d.newEmptyValues(ctx, target)
 	err = d.subscribe(ctx, turn, from, p)
 	switch {

@@ -48,8 +48,6 @@ type Catalog interface {
 	Bind(ctx context.Context, sink Sink, found destination.Identity) (destination.Identity, error)
 	// Strays returns the keys that the part's owner must first delete, since only an earlier state of the subscription can have left them.
 	Strays(sink Sink, part int, session uint64) (client.Keys, error)
-	// Voided reports, from a cache, whether another sink's clear may void what the named one delivers under an epoch.
-	Voided(name string, epoch uint64) bool
 	// Scope returns, from a cache, what the part stands for.
 	Scope(sink Sink, part int, session uint64) (destination.Scope, error)
 	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.

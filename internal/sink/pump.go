@@ -28,8 +28,6 @@ type pump struct {
 	empty *emptyValues
 	// strays is deleted before anything else is written.
 	strays client.Keys
-	// voided reports whether a shared destination may lose the rows of an epoch to another sink's clear.
-	voided func(epoch uint64) bool
 
 	// epoch is that of the rows being written. The writer's goroutines may read it.
 	epoch atomic.Uint64
@@ -90,11 +88,7 @@ func (p *pump) flush() error {
 	if !p.flushable() {
 		return nil
 	}
-	announced := p.checkpoint
-	if _, isShared := p.writer.(destination.Shared); isShared && p.voided(p.epoch.Load()) {
-		announced.Watermark = 0
-	}
-	if err := p.writer.Flush(announced); err != nil {
+	if err := p.writer.Flush(p.checkpoint); err != nil {
 		return err
 	}
 	p.flushed(p.checkpoint, p.unflushed)

@@ -37,12 +37,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
-- [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md) (partly fixed)
-- [A sink that takes only changes loses some to another cluster's that has stopped](changes-only-rival-loses-changes.md)
-- [A return goes unnoticed once the other cluster has served very many copies](many-consumers-hide-return.md) (partly fixed)
-- [`import --current` drops a mend's refill if etcd is lost just as its consumer comes](crash-at-clear-hides-mend.md) (partly fixed)
-- [A mend that nobody read made `import --current` refill](idle-clusters-mend-voids-current.md)
-- [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
 
@@ -204,6 +198,12 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Exports, imports and etcd
 
+- [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md)
+- [A sink that takes only changes loses some to another cluster's that has stopped](changes-only-rival-loses-changes.md)
+- [A return goes unnoticed once the other cluster has served very many copies](many-consumers-hide-return.md)
+- [`import --current` drops a mend's refill if etcd is lost just as its consumer comes](crash-at-clear-hides-mend.md)
+- [A mend that nobody read made `import --current` refill](idle-clusters-mend-voids-current.md)
+- [A move to another etcd left a GC hold that stopped the store's collection for a day](lost-etcd-leaves-hold.md)
 - [The upgrade of a second cluster on one store was taken for a restore](second-cluster-taken-for-backup.md)
 - [A second cluster with a paused subscription was still taken for a backup](second-cluster-still-taken-for-backup.md)
 - [The upgrade of a cluster that had imported another's oldest subscription was taken for a restore](moved-eldest-makes-false-restore.md)

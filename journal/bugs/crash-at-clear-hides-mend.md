@@ -15,6 +15,8 @@ It showed in four runs of five, and not with the loss 3 s later.
 
 **Fix.** That fix is undone, so they are told at the mend. Its needless refill is back.
 
-**Open,** by reading, if the consumer is there at the mend itself and the loss comes within 200 ms of that. It is a matter of timing, and no fix was tried. The `Clear` could wait until a witness has been told. After such a loss, leave out `--current`, or seek with a snapshot.
+**What was left**, by reading, if the consumer is there at the mend itself and the loss comes within 200 ms of that. It is a matter of timing, and no fix was tried. The `Clear` could wait until a witness has been told. After such a loss, leave out `--current`, or seek with a snapshot.
 
-**Test.** `catalog.TestAnExportIsNotCurrentOnceAConsumerHasComeForAMend`.
+**Closed** by [the ledger](../one-owner.md), which replaced the above. No stream opens until the ledger has its stamp, so the export has stopped matching before the `Clear`. The operator's word no longer counts.
+
+**Test.** `catalog.TestNothingIsServedUntilTheLedgerHasItsStamp`.

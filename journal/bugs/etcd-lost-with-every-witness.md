@@ -7,7 +7,10 @@ The same holds if only `9d9df55` ever ran on the lost etcd, since it left no tes
 
 **Cause.** Everything that fairfeed can read is then as it was at a first start, or at the backup.
 
-**Open.** No rule can tell those cases apart. What is left is to take every start for the worst: clear at every first snapshot, and refill every copy whenever all pullers have stopped. That empties copies that are right, at every such restart, and was rejected. Seek each subscription with a snapshot.
+**Fix.** Every first snapshot now begins with `Clear`, and an import that finds no claim in [the ledger](../one-owner.md) refills. So a loss of everything leaves no wrong row of a followed key.
+
+**Open** for a restore. What is left is to refill every copy whenever all pullers have stopped. That empties copies that are right, at every such restart, and was rejected. Seek each subscription with a snapshot.
+Also, `consume` prints a new name's first `Clear` only with `--watermarks`, and after such a loss every name is new.
 
 No further witness closes it:
 
@@ -16,4 +19,4 @@ No further witness closes it:
 - A key in TiKV would outlast PD. But fairfeed writes no key there, and subscriptions may follow any.
 - A destination or a consumer's position speaks for one subscription, which is [mended if a consumer brings a later epoch](two-clusters-serve-one-copy.md). A webhook has neither, nor has a consumer that only acknowledges. For those, a cluster that was put back and one that was stopped at the backup are the same in every byte that a puller can read.
 
-**Test.** `catalog.TestTheLossOfEtcdAndOfEveryWitnessIsNoticed`, expected to fail.
+**Test.** `catalog.TestTheRollbackOfPDAndOfEveryDataDirectoryIsNoticed`, expected to fail.

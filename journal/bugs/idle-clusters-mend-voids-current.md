@@ -8,6 +8,8 @@
 
 **What failed.** They heard of a consumer's mend only once one had taken over under it. That [could lose the refill](crash-at-clear-hides-mend.md), which is worse, and was undone.
 
-**Open.** Nothing is lost. Left to try: that fix, with a `Clear` that waits until a witness has been told.
+**What was left**. Nothing is lost. Left to try: that fix, with a `Clear` that waits until a witness has been told.
 
-**Test.** `catalog.TestAMendThatNobodyReadLeavesAnExportCurrent` is expected to fail.
+**Closed** by [the ledger](../one-owner.md), which replaced the above. The former cluster holds the subscription, and stamps nothing.
+
+**Test.** `catalog.TestAFormerClusterThatOnlyStartsLeavesAnExportCurrent`.

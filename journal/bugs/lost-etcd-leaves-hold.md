@@ -12,11 +12,13 @@ It cannot be the default. A cluster that is only stopped leaves the same traces 
 
 At first that missed a hold which was renamed after the export, by a restart. A lasting name will not do, since a new name for each term is what makes a late write harmless. An export now names its catalog, and the [witnesses](../witnesses.md) have that one's last holds.
 
-**Open** A plain `import` still leaves the hold, and no rule can end it safely. Take the steps that show the bug: export, restart the puller on another etcd, import, consume, delete. Then add one: restart the puller on the old etcd, within `--hold-ttl`.
+**What was left** A plain `import` still leaves the hold, and no rule can end it safely. Take the steps that show the bug: export, restart the puller on another etcd, import, consume, delete. Then add one: restart the puller on the old etcd, within `--hold-ttl`.
 Nothing before that step differs, and the old cluster's consumer is still promised its history. This was played on real processes. With the hold kept, that consumer got both changes that it had missed. With it released, the consumer got neither, and the subscription failed.
 
 So evidence cannot help: the same data directory, the same address, the old cluster's silence and the subscription's going on elsewhere are all there in both. In those steps the old catalog even stands whole in PD's etcd, ready to run.
 Even an etcd that is seen to be empty proves nothing: its volume may yet be put back, and the restored subscriptions then need that history.
 Refusing an import that does not say which is meant would stop the restore scripts of `9d9df55`, to save a day's disk.
 
-**Test** `TestAPlainImportEndsTheHoldOfAClusterThatIsGone`, which is expected to fail, `TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord` and `TestAHoldThatWasRenamedAfterTheExportGoesToo`.
+**Closed** by [the ledger](../one-owner.md), which replaced the above. The import takes the names, so the old cluster is promised nothing more. Its hold ends once it has no name left and is not running.
+
+**Test.** `catalog.TestAPlainImportEndsTheHoldOfAClusterThatIsGone`, `TestTheHoldOfAClusterThatHasNamesLeftGoesOnlyOnTheOperatorsWord` and `TestAHoldThatWasRenamedAfterTheExportGoesToo`.

@@ -8,7 +8,7 @@
 
 **Fix.** They forget last the copies that came by an import, since those are the ones that go back.
 
-**Open** if more than that many were imported or restored there, or the one that returns was created there afresh, or deleted before a puller last started. Seek it with a snapshot after the return.
+**What was left** if more than that many were imported or restored there, or the one that returns was created there afresh, or deleted before a puller last started. Seek it with a snapshot after the return.
 
 Three ways to close that were weighed, and none was built:
 
@@ -16,4 +16,6 @@ Three ways to close that were weighed, and none was built:
 - Eight times as many notes keep the writes small, but every takeover reads them all. That needs a measurement at scale first.
 - To take a forgotten copy for served would refill every subscription of a cluster that has a large neighbour.
 
-**Test.** `catalog.TestAFullNoteKeepsTheCopiesThatWereImported`. `TestTheNotesKeepEveryCopyThatWasImported` is expected to fail.
+**Closed** by [the ledger](../one-owner.md), which replaced the above. Each name has a record of its own, written at a stamp and not when a consumer starts. None is forgotten.
+
+**Test.** `catalog.TestManyNamesAreClaimedInFewTransactionsAndNoneIsForgotten`.

@@ -16,11 +16,13 @@ That costs a cluster with sinks a read of PD's notes every 10 s.
 
 The other name and the position were played on real processes, before and after. So were two neighbours, after, which kept their epochs through three rounds of pauses and restarts.
 
-**Open**
+**What was left**
 
 - A consumer that brings no position, if it has read a namesake elsewhere, or another has read its part here meanwhile. One consumer that goes to and fro then leaves the same requests and records as two that take turns, each with a copy of its own, so no rule can tell them apart. To mend for the first would refill the others at every turn.
 - A sink of another name, if the shared keys are not among those that were told, or it removed them before it stopped. All of its keys may be 54 MiB, which every takeover would read. If the one that goes on takes only changes, it gets its later epoch, but [not again the changes that lost before that](changes-only-rival-loses-changes.md).
 
 Keep the name, and pause the subscription in one cluster before it runs in another, or else seek it with a snapshot in the one that goes on.
 
-**Test.** `catalog.TestASinkThatNeverStoppedNoticesThatAnotherClusterHasOvertakenIt`, `TestASinkNoticesThatItsCopyWasServedElsewhereUnderAnotherName`, `TestAnotherClustersSinkThatSharesNoRowsIsNoRival`, `TestAPartThatStayedHidesNoOtherPartsReturn` and `leg.TestAPositionOfALaterEpochGetsALaterOneStillAndItsRows`. `catalog.TestAConsumerThatHasReadANamesakeElsewhereIsMended` is expected to fail.
+**Closed** by [the ledger](../one-owner.md), which replaced the above. A name, and a key at a topic or receiver, has one owner. The second cluster is refused, or takes it and so holds the first. Going back takes a claim, which refills.
+
+**Test.** `catalog.TestAnImportMovesASubscriptionAndHoldsItWhereItWas`, `TestANameOfAnotherClusterIsTakenOnlyOnRequest`, `TestANewOwnerWaitsUntilTheFormerHasStopped` and `editions.TestTwoClustersLeaveNoWrongCopy`.

@@ -47,7 +47,7 @@ func startPuller(h *history, etcd, pd *etcdServer, dataDir string, shards int) (
 	p.etcd, p.pd = etcd.connect(p.intercept), pd.connect(p.intercept)
 	store := &placement{h.clock, shardMap{Shards: shards, Nodes: 1, RowsPerShard: 1, Start: func(i int) string { return key(i).String() }}, p.pd}
 	var err error
-	p.catalog, err = catalog.Open(p.life, catalog.Config{Etcd: p.etcd, Store: store, Witnesses: []catalog.Witness{scratch.NewNotebook(dataDir), store}, Logger: quiet})
+	p.catalog, err = catalog.Open(p.life, catalog.Config{Etcd: p.etcd, Store: store, Ledger: p.pd, Witness: scratch.NewNotebook(dataDir), Logger: quiet})
 	if err != nil {
 		p.kill()
 		return nil, err

@@ -10,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/writer"
 )
 
@@ -56,6 +55,10 @@ func (r *rig) forget(name string) {
 	if must(etcd.Delete(r.Context(), "/fairfeed/catalog/tombstones/"+name)).Deleted != 1 {
 		r.Fatal("the delete left no tombstone")
 	}
+	if must(etcd.Delete(r.Context(), "/claimed-by-fairfeed/names/"+name)).Deleted != 1 {
+		r.Fatal("the ledger has no claim")
+	}
+	must(etcd.Put(r.Context(), "/claimed-by-fairfeed/latest", ""))
 }
 
 // outdateAnExport returns an export of the sink "shop", and then changes that and loses it.
@@ -99,13 +102,11 @@ func TestAnExportThatIsWronglySaidToBeCurrentLeavesTheRightCopyWhereNobodyCouldT
 	})
 }
 
-func TestAnExportThatIsWronglySaidToBeCurrentStopsAFileSink(t *testing.T) {
+func TestAnExportThatIsWronglySaidToBeCurrentRefillsAFolder(t *testing.T) {
 	t.Parallel()
 	r := startQuietRig(t)
 	files := directory{r.fileDir}
 	r.run("subscription", "import", "--current", outdateAnExport(r, files.uri("shop", quickFiles)))
-	r.awaitReason("shop", fairfeedv1.Subscription_FAILED, "older than its last change or seek")
-	r.run("subscription", "seek", "shop", "--to", "now", "--snapshot=rolling", "--force")
 	r.awaitDelivery("shop")
 	expectCopy(t, files, "shop", exportedRows)
 }

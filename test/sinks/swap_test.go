@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestPausedSinksSwapKeysAtOneReceiver(t *testing.T) {
+func TestSinksSwapKeysAtOneReceiver(t *testing.T) {
 	t.Parallel()
 	r := startQuietRig(t)
 	hook := startReceiver(r, direct)
@@ -15,17 +15,10 @@ func TestPausedSinksSwapKeysAtOneReceiver(t *testing.T) {
 		r.create(name, hook.uri("shared", quickFiles+"&watermarks=true"), "--prefix", "kept-by-"+name)
 	}
 	r.awaitDelivery("a", "b")
-	for _, name := range []string{"a", "b"} {
-		r.run("subscription", "pause", name)
-		r.awaitStopped(name)
-	}
 	r.run("subscription", "change", "a", "--remove-prefix", "a/", "--force")
 	r.run("subscription", "change", "b", "--remove-prefix", "b/", "--add-prefix", "a/", "--force")
 	r.run("subscription", "change", "a", "--add-prefix", "b/")
 	swapped := r.now()
-	r.run("subscription", "resume", "a")
-	r.run("subscription", "resume", "b")
-	// Only one can have the later epoch at first. The other's keys come again once both have cleared.
 	awaitCopy := func(want table) {
 		var got []delivery
 		r.await(fmt.Sprint("a copy of ", want), func() bool {

@@ -194,6 +194,8 @@ const (
 	Subscription_RUNNING  Subscription_State = 3
 	Subscription_PAUSED   Subscription_State = 4
 	Subscription_FAILED   Subscription_State = 5
+	// It does not own its name, or its keys at its sink's destination. state_reason says why, and what frees it.
+	Subscription_HELD Subscription_State = 6
 )
 
 // Enum value maps for Subscription_State.
@@ -205,6 +207,7 @@ var (
 		3: "RUNNING",
 		4: "PAUSED",
 		5: "FAILED",
+		6: "HELD",
 	}
 	Subscription_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -213,6 +216,7 @@ var (
 		"RUNNING":           3,
 		"PAUSED":            4,
 		"FAILED":            5,
+		"HELD":              6,
 	}
 )
 
@@ -355,7 +359,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Row_Op int32
@@ -411,7 +415,7 @@ func (x Row_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Row_Op.Descriptor instead.
 func (Row_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // What follows the table's or partition's id in a row's key.
@@ -464,7 +468,7 @@ func (x Table_Handle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Table_Handle.Descriptor instead.
 func (Table_Handle) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Column_Type int32
@@ -598,7 +602,7 @@ func (x Column_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Column_Type.Descriptor instead.
 func (Column_Type) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type Partitioning_Method int32
@@ -653,7 +657,7 @@ func (x Partitioning_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partitioning_Method.Descriptor instead.
 func (Partitioning_Method) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type LossForecast_Verdict int32
@@ -703,7 +707,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -1957,16 +1961,63 @@ func (x *ShardStatus) GetPuller() string {
 	return ""
 }
 
+type ClaimSubscriptionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// None stands for all that are held.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimSubscriptionsRequest) Reset() {
+	*x = ClaimSubscriptionsRequest{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimSubscriptionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimSubscriptionsRequest) ProtoMessage() {}
+
+func (x *ClaimSubscriptionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimSubscriptionsRequest.ProtoReflect.Descriptor instead.
+func (*ClaimSubscriptionsRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ClaimSubscriptionsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type CreateSubscriptionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *SubscriptionSpec      `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *SubscriptionSpec      `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Takes the name, and the keys at the sink's destination, from any other cluster of this store. Its subscription is then held.
+	Claim         bool `protobuf:"varint,2,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateSubscriptionRequest) Reset() {
 	*x = CreateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2029,7 @@ func (x *CreateSubscriptionRequest) String() string {
 func (*CreateSubscriptionRequest) ProtoMessage() {}
 
 func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2042,7 @@ func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*CreateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateSubscriptionRequest) GetSpec() *SubscriptionSpec {
@@ -1999,6 +2050,13 @@ func (x *CreateSubscriptionRequest) GetSpec() *SubscriptionSpec {
 		return x.Spec
 	}
 	return nil
+}
+
+func (x *CreateSubscriptionRequest) GetClaim() bool {
+	if x != nil {
+		return x.Claim
+	}
+	return false
 }
 
 type ListSubscriptionsRequest struct {
@@ -2009,7 +2067,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2079,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2092,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
 }
 
 // A listing leaves out key ranges and slowest shards; describe has them.
@@ -2047,7 +2105,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2117,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2130,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -2095,7 +2153,7 @@ type DescribeSubscriptionRequest struct {
 
 func (x *DescribeSubscriptionRequest) Reset() {
 	*x = DescribeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2165,7 @@ func (x *DescribeSubscriptionRequest) String() string {
 func (*DescribeSubscriptionRequest) ProtoMessage() {}
 
 func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2178,7 @@ func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeSubscriptionRequest) GetName() string {
@@ -2169,7 +2227,7 @@ type UpdateSubscriptionRequest struct {
 
 func (x *UpdateSubscriptionRequest) Reset() {
 	*x = UpdateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2239,7 @@ func (x *UpdateSubscriptionRequest) String() string {
 func (*UpdateSubscriptionRequest) ProtoMessage() {}
 
 func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2252,7 @@ func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateSubscriptionRequest) GetName() string {
@@ -2294,7 +2352,7 @@ type ChangeSubscriptionRequest struct {
 
 func (x *ChangeSubscriptionRequest) Reset() {
 	*x = ChangeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2364,7 @@ func (x *ChangeSubscriptionRequest) String() string {
 func (*ChangeSubscriptionRequest) ProtoMessage() {}
 
 func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2377,7 @@ func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeSubscriptionRequest) GetName() string {
@@ -2404,7 +2462,7 @@ type SeekSubscriptionRequest struct {
 
 func (x *SeekSubscriptionRequest) Reset() {
 	*x = SeekSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2474,7 @@ func (x *SeekSubscriptionRequest) String() string {
 func (*SeekSubscriptionRequest) ProtoMessage() {}
 
 func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2487,7 @@ func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SeekSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SeekSubscriptionRequest) GetName() string {
@@ -2478,7 +2536,7 @@ type DeleteSubscriptionRequest struct {
 
 func (x *DeleteSubscriptionRequest) Reset() {
 	*x = DeleteSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2548,7 @@ func (x *DeleteSubscriptionRequest) String() string {
 func (*DeleteSubscriptionRequest) ProtoMessage() {}
 
 func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2561,7 @@ func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteSubscriptionRequest) GetName() string {
@@ -2528,7 +2586,7 @@ type DeleteSubscriptionResponse struct {
 
 func (x *DeleteSubscriptionResponse) Reset() {
 	*x = DeleteSubscriptionResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2598,7 @@ func (x *DeleteSubscriptionResponse) String() string {
 func (*DeleteSubscriptionResponse) ProtoMessage() {}
 
 func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2611,7 @@ func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
 }
 
 type ExportSubscriptionsRequest struct {
@@ -2567,7 +2625,7 @@ type ExportSubscriptionsRequest struct {
 
 func (x *ExportSubscriptionsRequest) Reset() {
 	*x = ExportSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2637,7 @@ func (x *ExportSubscriptionsRequest) String() string {
 func (*ExportSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2650,7 @@ func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportSubscriptionsRequest) GetAfter() string {
@@ -2607,9 +2665,7 @@ type Export struct {
 	FormatVersion uint32                  `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     uint64                  `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Subscriptions []*ExportedSubscription `protobuf:"bytes,3,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
-	// Set it in an import to say that no subscription was changed, sought, imported or given another sink after
-	// the export. Otherwise each that has had a snapshot sends its rows again, unless the cluster can tell that
-	// there is no need. A Kafka or webhook sink, which could not notice a mistake, gets them even with it.
+	// Ignored: the subscriptions' stamps show whether an export is current.
 	Current bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
 	// Set in a page that is not the last.
 	NextAfter *string `protobuf:"bytes,5,opt,name=next_after,json=nextAfter,proto3,oneof" json:"next_after,omitempty"`
@@ -2620,14 +2676,16 @@ type Export struct {
 	// Set it in an import to say that the exported cluster will never run again. Its holds are then released.
 	OldClusterGone *bool `protobuf:"varint,8,opt,name=old_cluster_gone,json=oldClusterGone,proto3,oneof" json:"old_cluster_gone,omitempty"`
 	// Names the catalog that was exported, so that the holds which it placed after the export can be found.
-	CatalogId     uint64 `protobuf:"varint,9,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	CatalogId uint64 `protobuf:"varint,9,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	// Set it in an import to take the subscriptions from a cluster that is still running, or their names from any. They are then held there.
+	Claim         bool `protobuf:"varint,10,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2697,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2710,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Export) GetFormatVersion() uint32 {
@@ -2718,6 +2776,13 @@ func (x *Export) GetCatalogId() uint64 {
 	return 0
 }
 
+func (x *Export) GetClaim() bool {
+	if x != nil {
+		return x.Claim
+	}
+	return false
+}
+
 type ExportedSubscription struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Spec       *SubscriptionSpec      `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -2738,8 +2803,8 @@ type ExportedSubscription struct {
 	// The edition before the first of edits.
 	BaseEdition uint64  `protobuf:"varint,14,opt,name=base_edition,json=baseEdition,proto3" json:"base_edition,omitempty"`
 	Edits       []*Edit `protobuf:"bytes,15,rep,name=edits,proto3" json:"edits,omitempty"`
-	// Stands for the keys and parts that it was created with, if it has been changed. It may be followed
-	// by a copy of the fields with higher numbers, for a caller that would not save those.
+	// Stands for the keys and parts that it was created with, if it has been changed. In format 3
+	// it may be followed by a copy of the fields with higher numbers.
 	CreatedDigest []byte `protobuf:"bytes,16,opt,name=created_digest,json=createdDigest,proto3" json:"created_digest,omitempty"`
 	// The edition that last divided the keys anew, if that is no longer among edits.
 	ForgottenDivision uint64 `protobuf:"varint,17,opt,name=forgotten_division,json=forgottenDivision,proto3" json:"forgotten_division,omitempty"`
@@ -2768,6 +2833,10 @@ type ExportedSubscription struct {
 	UpdateUnixMs int64 `protobuf:"varint,22,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// Set if epoch only mended a restore of etcd, or a return from another: the epoch at which it was given this state.
 	RestoredEpoch uint64 `protobuf:"varint,23,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
+	// While the name's claim has this stamp, the export is current, and an import sends no rows again. Format 4 adds it.
+	Stamp uint64 `protobuf:"varint,100,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Its sink's topic or receiver, unless sink_identity has that.
+	SinkPlace string `protobuf:"bytes,101,opt,name=sink_place,json=sinkPlace,proto3" json:"sink_place,omitempty"`
 	// Set for a sink of files or PostgreSQL, once it has acknowledged.
 	SinkReceipts  *SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2776,7 +2845,7 @@ type ExportedSubscription struct {
 
 func (x *ExportedSubscription) Reset() {
 	*x = ExportedSubscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2857,7 @@ func (x *ExportedSubscription) String() string {
 func (*ExportedSubscription) ProtoMessage() {}
 
 func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2870,7 @@ func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedSubscription.ProtoReflect.Descriptor instead.
 func (*ExportedSubscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportedSubscription) GetSpec() *SubscriptionSpec {
@@ -3000,6 +3069,20 @@ func (x *ExportedSubscription) GetRestoredEpoch() uint64 {
 	return 0
 }
 
+func (x *ExportedSubscription) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *ExportedSubscription) GetSinkPlace() string {
+	if x != nil {
+		return x.SinkPlace
+	}
+	return ""
+}
+
 func (x *ExportedSubscription) GetSinkReceipts() *SinkReceipts {
 	if x != nil {
 		return x.SinkReceipts
@@ -3022,7 +3105,7 @@ type SinkReceipts struct {
 
 func (x *SinkReceipts) Reset() {
 	*x = SinkReceipts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3117,7 @@ func (x *SinkReceipts) String() string {
 func (*SinkReceipts) ProtoMessage() {}
 
 func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3130,7 @@ func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
 func (*SinkReceipts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SinkReceipts) GetParts() []*SinkReceipt {
@@ -3090,7 +3173,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3185,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3198,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SinkReceipt) GetEpoch() uint64 {
@@ -3179,7 +3262,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3274,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3287,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -3277,7 +3360,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3372,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3385,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -3397,7 +3480,7 @@ type FormerDivision struct {
 
 func (x *FormerDivision) Reset() {
 	*x = FormerDivision{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3492,7 @@ func (x *FormerDivision) String() string {
 func (*FormerDivision) ProtoMessage() {}
 
 func (x *FormerDivision) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3505,7 @@ func (x *FormerDivision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
 func (*FormerDivision) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FormerDivision) GetDivision() uint64 {
@@ -3466,7 +3549,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3561,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3574,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -3573,7 +3656,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3668,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3681,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -3687,7 +3770,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +3782,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3712,7 +3795,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -3937,7 +4020,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4032,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4045,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -4023,7 +4106,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4118,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4131,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -4074,7 +4157,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4169,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4182,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Change) GetKey() []byte {
@@ -4160,7 +4243,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +4255,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4185,7 +4268,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -4218,7 +4301,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4230,7 +4313,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4243,7 +4326,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -4264,7 +4347,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4359,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +4372,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -4316,7 +4399,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4411,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4424,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -4360,7 +4443,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4455,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4468,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Rows) GetRows() []*Row {
@@ -4417,7 +4500,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4429,7 +4512,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4442,7 +4525,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Row) GetTableId() int64 {
@@ -4519,7 +4602,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4614,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4627,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -4663,7 +4746,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4758,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4688,7 +4771,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Tables) GetTables() []*Table {
@@ -4719,7 +4802,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4731,7 +4814,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4744,7 +4827,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SchemaChange) GetTs() uint64 {
@@ -4785,7 +4868,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +4880,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +4893,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TableChange) GetBefore() *Table {
@@ -4872,7 +4955,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4884,7 +4967,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4897,7 +4980,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Table) GetId() int64 {
@@ -5013,7 +5096,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5108,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5121,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Column) GetId() int64 {
@@ -5194,7 +5277,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5206,7 +5289,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5219,7 +5302,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Index) GetName() string {
@@ -5270,7 +5353,7 @@ type Partitioning struct {
 
 func (x *Partitioning) Reset() {
 	*x = Partitioning{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5365,7 @@ func (x *Partitioning) String() string {
 func (*Partitioning) ProtoMessage() {}
 
 func (x *Partitioning) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5378,7 @@ func (x *Partitioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning.ProtoReflect.Descriptor instead.
 func (*Partitioning) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Partitioning) GetMethod() Partitioning_Method {
@@ -5336,7 +5419,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5348,7 +5431,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,7 +5444,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AckRequest) GetName() string {
@@ -5386,7 +5469,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5398,7 +5481,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5411,7 +5494,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
 }
 
 type GetClusterStatusRequest struct {
@@ -5425,7 +5508,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5437,7 +5520,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5450,7 +5533,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -5470,7 +5553,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5482,7 +5565,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5495,7 +5578,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -5527,7 +5610,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5539,7 +5622,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5552,7 +5635,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -5645,7 +5728,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5657,7 +5740,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5670,7 +5753,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -5724,7 +5807,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5736,7 +5819,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5749,7 +5832,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -5878,7 +5961,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5890,7 +5973,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5903,7 +5986,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -5938,7 +6021,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5950,7 +6033,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5963,7 +6046,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -5995,7 +6078,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6007,7 +6090,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6020,7 +6103,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -6077,7 +6160,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6089,7 +6172,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6102,7 +6185,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -6146,7 +6229,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6158,7 +6241,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6171,7 +6254,7 @@ func (x *Index_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index_Part.ProtoReflect.Descriptor instead.
 func (*Index_Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *Index_Part) GetColumn() string {
@@ -6207,7 +6290,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6219,7 +6302,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6232,7 +6315,7 @@ func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning_Partition.ProtoReflect.Descriptor instead.
 func (*Partitioning_Partition) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *Partitioning_Partition) GetId() int64 {
@@ -6280,7 +6363,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6292,7 +6375,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6305,7 +6388,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -6410,7 +6493,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10COPY_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWN\x10\x01\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x02\"\xed\b\n" +
+	"\x06SHARED\x10\x02\"\xf7\b\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -6444,7 +6527,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"protection\x18% \x01(\v2\x17.fairfeed.v1.ProtectionR\n" +
 	"protection\x12$\n" +
 	"\vtable_count\x182 \x01(\rH\x00R\n" +
-	"tableCount\x88\x01\x01\"^\n" +
+	"tableCount\x88\x01\x01\"h\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\f\n" +
@@ -6453,7 +6536,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"\x06PAUSED\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05B\x0e\n" +
+	"\x06FAILED\x10\x05\x12\b\n" +
+	"\x04HELD\x10\x06B\x0e\n" +
 	"\f_table_count\"\xb1\x02\n" +
 	"\x04Part\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12:\n" +
@@ -6527,9 +6611,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"resolvedTs\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
 	"waitingFor\x12\x16\n" +
-	"\x06puller\x18\a \x01(\tR\x06puller\"N\n" +
+	"\x06puller\x18\a \x01(\tR\x06puller\"1\n" +
+	"\x19ClaimSubscriptionsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"d\n" +
 	"\x19CreateSubscriptionRequest\x121\n" +
-	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\"\x1a\n" +
+	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x14\n" +
+	"\x05claim\x18\x02 \x01(\bR\x05claim\"\x1a\n" +
 	"\x18ListSubscriptionsRequest\"\\\n" +
 	"\x19ListSubscriptionsResponse\x12?\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x19.fairfeed.v1.SubscriptionR\rsubscriptions\"n\n" +
@@ -6580,7 +6667,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1aDeleteSubscriptionResponse\"A\n" +
 	"\x1aExportSubscriptionsRequest\x12\x19\n" +
 	"\x05after\x18\x01 \x01(\tH\x00R\x05after\x88\x01\x01B\b\n" +
-	"\x06_after\"\x8a\x03\n" +
+	"\x06_after\"\xa0\x03\n" +
 	"\x06Export\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -6593,10 +6680,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05holds\x18\a \x03(\x04R\x05holds\x12-\n" +
 	"\x10old_cluster_gone\x18\b \x01(\bH\x02R\x0eoldClusterGone\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"catalog_id\x18\t \x01(\x04R\tcatalogIdB\r\n" +
+	"catalog_id\x18\t \x01(\x04R\tcatalogId\x12\x14\n" +
+	"\x05claim\x18\n" +
+	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xa9\n" +
+	"\x11_old_cluster_gone\"\xde\n" +
 	"\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
@@ -6633,7 +6722,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01\x12V\n" +
 	"\x10created_priority\x18\x18 \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityH\x01R\x0fcreatedPriority\x88\x01\x01\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x16 \x01(\x03R\fupdateUnixMs\x12%\n" +
-	"\x0erestored_epoch\x18\x17 \x01(\x04R\rrestoredEpoch\x12>\n" +
+	"\x0erestored_epoch\x18\x17 \x01(\x04R\rrestoredEpoch\x12\x14\n" +
+	"\x05stamp\x18d \x01(\x04R\x05stamp\x12\x1d\n" +
+	"\n" +
+	"sink_place\x18e \x01(\tR\tsinkPlace\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
 	"\x11_created_priority\"o\n" +
@@ -6997,7 +7089,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x04R\x06queued\x12\x18\n" +
 	"\arunning\x18\x03 \x01(\x04R\arunning\x12.\n" +
-	"\x13oldest_wait_seconds\x18\x04 \x01(\x01R\x11oldestWaitSeconds2\xe9\b\n" +
+	"\x13oldest_wait_seconds\x18\x04 \x01(\x01R\x11oldestWaitSeconds2\xcf\t\n" +
 	"\bFairfeed\x12W\n" +
 	"\x12CreateSubscription\x12&.fairfeed.v1.CreateSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12b\n" +
 	"\x11ListSubscriptions\x12%.fairfeed.v1.ListSubscriptionsRequest\x1a&.fairfeed.v1.ListSubscriptionsResponse\x12[\n" +
@@ -7007,7 +7099,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10SeekSubscription\x12$.fairfeed.v1.SeekSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12e\n" +
 	"\x12DeleteSubscription\x12&.fairfeed.v1.DeleteSubscriptionRequest\x1a'.fairfeed.v1.DeleteSubscriptionResponse\x12S\n" +
 	"\x13ExportSubscriptions\x12'.fairfeed.v1.ExportSubscriptionsRequest\x1a\x13.fairfeed.v1.Export\x12R\n" +
-	"\x13ImportSubscriptions\x12\x13.fairfeed.v1.Export\x1a&.fairfeed.v1.ListSubscriptionsResponse\x12L\n" +
+	"\x13ImportSubscriptions\x12\x13.fairfeed.v1.Export\x1a&.fairfeed.v1.ListSubscriptionsResponse\x12d\n" +
+	"\x12ClaimSubscriptions\x12&.fairfeed.v1.ClaimSubscriptionsRequest\x1a&.fairfeed.v1.ListSubscriptionsResponse\x12L\n" +
 	"\tSubscribe\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x1e.fairfeed.v1.SubscribeResponse0\x01\x128\n" +
 	"\x03Ack\x12\x17.fairfeed.v1.AckRequest\x1a\x18.fairfeed.v1.AckResponse\x12T\n" +
 	"\x10GetClusterStatus\x12$.fairfeed.v1.GetClusterStatusRequest\x1a\x1a.fairfeed.v1.ClusterStatus\x12N\n" +
@@ -7026,7 +7119,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(SubscriptionSpec_Priority)(0),      // 1: fairfeed.v1.SubscriptionSpec.Priority
@@ -7052,58 +7145,59 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*ShardCounts)(nil),                 // 21: fairfeed.v1.ShardCounts
 	(*Protection)(nil),                  // 22: fairfeed.v1.Protection
 	(*ShardStatus)(nil),                 // 23: fairfeed.v1.ShardStatus
-	(*CreateSubscriptionRequest)(nil),   // 24: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 25: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 26: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 27: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 28: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 29: fairfeed.v1.ChangeSubscriptionRequest
-	(*SeekSubscriptionRequest)(nil),     // 30: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 31: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 32: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 33: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 34: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 35: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 36: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 37: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 38: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 39: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 40: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 41: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 42: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 43: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 44: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 45: fairfeed.v1.Changes
-	(*Change)(nil),                      // 46: fairfeed.v1.Change
-	(*Checkpoint)(nil),                  // 47: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 48: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 49: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 50: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 51: fairfeed.v1.Rows
-	(*Row)(nil),                         // 52: fairfeed.v1.Row
-	(*Value)(nil),                       // 53: fairfeed.v1.Value
-	(*Tables)(nil),                      // 54: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 55: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 56: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 57: fairfeed.v1.Table
-	(*Column)(nil),                      // 58: fairfeed.v1.Column
-	(*Index)(nil),                       // 59: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 60: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 61: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 62: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 63: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 64: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 65: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 66: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 67: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 68: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 69: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 70: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 71: fairfeed.v1.QueueStatus
-	(*Index_Part)(nil),                  // 72: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 73: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 74: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 75: google.protobuf.Timestamp
+	(*ClaimSubscriptionsRequest)(nil),   // 24: fairfeed.v1.ClaimSubscriptionsRequest
+	(*CreateSubscriptionRequest)(nil),   // 25: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 26: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 27: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 28: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 29: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 30: fairfeed.v1.ChangeSubscriptionRequest
+	(*SeekSubscriptionRequest)(nil),     // 31: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 32: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 33: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 34: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 35: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 36: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 37: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 38: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 39: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 40: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 41: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 42: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 43: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 44: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 45: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 46: fairfeed.v1.Changes
+	(*Change)(nil),                      // 47: fairfeed.v1.Change
+	(*Checkpoint)(nil),                  // 48: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 49: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 50: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 51: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 52: fairfeed.v1.Rows
+	(*Row)(nil),                         // 53: fairfeed.v1.Row
+	(*Value)(nil),                       // 54: fairfeed.v1.Value
+	(*Tables)(nil),                      // 55: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 56: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 57: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 58: fairfeed.v1.Table
+	(*Column)(nil),                      // 59: fairfeed.v1.Column
+	(*Index)(nil),                       // 60: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 61: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 62: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 63: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 64: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 65: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 66: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 67: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 68: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 69: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 70: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 71: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 72: fairfeed.v1.QueueStatus
+	(*Index_Part)(nil),                  // 73: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 74: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 75: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 76: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	11,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -7114,20 +7208,20 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	2,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	1,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
 	14,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	75,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	76,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	3,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
 	16,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
 	19,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
 	21,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
 	23,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	75,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	76,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
 	18,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
 	22,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
 	11,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
 	11,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
 	17,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	4,   // 20: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	75,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	76,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
 	20,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
 	11,  // 23: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
 	11,  // 24: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
@@ -7138,100 +7232,102 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	12,  // 29: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
 	12,  // 30: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
 	12,  // 31: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	35,  // 32: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	36,  // 32: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
 	14,  // 33: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	75,  // 34: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	41,  // 35: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	39,  // 36: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	38,  // 37: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	76,  // 34: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	42,  // 35: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	40,  // 36: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	39,  // 37: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
 	18,  // 38: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	38,  // 39: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	39,  // 39: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
 	11,  // 40: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
 	11,  // 41: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
 	1,   // 42: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	36,  // 43: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	37,  // 44: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	37,  // 43: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	38,  // 44: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
 	11,  // 45: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
 	11,  // 46: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
 	11,  // 47: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
 	11,  // 48: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
 	11,  // 49: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	40,  // 50: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	41,  // 50: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
 	12,  // 51: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
 	11,  // 52: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
 	11,  // 53: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	44,  // 54: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	45,  // 55: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	47,  // 56: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	48,  // 57: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	49,  // 58: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	50,  // 59: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	45,  // 54: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	46,  // 55: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	48,  // 56: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	49,  // 57: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	50,  // 58: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	51,  // 59: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
 	13,  // 60: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
 	13,  // 61: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
 	13,  // 62: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	51,  // 63: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	54,  // 64: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	55,  // 65: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	46,  // 66: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	52,  // 63: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	55,  // 64: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	56,  // 65: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	47,  // 66: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
 	5,   // 67: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
 	11,  // 68: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	52,  // 69: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	53,  // 69: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
 	6,   // 70: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	53,  // 71: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	53,  // 72: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	57,  // 73: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	56,  // 74: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	57,  // 75: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	57,  // 76: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	58,  // 77: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	58,  // 78: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	59,  // 79: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	54,  // 71: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	54,  // 72: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	58,  // 73: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	57,  // 74: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	58,  // 75: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	58,  // 76: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	59,  // 77: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	59,  // 78: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	60,  // 79: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
 	7,   // 80: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	60,  // 81: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	61,  // 81: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
 	8,   // 82: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	72,  // 83: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	73,  // 83: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
 	9,   // 84: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	73,  // 85: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	67,  // 86: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	69,  // 87: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	70,  // 88: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	71,  // 89: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	66,  // 90: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	74,  // 85: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	68,  // 86: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	70,  // 87: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	71,  // 88: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	72,  // 89: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	67,  // 90: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
 	10,  // 91: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
 	21,  // 92: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	68,  // 93: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	69,  // 93: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
 	22,  // 94: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
 	21,  // 95: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	74,  // 96: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	75,  // 96: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
 	11,  // 97: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	24,  // 98: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	25,  // 99: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	27,  // 100: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	28,  // 101: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	29,  // 102: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	30,  // 103: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	31,  // 104: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	33,  // 105: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	34,  // 106: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	42,  // 107: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	61,  // 108: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	63,  // 109: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	64,  // 110: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	15,  // 111: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	26,  // 112: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	15,  // 113: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 114: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 115: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 116: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	32,  // 117: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	34,  // 118: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	26,  // 119: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	43,  // 120: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	62,  // 121: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	65,  // 122: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	65,  // 123: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	111, // [111:124] is the sub-list for method output_type
-	98,  // [98:111] is the sub-list for method input_type
+	25,  // 98: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	26,  // 99: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	28,  // 100: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	29,  // 101: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	30,  // 102: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	31,  // 103: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	32,  // 104: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	34,  // 105: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	35,  // 106: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	24,  // 107: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	43,  // 108: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	62,  // 109: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	64,  // 110: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	65,  // 111: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	15,  // 112: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	27,  // 113: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	15,  // 114: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 115: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 116: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 117: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	33,  // 118: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	35,  // 119: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	27,  // 120: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	27,  // 121: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	44,  // 122: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	63,  // 123: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	66,  // 124: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	66,  // 125: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	112, // [112:126] is the sub-list for method output_type
+	98,  // [98:112] is the sub-list for method input_type
 	98,  // [98:98] is the sub-list for extension type_name
 	98,  // [98:98] is the sub-list for extension extendee
 	0,   // [0:98] is the sub-list for field type_name
@@ -7243,15 +7339,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		return
 	}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[4].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[17].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[18].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[19].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[20].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[22].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[21].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[24].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[31].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[32].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[25].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[32].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[33].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -7265,7 +7361,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_Tables)(nil),
 		(*SubscribeResponse_SchemaChange)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[42].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[43].OneofWrappers = []any{
 		(*Value_Int)(nil),
 		(*Value_Uint)(nil),
 		(*Value_Float)(nil),
@@ -7273,15 +7369,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*Value_Text)(nil),
 		(*Value_Binary)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[47].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[53].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[48].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

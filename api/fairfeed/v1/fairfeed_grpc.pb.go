@@ -30,6 +30,7 @@ const (
 	Fairfeed_DeleteSubscription_FullMethodName   = "/fairfeed.v1.Fairfeed/DeleteSubscription"
 	Fairfeed_ExportSubscriptions_FullMethodName  = "/fairfeed.v1.Fairfeed/ExportSubscriptions"
 	Fairfeed_ImportSubscriptions_FullMethodName  = "/fairfeed.v1.Fairfeed/ImportSubscriptions"
+	Fairfeed_ClaimSubscriptions_FullMethodName   = "/fairfeed.v1.Fairfeed/ClaimSubscriptions"
 	Fairfeed_Subscribe_FullMethodName            = "/fairfeed.v1.Fairfeed/Subscribe"
 	Fairfeed_Ack_FullMethodName                  = "/fairfeed.v1.Fairfeed/Ack"
 	Fairfeed_GetClusterStatus_FullMethodName     = "/fairfeed.v1.Fairfeed/GetClusterStatus"
@@ -43,7 +44,7 @@ const (
 // Any puller answers every call.
 type FairfeedClient interface {
 	// Repeating an identical create succeeds. Fails with INVALID_ARGUMENT,
-	// ALREADY_EXISTS (other settings), OUT_OF_RANGE (history gone) or RESOURCE_EXHAUSTED.
+	// ALREADY_EXISTS (other settings), FAILED_PRECONDITION (another cluster has the name), OUT_OF_RANGE (history gone) or RESOURCE_EXHAUSTED.
 	CreateSubscription(ctx context.Context, in *CreateSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
 	ListSubscriptions(ctx context.Context, in *ListSubscriptionsRequest, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error)
 	DescribeSubscription(ctx context.Context, in *DescribeSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
@@ -58,6 +59,9 @@ type FairfeedClient interface {
 	DeleteSubscription(ctx context.Context, in *DeleteSubscriptionRequest, opts ...grpc.CallOption) (*DeleteSubscriptionResponse, error)
 	ExportSubscriptions(ctx context.Context, in *ExportSubscriptionsRequest, opts ...grpc.CallOption) (*Export, error)
 	ImportSubscriptions(ctx context.Context, in *Export, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error)
+	// Lets held subscriptions go on in this cluster, which holds them in any other. Each gets a new epoch, and
+	// sends its rows again unless nothing has changed its copy. It lists those that were held.
+	ClaimSubscriptions(ctx context.Context, in *ClaimSubscriptionsRequest, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error)
 	// Streams events until cancelled. UNAVAILABLE means reconnect, to any puller.
 	// Final errors: NOT_FOUND (deleted), ABORTED (taken over, sought, imported or given other parts),
 	// OUT_OF_RANGE (history gone), FAILED_PRECONDITION, ALREADY_EXISTS, INVALID_ARGUMENT, UNIMPLEMENTED,
@@ -167,6 +171,16 @@ func (c *fairfeedClient) ImportSubscriptions(ctx context.Context, in *Export, op
 	return out, nil
 }
 
+func (c *fairfeedClient) ClaimSubscriptions(ctx context.Context, in *ClaimSubscriptionsRequest, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSubscriptionsResponse)
+	err := c.cc.Invoke(ctx, Fairfeed_ClaimSubscriptions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *fairfeedClient) Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Fairfeed_ServiceDesc.Streams[0], Fairfeed_Subscribe_FullMethodName, cOpts...)
@@ -223,7 +237,7 @@ func (c *fairfeedClient) UpdateCluster(ctx context.Context, in *UpdateClusterReq
 // Any puller answers every call.
 type FairfeedServer interface {
 	// Repeating an identical create succeeds. Fails with INVALID_ARGUMENT,
-	// ALREADY_EXISTS (other settings), OUT_OF_RANGE (history gone) or RESOURCE_EXHAUSTED.
+	// ALREADY_EXISTS (other settings), FAILED_PRECONDITION (another cluster has the name), OUT_OF_RANGE (history gone) or RESOURCE_EXHAUSTED.
 	CreateSubscription(context.Context, *CreateSubscriptionRequest) (*Subscription, error)
 	ListSubscriptions(context.Context, *ListSubscriptionsRequest) (*ListSubscriptionsResponse, error)
 	DescribeSubscription(context.Context, *DescribeSubscriptionRequest) (*Subscription, error)
@@ -238,6 +252,9 @@ type FairfeedServer interface {
 	DeleteSubscription(context.Context, *DeleteSubscriptionRequest) (*DeleteSubscriptionResponse, error)
 	ExportSubscriptions(context.Context, *ExportSubscriptionsRequest) (*Export, error)
 	ImportSubscriptions(context.Context, *Export) (*ListSubscriptionsResponse, error)
+	// Lets held subscriptions go on in this cluster, which holds them in any other. Each gets a new epoch, and
+	// sends its rows again unless nothing has changed its copy. It lists those that were held.
+	ClaimSubscriptions(context.Context, *ClaimSubscriptionsRequest) (*ListSubscriptionsResponse, error)
 	// Streams events until cancelled. UNAVAILABLE means reconnect, to any puller.
 	// Final errors: NOT_FOUND (deleted), ABORTED (taken over, sought, imported or given other parts),
 	// OUT_OF_RANGE (history gone), FAILED_PRECONDITION, ALREADY_EXISTS, INVALID_ARGUMENT, UNIMPLEMENTED,
@@ -283,6 +300,9 @@ func (UnimplementedFairfeedServer) ExportSubscriptions(context.Context, *ExportS
 }
 func (UnimplementedFairfeedServer) ImportSubscriptions(context.Context, *Export) (*ListSubscriptionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ImportSubscriptions not implemented")
+}
+func (UnimplementedFairfeedServer) ClaimSubscriptions(context.Context, *ClaimSubscriptionsRequest) (*ListSubscriptionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClaimSubscriptions not implemented")
 }
 func (UnimplementedFairfeedServer) Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error {
 	return status.Error(codes.Unimplemented, "method Subscribe not implemented")
@@ -479,6 +499,24 @@ func _Fairfeed_ImportSubscriptions_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Fairfeed_ClaimSubscriptions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimSubscriptionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FairfeedServer).ClaimSubscriptions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Fairfeed_ClaimSubscriptions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FairfeedServer).ClaimSubscriptions(ctx, req.(*ClaimSubscriptionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Fairfeed_Subscribe_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(SubscribeRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -586,6 +624,10 @@ var Fairfeed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ImportSubscriptions",
 			Handler:    _Fairfeed_ImportSubscriptions_Handler,
+		},
+		{
+			MethodName: "ClaimSubscriptions",
+			Handler:    _Fairfeed_ClaimSubscriptions_Handler,
 		},
 		{
 			MethodName: "Ack",

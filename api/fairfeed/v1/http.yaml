@@ -38,6 +38,9 @@ http:
       body: "*"
     - selector: fairfeed.v1.Fairfeed.GetClusterStatus
       get: /v1/cluster
+    - selector: fairfeed.v1.Fairfeed.ClaimSubscriptions
+      post: /v1/cluster/claim
+      body: "*"
     - selector: fairfeed.v1.Fairfeed.UpdateCluster
       patch: /v1/cluster
       body: "*"

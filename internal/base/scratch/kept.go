@@ -1,6 +1,7 @@
 package scratch
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 )
@@ -25,13 +26,21 @@ func (k *Kept) Load() ([]byte, error) {
 
 // Store replaces its content.
 func (k *Kept) Store(content []byte) error {
-	return k.device.call(func() error {
-		if err := os.MkdirAll(filepath.Dir(k.path), 0o700); err != nil {
-			return err
-		}
-		if err := os.WriteFile(k.path+".new", content, 0o600); err != nil {
-			return err
-		}
-		return os.Rename(k.path+".new", k.path)
-	})
+	return k.device.call(func() error { return replaceFile(k.path, content) })
+}
+
+// replaceFile syncs the new content first, so that a loss of power leaves that or the old.
+func replaceFile(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }

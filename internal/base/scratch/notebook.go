@@ -39,14 +39,5 @@ func (n *Notebook) Notes(context.Context) ([][]byte, error) {
 
 // PutNote adds or replaces a note.
 func (n *Notebook) PutNote(_ context.Context, name string, note []byte) error {
-	return n.device.call(func() error {
-		path := filepath.Join(n.dir, name+noteSuffix)
-		if err := os.MkdirAll(n.dir, 0o700); err != nil {
-			return err
-		}
-		if err := os.WriteFile(path+".new", note, 0o600); err != nil {
-			return err
-		}
-		return os.Rename(path+".new", path)
-	})
+	return n.device.call(func() error { return replaceFile(filepath.Join(n.dir, name+noteSuffix), note) })
 }

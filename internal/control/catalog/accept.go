@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -37,10 +36,11 @@ type acceptance struct {
 	upload int64
 	// sharedHold, if set, stands in for a hold of its own.
 	sharedHold *sharedHold
-	// also is written with it.
-	also []clientv3.Op
-	// crossing is set if a sink hands keys over by it.
-	crossing crossing
+	// isAuthorized says that the head names the claim that it takes. Otherwise that is the previous head's.
+	isAuthorized bool
+	// place, if set, had room for its keys at that revision of the ledger.
+	place          string
+	ledgerRevision int64
 	// tombstone is the revision of the name's tombstone, if the name is new and has one.
 	tombstone int64
 }
@@ -94,7 +94,7 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 		a.head.Shape = compressed
 		return nil
 	}
-	if err := c.budget.admitShape(ctx, len(compressed)); err != nil {
+	if err := c.budget.checkRoom(len(compressed)); err != nil {
 		return err
 	}
 	c.chargeShape(a.name, len(compressed))
@@ -119,14 +119,13 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 // It returns nil if the name has changed meanwhile. After an error a may have
 // been published, so it must not be abandoned.
 func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
-	if err := cmp.Or(checkEpoch(ctx, previous), checkRevision(ctx, previous)); err != nil {
+	if err := cmp.Or(checkEpoch(ctx, previous), checkRevision(ctx, previous), c.stamp(ctx, a, previous)); err != nil {
 		c.abandon(ctx, a)
 		return nil, err
 	}
 	acceptTS := a.head.AcceptTs
-	a.head.HeardEdition = a.heardEdition()
 	noteEnded(a.head, previous)
-	ops := append(slices.Concat(putHeadOps(a.name, a.head), a.also), clientv3.OpDelete(uploadKey(acceptTS)))
+	ops := append(putHeadOps(a.name, a.head), clientv3.OpDelete(uploadKey(acceptTS)))
 	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))
 	if hold := a.sharedHold; hold != nil {
 		when = append(when, revisionIs(uploadKey(hold.head.AcceptTs), hold.upload))
@@ -148,10 +147,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		ops = append(ops, putOp(partKey(a.name, part), stored))
 		updates = append(updates, update{name: a.name, part: part, progress: stored})
 	}
-	resp, err := c.commitCrossing(ctx, a.crossing, when, ops...)
-	if errors.Is(err, errCrossed) {
-		c.abandon(ctx, a)
-	}
+	resp, err := c.commit(ctx, when, ops...)
 	if err != nil || !resp.Succeeded {
 		return nil, err
 	}
@@ -164,7 +160,29 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	if previous != nil {
 		c.tryRelease(ctx, previous.head.AcceptTs)
 	}
+	if a.head.ImportTs != acceptTS { // An import settles all its names together.
+		_ = c.settle(ctx, a.name) // Or else whoever is to serve it does.
+	}
 	return c.cachedAs(sub), nil
+}
+
+func (c *Catalog) stamp(ctx context.Context, a *acceptance, previous *Subscription) error {
+	head, from := a.head, a.head.StartTs
+	if a.positions != nil {
+		from = a.positions.Slowest().TS
+	}
+	if a.place != "" {
+		head.SinkPlace, head.LedgerRevision = a.place, a.ledgerRevision
+	}
+	if a.isAuthorized {
+		head.Stamp, head.ReplayFromTs = head.AcceptTs, from
+		return nil
+	}
+	keepsPositions := head.Generation == previous.Generation && a.shape.editions.division == previous.Division
+	if keepsPositions || !slices.ContainsFunc(a.replaces, func(p PartProgress) bool { return p.TS > from }) {
+		from = 0
+	}
+	return c.restamp(ctx, head, previous, from)
 }
 
 // abandon undoes stage. What it cannot undo is swept.

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"context"
+	"slices"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"google.golang.org/protobuf/proto"
 )
 
 // Ack durably makes a token's position its part's, unless the same session has acknowledged a later one.
@@ -44,7 +46,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 		next.receipt = e.receiptAfter(reader.Part, reader.Session, token)
 		done := fresh
 		if moved || next.receipt != e.progress[reader.Part].receipt {
-			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), next, next.TS > e.progress[reader.Part].TS); err != nil {
+			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), e.progress[reader.Part], next); err != nil {
 				return err
 			}
 		}
@@ -58,7 +60,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 }
 
 // storeProgress reports false if sub or the part's position has changed meanwhile.
-func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, next PartProgress, rose bool) (bool, error) {
+func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, last, next PartProgress) (bool, error) {
 	now, err := c.Now(ctx)
 	if err != nil {
 		return false, err
@@ -66,10 +68,27 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	if next.TS > now {
 		return false, inFuture(next.TS, now)
 	}
-	if rose {
+	if next.TS > last.TS {
 		next.advanceTS = now
 	}
-	return c.groupCommit(ctx, progressWrite(sub, part, next))
+	write := progressWrite(sub, part, next)
+	// A destination that stores its position may be behind when it was only idle, and resumes from there after an import too.
+	isBehind := next.TS < last.TS && !KeepsPositions(sub.head.Spec.Sink) || next.edition < last.edition
+	owesAgain := next.session != last.session && slices.ContainsFunc(next.Owed.Subtract(last.Owed), sub.Parts[part].Ranges.Overlaps)
+	if !isBehind && !owesAgain {
+		return c.groupCommit(ctx, write)
+	}
+	// The copy has gone back, so earlier exports vouch for more than it has.
+	head := proto.CloneOf(sub.head)
+	if err := c.restamp(ctx, head, sub, next.TS); err != nil {
+		return false, err
+	}
+	if sub, err = c.swapHead(ctx, sub, head, write.when, putOp(write.key, write.update.progress)); sub == nil {
+		return false, err
+	}
+	write.update.revision = sub.revision
+	c.apply(write.update)
+	return true, c.settle(ctx, sub.Name)
 }
 
 // CheckPast refuses a timestamp that the store has not reached.

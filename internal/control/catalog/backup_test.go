@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -20,8 +18,7 @@ import (
 
 // withNewEtcd returns a second cluster on w's store.
 func (w *world) withNewEtcd() *world {
-	other := &world{t: w.t, ctx: w.ctx, fake: w.fake}
-	other.Catalog = other.openOn(catalogtest.Etcd(w.t))
+	other := w.start(catalogtest.Etcd(w.t), Config{})
 	catalogtest.Background(w.t, other.Run)
 	return other
 }
@@ -74,19 +71,23 @@ func TestAnImportWhoseHoldWasSweptPublishesNothing(t *testing.T) {
 	}
 }
 
-func TestTheOldClustersHoldGoesOnlyOnTheOperatorsWord(t *testing.T) {
+func TestTheHoldOfAClusterThatHasNamesLeftGoesOnlyOnTheOperatorsWord(t *testing.T) {
 	old := newWorld(t)
 	start := old.consume("orders").StartTS
 	old.lead(newUpkeep(old.Catalog), 0)
 	export := must(old.Export(old.ctx))
 
+	old.consume("stays")
 	w := old.withNewEtcd()
 	k := newUpkeep(w.Catalog)
 	must(w.Import(w.ctx, export, noCensus))
 	acked := w.fake.Advance(time.Minute)
 	check(t, w.Ack(w.ctx, "orders", token(must(w.TakeOver(w.ctx, "orders", 0, nil)), 0, acked)))
+	w.beat()
 	w.leadInformed(k, 10*time.Second)
-	w.wantHeld(start, acked) // The old cluster is still running.
+	stays := old.Cached("stays")
+	old.tryRelease(w.ctx, stays.Epoch) // as its keeper would
+	w.wantHeld(start, acked)
 
 	export.OldClusterGone = new(true)
 	must(w.Import(w.ctx, export, noCensus))
@@ -108,7 +109,6 @@ func TestAPlainImportEndsTheHoldOfAClusterThatIsGone(t *testing.T) {
 	running.Go(func() { _ = old.Run(ctx) })
 	old.leadInformed(newUpkeep(old.Catalog), 0)
 	export := must(old.Export(old.ctx))
-	old.awaitTestimony()
 	stop()
 	running.Wait()
 	must(old.etcd.Delete(old.ctx, rootPrefix, clientv3.WithPrefix()))
@@ -116,12 +116,11 @@ func TestAPlainImportEndsTheHoldOfAClusterThatIsGone(t *testing.T) {
 	w := old.withNewEtcd()
 	must(w.Import(w.ctx, export, noCensus))
 	check(t, w.Ack(w.ctx, "orders", token(must(w.TakeOver(w.ctx, "orders", 0, nil)), 0, w.fake.Advance(time.Minute))))
+	w.beat()
 	w.leadInformed(newUpkeep(w.Catalog), 10*time.Second)
-	var wrong error
 	if slices.Contains(w.fake.Held(), start) {
-		wrong = errors.New("the old cluster's hold stands")
+		t.Error("the old cluster's hold stands")
 	}
-	testtool.KnownIssue(t, "lost-etcd-leaves-hold", wrong)
 }
 
 func TestAHoldThatWasRenamedAfterTheExportGoesToo(t *testing.T) {
@@ -130,7 +129,7 @@ func TestAHoldThatWasRenamedAfterTheExportGoesToo(t *testing.T) {
 	old.lead(newUpkeep(old.Catalog), 0)
 	export := must(old.Export(old.ctx))
 	old.lead(newUpkeep(old.Catalog), time.Second) // as after a restart
-	old.awaitTestimony()
+	old.beat()
 
 	w := old.withNewEtcd()
 	export.OldClusterGone = new(true)
@@ -200,7 +199,6 @@ func TestADamagedSubscriptionCanBeDeletedAndImported(t *testing.T) {
 		w.create("good", 1, span("a", "b"))
 		w.create("bad", 1, scattered(500)...)
 		export := must(w.Export(w.ctx))
-		export.Current = true
 		must(w.etcd.Do(w.ctx, damage))
 		c := w.deaf()
 		_, err := c.Export(w.ctx)
@@ -209,8 +207,8 @@ func TestADamagedSubscriptionCanBeDeletedAndImported(t *testing.T) {
 		if left := must(c.Export(w.ctx)).Subscriptions; len(left) != 1 {
 			t.Errorf("%d subscriptions are left", len(left))
 		}
-		if sub := must(c.Import(w.ctx, export, noCensus))[0]; !sub.Rolling {
-			t.Error("nobody knows what its copy has, and yet it is not filled again")
+		if sub := must(c.Import(w.ctx, export, noCensus))[0]; sub.Rolling {
+			t.Error("the export has its stamp, and yet it is filled again")
 		}
 	}
 }

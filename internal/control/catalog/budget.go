@@ -85,24 +85,16 @@ func (b *writeBudget) admitPositions(ctx context.Context) error {
 	}
 }
 
-type deleteKey struct{}
+type unbudgetedKey struct{}
 
-// forDelete lets the writes that a delete needs use the room that is left to others, as its own does.
-func forDelete(ctx context.Context) context.Context { return context.WithValue(ctx, deleteKey{}, true) }
-
-func isForDelete(ctx context.Context) bool { return ctx.Value(deleteKey{}) != nil }
-
-// admitShape refuses the chunks of one that etcd has no room for.
-func (b *writeBudget) admitShape(ctx context.Context, size int) error {
-	if isForDelete(ctx) && size <= maxTombstoneBytes {
-		return nil
-	}
-	return b.checkRoom(size)
+// unbudgeted is for a write that must not wait, however full etcd is.
+func unbudgeted(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unbudgetedKey{}, true)
 }
 
 // admitHead waits until a head may be written, unless that would take long.
 func (b *writeBudget) admitHead(ctx context.Context) error {
-	if isForDelete(ctx) {
+	if ctx.Value(unbudgetedKey{}) != nil {
 		return nil
 	}
 	if err := b.checkRoom(0); err != nil {

@@ -1,6 +1,6 @@
 // Package catalog keeps what cannot be recomputed: subscriptions and their
 // acknowledged positions. They live in etcd, every puller caches them, and one
-// puller keeps the GC hold for them all.
+// puller keeps the GC hold for them all. A ledger in PD's etcd says which of a store's catalogs owns each (claim.go).
 //
 // Every write is conditional on the revisions that it was computed from, so a
 // stale cache costs a retry and never a wrong answer. Errors carry gRPC codes.
@@ -47,8 +47,16 @@ type Config struct {
 	// CompactEtcd is set for an etcd other than PD's, which nobody else may be compacting.
 	CompactEtcd bool
 	Store       Store
-	// Witnesses let the loss or the restore of etcd be noticed afterwards.
-	Witnesses []Witness
+	// Ledger is PD's etcd, or nil if Etcd is.
+	Ledger *clientv3.Client
+	// Witness, if set, lets a restore of PD's etcd be noticed afterwards.
+	Witness Witness
+	// Self is the address under which this process is listed as running, or "" if it serves nothing.
+	Self string
+	// LeaseTerm is how long a consumer may go on after it was fenced.
+	LeaseTerm time.Duration
+	// LedgerGrace, if set, shortens the time for which CheckLedger passes without the ledger.
+	LedgerGrace time.Duration
 	// HoldTTL is DefaultHoldTTL if 0.
 	HoldTTL time.Duration
 	// Smallest, if set, returns the puller with the least memory for subscriptions, and how much that is.
@@ -67,20 +75,19 @@ type Catalog struct {
 	logger   *slog.Logger
 	writes   *writeQueue
 	returns  returns
-	lately   latelyServed
 	health   etcdHealth
 	etcdTLS  *tls.Config
 	smallest func() (puller string, room int64)
-	// opened is the catalog as it was when it was opened, and meta is part of that.
-	opened    *catalogv1.Testimony
-	meta      *catalogv1.Meta
-	witnesses []Witness
-	// noneVoidedAt is a revision at which no sink was Voided.
-	noneVoidedAt atomic.Int64
-	// toldThrough is the revision up to which the store has been told of the copies, or 0 until Run has begun that.
-	toldThrough atomic.Int64
-	// pausePatience bounds a pause's wait for that, since it must work without the store.
-	pausePatience time.Duration
+	// meta is as it was when the catalog was opened.
+	meta                   *catalogv1.Meta
+	ledger                 *ledger
+	judged                 judgements
+	witness                Witness
+	self                   string
+	leaseTerm, ledgerGrace time.Duration
+	servesUntil            atomic.Pointer[time.Time]
+	// servedElsewhere is set only while a catalog of an earlier release is first opened.
+	servedElsewhere map[uint64]uint64
 	// compactor is nil unless Config.CompactEtcd is set.
 	compactor *compactor
 
@@ -96,36 +103,39 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 		return nil, fmt.Errorf("the GC hold's lifetime is %s and must be positive", cfg.HoldTTL)
 	}
 	c := &Catalog{
-		cache:     newCache(),
-		etcd:      cfg.Etcd,
-		store:     cfg.Store,
-		holds:     gchold.New(holdStore{cfg.Store}, cmp.Or(cfg.HoldTTL, DefaultHoldTTL)),
-		logger:    cmp.Or(cfg.Logger, slog.Default()),
-		writes:    newWriteQueue(),
-		etcdTLS:   cfg.EtcdTLS,
-		smallest:  cfg.Smallest,
-		witnesses: cfg.Witnesses,
+		cache:    newCache(),
+		etcd:     cfg.Etcd,
+		store:    cfg.Store,
+		holds:    gchold.New(holdStore{cfg.Store}, cmp.Or(cfg.HoldTTL, DefaultHoldTTL)),
+		logger:   cmp.Or(cfg.Logger, slog.Default()),
+		writes:   newWriteQueue(),
+		etcdTLS:  cfg.EtcdTLS,
+		smallest: cfg.Smallest,
+		ledger:   &ledger{etcd: cmp.Or(cfg.Ledger, cfg.Etcd), turn: make(chan struct{}, 1)},
+		judged:   judgements{byName: map[string]judgement{}, wanted: map[string]bool{}},
+		witness:  cfg.Witness,
+		self:     cfg.Self,
 
-		pausePatience: time.Second,
+		leaseTerm:   cfg.LeaseTerm,
+		ledgerGrace: min(cmp.Or(cfg.LedgerGrace, defaultLedgerGrace), defaultLedgerGrace),
 	}
 	c.readable, c.unreadable = context.WithCancelCause(context.Background())
 	if cfg.CompactEtcd {
 		c.compactor = &compactor{etcd: cfg.Etcd, logger: c.logger, keep: keptHistory}
 	}
-	heard, err := c.readTestimonies(ctx)
+	notes := c.readWitness(ctx)
+	err := c.withLedger(ctx, func(*ledger) error { return c.bind(ctx, notes) })
+	if err == nil {
+		err = c.Sync(ctx)
+	}
+	if err == nil {
+		err = c.Heartbeat(ctx)
+	}
 	if err != nil {
+		c.ledger.dropWatch()
 		return nil, err
 	}
-	if c.opened, err = c.claim(ctx, heard); err != nil {
-		return nil, err
-	}
-	c.meta = c.opened.Meta
-	if err := c.Sync(ctx); err != nil {
-		return nil, err
-	}
-	if err := c.mendRestored(ctx); err != nil {
-		return nil, err
-	}
+	c.servedElsewhere = nil
 	return c, nil
 }
 
@@ -139,11 +149,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	group.Go(func() { c.follow(ctx) })
 	group.Go(func() { c.followQuota(ctx) })
 	group.Go(func() { c.probeEtcd(ctx) })
-	group.Go(func() { c.keepWitnessing(ctx) })
-	for _, witness := range c.witnesses {
-		group.Go(func() { c.keepTellingOfCopies(ctx, witness) })
-		group.Go(func() { c.keepTellingOfCeilings(ctx, witness) })
-	}
+	group.Go(func() { c.keepBeating(ctx) })
 	group.Go(func() { c.storeReturns(ctx) })
 	c.commitWrites(ctx)
 	group.Wait()

@@ -29,8 +29,6 @@ type Change struct {
 	// ChangesOnly scans no key for being added or changing parts. Failing that, Snapshot scans them all.
 	// With neither, only Subscription.ChangesOnlyKeys go without a scan.
 	ChangesOnly, Snapshot bool
-	// newEpoch makes it a change even if it asks for nothing.
-	newEpoch bool
 }
 
 // ParseChange checks everything that can be checked without the subscription.
@@ -64,15 +62,15 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	if err != nil {
 		return nil, err
 	}
-	mayBeInCopy := e.sub.shape.editions.everCleared()
-	if len(change.Add) > 0 && e.sub.head.Spec.Sink != "" {
-		if left, err := c.mayHoldLeftRows(ctx, e.sub.SinkIdentity().GetPlace()); err != nil {
-			return nil, err
-		} else if left {
-			mayBeInCopy = keys.Set{keys.Everything}
-		}
+	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS, Edited: true}
+	a := &acceptance{name: change.Name, head: staged, replaces: e.progress}
+	if _, err := c.require(ctx, e.sub, awaitsOwner, blocked); err != nil {
+		return nil, err
 	}
-	shape, edit, err := change.reshape(ctx, e, mayBeInCopy, count)
+	if err := c.askForPlace(ctx, a, e.sub.place(), change.Add.Subtract(e.sub.Ranges), false); err != nil {
+		return nil, err
+	}
+	shape, edit, err := change.reshape(ctx, e, e.sub.shape.editions.everCleared(), count)
 	if err != nil {
 		return e.sub, err
 	}
@@ -81,10 +79,6 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 			return same, err
 		}
 		return c.Change(ctx, change, count)
-	}
-	heirsUnscanned, err := c.leavesHeirsUnscanned(e, change, shape.ranges)
-	if err != nil {
-		return nil, err
 	}
 	if err := c.checkRoom(0, shape.keyBytes-e.sub.shape.keyBytes); err != nil {
 		return nil, err
@@ -96,14 +90,10 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	if err != nil {
 		return nil, err
 	}
-	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS, Edited: true}
-	a := &acceptance{name: change.Name, shape: shape, head: staged, replaces: e.progress}
+	a.shape = shape
 	a.prepare = func(now uint64) error {
 		edit.edition = now
 		kept := e.forgetOldEdits(c.horizonAt(now, safepoint))
-		if change.newEpoch && kept.unacknowledged(e.progress) >= MaxEdits { // It is owed, and nobody is there to be refused.
-			kept = kept.withLastTwoMerged()
-		}
 		kept.changesOnly = shape.editions.changesOnly
 		shape.editions = kept.with(edit)
 		if edit.divided {
@@ -122,7 +112,6 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	}
 	for {
 		a.head = change.head(e, staged, shape, edit)
-		a.head.HeirsUnscanned = heirsUnscanned
 		shape.noteScansIn(a.head, a.positions)
 		if changed, err := c.publish(ctx, a, e.sub); changed != nil || err != nil {
 			return changed, err
@@ -172,7 +161,7 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 		return nil, edit{}, invalid("subscription %q follows none of the keys to scan again", sub.Name)
 	case len(ranges) > MaxRanges:
 		return nil, edit{}, overLimit("ranges", len(ranges), MaxRanges)
-	case len(added)+len(change.Remove.Intersect(old.ranges))+len(rescan)+change.Parts == 0 && !change.newEpoch:
+	case len(added)+len(change.Remove.Intersect(old.ranges))+len(rescan)+change.Parts == 0:
 		return nil, edit{}, nil
 	}
 	division, err := change.divide(ctx, e, ranges, added, count)
@@ -323,9 +312,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 	head := e.sub.reaccept(staged, shape)
 	head.HasStrays, head.SinkReceipts = e.hasStrays(), e.receipts(head.AcceptTs)
 	if edit.divided || !slices.Equal(shape.ranges, e.sub.Ranges) {
-		head.UnseenAfter, head.UnseenBefore = 0, 0 // These keys and parts are the latest word.
-	} else if head.ImportTs == e.sub.Epoch { // A rescan says nothing of them, and hides no later export.
-		head.UnseenAfter, head.UnseenBefore = e.sub.stateEpoch(), e.sub.Epoch
+		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // These keys and parts are the latest word.
 	}
 	head.SkippedRows = new(e.sub.SkippedRows() || len(edit.unscannedAdds) > 0)
 	if len(head.CreatedDigest) == 0 {
@@ -346,7 +333,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 func (s *Subscription) reaccept(staged *catalogv1.Head, shape *shape) *catalogv1.Head {
 	head := proto.CloneOf(s.head)
 	head.AcceptTs, head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.AcceptTs, staged.Shape, staged.ShapeChunks, 0
-	head.EmptyChangeTs, head.OpenedEpoch = 0, s.openedEpoch()
+	head.EmptyChangeTs = 0
 	shape.summarizeIn(head)
 	return head
 }

@@ -271,7 +271,7 @@ func TestAnAddIsRememberedUntilEveryPositionHasPassedIt(t *testing.T) {
 func TestASlowCreateCannotLowerTheEpoch(t *testing.T) {
 	w := newWorld(t)
 	request := spec("orders", 1, span("a", "z"))
-	slow := &acceptance{name: "orders", shape: newShape(request.Ranges, admission.Contiguous(nil), admission.Census{}),
+	slow := &acceptance{name: "orders", isAuthorized: true, shape: newShape(request.Ranges, admission.Contiguous(nil), admission.Census{}),
 		head: &catalogv1.Head{Generation: 1, Spec: request.Options, Sessions: []uint64{0}}}
 	must(w.readTombstone(w.ctx, slow))
 	check(t, w.stage(w.ctx, slow))

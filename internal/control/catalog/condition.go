@@ -46,7 +46,7 @@ func (c *Catalog) noteEmptyChange(ctx context.Context, sub *Subscription) (_ *Su
 	if head.EmptyChangeTs, err = c.Now(ctx); err != nil {
 		return nil, err
 	}
-	return c.swapHead(ctx, sub, head)
+	return c.swapHead(ctx, sub, head, nil)
 }
 
 type revisionKey struct{}

@@ -55,6 +55,7 @@ func TestACopyThatPartsShareLosesTheKeysThatAreNotFollowed(t *testing.T) {
 			export := must(w.Export(w.ctx))
 			w.change(Change{Name: "orders", Add: other})
 			w.settle("orders")
+			w.pd = catalogtest.Etcd(t) // The ledger would know which keys to clear.
 			lost := w.withNewEtcd()
 			catalogtest.WantError(t, must(lost.Import(w.ctx, export, noCensus))[0].CheckCopyIsKnown(), codes.FailedPrecondition, "--copy")
 			check(t, must(lost.SetCopy(w.ctx, "orders", kind)).CheckCopyIsKnown())

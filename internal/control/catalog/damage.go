@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
@@ -25,10 +24,6 @@ func damaged(key string) error {
 	return status.Errorf(codes.DataLoss, "the catalog's record %q in etcd is damaged%s", key, remedy)
 }
 
-// unknownPredecessor is the tombstone of a subscription of which nothing is known. It matches no
-// export, so whatever takes the name next clears its copy and fills it again.
-func unknownPredecessor() *catalogv1.Tombstone { return &catalogv1.Tombstone{Id: math.MaxUint64} }
-
 // deleteDamaged removes the records of a subscription that cannot be read. It reports false if they have changed meanwhile.
 func (c *Catalog) deleteDamaged(ctx context.Context, name string) (bool, error) {
 	found, err := c.getCurrent(ctx, subscriptionPrefix(name), clientv3.WithPrefix())
@@ -38,18 +33,13 @@ func (c *Catalog) deleteDamaged(ctx context.Context, name string) (bool, error) 
 	if err := c.applyRead(ctx, name, found); status.Code(err) != codes.DataLoss && !errors.Is(err, errShapeGone) {
 		return false, err
 	}
-	now, err := c.Now(ctx)
+	tombstone, err := c.tombstoneOp(ctx, name, new(catalogv1.Tombstone))
 	if err != nil {
 		return false, err
 	}
-	tombstone, err := c.tombstoneOp(ctx, name, unknownPredecessor())
-	if err != nil {
-		return false, err
-	}
-	ops := []clientv3.Op{clientv3.OpDelete(subscriptionPrefix(name), clientv3.WithPrefix()), clientv3.OpPut(leftKey("name", name), ""), tombstone}
+	ops := []clientv3.Op{clientv3.OpDelete(subscriptionPrefix(name), clientv3.WithPrefix()), tombstone}
 	first, head := found.Kvs[0], &catalogv1.Head{}
 	if string(first.Key) == headKey(name) && proto.Unmarshal(bytes.TrimPrefix(first.Value, []byte(format2Mark)), head) == nil {
-		ops = append(ops, (&Subscription{head: head}).leftPlaceOps(now)...)
 		ops = append(ops, clientv3.OpDelete(chunksPrefix(head.AcceptTs), clientv3.WithPrefix()), retireHoldOp(head.AcceptTs, head.AcceptTs))
 	}
 	resp, err := c.commit(ctx, conditions(revisionIs(string(first.Key), first.ModRevision)), ops...)

@@ -22,7 +22,7 @@ func TestASinkKnowsOfNoEmptyValuesOnlyIfItHasSeenAll(t *testing.T) {
 		"a replay":            func() { must(w.Seek(w.ctx, sub, sub.StartTS, false, none)) },
 		"a time with no sink": func() { must(w.SetSink(w.ctx, must(w.SetSink(w.ctx, sub, "")), hook)) },
 	} {
-		must(w.SetSink(w.ctx, must(w.MoveSink(w.ctx, sub, hook, true, true, none)), hook))
+		must(w.SetSink(w.ctx, must(w.MoveSink(w.ctx, sub, hook, "", true, true, none)), hook))
 		expect("a snapshot", true)
 		step()
 		expect(name, false)

@@ -42,6 +42,10 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 	if more {
 		export.NextAfter = &page[len(page)-1].Name
 	}
+	// A backup that is older than this export must be behind the heartbeat, or it could undo acknowledgements under the same stamps.
+	ctx, cancel := context.WithTimeout(ctx, lookInterval)
+	defer cancel()
+	_, _ = c.look(ctx, true) // An export must work without the store.
 	return export, nil
 }
 
@@ -62,7 +66,7 @@ func (c *cache) Page(after *string) (page []*Subscription, more bool) {
 }
 
 // importClusterState restores what an export has beside its subscriptions.
-func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Export, restoredSome bool) error {
+func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Export) error {
 	if export.ScanCap != nil {
 		settings := &catalogv1.Settings{ScanCap: *export.ScanCap}
 		resp, err := c.commit(ctx, conditions(revisionIs(settingsKey, 0)), putOp(settingsKey, settings))
@@ -73,24 +77,14 @@ func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Exp
 			c.apply(update{revision: resp.Header.Revision, settings: settings})
 		}
 	}
-	var holds []uint64
-	// Only the operator knows. A cluster that is stopped looks like one that is gone, and still needs its history.
-	if export.GetOldClusterGone() {
-		holds = export.Holds
-	}
-	if export.GetOldClusterGone() && export.CatalogId != 0 {
-		heard, err := c.readTestimonies(ctx)
-		if err != nil {
-			return err
-		}
-		holds = slices.Concat(holds, heard.holdsOf(&catalogv1.Meta{CatalogId: export.CatalogId}))
-	}
-	// The hold of a restore has waited for this export. If that comes in several requests, each but the last names a next one.
-	if export.GetOldClusterGone() || restoredSome && export.NextAfter == nil {
-		holds = slices.Concat(holds, holdsOfRestores(c.meta))
-	}
-	if len(holds) == 0 {
+	if !export.GetOldClusterGone() { // Its holds then go once it has no name left.
 		return nil
 	}
-	return c.handToKeeper(ctx, holds)
+	return c.withLedger(ctx, func(l *ledger) error {
+		holds := slices.Concat(export.Holds, holdsOfRestores(c.meta))
+		for _, id := range append(slices.Clone(c.meta.FormerIds), export.CatalogId) {
+			holds = append(holds, l.catalog(id).GetHolds()...)
+		}
+		return c.handToKeeper(ctx, holds)
+	})
 }

@@ -31,7 +31,7 @@ func (c *Catalog) updateFailure(ctx context.Context, name string) error {
 				unmoved = conditions(revisionIs(partKey(name, part), progress.revision))
 			}
 		}
-		next, err := c.swapHead(ctx, e.sub, head, unmoved...)
+		next, err := c.swapHead(ctx, e.sub, head, unmoved)
 		if next != nil && next.Failure != "" {
 			c.logger.Warn("a subscription has failed", "subscription", name, "reason", next.Failure)
 		}

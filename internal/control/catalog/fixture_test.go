@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -37,12 +38,14 @@ type world struct {
 	t    testing.TB
 	ctx  context.Context
 	fake *catalogtest.Store
+	// pd has the ledger.
+	pd *clientv3.Client
 }
 
 func newWorld(t testing.TB) *world { return newWorldOn(t, catalogtest.Etcd(t)) }
 
 func newWorldOn(t testing.TB, etcd *clientv3.Client) *world {
-	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore()}
+	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
 	w.Catalog = w.openOn(etcd)
 	catalogtest.Background(t, w.Run)
 	return w
@@ -50,13 +53,17 @@ func newWorldOn(t testing.TB, etcd *clientv3.Client) *world {
 
 // newStillWorld is a world whose catalog does not run, and so outlasts an upgrade.
 func newStillWorld(t testing.TB) *world {
-	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore()}
+	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
 	w.Catalog = w.openOn(catalogtest.Etcd(t))
 	return w
 }
 
-func (w *world) openOn(etcd *clientv3.Client) *Catalog {
-	return must(Open(w.ctx, Config{Etcd: etcd, Store: w.fake, Witnesses: []Witness{w.fake}, Logger: slog.New(slog.DiscardHandler)}))
+func (w *world) openOn(etcd *clientv3.Client) *Catalog { return w.start(etcd, Config{}).Catalog }
+
+// start opens a puller's catalog on w's store. It does not run.
+func (w *world) start(etcd *clientv3.Client, config Config) *world {
+	config.Etcd, config.Store, config.Ledger, config.Logger = etcd, w.fake, cmp.Or(config.Ledger, w.pd), slog.New(slog.DiscardHandler)
+	return &world{must(Open(w.ctx, config)), w.t, w.ctx, w.fake, w.pd}
 }
 
 // deaf opens another puller's catalog, whose watch never delivers.

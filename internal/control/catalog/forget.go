@@ -81,13 +81,6 @@ func (e editions) atMost(count int) editions {
 	return e
 }
 
-// withLastTwoMerged makes room for an edit. Unlike atMost, it has no acknowledged one repeated.
-func (e editions) withLastTwoMerged() editions {
-	last := len(e.edits) - 1
-	e.edits = append(slices.Clone(e.edits[:last-1]), e.edits[last-1].mergedWith(e.edits[last]))
-	return e
-}
-
 // unacknowledged returns how many edits count against the limit.
 func (e editions) unacknowledged(positions Progress) int {
 	if len(e.edits) > 0 && e.edits[0].edition <= positions.oldestEdition() {

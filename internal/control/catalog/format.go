@@ -21,6 +21,7 @@ import (
 // The keys in etcd, with their messages from fairfeed.catalog.v1:
 //
 //	meta                                Meta
+//	beat                                in decimal, the time of the last heartbeat
 //	live/settings                       Settings
 //	live/hold                           Hold
 //	live/latest-head                    empty; written with every Head
@@ -30,7 +31,7 @@ import (
 //	uploads/ACCEPT_TS                   this GC hold and these chunks have no Head yet
 //	retired/RETIRE_TS/ACCEPT_TS         this GC hold is to be released once more
 //	tombstones/NAME                     Tombstone
-//	left/HASH                           empty; a subscription has left a copy under such a name, or at such a place
+//	left/HASH                           empty; release 9638e84 has deleted a subscription of such a name
 //	markers/ID-HASH/N                   in decimal, the highest number that a file sink's part may have used at that place
 //
 // Pullers watch live/ and meta. A head sorts before its parts, and is written before them.
@@ -42,6 +43,7 @@ const (
 
 	rootPrefix          = "/fairfeed/catalog/"
 	metaKey             = rootPrefix + "meta"
+	beatKey             = rootPrefix + "beat"
 	livePrefix          = rootPrefix + "live/"
 	settingsKey         = livePrefix + "settings"
 	holdKey             = livePrefix + "hold"

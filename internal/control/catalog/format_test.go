@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"encoding/json"
 	"maps"
 	"math"
@@ -22,12 +23,25 @@ import (
 
 const goldenFile = "testdata/format-1.json"
 
+// goldenClock gives the ledger another clock, since the golden records have this one's first timestamps.
+type goldenClock struct {
+	*catalogtest.Store
+	ledgers *catalogtest.Store
+	w       *world
+}
+
+func (c goldenClock) Now(ctx context.Context) (uint64, error) {
+	if c.w.Catalog == nil || len(c.w.ledger.turn) > 0 {
+		return c.ledgers.Now(ctx)
+	}
+	return c.Store.Now(ctx)
+}
+
 // A catalog that format 1 stored must read as the same one written today.
 func TestStoredFormat(t *testing.T) {
-	named := newStillWorld(t).etcd // by another clock, since the golden records have this one's first timestamps
-	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore()}
-	w.Catalog = must(Open(w.ctx, Config{Etcd: named, Store: w.fake})) // with no witness, whose notes would take some of them
-	catalogtest.Background(t, w.Run)
+	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
+	w.Catalog = must(Open(w.ctx, Config{Etcd: catalogtest.Etcd(t), Store: goldenClock{w.fake, catalogtest.NewStore(), w}}))
+	catalogtest.Background(t, func(ctx context.Context) error { w.commitWrites(ctx); return nil })
 	census := admission.Census{Shards: 2, ByNode: map[uint64]uint64{1: 1, 2: 1}, Marks: []admission.Mark{{Key: "a"}, {Key: "m", Before: 1}}}
 	request := spec("orders", 2, span("a", "c"), span("m", keys.Infinity))
 	request.Options.PreviousValues = true
@@ -49,7 +63,7 @@ func TestStoredFormat(t *testing.T) {
 	for _, kv := range must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix())).Kvs {
 		written = append(written, string(kv.Key))
 	}
-	addedSince := []string{latestHeadKey, partKey("wide", 0)}
+	addedSince := []string{beatKey, latestHeadKey, partKey("wide", 0)}
 	if want := slices.Sorted(slices.Values(slices.AppendSeq(addedSince, maps.Keys(golden)))); !slices.Equal(written, want) {
 		t.Errorf("the keys are %q, want %q", written, want)
 	}

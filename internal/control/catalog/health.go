@@ -25,6 +25,8 @@ type etcdHealth struct {
 	emptied atomic.Bool
 	// alarmed says that etcd refuses writes until somebody disarms an alarm, even if its cause is gone.
 	alarmed atomic.Bool
+	// ledgerSilent says that the last look at the ledger failed.
+	ledgerSilent atomic.Bool
 }
 
 // probeEtcd reads from etcd until ctx ends. The watch would not do: it is as quiet while etcd hangs as while nothing changes.
@@ -52,6 +54,8 @@ func (c *Catalog) EtcdError() string {
 		return "etcd does not answer"
 	case c.health.emptied.Load():
 		return "etcd has lost the subscriptions: restore it, or restart the pullers and import an export"
+	case c.health.ledgerSilent.Load() && c.CheckLedger() != nil:
+		return ledgerName + " does not answer"
 	case c.budget.checkRoom(0) != nil:
 		return "etcd is nearly full"
 	case c.health.alarmed.Load():

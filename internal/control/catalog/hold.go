@@ -36,7 +36,7 @@ func (c *Catalog) LongestHold() time.Duration { return c.holds.Longest(holdLedge
 // placeHold places an acceptance's provisional hold, and checks that it came in time: the store does not say so itself.
 func (c *Catalog) placeHold(ctx context.Context, a *acceptance, ts uint64) error {
 	oldest, err := c.markAndHold(ctx, a, ts)
-	if err == nil && ts < oldest {
+	if err == nil && ts < oldest && !a.head.Lost {
 		return status.Error(codes.OutOfRange, c.whyNotHeld(ctx, ts, oldest))
 	}
 	return err

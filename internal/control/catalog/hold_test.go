@@ -299,7 +299,7 @@ func TestInterruptedCreateIsSweptAndCannotFinish(t *testing.T) {
 	w := newWorld(t)
 	request := spec("orders", 1, scattered(500)...)
 	a := &acceptance{
-		name: "orders", shape: newShape(request.Ranges, admission.Contiguous(nil), admission.Census{}),
+		name: "orders", isAuthorized: true, shape: newShape(request.Ranges, admission.Contiguous(nil), admission.Census{}),
 		head: &catalogv1.Head{Spec: request.Options, Sessions: []uint64{0}},
 	}
 	check(t, w.stage(w.ctx, a))
@@ -312,8 +312,8 @@ func TestInterruptedCreateIsSweptAndCannotFinish(t *testing.T) {
 	w.wantHeld()
 	_, err := w.publishNew(w.ctx, a, func() (*Subscription, error) { return w.Find(w.ctx, request) })
 	wantError(t, err, codes.Unavailable, "try again")
-	if records := w.count(rootPrefix); records != 2 {
-		t.Errorf("etcd has %d records, want the meta and the hold's alone", records)
+	if records := w.count(rootPrefix); records != 3 {
+		t.Errorf("etcd has %d records, want the meta, the beat and the hold's alone", records)
 	}
 }
 

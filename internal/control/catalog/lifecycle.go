@@ -3,9 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -65,14 +63,9 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 	if err := cmp.Or(c.checkRoom(1, a.shape.keyBytes), c.checkWeight(shapes{a.shape}, nil)); err != nil {
 		return nil, err
 	}
-	predecessor, err := c.readPredecessor(ctx, a, spec.SinkPlace)
-	if err != nil {
+	a.head.SinkPlace = spec.SinkPlace
+	if err := c.succeed(ctx, a, spec); err != nil {
 		return nil, err
-	}
-	a.prepare = func(now uint64) error {
-		a.inherit(predecessor, now)
-		a.shape.summarizeIn(a.head)
-		return nil
 	}
 	if err := c.stage(ctx, a); err != nil {
 		return nil, err
@@ -119,24 +112,18 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			wait.Sleep(ctx, watchPoll)
 			continue
 		}
-		x, err := c.handOver(forDelete(ctx), e)
+		tombstone, err := c.tombstoneOp(ctx, name, tombstoneOf(e))
 		if err != nil {
 			return err
 		}
-		last := c.tombstoneOf(e)
-		last.SinkKeptCopy = sub.head.Spec.Sink != "" && !c.Voided(name, sub.Epoch)
-		tombstone, err := c.tombstoneOp(ctx, name, last)
+		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), sub.revision)), append(retireOps(sub, 0, now), clientv3.OpDelete(headKey(name)), tombstone)...)
 		if err != nil {
-			return err
-		}
-		ops := slices.Concat(retireOps(sub, 0, now), sub.leftCopyOps(now), []clientv3.Op{clientv3.OpDelete(headKey(name)), tombstone})
-		resp, err := c.commitCrossing(ctx, x, conditions(revisionIs(headKey(name), sub.revision)), ops...)
-		if err != nil && !errors.Is(err, errCrossed) {
 			return err
 		}
 		if resp.Succeeded {
 			c.apply(update{revision: resp.Header.Revision, name: name, absent: true})
 			c.tryRelease(ctx, sub.head.AcceptTs)
+			_ = c.settle(ctx, name) // Or else the next heartbeat releases the claim.
 			return nil
 		}
 	}
@@ -152,59 +139,42 @@ func (e *OtherSessionError) Error() string {
 // TakeOver fences a part's consumer, which must be session unless that is nil. The
 // result holds the caller's own new session, even if yet another has taken over since.
 func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
-	unasked, err := c.mendBeforeTakeover(ctx, name, part)
-	if err != nil {
-		return nil, err
-	}
-	takeOver := c.takeoverEdit(part, func(sub *Subscription) error {
+	return c.takeOver(ctx, name, part, func(sub *Subscription) error {
 		if session != nil && *session != sub.Parts[part].Session {
 			return &OtherSessionError{Current: sub.Parts[part].Session}
 		}
 		return sub.admitConsumer()
 	})
-	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
-		if unasked {
-			head.UnaskedReadTs = new(entry{sub: sub, progress: c.Progress(sub)}.readByArrival(part))
-		}
-		return takeOver(sub, head)
-	})
 }
 
 func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
-	return c.modify(ctx, name, c.takeoverEdit(part, check))
-}
-
-func (c *Catalog) takeoverEdit(part uint32, check func(*Subscription) error) func(*Subscription, *catalogv1.Head) error {
-	return func(sub *Subscription, head *catalogv1.Head) error {
+	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		if err := sub.checkPart(part); err != nil {
 			return err
 		}
-		if err := check(sub); err != nil {
+		if err := cmp.Or(c.checkServed(ctx, sub), check(sub)); err != nil {
 			return err
 		}
 		head.Sessions[part] = nextSession(head.Sessions[part], sub.ID)
 		head.OpenUnixMs = cmp.Or(head.OpenUnixMs, time.Now().UnixMilli())
 		return c.admitTakeover(sub)
-	}
+	})
 }
 
 // Update sets whichever of paused and scanRowsPerSecond are not nil.
 func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRowsPerSecond *uint64) (*Subscription, error) {
-	if paused != nil && !*paused {
-		if err := c.mendBeforeResume(ctx, name); err != nil {
-			return nil, err
-		}
-	}
-	resumed := false
-	sub, err := c.modify(ctx, name, func(_ *Subscription, head *catalogv1.Head) (err error) {
-		if paused != nil {
-			resumed = head.Paused && !*paused
-			head.Paused = *paused
-		}
-		if resumed {
-			if head.ResumedTs, err = c.Now(ctx); err != nil {
+	var resumedTS uint64
+	sub, err := c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) (err error) {
+		if resumedTS = 0; paused != nil && !*paused {
+			if _, err = c.require(ctx, sub, awaitsOwner, needsEpoch); err == nil && head.Paused {
+				resumedTS, err = c.Now(ctx)
+			}
+			if err != nil {
 				return err
 			}
+		}
+		if paused != nil {
+			head.Paused = *paused
 		}
 		if scanRowsPerSecond != nil {
 			head.ScanRowsPerSecond = *scanRowsPerSecond
@@ -212,12 +182,9 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 		noteUpdate(head) // One that changes nothing must still void those that it has overtaken.
 		return nil
 	})
-	if err == nil && paused != nil && *paused {
-		c.awaitTold(ctx, sub.revision)
-	}
-	if err == nil && resumed {
+	if err == nil && resumedTS != 0 {
 		for part := range sub.Parts {
-			c.NoteReturn(sub, uint32(part), sub.head.ResumedTs)
+			c.NoteReturn(sub, uint32(part), resumedTS)
 		}
 	}
 	return sub, err
@@ -230,10 +197,6 @@ func noteUpdate(head *catalogv1.Head) {
 
 // modify applies edit to a copy of name's current head, and stores it if it differs.
 func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
-	return c.modifyCrossing(ctx, name, crossing{}, edit)
-}
-
-func (c *Catalog) modifyCrossing(ctx context.Context, name string, x crossing, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
 	for {
 		sub, err := c.Refresh(ctx, name)
 		if err != nil {
@@ -246,18 +209,14 @@ func (c *Catalog) modifyCrossing(ctx context.Context, name string, x crossing, e
 		if proto.Equal(head, sub.head) {
 			return sub, nil
 		}
-		if next, err := c.swapHeadCrossing(ctx, sub, head, x); next != nil || err != nil {
+		if next, err := c.swapHead(ctx, sub, head, nil); next != nil || err != nil {
 			return next, err
 		}
 	}
 }
 
-// swapHead replaces sub's head. It returns nil if sub is outdated or a further condition fails.
-func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalogv1.Head, also ...clientv3.Cmp) (*Subscription, error) {
-	return c.swapHeadCrossing(ctx, sub, head, crossing{}, also...)
-}
-
-func (c *Catalog) swapHeadCrossing(ctx context.Context, sub *Subscription, head *catalogv1.Head, x crossing, also ...clientv3.Cmp) (*Subscription, error) {
+// swapHead replaces sub's head, and runs ops. It returns nil if sub is outdated or a further condition fails.
+func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalogv1.Head, also []clientv3.Cmp, ops ...clientv3.Op) (*Subscription, error) {
 	if err := checkRevision(ctx, sub); err != nil {
 		return nil, err
 	}
@@ -265,7 +224,7 @@ func (c *Catalog) swapHeadCrossing(ctx context.Context, sub *Subscription, head 
 		return nil, err
 	}
 	key := headKey(sub.Name)
-	resp, err := c.commitCrossing(ctx, x, append(also, revisionIs(key, sub.revision)), putHeadOps(sub.Name, head)...)
+	resp, err := c.commit(ctx, append(also, revisionIs(key, sub.revision)), append(putHeadOps(sub.Name, head), ops...)...)
 	if err != nil || !resp.Succeeded {
 		return nil, err
 	}
@@ -289,10 +248,14 @@ func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint6
 			return nil
 		}
 		_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
-			if affected(current) {
-				head.Lost, head.Failure = true, strings.ToValidUTF8(reason, "?")+"; seek with a snapshot to go on"
+			if !affected(current) {
+				return nil
 			}
-			return nil
+			head.Lost, head.Failure = true, strings.ToValidUTF8(reason, "?")+"; seek with a snapshot to go on"
+			if c.judgementOf(current).verdict >= needsEpoch {
+				return nil
+			}
+			return c.restamp(ctx, head, current, 0)
 		})
 		if status.Code(err) == codes.NotFound {
 			return nil

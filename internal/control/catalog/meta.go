@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -11,48 +12,95 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 )
 
-// claim binds a new catalog to the store, or checks an existing one, marks it as of the current format and notes
-// a restore or a predecessor. It returns the catalog as it then is.
-func (c *Catalog) claim(ctx context.Context, heard testimonies) (*catalogv1.Testimony, error) {
-	for {
-		found, err := c.sight(ctx)
-		if err != nil {
-			return nil, err
-		}
-		relevant, err := c.withoutStrangers(ctx, found, heard)
-		if err != nil {
-			return nil, err
-		}
-		next, err := c.withRestore(ctx, found, relevant)
-		if err != nil {
-			return nil, err
-		}
-		if next.CatalogId == 0 {
-			if next.CatalogId, err = c.Now(ctx); err != nil {
-				return nil, err
-			}
-			if next.Adopted = found.Meta != nil; next.Adopted {
-				if err := c.noteEldest(ctx, next); err != nil {
-					return nil, err
-				}
-			}
-		}
-		next.FormatVersion, next.HasPredecessor = formatVersion, next.HasPredecessor || heard.tellOfCatalogBesides(next.CatalogId)
-		if proto.Equal(next, found.Meta) {
-			return found.Testimony, nil
-		}
-		resp, err := c.commit(ctx, conditions(revisionIs(metaKey, found.metaRevision)), putOp(metaKey, next))
-		if err == nil && resp.Succeeded {
-			found.Meta = next
-			return found.Testimony, nil
-		}
-		if next.RestoredTs != found.Meta.GetRestoredTs() {
-			c.tryRelease(ctx, next.RestoredTs) // Each try places a hold of its own.
-		}
-		if err != nil {
-			return nil, err
+// sighting is the catalog as of one revision of etcd. Its meta is nil if there is no catalog.
+type sighting struct {
+	meta *catalogv1.Meta
+	hold *catalogv1.Hold
+	beat string
+
+	metaRevision, headRevision, holdRevision, beatRevision int64
+}
+
+func (c *Catalog) sight(ctx context.Context) (sighting, error) {
+	resp, err := c.commit(ctx, nil, clientv3.OpGet(metaKey), clientv3.OpGet(latestHeadKey), clientv3.OpGet(holdKey), clientv3.OpGet(beatKey))
+	if err != nil {
+		return sighting{}, err
+	}
+	meta, hold, beat := firstKV(resp, 0), firstKV(resp, 2), firstKV(resp, 3)
+	found := sighting{nil, decodeHold(hold.Value), string(beat.Value), meta.ModRevision, firstKV(resp, 1).ModRevision, hold.ModRevision, beat.ModRevision}
+	if meta.ModRevision != 0 {
+		if found.meta, err = c.parseMeta(meta.Value); c.meta != nil {
+			err = c.recheckMeta(meta.Value)
 		}
 	}
+	return found, err
+}
+
+// isBehind needs a mirror that was read before the catalog.
+func (found sighting) isBehind(l *ledger) bool {
+	beat := l.catalog(found.meta.GetCatalogId()).GetStamp()
+	return beat != 0 && found.beat < sortable(beat)
+}
+
+func (c *Catalog) sightUnrestored(ctx context.Context) (sighting, error) {
+	found, err := c.sight(ctx)
+	switch {
+	case err != nil:
+	case found.meta == nil:
+		err = status.Error(codes.Unavailable, restoredMessage)
+	case found.isBehind(c.ledger) || c.ledger.pulse.heads > found.headRevision:
+		err = c.stopForRestore()
+	}
+	return found, err
+}
+
+// stopForRestore ends Run. The cache is ahead of etcd, so none of its conditional writes could succeed again.
+func (c *Catalog) stopForRestore() error {
+	c.unreadable(status.Error(codes.FailedPrecondition, restoredMessage))
+	return status.Error(codes.Unavailable, restoredMessage)
+}
+
+// bind makes a catalog for the store, or checks the one that there is. One that was restored becomes another, with an id of its own.
+func (c *Catalog) bind(ctx context.Context, notes earlierNotes) error {
+	found, err := c.sight(ctx)
+	if err == nil && found.beat == "" {
+		notes, err = c.readEarlierNotes(ctx, notes)
+	}
+	for err == nil && c.meta == nil {
+		if found, err = c.sight(ctx); err == nil {
+			c.meta, err = c.renewMeta(ctx, found, found.isBehind(c.ledger) || found.beat == "" && notes.areAheadOf(found))
+		}
+	}
+	if err == nil && found.beat == "" {
+		err = c.adoptNotes(ctx, notes)
+	}
+	return err
+}
+
+// renewMeta returns nil if another puller was first.
+func (c *Catalog) renewMeta(ctx context.Context, found sighting, isRestored bool) (_ *catalogv1.Meta, err error) {
+	next := proto.CloneOf(cmp.Or(found.meta, &catalogv1.Meta{ClusterId: c.store.ClusterID()}))
+	next.FormatVersion, next.CatalogId = formatVersion, cmp.Or(next.CatalogId, c.ledger.now)
+	var ops []clientv3.Op
+	if isRestored {
+		c.logger.Warn("etcd was restored from a backup; the subscriptions that have changed since are held")
+		next.FormerIds, next.HoldsBeforeRestore = append(next.FormerIds, next.CatalogId), append(termsOf(found.hold), holdsOfRestores(next)...)
+		if next.RestoredTs, err = c.holdAllHistory(ctx); err != nil {
+			return nil, err
+		}
+		next.CatalogId = next.RestoredTs
+		ops = append(ops, putOp(holdKey, &catalogv1.Hold{Sole: found.hold.Sole})) // The backup's hold may be the original's still.
+	} else if proto.Equal(next, found.meta) {
+		return next, nil
+	}
+	resp, err := c.commit(ctx, conditions(revisionIs(metaKey, found.metaRevision)), append(ops, putOp(metaKey, next))...)
+	if err == nil && resp.Succeeded {
+		return next, nil
+	}
+	if err == nil && isRestored {
+		c.tryRelease(ctx, next.RestoredTs) // Each try places a hold of its own.
+	}
+	return nil, err
 }
 
 // parseMeta fails unless this puller may use the catalog.
@@ -76,7 +124,7 @@ func (c *Catalog) parseMeta(value []byte) (*catalogv1.Meta, error) {
 func (c *Catalog) recheckMeta(value []byte) error {
 	meta, err := c.parseMeta(value)
 	if err == nil && (meta.RestoredTs != c.meta.RestoredTs || meta.CatalogId != c.meta.CatalogId) {
-		err = status.Error(codes.FailedPrecondition, "etcd was restored from a backup, or replaced: restart the pullers")
+		err = status.Error(codes.FailedPrecondition, restoredMessage)
 	}
 	if err == nil {
 		return nil

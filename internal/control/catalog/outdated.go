@@ -1,106 +1,151 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // An export is outdated if its subscription was changed or sought afterwards. Its positions then vouch for rows that a copy
-// may since have been told to clear. So an import refills every copy, unless the tombstone
-// shows that the export is current or, lacking one, the operator says so.
+// may since have been told to clear. So an import refills every copy, unless the ledger shows that the export is current.
 
 // fillsASink reports whether a sink keeps a whole copy of the subscription's rows.
 func fillsASink(head *catalogv1.Head) bool { return head.Spec.Sink != "" && wantsRows(head) }
 
-// isOutdated reports whether the copy may have been told things that the export does not know of.
-func (in *imported) isOutdated() bool {
-	last := in.deleted
-	if last.Id == 0 {
-		return wantsRows(in.head) && !in.saidCurrent
+// authorize lets a new head take its name's claim, and returns that. Unless force is set, another
+// catalog's is refused while that is running, and for good if it is of another subscription.
+func (c *Catalog) authorize(a *acceptance, force bool) (*catalogv1.Claim, error) {
+	claim := c.ledger.get(namesDir + a.name)
+	a.head.PriorStamp, a.head.RollbackTs, a.isAuthorized = claim.GetStamp(), c.ledger.rollbackTS(), true
+	const remedy = "--claim to take it from there, where it is then held"
+	switch puller := c.ledger.running(everyRevision, claim.GetCatalogId()); {
+	case force || !claim.isLive() || claim.CatalogId == c.ID():
+	case puller != "":
+		return nil, status.Errorf(codes.FailedPrecondition, "the name %q belongs to another cluster of this store, whose puller %s runs or did within the last %s; give %s", a.name, puller, listedFor, remedy)
+	case claim.SubscriptionId != a.head.Id && !c.speaksFor(claim.CatalogId):
+		return nil, status.Errorf(codes.FailedPrecondition, "the name %q belongs to another cluster of this store, which is stopped or has lost its etcd; choose another name, import its export, or give %s", a.name, remedy)
 	}
-	return in.replaces != nil || in.replayIsLost || last.Id != in.head.Id || last.Generation != in.head.Generation ||
-		last.Edition != in.shape.editions.current() || last.Lost && !in.head.Lost
+	return claim.Claim, nil
 }
 
-// doubtIfPlaceWasUsed keeps a tombstone from vouching for a topic or a receiver in which another sink may since have cleared those keys.
-func (c *Catalog) doubtIfPlaceWasUsed(ctx context.Context, in *imported) error {
-	place, uri := in.deleted.SinkPlace, in.head.Spec.Sink
-	if KeepsPositions(uri) {
-		return nil
+// everFollowed covers the keys of which a claim's copy may have rows.
+func (l *ledger) everFollowed(claim *catalogv1.Claim) keys.Set {
+	if claim == nil || claim.RollbackTs != l.rollbackTS() {
+		return keys.Set{keys.Everything}
 	}
-	if uri != "" && !in.deleted.SinkKeptCopy { // Then that may have happened before the delete too.
-		doubt(in.deleted)
-		return nil
+	return keys.SetFromProto(claim.EverFollowed)
+}
+
+// hindsight is what an export's copy may have been given since.
+type hindsight struct {
+	isOutdated, hadRows bool
+	// replayFrom is the lowest position from which later streams began, or 0.
+	replayFrom uint64
+	// cleared and followed cover those keys. delivered is only keys that the subscription had last.
+	cleared, followed, delivered keys.Set
+}
+
+func (h *hindsight) learn(claim *catalogv1.Claim, after uint64) {
+	h.isOutdated, h.hadRows = true, h.hadRows || claim.GetRowsStamp() > after
+	for _, replay := range claim.GetReplays() {
+		if replay.Stamp > after {
+			h.replayFrom, h.cleared = earlier(h.replayFrom, replay.FromTs), h.cleared.Union(keys.SetFromProto(replay.Cleared))
+		}
 	}
-	if place == "" {
-		return nil
-	}
-	left, err := c.get(ctx, leftKey("place", place))
-	if err == nil {
-		err = c.Confirm(ctx)
-	}
+}
+
+// review gives each its hindsight, or its refusal.
+func (c *Catalog) review(ctx context.Context, all []*imported, force bool) error {
+	safepoint, err := c.safepoint(ctx)
 	if err != nil {
 		return err
 	}
-	hasTouched := func(other *Subscription) bool {
-		return other.revision > in.tombstone && other.SinkIdentity().GetPlace() == place &&
-			len(other.Ranges.Union(other.shape.editions.everCleared()).Intersect(in.shape.ranges)) > 0
+	replaced := map[string]bool{}
+	for _, in := range all {
+		replaced[in.name] = true
 	}
-	if len(left.Kvs) > 0 && left.Kvs[0].ModRevision > in.tombstone || slices.ContainsFunc(c.All(), hasTouched) {
-		doubt(in.deleted)
-	}
-	return nil
-}
-
-// doubtIfOwedMore is for a copy that has gone back into a scan since the export, as after the import of an earlier one. It may have cleared those keys.
-func (in *imported) doubtIfOwedMore() {
-	for part, owed := range in.deleted.PartsOwed[:min(len(in.deleted.PartsOwed), len(in.positions))] {
-		if len(keys.SetFromProto(owed.Ranges).Intersect(in.shape.parts[part].Ranges).Subtract(in.positions[part].Owed)) > 0 {
-			doubt(in.deleted)
+	sinks := slices.DeleteFunc(c.All(), func(sub *Subscription) bool { return sub.place() == "" || replaced[sub.Name] })
+	return c.withLedger(ctx, func(*ledger) error {
+		for _, in := range all {
+			claim, err := c.authorize(&in.acceptance, force)
+			uncleared, _ := in.shape.editions.since(in.positions.oldestEdition())
+			in.refusal = cmp.Or(err, about(in.name, c.checkPlace(&in.acceptance, placeOf(in.head), in.shape.ranges.Union(uncleared), sinks, force)))
+			c.recall(in, claim)
+			in.rewind(safepoint)
+			if slowest := in.positions.Slowest().TS; in.mayFail && slowest < safepoint && !in.head.Lost {
+				in.head.Lost, in.head.Failure = true, historyGone(slowest, safepoint)+"; import a later export, or seek with a snapshot"
+			}
 		}
-	}
-}
-
-// doubtIfServedSince is for a copy that may have been given other keys than the catalog last knew of.
-func (in *imported) doubtIfServedSince(readElsewhere func() (served, error)) error {
-	last := in.deleted
-	if last.Id == 0 && in.saidCurrent { // A refill clears first, so an export from before one vouches for rows that may be gone.
-		elsewhere, err := readElsewhere()
-		in.saidCurrent = elsewhere[mendOf(in.name, in.head.Id)] <= max(in.epoch, in.head.ExportedEpoch)
-		return err
-	}
-	if last.Id == 0 {
 		return nil
+	})
+}
+
+func (c *Catalog) recall(in *imported, claim *catalogv1.Claim) {
+	since, isSame := &in.since, claim.GetSubscriptionId() == in.head.Id
+	if !in.hasStamp || !isSame || claim.Stamp != in.stamp || claim.RollbackTs != c.ledger.rollbackTS() {
+		since.learn(claim, in.stamp)
 	}
-	if in.mendsBefore == 0 {
-		if elsewhere, err := readElsewhere(); err != nil || elsewhere[copyOf(in.name, in.head)] <= max(last.Epoch, last.Id) {
-			return err
+	for _, other := range c.neighbours(in.name, placeOf(in.head)) {
+		if other.touchedAfter(in.epoch, in.shape.ranges) {
+			since.learn(other.Claim, in.epoch)
 		}
 	}
-	last.EverFollowed = nil
-	doubt(last)
-	return nil
+	if since.followed = c.ledger.everFollowed(claim); claim.GetStamp() < in.stamp || in.isMend && !in.hasStamp {
+		since.followed = keys.Set{keys.Everything}
+	}
+	if isSame && !claim.Outlined {
+		since.delivered = keys.SetFromProto(claim.Keys)
+	}
+	if in.deleted.Id == in.head.Id {
+		since.delivered = since.delivered.Union(keys.SetFromProto(in.deleted.Delivered))
+		in.head.KnowsLastAck = claim.GetCatalogId() == c.ID() && isSame && claim.RollbackTs == c.ledger.rollbackTS()
+	}
+}
+
+// rewind is for one that takes only changes. A later replay has put old changes over newer ones,
+// and a clear has taken some away. So it goes back behind those, or has the rows sent if that history is gone.
+func (in *imported) rewind(safepoint uint64) {
+	from := in.since.replayFrom
+	if len(in.since.cleared.Intersect(in.shape.ranges)) > 0 {
+		from = earlier(from, in.head.StartTs)
+		in.since.hadRows = in.since.hadRows || in.head.Generation > 1 // Nobody knows where the earlier ones began.
+	}
+	if from == 0 || !slices.ContainsFunc(in.positions, func(p PartProgress) bool { return p.TS > from }) {
+		return
+	}
+	if in.since.hadRows = in.since.hadRows || from < safepoint; in.needsRefill() {
+		return
+	}
+	in.head.StartTs = min(in.head.StartTs, from)
+	for part, acked := range in.positions {
+		at := acked.position(in.shape.parts[part].Ranges)
+		at.TS = min(at.TS, from)
+		in.positions[part] = in.shape.positionOwing(part, at, acked.edition)
+	}
+	in.shape.noteScansIn(in.head, in.positions)
 }
 
 // needsRefill reports whether every key is to be scanned again.
 func (in *imported) needsRefill() bool {
-	return in.isOutdated() && (wantsRows(in.head) || in.deleted.HadSnapshot || in.replayIsLost)
+	return in.since.isOutdated && (wantsRows(in.head) || in.since.hadRows)
 }
 
-// mend adds an edit that clears the keys that only the deleted subscription followed, and scans every key again if the copy wants rows.
-func (in *imported) mend(now uint64) {
+// makeGood adds an edit that clears the keys that only a later state followed, and scans every key again if the copy wants rows.
+func (in *imported) makeGood(now uint64) {
 	shape, head, refills := in.shape, in.head, in.needsRefill()
 	owed := edit{edition: now}
-	if in.deleted.Id == head.Id {
-		owed.clear = keys.SetFromProto(in.deleted.Delivered).Subtract(shape.ranges)
+	if dropped := in.since.delivered.Subtract(shape.ranges); placeOf(head) == "" {
+		owed.clear = dropped
+	} else if len(in.since.followed.Subtract(shape.ranges)) > 0 { // Another sink may have those keys by now.
+		head.HasStrays = true
 	}
-	if in.deleted.Id != 0 || head.Spec.Sink == "" { // A sink finds its strays by itself.
-		shape.editions = shape.editions.remembering(everFollowed(in.deleted))
-	}
+	shape.editions = shape.editions.remembering(in.since.followed)
 	if refills {
 		all := keys.Set{shape.ranges.Span()}
 		owed.scan, owed.rescan, owed.reassigns = all, all, shape.mayHoldOtherKeys(head)
@@ -119,37 +164,33 @@ func (in *imported) mend(now uint64) {
 	shape.noteScansIn(head, in.positions)
 }
 
-// supersedes reports whether the export is of a later state than the catalog has, as after etcd was restored from a backup.
-func (in *imported) supersedes(sub *Subscription, isUnmended bool) bool {
-	if in.mendsBefore != 0 {
-		return sub.Epoch < in.mendsBefore
-	}
+// supersedes reports whether the export is of a later state than sub, which is served.
+func (in *imported) supersedes(sub *Subscription) bool {
 	epoch := in.head.ExportedEpoch
-	unmended := sub.Lost && isUnmended && !in.head.Lost
-	unseen := sub.head.UnseenAfter < epoch && epoch < sub.head.UnseenBefore
+	revives := sub.Lost && sub.head.RestoredEpoch != 0 && sub.head.ImportTs == sub.Epoch && !in.head.Lost
 	updated := in.epoch != 0 && epoch == sub.stateEpoch() && in.head.UpdateUnixMs > sub.head.UpdateUnixMs
-	return unmended || unseen || updated || epoch > sub.stateEpoch() && epoch != sub.Epoch || in.head.Generation > sub.Generation && sub.head.ImportTs == 0
+	// A seek or a rescan that has followed an import says nothing of the keys and parts, and a consumer may seek by itself.
+	imported := cmp.Or(sub.head.RestoredEpoch, sub.head.ExportedEpoch)
+	unseen := imported != 0 && imported < epoch && epoch < sub.ImportTS()
+	return revives || unseen || updated || epoch > sub.stateEpoch() && epoch != sub.Epoch
 }
 
 // refilledAfter reports whether each of s's keys was asked for again, or added, after ts.
-func (s *Subscription) refilledAfter(ts uint64) bool { return len(s.keptSince(ts)) == 0 }
-
-// keptSince returns the keys that were neither asked for again nor added after ts.
-func (s *Subscription) keptSince(ts uint64) keys.Set {
+func (s *Subscription) refilledAfter(ts uint64) bool {
 	stale := s.Ranges
 	for _, edit := range s.shape.editions.edits {
 		if edit.edition > ts {
 			stale = stale.Subtract(edit.rescan).Subtract(edit.fromStore())
 		}
 	}
-	return stale
+	return len(stale) == 0
 }
 
 // OwesRefill reports whether a part that has acknowledged so much will clear and send all its rows, whatever its destination holds.
 func (s *Subscription) OwesRefill(acked PartProgress) bool { return s.refilledAfter(acked.edition) }
 
 // ImportUndid reports whether a sink's stored position is from after the export that s was imported from, and nothing
-// has been asked for since that would make its destination whole again. The export was then wrongly said to be current.
+// has been asked for since that would make its destination whole again. The export was then wrongly taken for current.
 func (s *Subscription) ImportUndid(token []byte) bool {
 	reader, _, err := position.Decode(token)
 	if err != nil || reader.SubscriptionId != s.ID || !fillsASink(s.head) {
@@ -168,14 +209,8 @@ func (c *Catalog) Strays(sub *Subscription, part int) keys.Share {
 	if !sub.head.HasStrays || c.Progress(sub)[part].Acknowledged() {
 		return keys.Share{}
 	}
-	strays := keys.Set{keys.Everything}.Subtract(sub.Ranges)
 	// Keys that were handed over to another sink are that one's to keep, whoever wrote them last.
-	for _, other := range c.All() {
-		if place := other.SinkIdentity().GetPlace(); place != "" && other.head.Spec.Sink != "" && place == sub.SinkIdentity().GetPlace() {
-			strays = strays.Subtract(other.Ranges)
-		}
-	}
-	return sub.Parts[part].Territory.Intersect(strays)
+	return sub.Parts[part].Territory.Intersect(keys.Set{keys.Everything}.Subtract(sub.Ranges).Subtract(c.FollowedByOthers(sub)))
 }
 
 // hasStrays reports whether some part may have yet to delete its Strays.

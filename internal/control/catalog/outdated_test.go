@@ -7,6 +7,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -30,28 +31,19 @@ func TestASinkLearnsThatAnImportUndidAChangeOrASeek(t *testing.T) {
 			sub := must(w.takeOver(w.ctx, "orders", 0, func(*Subscription) error { return nil }))
 			check(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS)))
 			export := must(w.Export(w.ctx))
+			ledger := w.copyOf(w.pd)
 			stored := token(c.afterExport(w, sub), 0, sub.StartTS)
 
 			check(t, w.Delete(w.ctx, "orders"))
 			sub = must(w.Import(w.ctx, export, noCensus))[0]
 			if refills := len(w.deaf().Acked(sub, 0).Unscanned) > 0; refills != c.outdated || sub.ImportUndid(stored) {
-				t.Errorf("with a tombstone, it scans again: %t, and the sink stops: %t", refills, sub.ImportUndid(stored))
+				t.Errorf("it scans again: %t, and the sink stops: %t", refills, sub.ImportUndid(stored))
 			}
 
-			afterLosingEtcd := func(current bool) *Subscription {
-				check(t, w.Delete(w.ctx, "orders"))
-				must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
-				export.Current = current
-				return must(w.Import(w.ctx, export, noCensus))[0]
-			}
-			if sub = afterLosingEtcd(false); !sub.OwesRefill(w.Progress(sub)[0]) || sub.ImportUndid(stored) {
-				t.Error("with no tombstone, the sink is not filled again")
-			}
-			if sub = afterLosingEtcd(true); len(w.deaf().Acked(sub, 0).Unscanned) > 0 {
-				t.Error("it scans again, though the export is said to be current")
-			}
-			if sub.ImportUndid(stored) != c.outdated {
-				t.Errorf("on the operator's word, the sink stops: %t", !c.outdated)
+			// The ledger goes back unnoticed, to when the export was current.
+			w = (&world{t: t, ctx: w.ctx, fake: w.fake, pd: ledger}).start(catalogtest.Etcd(t), Config{})
+			if sub = must(w.Import(w.ctx, export, noCensus))[0]; sub.ImportUndid(stored) != c.outdated {
+				t.Errorf("on the ledger's word, the sink stops: %t", !c.outdated)
 			}
 			if must(w.SeekRolling(w.ctx, sub, 0, admission.Census{})).ImportUndid(stored) {
 				t.Error("the sink still stops after the seek that it asks for")
@@ -76,34 +68,7 @@ func TestKeysAddedWhileASinkHasStraysAreClearedByThePartThatHadThem(t *testing.T
 	}
 }
 
-func TestATombstoneDoesNotVouchForACopyThatItsSinkNoLongerKept(t *testing.T) {
-	shared := keys.Set{span("a", "b")}
-	for name, lose := range map[string]func(*world){
-		"the sink was removed": func(w *world) {
-			must(w.SetSink(w.ctx, w.Cached("orders"), ""))
-			w.change(Change{Name: "other", Remove: shared})
-			w.settle("other")
-		},
-		"its rescan was still to come": func(w *world) { w.change(Change{Name: "other", Remove: shared}) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			w.createAt("other", span("a", "z"))
-			w.createAt("orders", shared...)
-			w.settle("other")
-			w.settle("orders")
-			export := must(w.Export(w.ctx))
-			export.Subscriptions = export.Subscriptions[:1]
-			lose(w)
-			check(t, w.Delete(w.ctx, "orders"))
-			if sub := must(w.Import(w.ctx, export, noCensus))[0]; !sub.OwesRefill(w.Progress(sub)[0]) {
-				t.Error("its rows are not sent again")
-			}
-		})
-	}
-}
-
-func TestATombstoneVouchesOnlyForAnExportThatOwesAllThatItDid(t *testing.T) {
+func TestAnImportThatGoesBackIntoAScanOutdatesLaterExports(t *testing.T) {
 	w := newWorld(t)
 	must(w.SeekRolling(w.ctx, w.consume("orders"), 0, admission.Census{}))
 	sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
@@ -120,8 +85,6 @@ func TestATombstoneVouchesOnlyForAnExportThatOwesAllThatItDid(t *testing.T) {
 	}
 	w.settle("orders")
 	scanned := must(w.Export(w.ctx))
-	replaceBy(scanned, nil)
-	replaceBy(inMidScan, rest)
 	replaceBy(inMidScan, rest)
 	replaceBy(scanned, sub.Ranges)
 }

@@ -50,7 +50,7 @@ func TestANewGenerationWithNoSnapshotOwesWhatTheLastDid(t *testing.T) {
 		"a seek back":    func(w *world, sub *Subscription) { must(w.Seek(w.ctx, sub, sub.StartTS-1, false, admission.Census{})) },
 		"a seek forward": func(w *world, sub *Subscription) { must(w.Seek(w.ctx, sub, 0, false, admission.Census{})) },
 		"a move": func(w *world, sub *Subscription) {
-			must(w.MoveSink(w.ctx, sub, hook+"2", false, false, admission.Census{}))
+			must(w.MoveSink(w.ctx, sub, hook+"2", "", false, false, admission.Census{}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,7 +75,7 @@ func TestANewGenerationWithNoSnapshotOwesWhatTheLastDid(t *testing.T) {
 func TestAMoveInAnExactSnapshotLeavesItExact(t *testing.T) {
 	w := newWorld(t)
 	sub := w.createSink("orders", fairfeedv1.SubscriptionSpec_SNAPSHOT, span("a", "z"))
-	must(w.MoveSink(w.ctx, sub, hook+"2", false, false, admission.Census{}))
+	must(w.MoveSink(w.ctx, sub, hook+"2", "", false, false, admission.Census{}))
 	if start := w.wantDuties("orders", sub.Ranges, sub.Ranges); start.Rolling || start.At.TS != sub.StartTS {
 		t.Errorf("it begins with %+v", start)
 	}
@@ -103,14 +103,14 @@ func TestAMoveBeginsAtWhatEtcdHasAndNotAtTheCache(t *testing.T) {
 	checked := must(w.TakeOverSink(w.ctx, "orders", 0, func(*Subscription) error { return nil }))
 	other, acked := w.deaf(), w.fake.Advance(time.Minute)
 	check(t, w.Ack(w.ctx, "orders", token(checked, 0, acked)))
-	moved := must(other.MoveSink(w.ctx, other.Cached("orders"), hook+"2", false, false, admission.Census{}))
+	moved := must(other.MoveSink(w.ctx, other.Cached("orders"), hook+"2", "", false, false, admission.Census{}))
 	if moved.StartTS != acked {
 		t.Errorf("it begins at %d, and %d was acknowledged", moved.StartTS, acked)
 	}
 
 	// Beginning where it had been would undo the seek.
 	must(w.Seek(w.ctx, must(w.Refresh(w.ctx, "orders")), checked.StartTS, false, admission.Census{}))
-	_, err := other.MoveSink(w.ctx, moved, hook+"3", false, false, admission.Census{})
+	_, err := other.MoveSink(w.ctx, moved, hook+"3", "", false, false, admission.Census{})
 	wantError(t, err, codes.Aborted, "try again")
 }
 
@@ -134,7 +134,7 @@ func TestASeekAfterALossOfDataOwesEveryRow(t *testing.T) {
 	sub := w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
 	w.settle("orders")
 	check(t, w.FailLost(w.ctx, span("c", "d"), w.fake.Advance(time.Second), "the store lost them"))
-	_, err := w.MoveSink(w.ctx, w.Cached("orders"), hook+"2", false, false, admission.Census{})
+	_, err := w.MoveSink(w.ctx, w.Cached("orders"), hook+"2", "", false, false, admission.Census{})
 	wantError(t, err, codes.FailedPrecondition, "the store lost them")
 	must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{}))
 	w.wantDuties("orders", sub.Ranges, sub.Ranges)
@@ -238,6 +238,7 @@ func TestASinkWithAsManyChangesAsAreAllowedIsImported(t *testing.T) {
 		w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
 		w.addTenants(MaxEdits, acknowledged)
 		export, empty := must(w.Export(w.ctx)), w.openOn(catalogtest.Etcd(t))
+		export.Subscriptions[0].Stamp = 0
 		if sub := must(empty.Import(w.ctx, export, noCensus))[0]; !sub.OwesRefill(empty.Progress(sub)[0]) {
 			t.Error("it is not filled again")
 		}
@@ -267,7 +268,9 @@ func TestAFirstSnapshotBeginsWithAClearUntilAPositionIsPastIt(t *testing.T) {
 	w.createSink("delivered", fairfeedv1.SubscriptionSpec_ROLLING, followed...)
 	w.wantDuties("delivered", followed, followed)
 	sub := w.consume("orders")
-	w.wantDuties("orders", followed, followed)
+	if !w.wantDuties("orders", followed, followed).Reassigned {
+		t.Error("the copy is not told which keys to keep")
+	}
 	rest := keys.Set{span("m", "z")}
 	check(t, w.Ack(w.ctx, "orders", must(position.Encode(reader(sub, 0), position.Position{TS: sub.StartTS, Unscanned: rest, Rows: 1}))))
 	w.wantDuties("orders", rest, nil)
@@ -301,8 +304,8 @@ func TestAnOutdatedImportMendsAConsumersCopyAfterEtcdIsLost(t *testing.T) {
 	}
 
 	export.Current, empty = true, w.openOn(catalogtest.Etcd(t))
-	if sub = must(empty.Import(w.ctx, export, noCensus))[0]; empty.Progress(sub).owesRows() {
-		t.Error("it scans again, though the export is said to be current")
+	if sub = must(empty.Import(w.ctx, export, noCensus))[0]; !empty.Progress(sub).owesRows() {
+		t.Error("the operator's word has passed for proof")
 	}
 }
 
@@ -324,16 +327,16 @@ func TestAnImportReplacesAnEarlierStateThatEtcdWasRestoredTo(t *testing.T) {
 		w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 		w.settle("orders")
 		etcd := w.backUpEtcd()
-		must(etcd.Delete(w.ctx, metaKey)) // so that the import is the only one to tell
+		must(etcd.Delete(w.ctx, metaKey)) // as in a backup of a release that gave catalogs no id
 		w.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
 		latest, export := w.settle("orders"), must(w.Export(w.ctx))
 		if export.FormatVersion = format; format == 2 {
-			export.Subscriptions[0].Epoch = 0
+			export.Subscriptions[0].Epoch, export.Subscriptions[0].Stamp = 0, 0
 		}
 
 		restored := w.openOn(etcd)
 		sub := must(restored.Import(w.ctx, export, noCensus))[0]
-		if sub.Epoch <= latest.Epoch || !slices.Equal(sub.Ranges, latest.Ranges) || !sub.OwesRefill(restored.Progress(sub)[0]) {
+		if sub.Epoch <= latest.Epoch || !slices.Equal(sub.Ranges, latest.Ranges) || sub.OwesRefill(restored.Progress(sub)[0]) != (format == 2) {
 			t.Errorf("after an import of format %d it is %+v", format, sub)
 		}
 		if again := must(restored.Import(w.ctx, export, noCensus))[0]; again.Epoch != sub.Epoch {

@@ -11,6 +11,21 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
+// packAs9638e84 repeats the newer fields behind created_digest.
+func packAs9638e84(export *fairfeedv1.Export) {
+	for _, sub := range export.Subscriptions {
+		newer := new(fairfeedv1.ExportedSubscription)
+		copyFieldsAfter(newer, sub, lastCommonField)
+		for i, edit := range sub.Edits {
+			newer.Edits = append(newer.Edits, new(fairfeedv1.Edit))
+			copyFieldsAfter(newer.Edits[i], edit, lastCommonEditField)
+		}
+		padded := make([]byte, digestBytes)
+		copy(padded, sub.CreatedDigest)
+		sub.CreatedDigest = append(padded, marshal(newer)...)
+	}
+}
+
 // saveAsC298870 keeps only the fields that the `fairfeed` of that release knew.
 func saveAsC298870(export *fairfeedv1.Export) {
 	for i, s := range export.Subscriptions {
@@ -31,11 +46,11 @@ func TestAnExportThatAnEarlierProgramSavesImportsWhole(t *testing.T) {
 		w.createSink("sink", fairfeedv1.SubscriptionSpec_NOW, span("a", "m"))
 		w.change(Change{Name: "sink", Add: keys.Set{span("x", "z")}, Remove: keys.Set{span("a", "c")}})
 		sub := must(w.BindSink(w.ctx, "sink", &fairfeedv1.SinkIdentity{Place: "first", Partitions: 5}, func(*Subscription) error { return nil }))
-		must(w.MoveSink(w.ctx, sub, hook+"2", true, true, admission.Census{}))
+		must(w.MoveSink(w.ctx, sub, hook+"2", "", true, true, admission.Census{}))
 		must(w.BindSink(w.ctx, "sink", &fairfeedv1.SinkIdentity{Place: "second", Partitions: 3}, func(*Subscription) error { return nil }))
 		whole := must(w.Export(w.ctx))
 		saved := proto.CloneOf(whole)
-		if PackNewerFields(saved); dropsFields {
+		if packAs9638e84(saved); dropsFields {
 			saveAsC298870(saved)
 		}
 		check(t, w.Delete(w.ctx, "plain"))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 const (
@@ -31,7 +32,6 @@ func (c *Catalog) followQuota(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		c.watchForRestore(ctx, state)
 		if state.DbSizeQuota <= 0 && time.Since(readAt) > publishedQuotaInterval {
 			published, readAt = cmp.Or(c.publishedQuota(ctx), published), time.Now()
 		}
@@ -83,4 +83,10 @@ func readQuotaMetric(ctx context.Context, client *http.Client, url string) int64
 		}
 	}
 	return 0
+}
+
+func (c *Catalog) etcdStatus(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
+	return call(ctx, "etcd", func(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
+		return etcdserverpb.NewMaintenanceClient(c.etcd.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+	})
 }

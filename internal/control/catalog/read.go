@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -35,7 +36,11 @@ func (c *Catalog) Refresh(ctx context.Context, name string) (*Subscription, erro
 	// Chunks go only with their head, so the same head without them twice is damage.
 	var orphan int64
 	for {
+		cached := c.entry(name)
 		resp, err := c.getCurrent(ctx, subscriptionPrefix(name), clientv3.WithPrefix())
+		if err == nil && cached.isAheadOf(resp.Kvs) {
+			err = c.stopForRestore()
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -54,6 +59,18 @@ func (c *Catalog) Refresh(ctx context.Context, name string) (*Subscription, erro
 		}
 		return nil, notFound(name)
 	}
+}
+
+// isAheadOf reports whether e has a write that the same subscription's records lack, although they were read later.
+func (e entry) isAheadOf(records []*mvccpb.KeyValue) bool {
+	if e.sub == nil || len(records) == 0 {
+		return false
+	}
+	newest := e.sub.revision
+	for _, p := range e.progress {
+		newest = max(newest, p.revision)
+	}
+	return records[0].ModRevision < e.sub.revision || !slices.ContainsFunc(records, func(kv *mvccpb.KeyValue) bool { return kv.ModRevision >= newest })
 }
 
 // refreshEntry is Refresh, with the positions that belong to the result.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -20,7 +21,7 @@ func (c *Catalog) Identify(ctx context.Context, reader *pullerv1.Reader) (*Subsc
 	if err != nil {
 		return nil, err
 	}
-	return sub, sub.checkReader(reader)
+	return sub, cmp.Or(c.checkServed(ctx, sub), sub.checkReader(reader))
 }
 
 // Resumes reports whether a stream of s can begin at a position that its consumer stored. It cannot after a seek, a

@@ -24,10 +24,6 @@ func KeepsPositions(uri string) bool {
 	return slices.Contains([]string{"file", "s3", "postgres", "postgresql"}, strings.ToLower(scheme))
 }
 
-// mayTakeTheWord reports whether an export may be taken for current because the operator says so. A
-// sink whose destination cannot show that to be wrong would keep a wrong copy in silence.
-func mayTakeTheWord(uri string) bool { return uri == "" || KeepsPositions(uri) }
-
 // carried returns the receipts from before s's acceptance. They are nil if an earlier release made that, and left the field as it was.
 func (s *Subscription) carried() *fairfeedv1.SinkReceipts {
 	if receipts := s.head.SinkReceipts; receipts.GetEpoch() == s.Epoch {

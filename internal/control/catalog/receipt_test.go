@@ -7,7 +7,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -42,7 +41,9 @@ func (w sinkWorld) reimport(current bool) {
 	export := must(w.Export(w.ctx))
 	check(w.t, w.Delete(w.ctx, "orders"))
 	must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
-	export.Current = current
+	if !current {
+		export.Subscriptions[0].Stamp = 0
+	}
 	must(w.Import(w.ctx, export, noCensus))
 }
 
@@ -56,7 +57,9 @@ func (w sinkWorld) wantDues(want ...position.Due) {
 func TestReceiptsOutlastAllButARefill(t *testing.T) {
 	for name, refill := range map[string]func(sinkWorld){
 		"a snapshot": func(w sinkWorld) { must(w.SeekRolling(w.ctx, w.sub(), 0, admission.Census{})) },
-		"a move":     func(w sinkWorld) { must(w.MoveSink(w.ctx, w.sub(), "file:other", false, false, admission.Census{})) },
+		"a move": func(w sinkWorld) {
+			must(w.MoveSink(w.ctx, w.sub(), "file:other", "", false, false, admission.Census{}))
+		},
 		"an import": func(w sinkWorld) {
 			w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "b")}})
 			w.reimport(false)
@@ -146,14 +149,14 @@ func TestOnlyAMoveForgetsTheMarkersNumbers(t *testing.T) {
 			if step(w, export); !slices.Equal(w.usedNumbers(), []uint64{12, 15}) {
 				t.Errorf("the parts are said to have used %d", w.usedNumbers())
 			}
-			if must(w.MoveSink(w.ctx, w.sub(), "file:other", false, false, admission.Census{})); slices.Max(w.usedNumbers()) != 0 {
+			if must(w.MoveSink(w.ctx, w.sub(), "file:other", "", false, false, admission.Census{})); slices.Max(w.usedNumbers()) != 0 {
 				t.Errorf("at a new place they are said to have used %d", w.usedNumbers())
 			}
 		})
 	}
 }
 
-func TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
+func TestTheLedgerKnowsTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
 	const undelete = "an import with a tombstone"
 	for name, recoverFrom := range map[string]func(sinkWorld, *fairfeedv1.Export, *clientv3.Client) *Catalog{
 		"an import into a new etcd": func(w sinkWorld, export *fairfeedv1.Export, _ *clientv3.Client) *Catalog {
@@ -161,7 +164,11 @@ func TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
 			must(successor.Import(w.ctx, export, noCensus))
 			return successor.Catalog
 		},
-		"a restore of etcd": func(w sinkWorld, _ *fairfeedv1.Export, backup *clientv3.Client) *Catalog { return w.openOn(backup) },
+		"a restore of etcd": func(w sinkWorld, _ *fairfeedv1.Export, backup *clientv3.Client) *Catalog {
+			restored := w.start(backup, Config{})
+			restored.claim("orders")
+			return restored.Catalog
+		},
 		undelete: func(w sinkWorld, export *fairfeedv1.Export, _ *clientv3.Client) *Catalog {
 			check(w.t, w.Delete(w.ctx, "orders"))
 			must(w.Import(w.ctx, export, noCensus))
@@ -180,24 +187,19 @@ func TestTheWitnessesKnowTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
 			w.useNumbers(1, 7)
 			export, backup := must(w.Export(w.ctx)), w.backUpEtcd()
 			w.useNumbers(1, 500)
-			eventually(func() bool {
-				return slices.ContainsFunc(must(w.readNotes(w.ctx, w.fake)), func(seen *catalogv1.Testimony) bool {
-					return slices.ContainsFunc(seen.Ceilings.GetChains(), func(ceiling *catalogv1.Ceiling) bool { return ceiling.Number > 500 })
-				})
-			})
+			w.reserve(510)(w.ctx, 0)
 			if must(w.SeekRolling(w.ctx, w.sub(), 0, admission.Census{})); w.usedNumbers()[1] != 500 {
 				t.Errorf("with nothing lost, the parts are said to have used %d", w.usedNumbers())
 			}
 			if dues := must(w.Dues(w.ctx, w.sub())); dues[1].Ceiling != 0 {
 				t.Errorf("with nothing lost, the dues are %+v", dues)
 			}
-			w.awaitTestimony()
 			c := recoverFrom(w, export, backup)
 			dues, acked := must(c.Dues(w.ctx, c.Cached("orders"))), uint64(7)
 			if name == undelete {
 				acked = 500
 			}
-			if dues[1].Forgotten != (acked == 7) || dues[0].Sequence+dues[0].Ceiling != 0 || dues[1].Sequence != acked || dues[1].Ceiling < 500 || dues[1].Ceiling > 500+2*ceilingStep {
+			if dues[1].Forgotten != (acked == 7) || dues[0].Sequence+dues[0].Ceiling != 0 || dues[1].Sequence != acked || dues[1].Ceiling != 510 {
 				t.Errorf("the dues are %+v", dues)
 			}
 		})

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -63,6 +62,9 @@ func readReleased(t *testing.T, name string) released {
 // wantSameExport compares an export of today with the release's own.
 func (r released) wantSameExport(t *testing.T, got *fairfeedv1.Export, imported bool) {
 	got.FormatVersion, got.Holds, got.CatalogId = r.export.FormatVersion, r.export.Holds, r.export.CatalogId
+	for i, sub := range got.Subscriptions {
+		sub.Stamp = r.export.Subscriptions[i].Stamp // which format 4 adds
+	}
 	if r.export.FormatVersion < 3 { // which adds these
 		got.ScanCap = nil
 		for _, sub := range got.Subscriptions {
@@ -76,12 +78,16 @@ func (r released) wantSameExport(t *testing.T, got *fairfeedv1.Export, imported 
 	}
 }
 
-// open returns a world an hour after the release stopped.
-func (r released) open(t *testing.T, etcd *clientv3.Client) *world {
-	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStoreAt(r.export.Subscriptions[0].StartTs)}
+// store returns a world with no catalog, an hour after the release stopped.
+func (r released) store(t *testing.T) *world {
+	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStoreAt(r.export.Subscriptions[0].StartTs), pd: catalogtest.Etcd(t)}
 	w.fake.ID = r.export.ClusterId
 	w.fake.Advance(time.Hour)
-	w.Catalog = w.openOn(etcd)
+	return w
+}
+
+func (r released) open(t *testing.T, etcd *clientv3.Client) *world {
+	w := r.store(t).start(etcd, Config{})
 	catalogtest.Background(t, w.Run)
 	return w
 }
@@ -107,7 +113,8 @@ func (r released) wantPositionsResume(w *world) {
 		start.At.Unscanned = start.At.Unscanned.Intersect(sub.Parts[reader.Part].Ranges)
 		wantPosition(w.t, start.At, acked.TS, acked.Unscanned...)
 		cleared := map[string]keys.Set{"changed": {span("b/", "b0"), span("c/", "c0")}, "sought": acked.Unscanned, "index": acked.Unscanned}[sub.Name]
-		if start.Reassigned || !slices.Equal(start.Clear.Bounds(), cleared) || (start.ReplanTS != 0) != (sub.Name == "changed") {
+		isUncounted := sub.Name == "index" && len(acked.Unscanned) > 0 // With no count of rows, it may be at its start.
+		if start.Reassigned != isUncounted || !slices.Equal(start.Clear.Bounds(), cleared) || (start.ReplanTS != 0) != (sub.Name == "changed") {
 			w.t.Errorf("%s resumes with %+v", sub.Name, start)
 		}
 	}
@@ -179,17 +186,20 @@ func TestReleasedHoldsBecomeOne(t *testing.T) {
 func TestReleasedExportImportsWhole(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r released) {
 		w := r.open(t, catalogtest.Etcd(t))
-		current := proto.CloneOf(r.export)
-		current.Current = true // or else its sink would be filled again
-		must(w.Import(w.ctx, current, noCensus))
-		got := must(w.deaf().Export(w.ctx))
-		isRefilled := func(exported *fairfeedv1.ExportedSubscription) bool { // A receiver cannot show that an export is current.
-			sub := w.Cached(exported.Spec.Name)
-			return strings.HasPrefix(exported.Spec.Sink, "http") && sub.OwesRefill(w.Progress(sub)[0])
+		for _, sub := range must(w.Import(w.ctx, r.export, noCensus)) {
+			if sub.OwesRefill(w.Progress(sub)[0]) != sub.WantsRows() {
+				t.Errorf("%s has no stamp, and yet is taken for current", sub.Name)
+			}
 		}
-		got.Subscriptions = slices.DeleteFunc(got.Subscriptions, isRefilled)
-		r.export.Subscriptions = slices.DeleteFunc(r.export.Subscriptions, isRefilled)
-		r.wantSameExport(t, got, true)
+
+		// Given the stamps that the upgrade of its catalog makes, nothing else differs.
+		w, current := r.open(t, r.etcd(t)), proto.CloneOf(r.export)
+		for _, exported := range current.Subscriptions {
+			exported.Stamp = w.Cached(exported.Spec.Name).stamp()
+		}
+		w = w.withNewEtcd()
+		must(w.Import(w.ctx, current, noCensus))
+		r.wantSameExport(t, must(w.deaf().Export(w.ctx)), true)
 		r.wantPositionsResume(w)
 	})
 }

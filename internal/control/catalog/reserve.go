@@ -1,18 +1,29 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // Readers see a marker before it is acknowledged, so a file sink reserves each number before it uses it. Readers outlast
 // seeks, deletes and imports, and so does the record. Its writes are few and small, and wait for no budget.
+// They outlast the catalog too, so the ledger has the highest. After an import or a restore, all up to that count as used.
+
+// chainOf stands for a part's chain of markers, in whichever catalog.
+func (s *Subscription) chainOf(part int) uint64 {
+	return hashOf(fmt.Sprintf("%d %s", part, s.SinkIdentity().GetPlace()))
+}
+
+func markersKey(chain uint64) string { return fmt.Sprintf("%s%016x", markersDir, chain) }
 
 func (s *Subscription) reservationsPrefix() string {
 	return fmt.Sprintf("%s%d-%016x/", markersPrefix, s.ID, s.chainOf(0))
@@ -36,9 +47,11 @@ func (c *Catalog) ReserveMarkers(ctx context.Context, name string, part int, thr
 		}
 		if resp.Succeeded {
 			return func(ctx context.Context, used uint64) {
-				// If this fails, the next owner only fills those numbers.
-				_, _ = c.commit(ctx, conditions(revisionIs(key, resp.Header.Revision)), clientv3.OpPut(key, sortable(used)))
-			}, nil
+					// If this fails, the next owner only fills those numbers.
+					_, _ = c.commit(ctx, conditions(revisionIs(key, resp.Header.Revision)), clientv3.OpPut(key, sortable(used)))
+				}, c.withLedger(ctx, func(l *ledger) error {
+					return cmp.Or(l.merge(ctx, map[string]*catalogv1.Claim{markersKey(sub.chainOf(part)): {Stamp: max(through, 1)}}), c.tellWitness(ctx))
+				})
 		}
 	}
 }
@@ -61,4 +74,21 @@ func (c *Catalog) addReservations(ctx context.Context, sub *Subscription, dues [
 		}
 	}
 	return nil
+}
+
+// addCeilings sets aside the numbers that the parts may have used before e was imported or restored.
+// A part that has acknowledged a marker since is past them.
+func (c *Catalog) addCeilings(ctx context.Context, e entry, dues []position.Due) error {
+	isUnsure := func(acked PartProgress) bool { return acked.receipt.Sequence == 0 }
+	if e.sub.ImportTS() == 0 || !KeepsPositions(e.sub.head.Spec.Sink) || e.sub.SinkIdentity().GetPlace() == "" || !slices.ContainsFunc(e.progress, isUnsure) {
+		return nil
+	}
+	return c.withLedger(ctx, func(l *ledger) error {
+		for part, acked := range e.progress {
+			if ceiling := l.get(markersKey(e.sub.chainOf(part))).GetStamp(); ceiling != 0 && isUnsure(acked) {
+				dues[part].Ceiling, dues[part].Forgotten = max(dues[part].Ceiling, ceiling), !e.sub.head.KnowsLastAck
+			}
+		}
+		return nil
+	})
 }

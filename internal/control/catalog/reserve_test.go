@@ -34,7 +34,7 @@ func TestAReservationOutlastsAllButItsPlace(t *testing.T) {
 	w.wantCeiling(16)
 	w.reimport(false)
 	w.wantCeiling(16)
-	must(w.MoveSink(w.ctx, w.sub(), "file:other", false, false, admission.Census{}))
+	must(w.MoveSink(w.ctx, w.sub(), "file:other", "", false, false, admission.Census{}))
 	w.bind("another")
 	w.wantCeiling(0)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,20 +17,17 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// newAgedWorld has an etcd whose log is well ahead of its revision.
-func newAgedWorld(t *testing.T) *world {
-	etcd := catalogtest.Etcd(t)
-	for range 200 {
-		must(etcd.Grant(t.Context(), 3600))
-	}
-	return newWorldOn(t, etcd)
+// backUpEtcd is followed by a heartbeat.
+func (w *world) backUpEtcd() *clientv3.Client {
+	defer w.beat()
+	return w.copyOf(w.etcd)
 }
 
-// backUpEtcd returns another etcd with the catalog's records at their revisions, and a Raft log of its own.
-func (w *world) backUpEtcd() *clientv3.Client {
-	etcd, all := catalogtest.Etcd(w.t), must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix()))
+// copyOf returns another etcd with the same records at their revisions.
+func (w *world) copyOf(original *clientv3.Client) *clientv3.Client {
+	etcd, all := catalogtest.Etcd(w.t), must(original.Get(w.ctx, "/", clientv3.WithPrefix()))
 	for revision := must(etcd.Get(w.ctx, metaKey)).Header.Revision + 1; revision <= all.Header.Revision; revision++ {
-		puts := []clientv3.Op{clientv3.OpPut("/other", "")}
+		puts := []clientv3.Op{clientv3.OpPut("other", "")}
 		for _, record := range all.Kvs {
 			if record.ModRevision == revision {
 				puts = append(puts, clientv3.OpPut(string(record.Key), string(record.Value)))
@@ -40,38 +38,75 @@ func (w *world) backUpEtcd() *clientv3.Client {
 	return etcd
 }
 
-func TestAfterEtcdIsRestoredTheEpochRisesAndCopiesAreFilledAgain(t *testing.T) {
-	w := newAgedWorld(t)
-	w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
-	w.createSink("changes", fairfeedv1.SubscriptionSpec_NOW, span("a", "m"))
-	backedUp, etcd := w.settle("orders"), w.backUpEtcd()
-	w.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
-	latest, export := w.settle("orders"), must(w.Export(w.ctx))
-	if restarted := w.openOn(w.etcd); restarted.Cached("orders").Epoch != latest.Epoch {
+func TestAfterEtcdIsRestoredWhatIsCurrentGoesOnAndTheRestIsHeld(t *testing.T) {
+	w := newWorld(t)
+	for _, name := range []string{"claimed", "imported", "same"} {
+		w.createSink(name, fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
+		w.settle(name)
+	}
+	etcd := w.backUpEtcd()
+	for _, name := range []string{"claimed", "imported"} {
+		w.change(Change{Name: name, Add: keys.Set{span("x", "z")}})
+	}
+	latest, export := w.settle("imported"), must(w.Export(w.ctx))
+	w.create("later", 1, span("a", "z"))
+	if restarted := w.openOn(w.etcd); restarted.ID() != w.ID() {
 		t.Fatal("a restart was taken for a restore")
 	}
 
-	restored := w.openOn(etcd)
-	sub, changes := restored.Cached("orders"), restored.Cached("changes")
-	if sub.Epoch <= latest.Epoch || !slices.Equal(sub.Ranges, backedUp.Ranges) || !sub.OwesRefill(restored.Progress(sub)[0]) {
-		t.Errorf("after the restore it is %+v", sub)
-	}
-	if changes.Epoch <= latest.Epoch || restored.Progress(changes).owesRows() {
-		t.Errorf("the sink that takes only changes is %+v", changes)
-	}
-	if w.openOn(etcd).Cached("orders").Epoch != sub.Epoch {
+	restored := w.start(etcd, Config{})
+	restored.wantGoesOn("same", latest.Epoch, false)
+	restored.wantWithheld("claimed", "restored from a backup")
+	restored.wantWithheld("imported", "restored from a backup")
+	if restored.claim("claimed"); w.openOn(etcd).Cached("same").Epoch != restored.Cached("same").Epoch {
 		t.Error("the next puller has mended it again")
 	}
-	if must(restored.Import(w.ctx, must(restored.Export(w.ctx)), noCensus))[1].Epoch != sub.Epoch {
-		t.Error("its own export has replaced it")
+	restored.wantGoesOn("claimed", latest.Epoch, true)
+	for _, sub := range must(restored.Import(w.ctx, export, noCensus))[:2] {
+		if !slices.Equal(sub.Ranges, latest.Ranges) {
+			t.Errorf("after the import of a later export %s follows %v", sub.Name, sub.Ranges)
+		}
 	}
-	if sub = must(restored.Import(w.ctx, export, noCensus))[1]; !slices.Equal(sub.Ranges, latest.Ranges) {
-		t.Errorf("after the import of a later export it follows %v", sub.Ranges)
+	restored.wantGoesOn("imported", latest.Epoch, false)
+	restored.create("later", 1, span("a", "z"))
+}
+
+func TestABackupThatIsTriedBesideItsOriginalTakesNothing(t *testing.T) {
+	w := newStillWorld(t)
+	w = w.start(w.etcd, Config{Self: "original"})
+	sub := w.consume("orders")
+	trial := w.start(w.backUpEtcd(), Config{})
+	_, err := trial.TakeOver(w.ctx, "orders", 0, nil)
+	wantError(t, err, codes.Unavailable, "waiting until puller original")
+	w.beat()
+	w.fake.Advance(listedFor)
+	trial.wantWithheld("orders", "another cluster")
+	w.beat()
+	must(w.Identify(w.ctx, reader(sub, 0)))
+}
+
+func TestASeekOrARescanAfterAnImportDoesNotHideALaterExport(t *testing.T) {
+	old := newWorld(t)
+	old.consume("orders")
+	earlier := must(old.Export(old.ctx))
+	latest := old.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}})
+	w := old.withNewEtcd()
+	must(w.Import(w.ctx, earlier, noCensus))
+	own := must(w.Export(w.ctx))
+	must(w.Seek(w.ctx, w.Cached("orders"), 0, true, admission.Census{}))
+	rescanned := w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "b")}})
+	for _, export := range []*fairfeedv1.Export{earlier, own} {
+		if must(w.Import(w.ctx, export, noCensus))[0].Epoch != rescanned.Epoch {
+			t.Error("an export with nothing new has undone the seek")
+		}
+	}
+	if sub := w.importFrom(old)[0]; !slices.Equal(sub.Ranges, latest.Ranges) {
+		t.Errorf("it follows %v", sub.Ranges)
 	}
 }
 
 func TestABackupOfEtcdThatHasOutlivedItsHistoryWaitsForAnExport(t *testing.T) {
-	w := newAgedWorld(t)
+	w := newWorld(t)
 	w.consume("orders")
 	etcd := w.backUpEtcd()
 	w.fake.Advance(time.Hour)
@@ -80,10 +115,10 @@ func TestABackupOfEtcdThatHasOutlivedItsHistoryWaitsForAnExport(t *testing.T) {
 	w.fake.Collect(acked)
 
 	restored := w.openOn(etcd)
-	if sub := restored.Cached("orders"); !sub.Lost {
+	if sub := restored.Cached("orders"); !strings.Contains(sub.head.Held, "is gone") {
 		t.Fatalf("it goes on as %+v", sub)
 	}
-	if sub := must(restored.Import(w.ctx, export, noCensus))[0]; sub.Failure != "" || restored.Progress(sub)[0].TS != acked {
+	if sub := must(restored.Import(w.ctx, export, noCensus))[0]; sub.Failure != "" || restored.Progress(sub)[0].TS != acked || restored.Progress(sub).owesRows() {
 		t.Errorf("after the import it is %+v", sub)
 	}
 }
@@ -92,13 +127,12 @@ func TestABackupOfEtcdThatHasOutlivedItsHistoryWaitsForAnExport(t *testing.T) {
 func TestARunningPullerStopsWhenEtcdIsRestored(t *testing.T) {
 	for lost, meanwhile := range map[string]func(*world, *Subscription){
 		"a takeover": func(w *world, _ *Subscription) { w.settle("orders") },
-		// No testimony shows this one.
 		"a position": func(w *world, sub *Subscription) {
 			check(w.t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
 		},
 	} {
 		t.Run(lost, func(t *testing.T) {
-			w := newAgedWorld(t)
+			w := newWorld(t)
 			sub := w.consume("orders")
 			etcd := w.backUpEtcd()
 			meanwhile(w, sub)
@@ -114,17 +148,32 @@ func TestARunningPullerStopsWhenEtcdIsRestored(t *testing.T) {
 	}
 }
 
+func TestAPullerStopsAtABackupThatIsYoungerThanItsHeartbeat(t *testing.T) {
+	w := newStillWorld(t)
+	running := w.deaf()
+	sub := w.consume("orders")
+	etcd := w.copyOf(w.etcd)
+	check(t, running.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
+	must(etcd.Put(w.ctx, "other", ""))
+	running.etcd = etcd
+	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+	defer cancel()
+	wantError(t, running.Ack(ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))), codes.Unavailable, "restart the pullers")
+}
+
 // restoreTooLate backs etcd up, calls meanwhile, and restores the backup once the store has lost its history.
 func (w *world) restoreTooLate(meanwhile func()) *Catalog {
 	etcd := w.backUpEtcd()
 	meanwhile()
 	w.fake.Collect(w.fake.Advance(time.Hour))
 	w.fake.Advance(time.Second)
-	return w.openOn(etcd)
+	restored := w.openOn(etcd)
+	check(w.t, restored.updateFailure(w.ctx, "orders"))
+	return restored
 }
 
 func TestASeekAfterAnOldBackupOfEtcdReusesNoGenerationOrSession(t *testing.T) {
-	w := newAgedWorld(t)
+	w := newWorld(t)
 	later := w.consume("orders")
 	restored := w.restoreTooLate(func() {
 		must(w.Seek(w.ctx, later, 0, false, later.Census))
@@ -141,7 +190,8 @@ func TestAfterAnOldBackupOfEtcdACopyLosesTheKeysThatWereAddedSince(t *testing.T)
 		"a seek with a snapshot": func(w *world, c *Catalog, _ *fairfeedv1.Export) *Subscription {
 			return must(c.Seek(w.ctx, c.Cached("orders"), 0, true, admission.Census{}))
 		},
-		"a seek": func(w *world, c *Catalog, _ *fairfeedv1.Export) *Subscription {
+		"a claim and a seek": func(w *world, c *Catalog, _ *fairfeedv1.Export) *Subscription {
+			must(c.Claim(w.ctx, nil, noCensus))
 			return must(c.Seek(w.ctx, c.Cached("orders"), 0, false, admission.Census{}))
 		},
 		"a delete and a create": func(w *world, c *Catalog, _ *fairfeedv1.Export) *Subscription {
@@ -154,7 +204,7 @@ func TestAfterAnOldBackupOfEtcdACopyLosesTheKeysThatWereAddedSince(t *testing.T)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newAgedWorld(t)
+			w := newWorld(t)
 			w.consume("orders")
 			export := must(w.Export(w.ctx))
 			restored := w.restoreTooLate(func() { w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}}) })
@@ -166,7 +216,7 @@ func TestAfterAnOldBackupOfEtcdACopyLosesTheKeysThatWereAddedSince(t *testing.T)
 }
 
 func TestAnExportReplacesARestoredStateThatDiffersOnlyInItsSettings(t *testing.T) {
-	w := newAgedWorld(t)
+	w := newWorld(t)
 	unsunk := w.createSink("a-unsunk", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 	w.consume("b-paused")
 	w.consume("c-same")
@@ -188,7 +238,7 @@ func TestAnExportReplacesARestoredStateThatDiffersOnlyInItsSettings(t *testing.T
 }
 
 func TestARestoreKeepsTheHistoryOfALaterExportUntilThatIsImported(t *testing.T) {
-	w := newAgedWorld(t)
+	w := newWorld(t)
 	w.consume("orders")
 	k := newUpkeep(w.Catalog)
 	w.lead(k, 0)
@@ -199,20 +249,23 @@ func TestARestoreKeepsTheHistoryOfALaterExportUntilThatIsImported(t *testing.T) 
 	export := must(w.Export(w.ctx))
 	w.fake.Collect(acked)
 
-	restored := &world{t: t, ctx: w.ctx, fake: w.fake, Catalog: w.openOn(etcd)}
+	restored := w.start(etcd, Config{})
 	catalogtest.Background(t, restored.Run)
 	k = newUpkeep(restored.Catalog)
 	restored.leadInformed(k, 10*time.Second)
-	w.wantHeld(acked)
+	if held := w.fake.Held(); len(held) == 0 || held[0] != acked {
+		t.Fatalf("the store holds %v, want %d", held, acked)
+	}
 
 	must(restored.Import(w.ctx, export, noCensus))
+	restored.beat()
 	acked = restored.Progress(restored.settle("orders"))[0].TS
 	restored.leadInformed(k, 10*time.Second)
 	w.wantHeld(acked)
 }
 
 func TestATombstoneFromABackupVouchesForNoExport(t *testing.T) {
-	w := newAgedWorld(t)
+	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))
 	w.settle("orders")
 	export := must(w.Export(w.ctx))
@@ -247,42 +300,12 @@ func TestALaterExportReplacesAnEarlierOneThatWasImported(t *testing.T) {
 	}
 }
 
-func TestASeekAfterARestoreDoesNotHideALaterExport(t *testing.T) {
-	for name, historyIsGone := range map[string]bool{"mended": false, "failed": true} {
-		t.Run(name, func(t *testing.T) {
-			w := newAgedWorld(t)
-			w.consume("orders")
-			earlier, etcd := must(w.Export(w.ctx)), w.backUpEtcd()
-			w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}})
-			latest := w.settle("orders")
-			later := must(w.Export(w.ctx))
-			if historyIsGone {
-				w.fake.Collect(w.Progress(latest)[0].TS)
-			}
-			restored := w.openOn(etcd)
-			own := must(restored.Export(w.ctx))
-			must(restored.Import(w.ctx, own, noCensus)) // It has no usable position, and needs none.
-			must(restored.Seek(w.ctx, restored.Cached("orders"), 0, true, admission.Census{}))
-			sought := must(restored.Seek(w.ctx, restored.Cached("orders"), 0, true, admission.Census{}))
-			for _, export := range []*fairfeedv1.Export{earlier, own} {
-				if must(restored.Import(w.ctx, export, noCensus))[0].Epoch != sought.Epoch {
-					t.Error("an export with nothing new has undone the seek")
-				}
-			}
-			if sub := must(restored.Import(w.ctx, later, noCensus))[0]; !slices.Equal(sub.Ranges, latest.Ranges) {
-				t.Errorf("it follows %v", sub.Ranges)
-			}
-		})
-	}
-}
-
 func TestTheLastRequestOfAnImportEndsTheHoldOfARestore(t *testing.T) {
-	w := newAgedWorld(t)
+	w := newWorld(t)
 	etcd := w.backUpEtcd()
 	w.consume("first")
 	w.consume("second")
 	w.lead(newUpkeep(w.Catalog), 0) // under a term that the backup does not know
-	w.awaitTestimony()
 	export := must(w.Export(w.ctx))
 	export.Holds, export.CatalogId = nil, 0 // as an earlier release saves it
 	restored := w.openOn(etcd)
@@ -292,31 +315,17 @@ func TestTheLastRequestOfAnImportEndsTheHoldOfARestore(t *testing.T) {
 			request.NextAfter = &exported.Spec.Name
 		}
 		must(restored.Import(w.ctx, request, noCensus))
-		for _, hold := range append(must(w.sight(w.ctx)).Holds, restored.meta.RestoredTs) {
-			if ended := slices.Contains(must(restored.sight(w.ctx)).Holds, hold); ended != (i == 1) {
+		check(t, restored.Heartbeat(w.ctx))
+		for _, hold := range append(termsOf(must(w.sight(w.ctx)).hold), restored.meta.RestoredTs) {
+			if ended := slices.Contains(termsOf(must(restored.sight(w.ctx)).hold), hold); ended != (i == 1) {
 				t.Errorf("request %d ends hold %d: %t", i, hold, ended)
 			}
 		}
 	}
 }
 
-func TestARescanAfterARestoreDoesNotHideALaterExport(t *testing.T) {
-	w := newAgedWorld(t)
-	w.consume("orders")
-	etcd := w.backUpEtcd()
-	latest := w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}})
-	later := must(w.Export(w.ctx))
-	restored := w.openOn(etcd)
-	for range 2 {
-		must(restored.Change(w.ctx, Change{Name: "orders", Rescan: keys.Set{span("a", "b")}}, noCensus))
-	}
-	if sub := must(restored.Import(w.ctx, later, noCensus))[0]; !slices.Equal(sub.Ranges, latest.Ranges) {
-		t.Errorf("it follows %v", sub.Ranges)
-	}
-}
-
 func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
-	w := newAgedWorld(t)
+	w := newWorld(t)
 	w.consume("too-old")
 	w.fake.Advance(time.Minute)
 	collected := w.fake.Advance(time.Minute)
@@ -325,7 +334,7 @@ func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
 	}
 	etcd := w.backUpEtcd()
 	for _, sub := range w.All() {
-		check(t, w.Delete(w.ctx, sub.Name))
+		w.tryRelease(w.ctx, sub.Epoch)
 	}
 	w.fake.Collect(collected)
 
@@ -334,7 +343,7 @@ func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
 		t.Errorf("the store holds %v, want the restore's hold and one more at %d", held, collected)
 	}
 	for _, sub := range restored.All() {
-		if tooOld := sub.Name == "too-old"; sub.Lost != tooOld || restored.isUnmended(sub) != tooOld {
+		if tooOld := sub.Name == "too-old"; (sub.head.Held != "") != tooOld || (sub.Epoch < restored.meta.RestoredTs) != tooOld {
 			t.Errorf("%s has epoch %d, and the failure %q", sub.Name, sub.Epoch, sub.Failure)
 		}
 	}

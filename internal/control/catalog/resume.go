@@ -21,6 +21,7 @@ import (
 //  3. It clears the keys that it owes, if its copy may have older rows of them (Subscription.staleKeys).
 //     That is always safe, since their rows are still to come. A widened position is the exception (surelyOwed).
 //  4. It clears the keys whose first rows are yet to come, whoever may have left some in the copy (Subscription.unbegun).
+//     For the same reason a snapshot begins by telling each part which keys it has.
 //
 // test/editions checks these rules against a model.
 type Resumption struct {
@@ -78,7 +79,7 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	}
 	strays, ownStrays := c.consumersStrays(sub, part)
 	start.Clear, start.ClearOwn = share.Territory.Intersect(cleared.Union(strays)), share.Territory.Intersect(ownStrays)
-	start.Reassigned = reassigned
+	start.Reassigned = reassigned || sub.head.Spec.Sink == "" && len(owed) > 0 && sub.isAtStart(*from)
 	return start, nil
 }
 
@@ -96,9 +97,13 @@ func (r Resumption) surelyOwed(editions editions, acked PartProgress) keys.Set {
 	return r.At.Unscanned
 }
 
+func (s *Subscription) isAtStart(at position.Position) bool {
+	return at.TS <= s.StartTS && at.Rows == 0
+}
+
 // unbegun returns the owed keys of a snapshot, or of an addition, that a position has not begun. A rescan's clear waits for its time.
 func (s *Subscription) unbegun(owed keys.Set, at position.Position, edition uint64) (set keys.Set) {
-	if at.TS <= s.StartTS && at.Rows == 0 {
+	if s.isAtStart(at) {
 		set = owed
 	}
 	for _, edit := range s.shape.editions.edits {

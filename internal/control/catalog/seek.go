@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -23,8 +21,8 @@ type seek struct {
 	census            admission.Census
 	// move, if set, gives the head another sink. The generation then begins at the acknowledged position.
 	move func(*catalogv1.Head) error
-	// unmended says that the subscription is still as a backup of etcd had it.
-	unmended bool
+	// place is that sink's topic or receiver.
+	place string
 }
 
 // Seek starts a new generation of sub at ts, or now if ts is 0. The census is
@@ -52,18 +50,22 @@ func (c *Catalog) OwedAt(sub *Subscription, ts uint64) (owed keys.Set) {
 
 func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (*Subscription, error) {
 	request := asked
+	if checked.head.Held != "" && checked.Failure != "" && request.snapshot { // Nothing but a later export could save its copy.
+		if err := c.mendAll(ctx, []*Subscription{checked}, mending{count: uncounted, asked: true}); err != nil {
+			return nil, err
+		}
+		ctx, checked = unconditional(ctx), c.Standing(checked).Subscription
+	}
 	e, err := c.entryToSeek(ctx, checked, request)
 	if err != nil {
 		return nil, err
 	}
-	var x crossing
+	staged := &catalogv1.Head{Id: e.sub.ID}
+	a := &acceptance{name: e.sub.Name, head: staged}
 	if request.move != nil {
 		request.ts = e.progress.Slowest().TS
-		x, err = c.handOver(ctx, e)
-	} else if e.sub.mayBeGiver() { // The new generation forgets its clears, for which an heir may still be waiting.
-		x, err = c.handOverKeys(ctx, e, nil, nil)
 	}
-	if err != nil {
+	if err := c.askForPlace(ctx, a, request.place, e.sub.Ranges.Union(e.owedClears().clear), false); err != nil {
 		return nil, err
 	}
 	safepoint, err := c.safepoint(ctx)
@@ -71,19 +73,14 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 		return nil, err
 	}
 	sub := e.sub
-	request.unmended = c.isUnmended(sub)
 	division, outgrown := sub.shape.division, request.snapshot && request.census.Outgrown(sub.shape.division)
 	if outgrown {
 		division = request.census.Divide(sub.Ranges, len(division))
 	}
 	shape := newShape(sub.Ranges, division, request.census)
-	staged := &catalogv1.Head{Id: sub.ID, StartTs: request.ts}
-	a := &acceptance{name: sub.Name, shape: shape, head: staged, crossing: x}
+	a.shape, staged.StartTs = shape, request.ts
 	var heard uint64
 	a.prepare = func(now uint64) error {
-		if request.move != nil {
-			a.also = sub.leftPlaceOps(now)
-		}
 		request.ts = staged.StartTs
 		shape.editions = sub.shape.editions.forReplay(request.ts, c.horizonAt(now, safepoint))
 		shape.editions.changesOnly = shape.editions.changesOnly.Intersect(request.unscannedKeys(sub))
@@ -98,10 +95,7 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 		if outgrown || sub.Division != 0 { // The new generation forgets the division.
 			shape.editions = shape.editions.remembering(sub.Ranges)
 		}
-		if request.unmended {
-			shape.editions = shape.editions.remembering(keys.Set{keys.Everything})
-		}
-		owed.reassigns = owed.reassigns || request.rebuilds(sub) && shape.mayHoldOtherKeys(sub.head)
+		owed.reassigns = owed.reassigns || request.snapshot && shape.mayHoldOtherKeys(sub.head)
 		// Rolling pages are read after the last edition. Those that are carried over must be no older than they would have been.
 		carriesRows := !request.snapshot && request.rolling && request.positions(e, shape, heard).owesRows()
 		if len(owed.clear) > 0 || owed.divided || owed.reassigns || carriesRows {
@@ -116,13 +110,13 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	}
 	for {
 		a.positions, a.replaces = request.positions(e, shape, heard), e.progress
-		if a.head, err = request.head(e, staged, shape, a.positions); err != nil {
+		head, err := request.head(e, staged, shape, a.positions)
+		if err != nil {
 			c.abandon(ctx, a)
 			return nil, err
 		}
-		if sought, err := c.publish(ctx, a, e.sub); errors.Is(err, errCrossed) {
-			return c.seek(ctx, checked, asked)
-		} else if sought != nil || err != nil {
+		a.head = head
+		if sought, err := c.publish(ctx, a, e.sub); sought != nil || err != nil {
 			return sought, err
 		}
 		current, err := c.entryToSeek(ctx, checked, request)
@@ -165,9 +159,6 @@ func (e entry) wentBackFrom(earlier entry) bool {
 	return e.progress.oldestEdition() < earlier.progress.oldestEdition() || e.progress.Slowest().TS < earlier.progress.Slowest().TS
 }
 
-// rebuilds reports whether the copy is made anew, and so must also lose the keys that sub does not follow.
-func (s seek) rebuilds(sub *Subscription) bool { return s.snapshot || s.unmended && sub.WantsRows() }
-
 // unscannedKeys returns the keys that go on taking only changes. A move asks for no more rows than the last destination had.
 func (s seek) unscannedKeys(sub *Subscription) keys.Set {
 	if s.snapshot && s.move == nil {
@@ -201,47 +192,17 @@ func (s seek) positions(e entry, next *shape, heard uint64) Progress {
 	return positions
 }
 
-// lastGap returns the last stretch of time whose changes s was not asked for. It is from 0 if that is the time before its start.
-func (s *Subscription) lastGap() (from, to uint64) {
-	switch {
-	case s.head.UnbrokenFromTs != 0:
-		return s.head.SkippedFromTs, s.head.UnbrokenFromTs
-	case s.Generation == 1:
-		return 0, s.StartTS
-	}
-	return s.StartTS, s.StartTS // An export, or an earlier release, does not say what came before.
-}
-
-// lastGap is that of e's subscription after the seek.
-func (s seek) lastGap(e entry) (from, to uint64) {
-	from, to = e.sub.lastGap()
-	if s.ts > e.progress.Slowest().TS {
-		from, to = slices.MaxFunc(e.progress, func(a, b PartProgress) int { return cmp.Compare(a.TS, b.TS) }).TS, s.ts
-	}
-	return min(from, s.ts), min(to, s.ts)
-}
-
 // head returns e's head after the seek.
 func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progress) (*catalogv1.Head, error) {
 	head := e.sub.reaccept(staged, next)
 	head.Generation = max(head.Generation+1, head.ImportTs)
-	if s.unmended || head.ImportTs == e.sub.Epoch { // A consumer may seek by itself, before the operator has imported a later export.
-		head.UnseenAfter, head.UnseenBefore = e.sub.stateEpoch(), e.sub.Epoch
-	}
 	// A consumer that reconnects without a position has only its session to be known by.
 	for part, session := range head.Sessions {
 		if session != 0 {
 			head.Sessions[part]++
 		}
 	}
-	if s.unmended { // The backup does not know what was numbered after it.
-		head.Generation, head.UnseenBefore = max(head.Generation, head.AcceptTs), head.AcceptTs
-		for part, session := range head.Sessions {
-			head.Sessions[part] = nextSession(session, head.AcceptTs)
-		}
-	}
 	head.SkippedRows = new(s.leavesSkipped(e))
-	head.SkippedFromTs, head.UnbrokenFromTs = s.lastGap(e)
 	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
 	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesRows()
 	head.Rolling, head.Failure, head.Lost = head.Snapshot && s.rolling, "", false
@@ -252,6 +213,6 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 		}
 	}
 	head.NoEmptyValues = s.snapshot && head.Spec.Sink != ""
-	head.HasStrays = e.hasStrays() || s.rebuilds(e.sub) && next.rebuildLeavesStrays(head)
+	head.HasStrays = e.hasStrays() || s.snapshot && next.rebuildLeavesStrays(head)
 	return head, checkCopyIsKnown(e.sub.Name, head)
 }

@@ -23,8 +23,12 @@ type sharedHold struct {
 	oldest uint64
 }
 
-// shareHold places one hold for all those positions that are still usable. It returns nil if they are too few to share one.
-func (c *Catalog) shareHold(ctx context.Context, positions []uint64) (*sharedHold, error) {
+// shareHold places one hold for all their positions that are still usable. It returns nil if they are too few to share one.
+func (c *Catalog) shareHold(ctx context.Context, all []*imported) (*sharedHold, error) {
+	var positions []uint64
+	for _, in := range all {
+		positions = append(positions, in.positions.Slowest().TS)
+	}
 	if len(positions) < 2 {
 		return nil, nil
 	}

@@ -18,9 +18,9 @@ const maxLeftTopics = 32
 
 // FollowedByOthers returns the keys that other sinks deliver to sub's destination.
 func (c *Catalog) FollowedByOthers(sub *Subscription) (followed keys.Set) {
-	place := sub.SinkIdentity().GetPlace()
+	place := sub.place()
 	for _, other := range c.All() {
-		if place != "" && other.ID != sub.ID && other.head.Spec.Sink != "" && other.SinkIdentity().GetPlace() == place {
+		if place != "" && other.ID != sub.ID && other.place() == place {
 			followed = followed.Union(other.Ranges)
 		}
 	}

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -26,31 +25,25 @@ func (s *Subscription) PassedKeys() []*fairfeedv1.PassedKey { return s.head.Pass
 
 // SetSink gives a subscription another URI for the same destination, or removes its sink if uri
 // is empty. It fences every consumer and keeps the positions. The caller has checked uri.
-func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string) (_ *Subscription, err error) {
-	var x crossing
-	if uri == "" {
-		if x, err = c.handOver(ctx, entry{sub: checked, progress: c.Progress(checked)}); err != nil {
-			return nil, err
-		}
-	}
-	sub, err := c.modifyCrossing(ctx, checked.Name, x, func(_ *Subscription, head *catalogv1.Head) error {
+func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string) (*Subscription, error) {
+	defer c.settle(ctx, checked.Name) //nolint:errcheck // Or else the next heartbeat tells the ledger of its place.
+	return c.modify(ctx, checked.Name, func(_ *Subscription, head *catalogv1.Head) error {
 		if uri == "" && head.Spec.Sink == "" {
 			return nil
 		}
 		return checked.setSink(head, uri)
 	})
-	if errors.Is(err, errCrossed) {
-		return c.SetSink(ctx, checked, uri)
-	}
-	return sub, err
 }
 
 // MoveSink gives a subscription another destination, and in the same write starts a new generation at the
 // acknowledged position. So the destination gets the whole of a generation, with its snapshot if it has one, and else the rows that are still owed.
-func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
-	return c.seek(ctx, checked, seek{snapshot: snapshot, rolling: rolling, census: census, move: func(head *catalogv1.Head) error {
+func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, place string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
+	if KeepsPositions(uri) {
+		place = ""
+	}
+	return c.seek(ctx, checked, seek{place: place, snapshot: snapshot, rolling: rolling, census: census, move: func(head *catalogv1.Head) error {
 		leaveTopic(head)
-		head.SinkIdentity, head.SinkReceipts = nil, receiptsAfterMove(head.AcceptTs)
+		head.SinkIdentity, head.SinkPlace, head.SinkReceipts = nil, place, receiptsAfterMove(head.AcceptTs)
 		return checked.setSink(head, uri)
 	}})
 }
@@ -72,27 +65,21 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 
 // BindSink stores the identity of a sink's destination, unless there is one. It changes nothing if check fails.
 func (c *Catalog) BindSink(ctx context.Context, name string, found *fairfeedv1.SinkIdentity, check func(*Subscription) error) (*Subscription, error) {
-	x, err := c.outbidLeavers(ctx, name, found.Place)
-	if err != nil {
-		return nil, err
-	}
-	defer c.tryRefillHeirs(ctx, name)
-	bound, err := c.modifyCrossing(ctx, name, x, func(sub *Subscription, head *catalogv1.Head) error {
+	bound, err := c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		head.SinkIdentity = cmp.Or(head.SinkIdentity, sub.LeftTopic(found.Place, found.Mark), found)
 		if IsAt(head.SinkIdentity, found.Place, found.Mark) {
 			head.SinkIdentity = withMark(head.SinkIdentity, found.Mark)
 		}
 		return check(sub)
 	})
-	if errors.Is(err, errCrossed) {
-		return c.BindSink(ctx, name, found, check)
+	if err != nil {
+		return nil, err
 	}
-	return bound, err
+	return bound, c.checkServed(ctx, bound) // It may be another place than the one that was claimed.
 }
 
 // TakeOverSink is TakeOver for a process that runs the sink. It changes nothing if check, which sees the current subscription, fails.
 func (c *Catalog) TakeOverSink(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
-	c.tryRefillHeirs(ctx, name)
 	return c.takeOver(ctx, name, part, check)
 }
 

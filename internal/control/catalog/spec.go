@@ -45,6 +45,8 @@ type Spec struct {
 	Options *fairfeedv1.SubscriptionSpec
 	// SinkPlace is where its sink's URI leads, if that has been tried.
 	SinkPlace string
+	// Claim takes the name, and the keys at that place, from any other catalog.
+	Claim bool
 }
 
 // ParseSpec checks everything that can be checked without the store.

@@ -19,7 +19,7 @@ import (
 )
 
 // Each format of an export only adds to the last.
-const exportVersion = 3
+const exportVersion = 4
 
 // SortByName sorts subs and returns them.
 func SortByName(subs []*Subscription) []*Subscription {
@@ -42,7 +42,10 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.ChangesOnlyKeys = editions.changesOnly.Proto()
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
-	out.UpdateUnixMs = sub.head.UpdateUnixMs
+	out.UpdateUnixMs, out.Stamp = sub.head.UpdateUnixMs, sub.stamp()
+	if out.SinkIdentity == nil {
+		out.SinkPlace = sub.place()
+	}
 	if sub.head.ImportTs == sub.Epoch {
 		out.RestoredEpoch = sub.head.RestoredEpoch
 	}
@@ -80,14 +83,13 @@ type imported struct {
 	deleted *catalogv1.Tombstone
 	// replaces is an earlier state of it that the catalog has, or nil.
 	replaces *Subscription
-	// mendsBefore is set if it is the catalog's own state, which must be replaced while its epoch is before that.
-	mendsBefore uint64
-	// saidCurrent is the operator's word that the export is.
-	saidCurrent bool
-	// witnessed is how far the witnesses have heard that it came.
-	witnessed reach
-	// replayIsLost says that its copy was left in a replay whose history is gone.
-	replayIsLost bool
+	// stamp is that of the export if it has one, and otherwise no later than it would have been.
+	stamp    uint64
+	hasStamp bool
+	// isMend says that it is the catalog's own state. mayFail lets it in although its history is gone.
+	isMend, mayFail bool
+	since           hindsight
+	refusal         error
 	// result is set once the subscription is known to be in the catalog.
 	result *Subscription
 	// staged is set while the acceptance may and must be abandoned.
@@ -95,31 +97,39 @@ type imported struct {
 }
 
 // Import restores exported subscriptions with their ids, so that the positions of the exported
-// generation stay valid, but no session does. One that is already present is left as it is, unless the export is later.
+// generation stay valid, but no session does. One that is already present is left as it is, unless it is held or the export is later.
 // Bad input or lost history changes nothing; after an outage, import again.
 func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count CountShards) ([]*Subscription, error) {
 	all, err := c.parseExport(export)
 	if err != nil {
 		return nil, err
 	}
-	if export.Current { // A refill clears first, so an export from before one vouches for rows that may be gone.
-		heard, err := c.readTestimonies(ctx)
-		if err != nil {
-			return nil, err
-		}
-		refilledTS := heard.lastRefillOf(export.CatalogId, c.meta.CatalogId)
-		for _, in := range all {
-			in.saidCurrent = in.saidCurrent && max(in.epoch, in.head.ExportedEpoch) >= refilledTS
-		}
+	names := make([]string, len(all))
+	for i, in := range all {
+		names[i] = in.name
+	}
+	if err := c.settle(ctx, names...); err != nil {
+		return nil, err
 	}
 	if err := forEach(ctx, all, func(ctx context.Context, in *imported) (err error) {
-		in.result, err = c.findImported(ctx, in)
+		if in.result, err = c.findImported(ctx, in); err == nil && in.result == nil && in.replaces == nil {
+			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); in.deleted.Id == in.head.Id {
+				in.head.Ended = in.deleted.Ended
+			}
+		}
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	missing := slices.DeleteFunc(slices.Clone(all), func(in *imported) bool { return in.result != nil })
-	if err := c.restore(ctx, missing, count, c.newInquiry(ctx)); err != nil {
+	err = c.review(ctx, missing, export.Claim)
+	for _, in := range missing {
+		err = cmp.Or(err, in.refusal)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := c.restore(ctx, missing, count); err != nil {
 		// A store that is down would hold this up for long, and then the holds expire anyway.
 		cleanup, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 		defer cancel()
@@ -131,10 +141,7 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 		})
 		return nil, err
 	}
-	if err := c.noteImport(ctx, export.CatalogId, missing); err != nil {
-		return nil, err
-	}
-	if err := c.importClusterState(ctx, export, len(missing) > 0); err != nil {
+	if err := cmp.Or(c.settle(ctx, names...), c.importClusterState(ctx, export)); err != nil {
 		return nil, err
 	}
 	subs := make([]*Subscription, len(all))
@@ -145,22 +152,10 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 }
 
 // restore publishes nothing until the history of all is held.
-func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards, ask inquiry) error {
-	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) error {
-		if err := c.recallCopy(ctx, in, ask.elsewhere); err != nil {
-			return err
-		}
-		return c.carryReplayOn(ctx, in, ask)
-	}); err != nil {
-		return err
-	}
+func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
 	added, size := len(missing), 0
-	var (
-		loaded, replaced shapes
-		positions        []uint64
-	)
+	var loaded, replaced shapes
 	for _, in := range missing {
-		positions = append(positions, in.positions.Slowest().TS)
 		size, loaded = size+in.shape.keyBytes, append(loaded, in.shape)
 		if in.replaces != nil {
 			added, size = added-1, size-in.replaces.KeyBytes()
@@ -173,7 +168,7 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	if err := c.checkWeight(loaded, replaced); err != nil {
 		return err
 	}
-	hold, err := c.shareHold(ctx, positions)
+	hold, err := c.shareHold(ctx, missing)
 	if err != nil {
 		return err
 	}
@@ -193,47 +188,11 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 		return err
 	}
 	publishing = true
-	return c.publishAll(ctx, missing)
-}
-
-// recallCopy finds out what in's copy may have been given since the export.
-func (c *Catalog) recallCopy(ctx context.Context, in *imported, elsewhere func() (served, error)) (err error) {
-	if in.replaces == nil {
-		if in.deleted, err = c.readTombstone(ctx, &in.acceptance); err != nil {
-			return err
-		}
-		if in.deleted.Id == in.head.Id {
-			in.head.Ended = in.deleted.Ended
-		}
-		in.doubtIfOwedMore()
-		if err := c.doubtIfPlaceWasUsed(ctx, in); err != nil {
-			return err
-		}
-	}
-	return in.doubtIfServedSince(elsewhere)
-}
-
-func (c *Catalog) publishAll(ctx context.Context, staged []*imported) error {
-	var leavers, others []*imported
-	for _, in := range staged {
-		if len(in.leftKeys()) > 0 {
-			leavers, in.also = append(leavers, in), in.replaces.leftPlaceOps(in.head.AcceptTs)
-		} else {
-			others = append(others, in)
-		}
-	}
-	publish := func(ctx context.Context, in *imported) (err error) {
+	return forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
 		in.staged = false
 		in.result, err = c.publishImported(ctx, in)
 		return err
-	}
-	if err := forEach(ctx, others, publish); err != nil {
-		return err
-	}
-	if err := c.handOverReplaced(ctx, leavers); err != nil {
-		return err
-	}
-	return forEach(ctx, leavers, publish)
+	})
 }
 
 func (c *Catalog) publishImported(ctx context.Context, in *imported) (*Subscription, error) {
@@ -249,7 +208,7 @@ func (c *Catalog) publishImported(ctx context.Context, in *imported) (*Subscript
 		}
 		// Takeovers go on meanwhile.
 		sub, err := find()
-		if sub == nil && err == nil && (in.replaces.revision == previous.revision || !in.replaces.sameAcceptance(previous) || in.cutsReplay()) {
+		if sub == nil && err == nil && (in.replaces.revision == previous.revision || in.replaces.stamp() != previous.stamp()) {
 			err = status.Errorf(codes.Unavailable, "subscription %q was changed meanwhile; try again", in.name)
 		}
 		if sub != nil || err != nil {
@@ -263,15 +222,16 @@ func (c *Catalog) publishImported(ctx context.Context, in *imported) (*Subscript
 func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription, error) {
 	e, err := c.refreshEntry(ctx, in.name)
 	switch {
-	case status.Code(err) == codes.NotFound:
+	case status.Code(err) == codes.NotFound && !in.isMend:
 		return nil, nil
 	case err != nil:
 		return nil, err
+	case in.isMend && e.sub.stamp() != in.stamp: // Another puller was first.
 	case e.sub.ID != in.head.Id:
 		return nil, status.Errorf(codes.AlreadyExists,
 			"the name %q is in use by another subscription; delete that one to import this", in.name)
-	case in.supersedes(e.sub, c.isUnmended(e.sub)):
-		in.replaces, in.deleted = e.sub, c.tombstoneOf(e)
+	case in.isMend || c.judgementOf(e.sub).verdict >= needsEpoch || in.supersedes(e.sub):
+		in.replaces, in.deleted = e.sub, tombstoneOf(e)
 		return nil, nil
 	}
 	return e.sub, nil
@@ -306,7 +266,6 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 			return nil, about(exported.GetSpec().GetName(), err)
 		}
 		names[in.name], ids[in.head.Id] = true, true
-		in.saidCurrent = export.Current && mayTakeTheWord(in.head.Spec.Sink)
 		all = append(all, in)
 	}
 	return all, nil
@@ -357,6 +316,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	in.head.SkippedRows = new(exported.SkippedRows || in.epoch == 0) // Formats 1 and 2 do not say.
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
 	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(in.epoch, in.shape.editions.current(), in.head.StartTs))
+	in.stamp, in.hasStamp, in.head.SinkPlace = max(exported.Stamp, in.epoch, in.head.ExportedEpoch), exported.Stamp != 0, exported.SinkPlace
 	for i, part := range exported.Parts {
 		acked, err := parsePosition(part, exported, in.shape, i)
 		if err != nil {
@@ -370,12 +330,12 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		for part, session := range in.head.Sessions {
 			in.head.Sessions[part] = nextSession(session, now)
 		}
-		if latest := max(in.epoch, exported.RestoredEpoch, in.shape.editions.current()); latest > now {
+		if latest := max(in.stamp, in.shape.editions.current()); latest > now {
 			return inFuture(latest, now)
 		}
 		in.head.SinkReceipts = in.receipts(exported.SinkReceipts, now)
-		if in.isOutdated() {
-			in.mend(now)
+		if in.since.isOutdated {
+			in.makeGood(now)
 		}
 		return in.shape.checkEdits(in.positions)
 	}

@@ -33,7 +33,7 @@ func wantSameButForSessions(t *testing.T, got, want *fairfeedv1.Export) {
 	t.Helper()
 	got.Holds, got.CatalogId = want.Holds, want.CatalogId // Each cluster has its own.
 	for i, sub := range got.Subscriptions {
-		sub.Epoch = want.Subscriptions[i].Epoch // An import begins another.
+		sub.Epoch, sub.Stamp = want.Subscriptions[i].Epoch, want.Subscriptions[i].Stamp // An import begins another.
 		for j, part := range sub.Parts {
 			part.Session = want.Subscriptions[i].Parts[j].Session
 		}
@@ -102,7 +102,7 @@ func TestBadImportChangesNothing(t *testing.T) {
 		cause string
 		spoil func(*fairfeedv1.Export, *exported)
 	}{
-		{codes.InvalidArgument, "format 4", func(e *fairfeedv1.Export, _ *exported) { e.FormatVersion = 4 }},
+		{codes.InvalidArgument, "format 5", func(e *fairfeedv1.Export, _ *exported) { e.FormatVersion = 5 }},
 		{codes.InvalidArgument, "dropped fields", func(_ *fairfeedv1.Export, s *exported) { s.Epoch = 0 }},
 		{codes.InvalidArgument, "future", func(_ *fairfeedv1.Export, s *exported) { s.Epoch *= 2 }},
 		{codes.FailedPrecondition, "cluster id 9", func(e *fairfeedv1.Export, _ *exported) { e.ClusterId = 9 }},

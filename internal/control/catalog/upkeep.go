@@ -37,18 +37,13 @@ type upkeep struct {
 	// The record of the hold has had seenRevision since the store's time seenAt.
 	seenRevision int64
 	seenAt       uint64
-	// heirsSettled is the last revision at which no heir was owed anything.
-	heirsSettled int64
-	// rivals has the other catalogs of this store by id, as of askedOfRivals.
-	rivals        map[uint64]rival
-	askedOfRivals uint64
 }
 
 func newUpkeep(c *Catalog) *upkeep {
-	return &upkeep{Catalog: c, keeper: gchold.NewKeeper(c.holds, holdLedger{c}), rivals: map[uint64]rival{}}
+	return &upkeep{Catalog: c, keeper: gchold.NewKeeper(c.holds, holdLedger{c})}
 }
 
-// RunUpkeep keeps the cluster's GC hold, every subscription's failure and the heirs' rescans up to date while chosen reports
+// RunUpkeep keeps the cluster's GC hold and every subscription's failure up to date while chosen reports
 // true, or while the chosen puller does not. Two leaders at once do no harm. It returns nil when ctx ends.
 func (c *Catalog) RunUpkeep(ctx context.Context, chosen func() bool) error {
 	u := newUpkeep(c)
@@ -81,7 +76,7 @@ func (u *upkeep) round(ctx context.Context, chosen bool) error {
 	}
 	holdErr := u.keeper.Lead(ctx, now, safepoint)
 	stale := slices.DeleteFunc(u.snapshot(), func(e entry) bool { return !e.hasStaleFailure(safepoint) })
-	return errors.Join(holdErr, u.updateFailures(ctx, stale), u.sweep(ctx, now), u.refillAllHeirs(ctx), u.mendAfterRivals(ctx, now), u.mendUnasked(ctx))
+	return errors.Join(holdErr, u.updateFailures(ctx, stale), u.sweep(ctx, now))
 }
 
 // unrenewedFor returns for how long this puller has seen the record of the hold go unwritten.

@@ -1,27 +1,32 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
+	"hash/crc32"
+	"maps"
 	"slices"
-	"time"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// An etcd that was lost, or put back as it once was, cannot say so itself. So each puller leaves a testimony of what it
-// has seen in places outside etcd. A testimony only ever understates: one that is old, lost or damaged raises no alarm.
+// A restore of PD takes the ledger back, and outdated stamps then match again. So each process rewrites a key of its own there,
+// and keeps the number of those writes in its data directory, with the claims that it has seen. Nobody else can make that number up.
 
-// testifyEvery is the least time between two testimonies of a puller.
-const testifyEvery = 200 * time.Millisecond
+const (
+	witnessesPrefix = "/claimed-by-fairfeed-witnesses/"
+	// The claims are spread over several notes, so that news of one is a small write.
+	witnessNotes = 64
+)
 
-// Witness keeps a few small notes outside the catalog's etcd.
+// Witness keeps a few notes outside every etcd. Any may be lost, or be old.
 type Witness interface {
 	// Notes returns them all.
 	Notes(ctx context.Context) ([][]byte, error)
@@ -29,171 +34,173 @@ type Witness interface {
 	PutNote(ctx context.Context, name string, note []byte) error
 }
 
-// testimonies must be read before the records that they are compared with.
-type testimonies []*catalogv1.Testimony
-
-// readTestimonies returns those about this store.
-func (c *Catalog) readTestimonies(ctx context.Context) (testimonies, error) {
-	notes, err := c.readNotes(ctx, c.witnesses...)
-	return slices.DeleteFunc(notes, func(seen *catalogv1.Testimony) bool { return seen.Meta.GetClusterId() != c.store.ClusterID() }), err
+type witnessState struct {
+	id    string
+	count int64
+	seen  [witnessNotes]map[string]*catalogv1.Claim
+	// unsaved says which notes have changed. news says that some claim has, since count last rose.
+	unsaved       [witnessNotes]bool
+	news, failing bool
 }
 
-// readNotes fails while the store's own notes are out of reach, since only they know of other clusters. It does
-// without any that may never be readable: a puller must start with a bad disk too.
-func (c *Catalog) readNotes(ctx context.Context, witnesses ...Witness) (all []*catalogv1.Testimony, _ error) {
-	for _, witness := range witnesses {
-		limited, cancel := context.WithTimeout(ctx, callTimeout)
-		notes, err := witness.Notes(limited)
-		cancel()
-		passing := slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Unknown}, status.Code(err))
-		if passing && c.isStore(witness) {
-			return nil, Unreachable(ctx, Placement, err)
-		}
-		if err != nil {
-			c.logger.Warn("cannot read what was last seen of etcd", "error", err)
-		}
-		for _, note := range notes {
-			if seen := new(catalogv1.Testimony); proto.Unmarshal(note, seen) == nil {
-				all = append(all, seen)
-			}
-		}
+func (w *witnessState) key() string { return witnessesPrefix + w.id }
+
+func (w *witnessState) see(key string, claim *catalogv1.Claim) {
+	note := crc32.ChecksumIEEE([]byte(key)) % witnessNotes
+	if w.seen[note] == nil {
+		w.seen[note] = map[string]*catalogv1.Claim{}
 	}
-	return all, nil
-}
-
-func (c *Catalog) isStore(witness Witness) bool { return any(witness) == any(c.store) }
-
-// mayBeOf reports whether seen tells of the catalog that has meta, of which an earlier release's backup has no id.
-func mayBeOf(seen *catalogv1.Testimony, meta *catalogv1.Meta) bool {
-	return seen.Meta.CatalogId == meta.CatalogId || meta.CatalogId == 0 && seen.Meta.Adopted
-}
-
-// areAheadOf reports whether the catalog was once seen in a later state than it has.
-func (heard testimonies) areAheadOf(present *catalogv1.Testimony) bool {
-	meta := present.Meta
-	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool {
-		// An operator may have deleted the record of the hold, which the keeper then writes again.
-		later := seen.HeadRevision > present.HeadRevision || seen.HoldRevision > present.HoldRevision && present.HoldRevision != 0
-		// Revisions from either side of a restore cannot be compared.
-		return mayBeOf(seen, meta) && (seen.Meta.RestoredTs > meta.RestoredTs || seen.Meta.RestoredTs == meta.RestoredTs && later)
-	})
-}
-
-// tellOfCatalogBesides reports whether another catalog than that one has had subscriptions.
-func (heard testimonies) tellOfCatalogBesides(id uint64) bool {
-	return slices.ContainsFunc(heard, func(seen *catalogv1.Testimony) bool { return seen.Meta.CatalogId != id })
-}
-
-// lastRefillOf returns when a restore, or an import into some catalog other than own, last sent the rows of a catalog's subscriptions again.
-func (heard testimonies) lastRefillOf(id, own uint64) (ts uint64) {
-	for _, seen := range heard {
-		if seen.Meta.CatalogId == id {
-			ts = max(ts, seen.Meta.RestoredTs)
-		} else if seen.Meta.ImportedFrom == id && seen.Meta.CatalogId != own {
-			ts = max(ts, seen.Meta.RefilledTs)
-		}
+	last := w.seen[note][key]
+	onlyBeats := strings.HasPrefix(key, pullersDir) && last.GetCatalogId() == claim.CatalogId && last.GetReleased() == claim.Released
+	if !onlyBeats && !proto.Equal(last, claim) {
+		w.unsaved[note], w.news = true, true
 	}
-	return ts
+	w.seen[note][key] = claim
 }
 
-// noteImport lets the witnesses hear of the refills that another catalog's subscriptions have begun here.
-func (c *Catalog) noteImport(ctx context.Context, from uint64, restored []*imported) error {
-	if from == 0 || from == c.meta.CatalogId || len(restored) == 0 {
+// readWitness returns the notes, of whichever release. It does without those that it cannot read: a puller must start with a bad disk too.
+func (c *Catalog) readWitness(ctx context.Context) (all []*catalogv1.Testimony) {
+	w := &c.ledger.witness
+	w.id = rand.Text()
+	if c.witness == nil {
 		return nil
 	}
-	for {
-		found, err := c.sight(ctx)
-		if err != nil || found.Meta == nil {
-			return err
-		}
-		meta := found.Meta
-		meta.ImportedFrom = from
-		for _, in := range restored {
-			if in.needsRefill() {
-				meta.RefilledTs = max(meta.RefilledTs, in.result.Epoch)
-			}
-		}
-		if resp, err := c.commit(ctx, conditions(revisionIs(metaKey, found.metaRevision)), putOp(metaKey, meta)); err != nil || resp.Succeeded {
-			return err
-		}
-	}
-}
-
-// holdsOf returns the holds that a catalog was last seen to have.
-func (heard testimonies) holdsOf(meta *catalogv1.Meta) (holds []uint64) {
-	for _, seen := range heard {
-		if mayBeOf(seen, meta) {
-			holds = slices.Concat(holds, seen.Holds, holdsOfRestores(seen.Meta))
-		}
-	}
-	return holds
-}
-
-// sighting is the catalog as of one revision of etcd. Its Meta is nil, and metaRevision 0, if there is no catalog.
-type sighting struct {
-	*catalogv1.Testimony
-	revision, metaRevision int64
-	heldTS                 uint64
-}
-
-func (c *Catalog) sight(ctx context.Context) (sighting, error) {
-	resp, err := c.commit(ctx, nil, clientv3.OpGet(metaKey), clientv3.OpGet(latestHeadKey), clientv3.OpGet(holdKey))
+	notes, err := c.witness.Notes(ctx)
 	if err != nil {
-		return sighting{}, err
+		c.logger.Warn("cannot read what was last seen of the ledger", "error", err)
 	}
-	seen := sighting{Testimony: new(catalogv1.Testimony), revision: resp.Header.Revision}
-	for _, kv := range resp.Responses[1].GetResponseRange().Kvs {
-		seen.HeadRevision = kv.ModRevision
-	}
-	for _, kv := range resp.Responses[2].GetResponseRange().Kvs {
-		hold := decodeHold(kv.Value)
-		seen.Holds, seen.HoldRevision, seen.heldTS = termsOf(hold), kv.ModRevision, hold.Ts
-	}
-	for _, kv := range resp.Responses[0].GetResponseRange().Kvs {
-		seen.Meta, err = c.parseMeta(kv.Value)
-		seen.metaRevision = kv.ModRevision
-	}
-	return seen, err
-}
-
-// keepWitnessing tells the witnesses what becomes of the catalog, until ctx ends or the catalog goes back.
-func (c *Catalog) keepWitnessing(ctx context.Context) {
-	var (
-		last   = c.opened
-		told   = make([]*catalogv1.Testimony, len(c.witnesses))
-		looked time.Time
-	)
-	for ; ctx.Err() == nil; wait.Sleep(ctx, testifyEvery) {
-		_, holdRevision := c.placedHold()
-		if c.LatestHead() <= last.HeadRevision && holdRevision <= last.HoldRevision && time.Since(looked) < probeInterval {
+	for _, note := range notes {
+		seen := new(catalogv1.Testimony)
+		if proto.Unmarshal(note, seen) != nil {
 			continue
 		}
-		looked = time.Now()
-		switch present, err := c.sight(ctx); {
-		case err != nil || present.Meta == nil: // getCurrent reports an etcd that was wiped.
-		case (testimonies{last}).areAheadOf(present.Testimony):
-			c.stopIfRestored(ctx, last)
-		case c.recheckMeta(marshal(present.Meta)) == nil:
-			last = present.Testimony
-		}
-		c.testify(ctx, last, told)
-	}
-}
-
-// testify gives seen to each witness that was told something else. One that fails is tried again at the next look.
-func (c *Catalog) testify(ctx context.Context, seen *catalogv1.Testimony, told []*catalogv1.Testimony) {
-	if seen.HeadRevision == 0 {
-		return // It has filled no copy.
-	}
-	for i, witness := range c.witnesses {
-		if !proto.Equal(told[i], seen) && putNote(ctx, witness, fmt.Sprint(seen.Meta.CatalogId), seen) == nil {
-			told[i] = seen
+		if all = append(all, seen); seen.Ledger.GetClusterId() == c.store.ClusterID() {
+			if seen.Ledger.Count > w.count {
+				w.id, w.count = seen.Ledger.WitnessId, seen.Ledger.Count
+			}
+			for key, claim := range seen.Ledger.Claims {
+				w.see(key, claim)
+			}
 		}
 	}
+	clear(w.unsaved[:])
+	return all
 }
 
-func putNote(ctx context.Context, witness Witness, name string, seen *catalogv1.Testimony) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return witness.PutNote(ctx, name, marshal(seen))
+// tellWitness must come before anything is served on the mirror's word. A disk that fails counts as lost, and stops nothing.
+func (c *Catalog) tellWitness(ctx context.Context) error {
+	w := &c.ledger.witness
+	if !w.news {
+		return nil
+	}
+	resp, err := c.ledger.txn(ctx, conditions(clientv3.Compare(clientv3.Version(w.key()), ">", w.count-1)), clientv3.OpPut(w.key(), ""), clientv3.OpGet(w.key()))
+	if err != nil {
+		return err
+	}
+	if !resp.Succeeded {
+		return Unreachable(ctx, ledgerName, errLedgerMoved)
+	}
+	w.count, w.news = firstKV(resp, 1).Version, false
+	for i := 0; i < witnessNotes && c.witness != nil && err == nil; i++ {
+		if w.unsaved[i] {
+			note := &catalogv1.Sighting{ClusterId: c.store.ClusterID(), WitnessId: w.id, Count: w.count, Claims: w.seen[i]}
+			err = c.witness.PutNote(ctx, fmt.Sprintf("ledger-%02x", i), marshal(&catalogv1.Testimony{Ledger: note}))
+			w.unsaved[i] = err != nil
+		}
+	}
+	if err != nil && !w.failing {
+		c.logger.Warn("cannot write to the data directory, so a restore of PD may go unnoticed here", "error", err)
+	}
+	w.failing = err != nil
+	return nil
 }
+
+// repairLedger gives a ledger that went back what this process has seen. Others may have seen more, so it also
+// records a rollback, after which no earlier stamp proves anything. One is enough, unless this process has more to tell.
+func (c *Catalog) repairLedger(ctx context.Context) (err error) {
+	l, seen := c.ledger, map[string]*catalogv1.Claim{}
+	for _, note := range l.witness.seen {
+		maps.Copy(seen, note)
+	}
+	defer func() {
+		if err != nil { // The next try needs it all again.
+			for key, claim := range seen {
+				l.witness.see(key, claim)
+			}
+		}
+	}()
+	if err := l.reload(ctx); err != nil {
+		return err
+	}
+	isNews := l.rollbackTS() <= seen[rollbackKey].GetStamp()
+	for key, claim := range seen {
+		isNews = isNews || strings.HasPrefix(key, namesDir) && !proto.Equal(merged(l.get(key).Claim, claim), l.get(key).Claim)
+	}
+	if isNews {
+		c.logger.Warn("PD's etcd was restored from a backup, or lost, so every copy gets its rows again")
+		seen[rollbackKey] = &catalogv1.Claim{Stamp: l.now}
+		for key, claim := range seen { // Whoever was listed may have been so until now.
+			if last := merged(l.get(key).Claim, claim); strings.HasPrefix(key, pullersDir) && !last.Released {
+				seen[key] = &catalogv1.Claim{CatalogId: last.CatalogId, Stamp: l.now}
+			}
+		}
+	}
+	if err := l.merge(ctx, seen); err != nil {
+		return err
+	}
+	l.witness.id, l.witness.count, l.witness.news = rand.Text(), 0, true
+	for i, note := range l.witness.seen {
+		l.witness.unsaved[i] = note != nil
+	}
+	return c.tellWitness(ctx)
+}
+
+// merge adds what claims know to the ledger. The rollback sorts last, so that whoever acts on it has the rest.
+func (l *ledger) merge(ctx context.Context, claims map[string]*catalogv1.Claim) error {
+	for rest := slices.Sorted(maps.Keys(claims)); len(rest) > 0; {
+		var batch ledgerBatch
+		looked := 0
+		for ; looked < len(rest) && !batch.isFull(); looked++ {
+			r := l.get(rest[looked])
+			if next := merged(r.Claim, claims[r.key]); !proto.Equal(next, r.Claim) {
+				batch.add(r, r.put(next))
+			}
+		}
+		if len(batch.ops) == 0 {
+			rest = rest[looked:]
+		} else if err := l.commit(ctx, batch.when, batch.ops...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// merged returns the later of two states of a record, with the replays of both.
+func merged(stored, seen *catalogv1.Claim) *catalogv1.Claim {
+	next := proto.CloneOf(seen)
+	if stored.GetStamp() > seen.Stamp || stored.GetStamp() == seen.Stamp && !seen.Released {
+		next = proto.CloneOf(stored)
+	}
+	next.RowsStamp, next.Replays = max(stored.GetRowsStamp(), seen.RowsStamp), fewReplays(slices.Concat(stored.GetReplays(), seen.Replays))
+	return next
+}
+
+// maxReplays bounds a claim. Only a record that is older than so many has more replayed than it needs.
+const maxReplays = 16
+
+// fewReplays sorts replays, and merges the oldest and those of one stamp.
+func fewReplays(all []*catalogv1.Replay) (few []*catalogv1.Replay) {
+	slices.SortFunc(all, func(a, b *catalogv1.Replay) int { return cmp.Compare(b.Stamp, a.Stamp) })
+	for _, next := range all {
+		if last := len(few) - 1; last < 0 || len(few) < maxReplays && few[last].Stamp != next.Stamp {
+			few = append(few, next)
+		} else {
+			cleared := covering(keys.SetFromProto(few[last].Cleared).Union(keys.SetFromProto(next.Cleared)))
+			few[last] = &catalogv1.Replay{Stamp: few[last].Stamp, FromTs: earlier(few[last].FromTs, next.FromTs), Cleared: cleared.Proto()}
+		}
+	}
+	return few
+}
+
+// earlier is min for timestamps, of which 0 stands for none.
+func earlier(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }

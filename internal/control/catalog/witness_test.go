@@ -1,247 +1,152 @@
 package catalog
 
 import (
-	"context"
-	"slices"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/proto"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// awaitTestimony waits until the witness has been told of the catalog as it is.
-func (w *world) awaitTestimony() {
-	present := must(w.sight(w.ctx)).Testimony
-	eventually(func() bool {
-		return slices.ContainsFunc(must(w.readTestimonies(w.ctx)), func(seen *catalogv1.Testimony) bool { return proto.Equal(seen, present) })
-	})
-}
-
-func (w *world) editMeta(etcd *clientv3.Client, edit func(*catalogv1.Meta)) {
-	meta := new(catalogv1.Meta)
-	check(w.t, proto.Unmarshal(must(etcd.Get(w.ctx, metaKey)).Kvs[0].Value, meta))
-	edit(meta)
-	must(etcd.Put(w.ctx, metaKey, string(marshal(meta))))
-}
-
-// backUpVolume is backUpEtcd with a Raft log that is as far ahead as the original's.
-func (w *world) backUpVolume() *clientv3.Client {
-	backup := w.backUpEtcd()
-	w.editMeta(backup, func(meta *catalogv1.Meta) { meta.EtcdLead = must((&Catalog{etcd: backup}).leastLead(w.ctx)) })
-	return backup
-}
-
-func (w *world) seekWitnessed() *Subscription {
-	latest := must(w.SeekRolling(w.ctx, w.Cached("orders"), 0, admission.Census{}))
-	w.awaitTestimony()
-	return latest
-}
-
-func TestACreateAfterEtcdIsLostClearsTheCopy(t *testing.T) {
-	w := newWorld(t)
-	w.create("orders", 1, span("a", "z"))
-	w.settle("orders")
-	check(t, w.Delete(w.ctx, "orders"))
-	w.create("orders", 1, span("a", "z"))
-	check(t, w.uncleared("b"))
-	w.awaitTestimony()
-
-	lost := w.withNewEtcd()
-	lost.create("orders", 1, span("a", "z"))
-	check(t, lost.uncleared("b"))
-	if lost.meta.RestoredTs != 0 || w.openOn(w.etcd).meta.RestoredTs != 0 {
-		t.Error("another catalog was taken for a backup of this one")
-	}
-}
-
-func TestANameThatWasCreatedAfterTheBackupClearsItsCopy(t *testing.T) {
-	w := newAgedWorld(t)
-	backup := w.backUpEtcd()
-	w.create("orders", 1, span("a", "z"))
-	restored := &world{t: t, ctx: w.ctx, Catalog: w.openOn(backup)}
-	restored.create("orders", 1, span("a", "z"))
-	check(t, restored.uncleared("b"))
-}
-
-func TestTheRestoreOfAnEarlierReleasesEtcdIsNoticed(t *testing.T) {
-	earlier := newStillWorld(t)
-	earlier.create("orders", 1, span("a", "z"))
-	earlier.editMeta(earlier.etcd, func(meta *catalogv1.Meta) { meta.EtcdLead, meta.CatalogId = nil, 0 })
-	backup := earlier.backUpEtcd()
-
-	w := &world{t: t, ctx: t.Context(), fake: earlier.fake, Catalog: earlier.openOn(earlier.etcd)}
+// newWitnessedWorld keeps its catalog in PD's etcd, and has a data directory.
+func newWitnessedWorld(t *testing.T) *world {
+	pd := catalogtest.Etcd(t)
+	w := (&world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: pd}).start(pd, Config{Witness: scratch.NewNotebook(t.TempDir())})
 	catalogtest.Background(t, w.Run)
-	if w.meta.RestoredTs != 0 {
-		t.Fatal("the upgrade was taken for a restore")
+	return w
+}
+
+// restorePD starts a puller on a backup of PD's etcd.
+func (w *world) restorePD(backup *clientv3.Client, witness Witness) *world {
+	return (&world{t: w.t, ctx: w.ctx, fake: w.fake, pd: backup}).start(backup, Config{Witness: witness})
+}
+
+func TestAfterPDIsRestoredNoStampProvesAnything(t *testing.T) {
+	w := newWitnessedWorld(t)
+	for _, name := range []string{"changed", "deleted", "same"} {
+		w.create(name, 1, span("a", "m"))
+		w.settle(name)
 	}
-	latest := w.seekWitnessed()
-	if sub := w.openOn(backup).Cached("orders"); sub.Epoch < latest.Epoch {
-		t.Errorf("the epoch fell from %d to %d", latest.Epoch, sub.Epoch)
+	backup := w.backUpEtcd()
+	check(t, w.Delete(w.ctx, "deleted"))
+	w.change(Change{Name: "changed", Add: keys.Set{span("x", "z")}})
+	latest, export := w.settle("changed"), must(w.Export(w.ctx))
+	late := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())}).witness
+	other := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())}).witness
+
+	unaware := w.restorePD(backup, nil) // A puller with an empty disk comes first, and hides nothing.
+	unaware.beat()
+	restored := w.restorePD(backup, other)
+	restored.wantGoesOn("same", latest.Epoch, true)
+	restored.wantWithheld("deleted", "it was deleted")
+	restored.wantWithheld("changed", "")
+	must(restored.Import(w.ctx, export, noCensus))
+	restored.wantGoesOn("changed", latest.Epoch, true)
+
+	if again := w.restorePD(backup, late); again.Cached("same").Epoch != restored.Cached("same").Epoch {
+		t.Error("a second witness has had it refilled again")
 	}
 }
 
-func TestAnotherClusterOfAnEarlierReleaseIsNotTakenForABackup(t *testing.T) {
-	first := newStillWorld(t)
-	second := &world{t: t, ctx: t.Context(), fake: first.fake, Catalog: first.openOn(catalogtest.Etcd(t))}
-	for _, w := range []*world{first, second} {
-		held := w.create("orders", 1, span("a", "z")).StartTS + 1
-		must(w.etcd.Put(w.ctx, holdKey, string(marshal(&catalogv1.Hold{TermTs: held, Ts: held}))))
-		w.editMeta(w.etcd, func(meta *catalogv1.Meta) { meta.EtcdLead, meta.CatalogId = nil, 0 })
-	}
-	backup := first.backUpEtcd()
-	first.Catalog = first.openOn(first.etcd)
-	catalogtest.Background(t, first.Run)
-	first.seekWitnessed()
-	if second.openOn(second.etcd).meta.RestoredTs != 0 || first.openOn(backup).meta.RestoredTs == 0 {
-		t.Error("the other cluster and the backup are not told apart")
+func TestTheWitnessKeepsReplaysAndMarkerNumbers(t *testing.T) {
+	w := newWitnessedWorld(t)
+	start := w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "z")).StartTS
+	files := spec("files", 1, span("a", "z"))
+	files.Options.Sink = "file:files"
+	must(w.Create(w.ctx, files, admission.Census{}))
+	must(w.BindSink(w.ctx, "files", &fairfeedv1.SinkIdentity{Place: "a folder"}, anyOwner))
+	sub := w.settle("events")
+	backup := w.backUpEtcd()
+	must(w.Seek(w.ctx, sub, start-1, false, admission.Census{}))
+	writer := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())})
+	must(writer.ReserveMarkers(w.ctx, "files", 0, 40, anyOwner))
+
+	restored := w.restorePD(backup, writer.witness)
+	wantPosition(t, restored.Acked(restored.claim("events"), 0), start-1)
+	if due := must(restored.Dues(w.ctx, restored.Cached("files")))[0]; due.Ceiling != 40 || !due.Forgotten {
+		t.Errorf("the file sink is due %+v", due)
 	}
 }
 
-func TestTheRestoreOfEtcdsVolumeIsNoticedOnce(t *testing.T) {
+func TestARunningPullerNoticesThatTheLedgerWasLost(t *testing.T) {
+	w := newStillWorld(t)
+	sub := w.consume("orders")
+	must(w.pd.Delete(w.ctx, "/", clientv3.WithPrefix()))
+	w.beat()
+	w.wantGoesOn("orders", sub.Epoch, true)
+}
+
+func TestAFormerOwnerIsWaitedForThoughItsListingWasLost(t *testing.T) {
+	second := newStillWorld(t)
+	first := second.start(catalogtest.Etcd(t), Config{Self: "first"})
+	first.consume("orders")
+	second.beat()
+	first.fake.Advance(listedFor)
+	first.beat()
+	must(second.pd.Delete(second.ctx, "/", clientv3.WithPrefix()))
+	request := spec("orders", 1, span("a", "z"))
+	request.Claim = true
+	must(second.Create(second.ctx, request, admission.Census{}))
+	_, err := second.TakeOver(second.ctx, "orders", 0, nil)
+	wantError(t, err, codes.Unavailable, "waiting until puller first")
+	first.wantWithheld("orders", "another cluster")
+	must(second.TakeOver(second.ctx, "orders", 0, nil))
+}
+
+func TestAnOldDiskOrAnotherStoresRaisesNoAlarm(t *testing.T) {
+	w, dir, old := newStillWorld(t), t.TempDir(), t.TempDir()
+	running := w.start(w.etcd, Config{Witness: scratch.NewNotebook(dir)})
+	check(t, os.CopyFS(old, os.DirFS(dir)))
+	running.create("orders", 1, span("a", "z"))
+	for _, dir := range []string{old, dir, old} {
+		if w.start(w.etcd, Config{Witness: scratch.NewNotebook(dir)}).ledger.rollbackTS() != 0 {
+			t.Error("the ledger is taken to have gone back")
+		}
+	}
+	other := &world{t: t, ctx: w.ctx, fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
+	other.fake.ID++
+	if other.start(other.pd, Config{Witness: scratch.NewNotebook(dir)}).ledger.rollbackTS() != 0 {
+		t.Error("another store's ledger is taken to have gone back")
+	}
+}
+
+func TestADiskThatFailsStopsNothing(t *testing.T) {
+	w, file := newStillWorld(t), filepath.Join(t.TempDir(), "file")
+	check(t, os.WriteFile(file, nil, 0o600))
+	w.start(w.etcd, Config{Witness: scratch.NewNotebook(file)}).consume("orders")
+}
+
+func TestTheRollbackOfPDAndOfEveryDataDirectoryIsNoticed(t *testing.T) {
+	w := newWitnessedWorld(t)
+	w.consume("orders")
+	backup := w.backUpEtcd()
+	served := w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "z")}}).Epoch
+	var wrong error
+	if sub := w.restorePD(backup, nil).Cached("orders"); sub.Epoch < served && sub.head.Held == "" {
+		wrong = errors.New("the epoch has fallen")
+	}
+	testtool.KnownIssue(t, "etcd-lost-with-every-witness", wrong)
+}
+
+func TestAnEtcdThatHasLostTheCatalogIsReportedAndGivesUpNoName(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))
-	backup := w.backUpVolume()
-	latest := w.seekWitnessed()
-	if w.openOn(w.etcd).meta.RestoredTs != 0 {
-		t.Fatal("a restart was taken for a restore")
-	}
-	mended := w.openOn(backup).Cached("orders")
-	if mended.Epoch < latest.Epoch {
-		t.Errorf("the epoch fell from %d to %d", latest.Epoch, mended.Epoch)
-	}
-	if w.openOn(backup).Cached("orders").Epoch != mended.Epoch {
-		t.Error("the same testimony has raised a second alarm")
-	}
-}
-
-func TestARunningPullerIsItsOwnWitness(t *testing.T) {
-	w := newWorld(t)
-	w.create("orders", 1, span("a", "z"))
-	backup := w.backUpVolume()
-	w.seekWitnessed()
-	running := w.openOn(w.etcd)
-	running.etcd, running.witnesses = backup, nil
-	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
-	defer cancel()
-	wantError(t, running.Run(ctx), codes.FailedPrecondition, "restart the pullers")
-	if must(running.sight(w.ctx)).Meta.RestoredTs == 0 {
-		t.Error("the next puller will not know of the restore")
-	}
-}
-
-func TestAnotherStoresTestimonyCountsForNothing(t *testing.T) {
-	w := newWorld(t)
-	w.create("orders", 1, span("a", "z"))
-	w.awaitTestimony()
-	other := catalogtest.NewStoreAt(w.fake.Advance(time.Hour))
-	other.ID++
-	if must(Open(w.ctx, Config{Etcd: catalogtest.Etcd(t), Store: other, Witnesses: []Witness{w.fake}})).meta.HasPredecessor {
-		t.Error("it has a predecessor")
-	}
-}
-
-func TestAnEtcdThatHasLostTheCatalogIsReported(t *testing.T) {
-	w := newWorld(t)
 	must(w.etcd.Delete(w.ctx, rootPrefix, clientv3.WithPrefix()))
 	for deadline := time.Now().Add(time.Minute); w.EtcdError() == ""; time.Sleep(watchPoll) {
 		if time.Now().After(deadline) {
 			t.Fatal("the status blames nothing on etcd")
 		}
 	}
-}
-
-func TestAReturnToTheEtcdThatWasLeftRaisesTheEpochOnce(t *testing.T) {
-	old := newStillWorld(t)
-	old.create("orders", 1, span("a", "z"))
-	w := old.withNewEtcd()
-	moved := must(w.Import(w.ctx, must(old.Export(old.ctx)), noCensus))[0]
-	w.awaitTestimony()
-	back := old.openOn(old.etcd).Cached("orders")
-	if back.Epoch < moved.Epoch {
-		t.Errorf("the epoch fell from %d to %d", moved.Epoch, back.Epoch)
-	}
-	if old.openOn(old.etcd).Cached("orders").Epoch != back.Epoch || w.openOn(w.etcd).meta.RestoredTs != 0 {
-		t.Error("there was a second alarm")
-	}
-}
-
-func TestTheRestoreOfEtcdsVolumeIsNoticedThoughOnlyPositionsWereStoredSince(t *testing.T) {
-	w := newWorld(t)
-	w.create("orders", 1, span("a", "z"))
-	sub, k := w.settle("orders"), newUpkeep(w.Catalog)
-	w.leadInformed(k, 10*time.Second)
-	backup := w.backUpVolume()
-	w.awaitTestimony()
-	if w.openOn(backup).meta.RestoredTs != 0 {
-		t.Fatal("a copy that lacks nothing raises an alarm")
-	}
-	check(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
-	w.leadInformed(k, 10*time.Second)
-	w.awaitTestimony()
-	if w.openOn(w.etcd).meta.RestoredTs != 0 || w.openOn(backup).meta.RestoredTs == 0 {
-		t.Error("a restart and a restore are not told apart")
-	}
-}
-
-func TestAnExportIsNotCurrentOnceAnImportOfItHasBegunARefill(t *testing.T) {
-	old := newWorld(t)
-	old.create("orders", 1, span("a", "z"))
-	old.settle("orders")
-	export := must(old.Export(old.ctx))
-	for i, step := range []struct{ saidCurrent, refills bool }{{true, false}, {true, false}, {false, true}, {true, true}} {
-		w := old.withNewEtcd()
-		export.Current = step.saidCurrent
-		if sub := must(w.Import(w.ctx, export, noCensus))[0]; w.Progress(sub).owesRows() != step.refills {
-			t.Errorf("import %d owes %v", i, w.Progress(sub)[0].Owed)
-		}
-		w.awaitTestimony()
-	}
-}
-
-func TestAnotherClusterIsToldFromABackupByItsLatestPosition(t *testing.T) {
-	first := newStillWorld(t)
-	second := first.withNewEtcd()
-	second.create("idle", 1, span("a", "z"))
-	second.create("busy", 1, span("a", "z"))
-	first.create("orders", 1, span("a", "z"))
-	second.settle("busy")
-	etcd := second.backUpEtcd()
-	for _, earlier := range []*clientv3.Client{first.etcd, etcd} {
-		first.editMeta(earlier, func(meta *catalogv1.Meta) { meta.EtcdLead, meta.CatalogId = nil, 0 })
-	}
-	first.Catalog = first.openOn(first.etcd)
-	catalogtest.Background(t, first.Run)
-	for first.revision() <= second.revision() {
-		first.seekWitnessed()
-	}
-	first.seekWitnessed()
-	if first.openOn(etcd).meta.RestoredTs != 0 {
-		t.Error("it was taken for a backup")
-	}
-}
-
-func TestAClusterThatHasImportedAnothersEldestIsNotTakenForItsBackup(t *testing.T) {
-	first := newStillWorld(t)
-	first.create("orders", 1, span("a", "z"))
-	second := first.withNewEtcd()
-	second.importOrders(first)
-	etcd := second.backUpEtcd()
-	for _, earlier := range []*clientv3.Client{first.etcd, etcd} {
-		first.editMeta(earlier, func(meta *catalogv1.Meta) { meta.EtcdLead, meta.CatalogId = nil, 0 })
-	}
-	first.Catalog = first.openOn(first.etcd)
-	catalogtest.Background(t, first.Run)
-	for first.revision() <= second.revision() {
-		first.seekWitnessed()
-	}
-	first.seekWitnessed()
-	if first.openOn(etcd).meta.RestoredTs != 0 {
-		t.Error("it was taken for a backup")
-	}
+	_, err := w.withNewEtcd().Create(w.ctx, spec("orders", 1, span("a", "z")), admission.Census{})
+	wantError(t, err, codes.FailedPrecondition, "--claim")
 }

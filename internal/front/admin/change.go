@@ -26,14 +26,11 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 	if err != nil {
 		return nil, s.refuse(err)
 	}
-	sub, err := s.cfg.Catalog.Change(ctx, change, s.takeCensus)
+	sub, err := afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.Change(ctx, change, s.takeCensus) })
 	if err != nil {
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("changed a subscription", "subscription", sub.Name, "edition", sub.Edition, "ranges", len(sub.Ranges), "parts", len(sub.Parts))
-	if err := s.cfg.Catalog.RefillHeirs(ctx, sub, s.takeCensus); err != nil {
-		return nil, err
-	}
 	if change.ChangesOnly && len(change.Add) > 0 || len(change.Add.Intersect(sub.ChangesOnlyKeys())) > 0 {
 		if err := s.awaitAdd(ctx, sub); err != nil {
 			return nil, err
@@ -62,14 +59,11 @@ func (s *Service) checkChange(ctx context.Context, change catalog.Change) error 
 		}
 	}
 	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
-	if err == nil && len(change.Add) > 0 {
-		err = s.checkTopicHasRoom(ctx, newKeys{sub.Name, sub.Options().Sink, s.topicOf(ctx, sub), change.Add.Subtract(sub.Ranges)})
-	}
 	if err != nil || change.Parts <= len(sub.Parts) {
 		return err
 	}
 	spec := sub.Options()
 	spec.Parts = uint32(change.Parts)
-	_, err = s.checkSink(ctx, spec, sub.ID, nil)
+	_, err = s.checkSink(ctx, spec, sub.ID)
 	return err
 }

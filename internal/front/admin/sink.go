@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,9 +11,9 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Sinks is what the service needs of the processes that run sinks. Its errors are gRPC statuses.
@@ -31,16 +32,24 @@ type Sinks interface {
 	Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus
 }
 
-// checkSink tries spec's sink, which is about to gain the keys added, and returns its place.
-func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64, added keys.Set) (place string, _ error) {
+// checkSink tries spec's sink, and returns its place.
+func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) (place string, _ error) {
 	if spec.Sink == "" {
 		return "", nil
 	}
 	found, err := s.cfg.Sinks.Check(ctx, spec, id)
-	if err != nil {
-		return "", err
+	return found.GetPlace(), err
+}
+
+// afterClears repeats a request for a while, if another sink has yet to clear its keys. It ends before the command line gives up.
+func afterClears(ctx context.Context, request func() (*catalog.Subscription, error)) (*catalog.Subscription, error) {
+	const patience, poll = 10 * time.Second, 200 * time.Millisecond
+	for began := time.Now(); ; {
+		sub, err := request()
+		if _, waits := errors.AsType[*catalog.UnclearedError](err); !waits || time.Since(began) > patience || !wait.Sleep(ctx, poll) {
+			return sub, err
+		}
 	}
-	return found.GetPlace(), s.checkTopicHasRoom(ctx, newKeys{spec.Name, spec.Sink, found.GetPlace(), added})
 }
 
 // validateSinks keeps secrets out of the catalog. It tries no destination, since a restore must work while one is down.
@@ -127,14 +136,11 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 	case found.Delivered && !present:
 		return status.Error(codes.FailedPrecondition, "the subscription has been delivered elsewhere since it was delivered there, which would leave a hole; choose an empty destination")
 	}
-	if err := s.checkTopicHasRoom(ctx, newKeys{sub.Name, uri, found.Place, sub.Ranges}); err != nil {
-		return err
-	}
-	return s.moveSink(ctx, sub, uri, changesOnly)
+	return s.moveSink(ctx, sub, uri, found.Place, changesOnly)
 }
 
 // moveSink gives the new destination the kind of snapshot that the subscription was created with, or has had since.
-func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri string, changesOnly bool) (err error) {
+func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri, place string, changesOnly bool) (err error) {
 	snapshot := !changesOnly && sub.WantsRows()
 	rolling := snapshot && sub.Options().Start != fairfeedv1.SubscriptionSpec_SNAPSHOT
 	var census admission.Census
@@ -144,7 +150,7 @@ func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri s
 		census, err = s.countOwed(ctx, sub, sub.Ranges, s.cfg.Catalog.Progress(sub).Slowest().TS)
 	}
 	if err == nil {
-		sub, err = s.cfg.Catalog.MoveSink(ctx, sub, uri, snapshot, rolling, census)
+		sub, err = s.cfg.Catalog.MoveSink(ctx, sub, uri, place, snapshot, rolling, census)
 	}
 	if err != nil {
 		return s.refuse(err)
@@ -172,7 +178,7 @@ func (s *Service) addSinkStatus(out *fairfeedv1.Subscription, sub *catalog.Subsc
 			worst = i
 		}
 	}
-	if sub.Paused || sub.Failure != "" {
+	if withheld, _ := s.cfg.Catalog.Withheld(sub); sub.Paused || sub.Failure != "" || withheld != "" {
 		return
 	}
 	sink, name := out.Parts[worst].Sink, "the sink"

@@ -163,7 +163,9 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 	}
 	var scanReason string
 	out.Scan, scanReason = s.scanStatus(o)
-	switch {
+	switch withheld, isHeld := s.cfg.Catalog.Withheld(sub); {
+	case isHeld:
+		out.State, out.StateReason = fairfeedv1.Subscription_HELD, withheld
 	case sub.Failure != "":
 		out.State, out.StateReason = fairfeedv1.Subscription_FAILED, sub.Failure
 	case sub.Paused:
@@ -172,6 +174,8 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 		out.State, out.StateReason = o.activeState(out.Scan), status.Convert(sub.CheckCopyIsKnown()).Message()
 	case o.etcdError != "":
 		out.State, out.StateReason = o.activeState(out.Scan), "waiting for etcd, without which no position is stored and no stream lasts: "+o.etcdError
+	case withheld != "":
+		out.State, out.StateReason = o.activeState(out.Scan), withheld
 	case out.Scan == nil:
 		out.State, out.StateReason = o.activeState(out.Scan), o.runningReason()
 	case o.unread():

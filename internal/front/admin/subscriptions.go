@@ -24,13 +24,18 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err != nil {
 		return nil, s.refuse(err)
 	}
+	if spec.Claim = req.Claim; sub != nil && req.Claim {
+		if _, err := s.cfg.Catalog.Claim(ctx, []string{sub.Name}, s.takeCensus); err != nil {
+			return nil, s.refuse(err)
+		}
+	}
 	if sub != nil {
 		return s.describe(ctx, sub, defaultSlowest), nil
 	}
 	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {
 		return nil, s.refuse(err)
 	}
-	if spec.SinkPlace, err = s.checkSink(ctx, req.Spec, 0, spec.Ranges); err != nil {
+	if spec.SinkPlace, err = s.checkSink(ctx, req.Spec, 0); err != nil {
 		return nil, s.refuse(err)
 	}
 	var census admission.Census
@@ -43,7 +48,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 		census, err = s.takeCensus(ctx, followed)
 	}
 	if err == nil {
-		sub, err = s.cfg.Catalog.Create(ctx, spec, census)
+		sub, err = afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.Create(ctx, spec, census) })
 	}
 	if err != nil {
 		return nil, s.refuse(err)
@@ -84,9 +89,6 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("started a new generation", "subscription", sub.Name, "generation", sub.Generation, "start_ts", sub.StartTS)
-	if err := s.cfg.Catalog.RefillHeirs(ctx, sub, s.takeCensus); err != nil {
-		return nil, err
-	}
 	return s.describeAccepted(ctx, sub), nil
 }
 
@@ -145,12 +147,7 @@ func (s *Service) Ack(ctx context.Context, req *fairfeedv1.AckRequest) (*fairfee
 
 // ExportSubscriptions includes every position acknowledged before the call.
 func (s *Service) ExportSubscriptions(ctx context.Context, req *fairfeedv1.ExportSubscriptionsRequest) (*fairfeedv1.Export, error) {
-	after := cmp.Or(req, &fairfeedv1.ExportSubscriptionsRequest{}).After
-	export, err := s.cfg.Catalog.ExportPage(ctx, after)
-	if err == nil && after == nil { // No earlier program asks for pages. The caller's protocol may be a gateway's.
-		catalog.PackNewerFields(export)
-	}
-	return export, err
+	return s.cfg.Catalog.ExportPage(ctx, cmp.Or(req, &fairfeedv1.ExportSubscriptionsRequest{}).After)
 }
 
 // ImportSubscriptions lists the export's subscriptions. They were admitted once
@@ -164,10 +161,15 @@ func (s *Service) ImportSubscriptions(ctx context.Context, export *fairfeedv1.Ex
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("imported subscriptions", "count", len(subs))
-	for _, sub := range subs {
-		if err := s.cfg.Catalog.RefillHeirs(ctx, sub, s.takeCensus); err != nil {
-			return nil, err
-		}
+	return s.list(ctx, subs), nil
+}
+
+// ClaimSubscriptions is like an import of the held subscriptions over themselves.
+func (s *Service) ClaimSubscriptions(ctx context.Context, req *fairfeedv1.ClaimSubscriptionsRequest) (*fairfeedv1.ListSubscriptionsResponse, error) {
+	subs, err := s.cfg.Catalog.Claim(ctx, req.GetNames(), s.takeCensus)
+	if err != nil {
+		return nil, s.refuse(err)
 	}
+	s.cfg.Logger.Info("claimed subscriptions", "count", len(subs))
 	return s.list(ctx, subs), nil
 }

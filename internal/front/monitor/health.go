@@ -41,7 +41,7 @@ func (s Subscription) Stalled() bool {
 
 // Unread reports whether some part has been without a consumer for longer than a restart takes.
 func (s Subscription) Unread() bool {
-	if state := s.GetState(); state == fairfeedv1.Subscription_PAUSED || state == fairfeedv1.Subscription_FAILED || len(s.GetSilentPullers()) > 0 {
+	if state := s.GetState(); state == fairfeedv1.Subscription_PAUSED || state == fairfeedv1.Subscription_FAILED || state == fairfeedv1.Subscription_HELD || len(s.GetSilentPullers()) > 0 {
 		return false
 	}
 	if s.GetEtcdError() != "" { // No consumer can connect.
@@ -77,7 +77,7 @@ func (s Subscription) Trouble() string {
 	switch {
 	case s.GetEtcdError() != "":
 		return "etcd failing"
-	case s.SinkFailing() && s.GetState() != fairfeedv1.Subscription_FAILED:
+	case s.SinkFailing() && s.GetState() != fairfeedv1.Subscription_FAILED && s.GetState() != fairfeedv1.Subscription_HELD:
 		return "sink failing"
 	case s.Stalled():
 		return "stalled"
@@ -124,7 +124,7 @@ func (s Subscription) holdExpiresSoon() bool {
 
 func (s Subscription) urgency() int {
 	switch {
-	case s.GetState() == fairfeedv1.Subscription_FAILED:
+	case s.GetState() == fairfeedv1.Subscription_FAILED || s.GetState() == fairfeedv1.Subscription_HELD:
 		return failed
 	case s.Late() || s.SinkFailing() || s.Stalled():
 		return late

@@ -78,7 +78,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	g.set(statusUp, 1)
 	g.cluster(sample.Cluster)
 
-	states := map[string]int{"pending": 0, "scanning": 0, "running": 0, "paused": 0, "failed": 0}
+	states := map[string]int{"pending": 0, "scanning": 0, "running": 0, "paused": 0, "failed": 0, "held": 0}
 	for i, s := range sample.Subscriptions {
 		states[s.StateName()]++
 		if i < MaxLabelledSubscriptions {

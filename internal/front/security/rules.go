@@ -26,6 +26,7 @@ var callers = map[string]Role{
 	fairfeedv1.Fairfeed_DeleteSubscription_FullMethodName:   Admin,
 	fairfeedv1.Fairfeed_ExportSubscriptions_FullMethodName:  Admin,
 	fairfeedv1.Fairfeed_ImportSubscriptions_FullMethodName:  Admin,
+	fairfeedv1.Fairfeed_ClaimSubscriptions_FullMethodName:   Admin,
 	fairfeedv1.Fairfeed_UpdateCluster_FullMethodName:        Admin,
 	fairfeedv1.Fairfeed_ListSubscriptions_FullMethodName:    Admin | Monitor,
 	fairfeedv1.Fairfeed_GetClusterStatus_FullMethodName:     Admin | Monitor,

@@ -50,6 +50,7 @@ func TestJSONCalls(t *testing.T) {
 		{"POST /v1/subscriptions/a/change", "{}", 501, "ChangeSubscription", nil},
 		{"GET /v1/export", "", 501, "ExportSubscriptions", nil},
 		{"POST /v1/import", "{}", 501, "ImportSubscriptions", nil},
+		{"POST /v1/cluster/claim", `{"names":["orders"]}`, 501, "ClaimSubscriptions", nil},
 		{"GET /v1/cluster", "", 501, "GetClusterStatus", nil},
 		{"PATCH /v1/cluster", `{"scan_cap":3}`, 501, "UpdateCluster", nil},
 	} {

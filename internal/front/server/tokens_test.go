@@ -61,6 +61,7 @@ func TestWhoMayCallWhat(t *testing.T) {
 		{public + "DeleteSubscription", &fairfeedv1.DeleteSubscriptionRequest{Name: "orders"}, "admin"},
 		{public + "ExportSubscriptions", &emptypb.Empty{}, "admin"},
 		{public + "ImportSubscriptions", &emptypb.Empty{}, "admin"},
+		{public + "ClaimSubscriptions", &emptypb.Empty{}, "admin"},
 		{public + "UpdateCluster", &emptypb.Empty{}, "admin"},
 		{public + "ListSubscriptions", &emptypb.Empty{}, "admin monitor"},
 		{public + "GetClusterStatus", &emptypb.Empty{}, "admin monitor"},

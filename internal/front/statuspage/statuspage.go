@@ -131,7 +131,7 @@ func newOverview(sample monitor.Sample, filter string, page int) *overview {
 
 func (o *overview) count(s monitor.Subscription) {
 	switch s.GetState() {
-	case fairfeedv1.Subscription_FAILED:
+	case fairfeedv1.Subscription_FAILED, fairfeedv1.Subscription_HELD:
 		o.Failed++
 	case fairfeedv1.Subscription_SCANNING:
 		o.Scanning++

@@ -82,8 +82,8 @@ func (s *stream) receive(index int) {
 		}
 		s.handOut(e)
 	case record.Clear, record.Reassigned:
-		beginsSnapshot := e.Kind == record.Clear && s.edition.snapshot && s.settled == s.g.StartTS && len(s.last) == 0 &&
-			!slices.ContainsFunc(slices.Concat(e.Keys.Whole, e.Keys.Hashed), s.reachesUnfollowed)
+		beginsSnapshot := s.edition.snapshot && s.settled == s.g.StartTS && len(s.last) == 0 &&
+			(e.Kind == record.Reassigned || !slices.ContainsFunc(slices.Concat(e.Keys.Whole, e.Keys.Hashed), s.reachesUnfollowed))
 		if !s.edition.edited && len(s.g.earlier) == 0 && !beginsSnapshot {
 			s.fail(Edits, "%s came with no change or seek", e.Kind)
 		}

@@ -30,27 +30,18 @@ type Meta struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// How far etcd's Raft index was at least ahead of its revision. Only a restore lowers that.
-	EtcdLead *int64 `protobuf:"zigzag64,3,opt,name=etcd_lead,json=etcdLead,proto3,oneof" json:"etcd_lead,omitempty"`
 	// When a restore of etcd was last noticed. It names the hold that was placed then.
 	RestoredTs uint64 `protobuf:"varint,4,opt,name=restored_ts,json=restoredTs,proto3" json:"restored_ts,omitempty"`
-	// A timestamp that names this catalog. A backup keeps it.
+	// A timestamp that names this catalog. One that is found to be restored takes a new one.
 	CatalogId uint64 `protobuf:"varint,5,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
-	// Whether an earlier release made the catalog, so that its older backups have no catalog_id.
-	Adopted bool `protobuf:"varint,6,opt,name=adopted,proto3" json:"adopted,omitempty"`
-	// Whether another catalog has served this store.
+	// The ids that it had before its restores.
+	FormerIds []uint64 `protobuf:"varint,15,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
+	// Set by release 9638e84 if another catalog had served this store.
 	HasPredecessor bool `protobuf:"varint,7,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
-	// The other catalog whose export was last imported, and when such an import last began a refill.
-	ImportedFrom uint64 `protobuf:"varint,8,opt,name=imported_from,json=importedFrom,proto3" json:"imported_from,omitempty"`
-	RefilledTs   uint64 `protobuf:"varint,10,opt,name=refilled_ts,json=refilledTs,proto3" json:"refilled_ts,omitempty"`
-	// The holds that the catalog was seen to have before its last restore, which the backup may not know.
+	// The holds that the catalog had before its last restore.
 	HoldsBeforeRestore []uint64 `protobuf:"varint,11,rep,packed,name=holds_before_restore,json=holdsBeforeRestore,proto3" json:"holds_before_restore,omitempty"`
-	// If it was adopted, the subscription that it had had for longest by then, and since when.
-	EldestName    string `protobuf:"bytes,12,opt,name=eldest_name,json=eldestName,proto3" json:"eldest_name,omitempty"`
-	EldestId      uint64 `protobuf:"varint,13,opt,name=eldest_id,json=eldestId,proto3" json:"eldest_id,omitempty"`
-	EldestSinceTs uint64 `protobuf:"varint,14,opt,name=eldest_since_ts,json=eldestSinceTs,proto3" json:"eldest_since_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -97,13 +88,6 @@ func (x *Meta) GetClusterId() uint64 {
 	return 0
 }
 
-func (x *Meta) GetEtcdLead() int64 {
-	if x != nil && x.EtcdLead != nil {
-		return *x.EtcdLead
-	}
-	return 0
-}
-
 func (x *Meta) GetRestoredTs() uint64 {
 	if x != nil {
 		return x.RestoredTs
@@ -118,11 +102,11 @@ func (x *Meta) GetCatalogId() uint64 {
 	return 0
 }
 
-func (x *Meta) GetAdopted() bool {
+func (x *Meta) GetFormerIds() []uint64 {
 	if x != nil {
-		return x.Adopted
+		return x.FormerIds
 	}
-	return false
+	return nil
 }
 
 func (x *Meta) GetHasPredecessor() bool {
@@ -132,20 +116,6 @@ func (x *Meta) GetHasPredecessor() bool {
 	return false
 }
 
-func (x *Meta) GetImportedFrom() uint64 {
-	if x != nil {
-		return x.ImportedFrom
-	}
-	return 0
-}
-
-func (x *Meta) GetRefilledTs() uint64 {
-	if x != nil {
-		return x.RefilledTs
-	}
-	return 0
-}
-
 func (x *Meta) GetHoldsBeforeRestore() []uint64 {
 	if x != nil {
 		return x.HoldsBeforeRestore
@@ -153,38 +123,237 @@ func (x *Meta) GetHoldsBeforeRestore() []uint64 {
 	return nil
 }
 
-func (x *Meta) GetEldestName() string {
+// A record of the ledger, in PD's etcd. Most fields are for a name's claim.
+type Claim struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CatalogId uint64                 `protobuf:"varint,1,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	// Of two states of a record, the later has the higher stamp. It is a timestamp, or for a file sink a marker's number.
+	Stamp uint64 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The subscription was deleted or displaced, the process has stopped, or the catalog's holds have been ended.
+	Released       bool   `protobuf:"varint,3,opt,name=released,proto3" json:"released,omitempty"`
+	SubscriptionId uint64 `protobuf:"varint,4,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	// The ledger's last rollback when it was made. After another, its stamp proves nothing.
+	RollbackTs uint64 `protobuf:"varint,5,opt,name=rollback_ts,json=rollbackTs,proto3" json:"rollback_ts,omitempty"`
+	// The catalogs that may have been serving its copy when it was made.
+	FormerCatalogs []uint64 `protobuf:"varint,6,rep,packed,name=former_catalogs,json=formerCatalogs,proto3" json:"former_catalogs,omitempty"`
+	// Its sink's topic or receiver.
+	Place string `protobuf:"bytes,7,opt,name=place,proto3" json:"place,omitempty"`
+	// The keys that it follows or has yet to clear, or if those are too many, one range around them.
+	Keys     []*v1.KeyRange `protobuf:"bytes,8,rep,name=keys,proto3" json:"keys,omitempty"`
+	Outlined bool           `protobuf:"varint,9,opt,name=outlined,proto3" json:"outlined,omitempty"`
+	// Covers all the keys of which the name's copy may have rows.
+	EverFollowed []*v1.KeyRange `protobuf:"bytes,10,rep,name=ever_followed,json=everFollowed,proto3" json:"ever_followed,omitempty"`
+	// The last stamp of a subscription of this name that had had a snapshot.
+	RowsStamp uint64 `protobuf:"varint,11,opt,name=rows_stamp,json=rowsStamp,proto3" json:"rows_stamp,omitempty"`
+	// The latest first.
+	Replays []*Replay `protobuf:"bytes,12,rep,name=replays,proto3" json:"replays,omitempty"`
+	// For a catalog, the terms of its GC hold.
+	Holds []uint64 `protobuf:"varint,13,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	// For a process, the revision of the ledger up to which it has stopped serving what its catalog has lost.
+	Heeded        int64 `protobuf:"varint,14,opt,name=heeded,proto3" json:"heeded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[1]
 	if x != nil {
-		return x.EldestName
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Claim) GetCatalogId() uint64 {
+	if x != nil {
+		return x.CatalogId
+	}
+	return 0
+}
+
+func (x *Claim) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Claim) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+func (x *Claim) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
+func (x *Claim) GetRollbackTs() uint64 {
+	if x != nil {
+		return x.RollbackTs
+	}
+	return 0
+}
+
+func (x *Claim) GetFormerCatalogs() []uint64 {
+	if x != nil {
+		return x.FormerCatalogs
+	}
+	return nil
+}
+
+func (x *Claim) GetPlace() string {
+	if x != nil {
+		return x.Place
 	}
 	return ""
 }
 
-func (x *Meta) GetEldestId() uint64 {
+func (x *Claim) GetKeys() []*v1.KeyRange {
 	if x != nil {
-		return x.EldestId
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Claim) GetOutlined() bool {
+	if x != nil {
+		return x.Outlined
+	}
+	return false
+}
+
+func (x *Claim) GetEverFollowed() []*v1.KeyRange {
+	if x != nil {
+		return x.EverFollowed
+	}
+	return nil
+}
+
+func (x *Claim) GetRowsStamp() uint64 {
+	if x != nil {
+		return x.RowsStamp
 	}
 	return 0
 }
 
-func (x *Meta) GetEldestSinceTs() uint64 {
+func (x *Claim) GetReplays() []*Replay {
 	if x != nil {
-		return x.EldestSinceTs
+		return x.Replays
+	}
+	return nil
+}
+
+func (x *Claim) GetHolds() []uint64 {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *Claim) GetHeeded() int64 {
+	if x != nil {
+		return x.Heeded
 	}
 	return 0
 }
 
-// What was seen of a catalog. It is kept outside that catalog's etcd.
-type Testimony struct {
+// What a stamp undid in its copy, which an earlier record that takes only changes must make good.
+type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Meta  *Meta                  `protobuf:"bytes,1,opt,name=meta,proto3" json:"meta,omitempty"`
-	// The revision of etcd at which a subscription was last written.
-	HeadRevision int64 `protobuf:"varint,2,opt,name=head_revision,json=headRevision,proto3" json:"head_revision,omitempty"`
-	// The terms of the cluster's GC hold.
-	Holds []uint64 `protobuf:"varint,3,rep,packed,name=holds,proto3" json:"holds,omitempty"`
-	// The revision at which the record of that hold was last written. It follows the positions.
-	HoldRevision int64 `protobuf:"varint,4,opt,name=hold_revision,json=holdRevision,proto3" json:"hold_revision,omitempty"`
-	// A testimony has either the fields above or one of these.
+	Stamp uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Where its streams began, or 0 if they went on from the acknowledged positions.
+	FromTs        uint64         `protobuf:"varint,2,opt,name=from_ts,json=fromTs,proto3" json:"from_ts,omitempty"`
+	Cleared       []*v1.KeyRange `protobuf:"bytes,3,rep,name=cleared,proto3" json:"cleared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replay) Reset() {
+	*x = Replay{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replay) ProtoMessage() {}
+
+func (x *Replay) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replay.ProtoReflect.Descriptor instead.
+func (*Replay) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Replay) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Replay) GetFromTs() uint64 {
+	if x != nil {
+		return x.FromTs
+	}
+	return 0
+}
+
+func (x *Replay) GetCleared() []*v1.KeyRange {
+	if x != nil {
+		return x.Cleared
+	}
+	return nil
+}
+
+// A note in a data directory.
+type Testimony struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger *Sighting              `protobuf:"bytes,7,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// Release 9638e84 wrote these, to PD's etcd too: how far a catalog had come, or else served or ceilings.
+	Meta *Meta `protobuf:"bytes,1,opt,name=meta,proto3" json:"meta,omitempty"`
+	// The revisions of etcd at which a subscription, and the record of the GC hold, were last written.
+	HeadRevision  int64     `protobuf:"varint,2,opt,name=head_revision,json=headRevision,proto3" json:"head_revision,omitempty"`
+	HoldRevision  int64     `protobuf:"varint,4,opt,name=hold_revision,json=holdRevision,proto3" json:"hold_revision,omitempty"`
 	Served        *Served   `protobuf:"bytes,5,opt,name=served,proto3" json:"served,omitempty"`
 	Ceilings      *Ceilings `protobuf:"bytes,6,opt,name=ceilings,proto3" json:"ceilings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -193,7 +362,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[1]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +374,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[1]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +387,14 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Testimony) GetLedger() *Sighting {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
 }
 
 func (x *Testimony) GetMeta() *Meta {
@@ -233,13 +409,6 @@ func (x *Testimony) GetHeadRevision() int64 {
 		return x.HeadRevision
 	}
 	return 0
-}
-
-func (x *Testimony) GetHolds() []uint64 {
-	if x != nil {
-		return x.Holds
-	}
-	return nil
 }
 
 func (x *Testimony) GetHoldRevision() int64 {
@@ -263,6 +432,76 @@ func (x *Testimony) GetCeilings() *Ceilings {
 	return nil
 }
 
+// Some of what a process has seen of the ledger.
+type Sighting struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Its own key there, and how often it had written that.
+	WitnessId     string            `protobuf:"bytes,2,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
+	Count         int64             `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Claims        map[string]*Claim `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sighting) Reset() {
+	*x = Sighting{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sighting) ProtoMessage() {}
+
+func (x *Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
+func (*Sighting) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Sighting) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Sighting) GetWitnessId() string {
+	if x != nil {
+		return x.WitnessId
+	}
+	return ""
+}
+
+func (x *Sighting) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Sighting) GetClaims() map[string]*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 // Some of the chains of markers that a catalog's file sinks have written, in the order in which they were last raised.
 type Ceilings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -274,7 +513,7 @@ type Ceilings struct {
 
 func (x *Ceilings) Reset() {
 	*x = Ceilings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +525,7 @@ func (x *Ceilings) String() string {
 func (*Ceilings) ProtoMessage() {}
 
 func (x *Ceilings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +538,7 @@ func (x *Ceilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
 func (*Ceilings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ceilings) GetCatalogId() uint64 {
@@ -320,17 +559,15 @@ func (x *Ceilings) GetChains() []*Ceiling {
 type Ceiling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the place and the part's number.
-	Chain  uint64 `protobuf:"fixed64,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// The subscription's, when it was told.
-	Epoch         uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Chain         uint64 `protobuf:"fixed64,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +579,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +592,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ceiling) GetChain() uint64 {
@@ -372,33 +609,20 @@ func (x *Ceiling) GetNumber() uint64 {
 	return 0
 }
 
-func (x *Ceiling) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 // Some of the copies that a catalog has served.
 type Served struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	CatalogId uint64                 `protobuf:"varint,2,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
 	// By a hash of the subscription's name and place, a time at which the copy was in use, and no earlier than its epoch.
-	Epochs map[uint64]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// Those of them to which a sink of the catalog is still delivering.
-	Running []uint64 `protobuf:"fixed64,4,rep,packed,name=running,proto3" json:"running,omitempty"`
-	// By their ids, how far some subscriptions that take only changes had come.
-	Reached map[uint64]*Reach `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// For those of them that are a topic or a receiver, what the sink delivered there at that time.
-	Delivered     map[uint64]*Delivered `protobuf:"bytes,11,rep,name=delivered,proto3" json:"delivered,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Epochs        map[uint64]uint64 `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Served) Reset() {
 	*x = Served{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +634,7 @@ func (x *Served) String() string {
 func (*Served) ProtoMessage() {}
 
 func (x *Served) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +647,7 @@ func (x *Served) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Served.ProtoReflect.Descriptor instead.
 func (*Served) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Served) GetClusterId() uint64 {
@@ -447,134 +671,6 @@ func (x *Served) GetEpochs() map[uint64]uint64 {
 	return nil
 }
 
-func (x *Served) GetRunning() []uint64 {
-	if x != nil {
-		return x.Running
-	}
-	return nil
-}
-
-func (x *Served) GetReached() map[uint64]*Reach {
-	if x != nil {
-		return x.Reached
-	}
-	return nil
-}
-
-func (x *Served) GetDelivered() map[uint64]*Delivered {
-	if x != nil {
-		return x.Delivered
-	}
-	return nil
-}
-
-// Some of the keys that a sink delivers to a place, and no others.
-type Delivered struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of the place.
-	Place         uint64         `protobuf:"fixed64,1,opt,name=place,proto3" json:"place,omitempty"`
-	Keys          []*v1.KeyRange `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Delivered) Reset() {
-	*x = Delivered{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Delivered) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Delivered) ProtoMessage() {}
-
-func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
-func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Delivered) GetPlace() uint64 {
-	if x != nil {
-		return x.Place
-	}
-	return 0
-}
-
-func (x *Delivered) GetKeys() []*v1.KeyRange {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-// A position that a subscription's streams of that epoch have reached, or begin from.
-type Reach struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Ts            uint64                 `protobuf:"fixed64,2,opt,name=ts,proto3" json:"ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Reach) Reset() {
-	*x = Reach{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Reach) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Reach) ProtoMessage() {}
-
-func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
-func (*Reach) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Reach) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Reach) GetTs() uint64 {
-	if x != nil {
-		return x.Ts
-	}
-	return 0
-}
-
 type Settings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ScanCap       uint32                 `protobuf:"varint,1,opt,name=scan_cap,json=scanCap,proto3" json:"scan_cap,omitempty"`
@@ -584,7 +680,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +692,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +705,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetScanCap() uint32 {
@@ -669,32 +765,28 @@ type Head struct {
 	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// The epoch of the export, if import_ts is of any other import.
 	ExportedEpoch uint64 `protobuf:"varint,31,opt,name=exported_epoch,json=exportedEpoch,proto3" json:"exported_epoch,omitempty"`
-	// Set by a seek or a rescan that follows a restore or an import. An export with an epoch between these still has later keys and parts.
-	UnseenAfter  uint64 `protobuf:"varint,32,opt,name=unseen_after,json=unseenAfter,proto3" json:"unseen_after,omitempty"`
-	UnseenBefore uint64 `protobuf:"varint,33,opt,name=unseen_before,json=unseenBefore,proto3" json:"unseen_before,omitempty"`
-	// Set if it was found to have gone on in another catalog, under that epoch, and could not be mended.
-	OvertakenTs uint64 `protobuf:"varint,34,opt,name=overtaken_ts,json=overtakenTs,proto3" json:"overtaken_ts,omitempty"`
-	// For a sink that has edits, the last edition that every part had acknowledged when this epoch began.
-	HeardEdition *uint64 `protobuf:"varint,35,opt,name=heard_edition,json=heardEdition,proto3,oneof" json:"heard_edition,omitempty"`
 	// When a change last found nothing to do, if that was in this epoch. Requests then name this in place of the epoch.
 	EmptyChangeTs uint64 `protobuf:"varint,36,opt,name=empty_change_ts,json=emptyChangeTs,proto3" json:"empty_change_ts,omitempty"`
-	// Whether the clears that it owes may take changes from a sink at its place that has never had a snapshot. Otherwise that one gets the rows.
-	HeirsUnscanned bool `protobuf:"varint,37,opt,name=heirs_unscanned,json=heirsUnscanned,proto3" json:"heirs_unscanned,omitempty"`
-	// The last epoch before this one in which a consumer took over.
-	OpenedEpoch uint64 `protobuf:"varint,80,opt,name=opened_epoch,json=openedEpoch,proto3" json:"opened_epoch,omitempty"`
-	// It has been asked for every change after unbroken_from_ts, and for none between skipped_from_ts and that. Both are set by a seek.
-	UnbrokenFromTs uint64 `protobuf:"varint,81,opt,name=unbroken_from_ts,json=unbrokenFromTs,proto3" json:"unbroken_from_ts,omitempty"`
-	SkippedFromTs  uint64 `protobuf:"varint,82,opt,name=skipped_from_ts,json=skippedFromTs,proto3" json:"skipped_from_ts,omitempty"`
 	// As in a Fence.
 	Ended []*v11.EndedSessions `protobuf:"bytes,83,rep,name=ended,proto3" json:"ended,omitempty"`
 	// The sessions as the last seek, import or change of parts left them. No consumer has had these.
 	UnusedSessions *v11.EndedSessions `protobuf:"bytes,84,opt,name=unused_sessions,json=unusedSessions,proto3" json:"unused_sessions,omitempty"`
 	// When its pause, scan rate, priority, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
-	// When it was last resumed, by the store's clock.
-	ResumedTs uint64 `protobuf:"varint,90,opt,name=resumed_ts,json=resumedTs,proto3" json:"resumed_ts,omitempty"`
-	// Set while the witnesses have yet to be asked about a takeover: how far its consumers had read in their epoch by then, or 0.
-	UnaskedReadTs *uint64 `protobuf:"varint,95,opt,name=unasked_read_ts,json=unaskedReadTs,proto3,oneof" json:"unasked_read_ts,omitempty"`
+	// The name's claim must have this stamp before it is served. If it is below accept_ts, an earlier release wrote that, which stands for it.
+	Stamp uint64 `protobuf:"varint,100,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The stamp that the claim had, and the ledger's last rollback, when this one was chosen.
+	PriorStamp uint64 `protobuf:"varint,101,opt,name=prior_stamp,json=priorStamp,proto3" json:"prior_stamp,omitempty"`
+	RollbackTs uint64 `protobuf:"varint,102,opt,name=rollback_ts,json=rollbackTs,proto3" json:"rollback_ts,omitempty"`
+	// As in a Replay.
+	ReplayFromTs uint64 `protobuf:"varint,103,opt,name=replay_from_ts,json=replayFromTs,proto3" json:"replay_from_ts,omitempty"`
+	// The topic or receiver that its sink's keys were last checked at, and the revision of the ledger by then.
+	SinkPlace      string `protobuf:"bytes,104,opt,name=sink_place,json=sinkPlace,proto3" json:"sink_place,omitempty"`
+	LedgerRevision int64  `protobuf:"varint,105,opt,name=ledger_revision,json=ledgerRevision,proto3" json:"ledger_revision,omitempty"`
+	// Why it is not served until it is claimed or imported.
+	Held string `protobuf:"bytes,106,opt,name=held,proto3" json:"held,omitempty"`
+	// Whether its import had the last acknowledgement that its sink had made.
+	KnowsLastAck bool `protobuf:"varint,107,opt,name=knows_last_ack,json=knowsLastAck,proto3" json:"knows_last_ack,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
 	SinkIdentity *v1.SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
@@ -712,7 +804,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +816,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +829,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Head) GetId() uint64 {
@@ -936,65 +1028,9 @@ func (x *Head) GetExportedEpoch() uint64 {
 	return 0
 }
 
-func (x *Head) GetUnseenAfter() uint64 {
-	if x != nil {
-		return x.UnseenAfter
-	}
-	return 0
-}
-
-func (x *Head) GetUnseenBefore() uint64 {
-	if x != nil {
-		return x.UnseenBefore
-	}
-	return 0
-}
-
-func (x *Head) GetOvertakenTs() uint64 {
-	if x != nil {
-		return x.OvertakenTs
-	}
-	return 0
-}
-
-func (x *Head) GetHeardEdition() uint64 {
-	if x != nil && x.HeardEdition != nil {
-		return *x.HeardEdition
-	}
-	return 0
-}
-
 func (x *Head) GetEmptyChangeTs() uint64 {
 	if x != nil {
 		return x.EmptyChangeTs
-	}
-	return 0
-}
-
-func (x *Head) GetHeirsUnscanned() bool {
-	if x != nil {
-		return x.HeirsUnscanned
-	}
-	return false
-}
-
-func (x *Head) GetOpenedEpoch() uint64 {
-	if x != nil {
-		return x.OpenedEpoch
-	}
-	return 0
-}
-
-func (x *Head) GetUnbrokenFromTs() uint64 {
-	if x != nil {
-		return x.UnbrokenFromTs
-	}
-	return 0
-}
-
-func (x *Head) GetSkippedFromTs() uint64 {
-	if x != nil {
-		return x.SkippedFromTs
 	}
 	return 0
 }
@@ -1020,18 +1056,60 @@ func (x *Head) GetUpdateUnixMs() int64 {
 	return 0
 }
 
-func (x *Head) GetResumedTs() uint64 {
+func (x *Head) GetStamp() uint64 {
 	if x != nil {
-		return x.ResumedTs
+		return x.Stamp
 	}
 	return 0
 }
 
-func (x *Head) GetUnaskedReadTs() uint64 {
-	if x != nil && x.UnaskedReadTs != nil {
-		return *x.UnaskedReadTs
+func (x *Head) GetPriorStamp() uint64 {
+	if x != nil {
+		return x.PriorStamp
 	}
 	return 0
+}
+
+func (x *Head) GetRollbackTs() uint64 {
+	if x != nil {
+		return x.RollbackTs
+	}
+	return 0
+}
+
+func (x *Head) GetReplayFromTs() uint64 {
+	if x != nil {
+		return x.ReplayFromTs
+	}
+	return 0
+}
+
+func (x *Head) GetSinkPlace() string {
+	if x != nil {
+		return x.SinkPlace
+	}
+	return ""
+}
+
+func (x *Head) GetLedgerRevision() int64 {
+	if x != nil {
+		return x.LedgerRevision
+	}
+	return 0
+}
+
+func (x *Head) GetHeld() string {
+	if x != nil {
+		return x.Held
+	}
+	return ""
+}
+
+func (x *Head) GetKnowsLastAck() bool {
+	if x != nil {
+		return x.KnowsLastAck
+	}
+	return false
 }
 
 func (x *Head) GetSinkIdentity() *v1.SinkIdentity {
@@ -1099,7 +1177,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1189,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1202,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -1202,7 +1280,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1292,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1305,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -1282,7 +1360,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1372,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1385,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -1375,35 +1453,16 @@ func (x *Progress) GetReceipt() *v1.SinkReceipt {
 
 // What is remembered for a day of a subscription that was deleted.
 type Tombstone struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Edition    uint64                 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The keys that it followed or had yet to clear, unless they are too many to list.
 	Delivered []*v1.KeyRange `protobuf:"bytes,4,rep,name=delivered,proto3" json:"delivered,omitempty"`
-	// Covers all the keys that it ever followed. If empty, they may be any.
-	EverFollowed []*v1.KeyRange `protobuf:"bytes,5,rep,name=ever_followed,json=everFollowed,proto3" json:"ever_followed,omitempty"`
 	// The removed keys whose clear was not acknowledged, unless they are too many to list.
 	Uncleared []*v1.KeyRange `protobuf:"bytes,6,rep,name=uncleared,proto3" json:"uncleared,omitempty"`
 	// The place of its sink, if it had one.
 	SinkPlace string `protobuf:"bytes,7,opt,name=sink_place,json=sinkPlace,proto3" json:"sink_place,omitempty"`
-	// Whether it ever had a snapshot, and whether the store had lost some of its data.
-	HadSnapshot bool `protobuf:"varint,8,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
-	Lost        bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
-	// Meta.restored_ts as of the delete.
-	RestoredTs uint64 `protobuf:"varint,10,opt,name=restored_ts,json=restoredTs,proto3" json:"restored_ts,omitempty"`
-	Epoch      uint64 `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The highest number that a file sink had given a marker at sink_place, by part number.
 	MarkerNumbers []uint64 `protobuf:"varint,12,rep,packed,name=marker_numbers,json=markerNumbers,proto3" json:"marker_numbers,omitempty"`
-	// Whether it still had a sink, and that was owed nothing for another sink's clear.
-	SinkKeptCopy bool `protobuf:"varint,30,opt,name=sink_kept_copy,json=sinkKeptCopy,proto3" json:"sink_kept_copy,omitempty"`
-	// Its slowest position, and the last epoch in which a consumer took over.
-	AckedTs     uint64 `protobuf:"varint,20,opt,name=acked_ts,json=ackedTs,proto3" json:"acked_ts,omitempty"`
-	OpenedEpoch uint64 `protobuf:"varint,21,opt,name=opened_epoch,json=openedEpoch,proto3" json:"opened_epoch,omitempty"`
-	// The position of each of its parts.
-	PartsAckedTs []uint64 `protobuf:"varint,22,rep,packed,name=parts_acked_ts,json=partsAckedTs,proto3" json:"parts_acked_ts,omitempty"`
-	// The rows that each of its parts was still owed, in ranges. If those are too many to list, it matches no export.
-	PartsOwed []*v1.Keys `protobuf:"bytes,40,rep,name=parts_owed,json=partsOwed,proto3" json:"parts_owed,omitempty"`
 	// As in a Fence, with the sessions that the delete ended.
 	Ended         []*v11.EndedSessions `protobuf:"bytes,41,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1412,7 +1471,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1483,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1496,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1447,30 +1506,9 @@ func (x *Tombstone) GetId() uint64 {
 	return 0
 }
 
-func (x *Tombstone) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *Tombstone) GetEdition() uint64 {
-	if x != nil {
-		return x.Edition
-	}
-	return 0
-}
-
 func (x *Tombstone) GetDelivered() []*v1.KeyRange {
 	if x != nil {
 		return x.Delivered
-	}
-	return nil
-}
-
-func (x *Tombstone) GetEverFollowed() []*v1.KeyRange {
-	if x != nil {
-		return x.EverFollowed
 	}
 	return nil
 }
@@ -1489,72 +1527,9 @@ func (x *Tombstone) GetSinkPlace() string {
 	return ""
 }
 
-func (x *Tombstone) GetHadSnapshot() bool {
-	if x != nil {
-		return x.HadSnapshot
-	}
-	return false
-}
-
-func (x *Tombstone) GetLost() bool {
-	if x != nil {
-		return x.Lost
-	}
-	return false
-}
-
-func (x *Tombstone) GetRestoredTs() uint64 {
-	if x != nil {
-		return x.RestoredTs
-	}
-	return 0
-}
-
-func (x *Tombstone) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 func (x *Tombstone) GetMarkerNumbers() []uint64 {
 	if x != nil {
 		return x.MarkerNumbers
-	}
-	return nil
-}
-
-func (x *Tombstone) GetSinkKeptCopy() bool {
-	if x != nil {
-		return x.SinkKeptCopy
-	}
-	return false
-}
-
-func (x *Tombstone) GetAckedTs() uint64 {
-	if x != nil {
-		return x.AckedTs
-	}
-	return 0
-}
-
-func (x *Tombstone) GetOpenedEpoch() uint64 {
-	if x != nil {
-		return x.OpenedEpoch
-	}
-	return 0
-}
-
-func (x *Tombstone) GetPartsAckedTs() []uint64 {
-	if x != nil {
-		return x.PartsAckedTs
-	}
-	return nil
-}
-
-func (x *Tombstone) GetPartsOwed() []*v1.Keys {
-	if x != nil {
-		return x.PartsOwed
 	}
 	return nil
 }
@@ -1586,7 +1561,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1573,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1586,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -1691,7 +1666,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -1736,7 +1711,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -1790,7 +1765,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -1818,72 +1793,78 @@ var File_fairfeed_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1efairfeed/puller/v1/lease.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xe3\x03\n" +
+	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1efairfeed/puller/v1/lease.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\x9e\x02\n" +
 	"\x04Meta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12 \n" +
-	"\tetcd_lead\x18\x03 \x01(\x12H\x00R\betcdLead\x88\x01\x01\x12\x1f\n" +
+	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x1f\n" +
 	"\vrestored_ts\x18\x04 \x01(\x04R\n" +
 	"restoredTs\x12\x1d\n" +
 	"\n" +
-	"catalog_id\x18\x05 \x01(\x04R\tcatalogId\x12\x18\n" +
-	"\aadopted\x18\x06 \x01(\bR\aadopted\x12'\n" +
-	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x12#\n" +
-	"\rimported_from\x18\b \x01(\x04R\fimportedFrom\x12\x1f\n" +
-	"\vrefilled_ts\x18\n" +
-	" \x01(\x04R\n" +
-	"refilledTs\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestore\x12\x1f\n" +
-	"\veldest_name\x18\f \x01(\tR\n" +
-	"eldestName\x12\x1b\n" +
-	"\teldest_id\x18\r \x01(\x04R\beldestId\x12&\n" +
-	"\x0feldest_since_ts\x18\x0e \x01(\x04R\reldestSinceTsB\f\n" +
+	"catalog_id\x18\x05 \x01(\x04R\tcatalogId\x12\x1d\n" +
 	"\n" +
-	"_etcd_leadJ\x04\b\t\x10\n" +
-	"\"\x8a\x02\n" +
-	"\tTestimony\x12-\n" +
+	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
+	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xe8\x03\n" +
+	"\x05Claim\x12\x1d\n" +
+	"\n" +
+	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1a\n" +
+	"\breleased\x18\x03 \x01(\bR\breleased\x12'\n" +
+	"\x0fsubscription_id\x18\x04 \x01(\x04R\x0esubscriptionId\x12\x1f\n" +
+	"\vrollback_ts\x18\x05 \x01(\x04R\n" +
+	"rollbackTs\x12'\n" +
+	"\x0fformer_catalogs\x18\x06 \x03(\x04R\x0eformerCatalogs\x12\x14\n" +
+	"\x05place\x18\a \x01(\tR\x05place\x12)\n" +
+	"\x04keys\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04keys\x12\x1a\n" +
+	"\boutlined\x18\t \x01(\bR\boutlined\x12:\n" +
+	"\rever_followed\x18\n" +
+	" \x03(\v2\x15.fairfeed.v1.KeyRangeR\feverFollowed\x12\x1d\n" +
+	"\n" +
+	"rows_stamp\x18\v \x01(\x04R\trowsStamp\x125\n" +
+	"\areplays\x18\f \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\areplays\x12\x14\n" +
+	"\x05holds\x18\r \x03(\x04R\x05holds\x12\x16\n" +
+	"\x06heeded\x18\x0e \x01(\x03R\x06heeded\"h\n" +
+	"\x06Replay\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x17\n" +
+	"\afrom_ts\x18\x02 \x01(\x04R\x06fromTs\x12/\n" +
+	"\acleared\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\acleared\"\xb1\x02\n" +
+	"\tTestimony\x125\n" +
+	"\x06ledger\x18\a \x01(\v2\x1d.fairfeed.catalog.v1.SightingR\x06ledger\x12-\n" +
 	"\x04meta\x18\x01 \x01(\v2\x19.fairfeed.catalog.v1.MetaR\x04meta\x12#\n" +
-	"\rhead_revision\x18\x02 \x01(\x03R\fheadRevision\x12\x14\n" +
-	"\x05holds\x18\x03 \x03(\x04R\x05holds\x12#\n" +
+	"\rhead_revision\x18\x02 \x01(\x03R\fheadRevision\x12#\n" +
 	"\rhold_revision\x18\x04 \x01(\x03R\fholdRevision\x123\n" +
 	"\x06served\x18\x05 \x01(\v2\x1b.fairfeed.catalog.v1.ServedR\x06served\x129\n" +
-	"\bceilings\x18\x06 \x01(\v2\x1d.fairfeed.catalog.v1.CeilingsR\bceilings\"_\n" +
+	"\bceilings\x18\x06 \x01(\v2\x1d.fairfeed.catalog.v1.CeilingsR\bceilingsJ\x04\b\x03\x10\x04\"\xf8\x01\n" +
+	"\bSighting\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1d\n" +
+	"\n" +
+	"witness_id\x18\x02 \x01(\tR\twitnessId\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\x12A\n" +
+	"\x06claims\x18\x04 \x03(\v2).fairfeed.catalog.v1.Sighting.ClaimsEntryR\x06claims\x1aU\n" +
+	"\vClaimsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.catalog.v1.ClaimR\x05value:\x028\x01\"_\n" +
 	"\bCeilings\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x124\n" +
-	"\x06chains\x18\x02 \x03(\v2\x1c.fairfeed.catalog.v1.CeilingR\x06chains\"M\n" +
+	"\x06chains\x18\x02 \x03(\v2\x1c.fairfeed.catalog.v1.CeilingR\x06chains\"=\n" +
 	"\aCeiling\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"\xa0\x04\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06numberJ\x04\b\x03\x10\x04\"\xd4\x01\n" +
 	"\x06Served\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x02 \x01(\x04R\tcatalogId\x12?\n" +
-	"\x06epochs\x18\x03 \x03(\v2'.fairfeed.catalog.v1.Served.EpochsEntryR\x06epochs\x12\x18\n" +
-	"\arunning\x18\x04 \x03(\x06R\arunning\x12B\n" +
-	"\areached\x18\n" +
-	" \x03(\v2(.fairfeed.catalog.v1.Served.ReachedEntryR\areached\x12H\n" +
-	"\tdelivered\x18\v \x03(\v2*.fairfeed.catalog.v1.Served.DeliveredEntryR\tdelivered\x1a9\n" +
+	"\x06epochs\x18\x03 \x03(\v2'.fairfeed.catalog.v1.Served.EpochsEntryR\x06epochs\x1a9\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aV\n" +
-	"\fReachedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.catalog.v1.ReachR\x05value:\x028\x01\x1a\\\n" +
-	"\x0eDeliveredEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.fairfeed.catalog.v1.DeliveredR\x05value:\x028\x01\"L\n" +
-	"\tDelivered\x12\x14\n" +
-	"\x05place\x18\x01 \x01(\x06R\x05place\x12)\n" +
-	"\x04keys\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04keys\"-\n" +
-	"\x05Reach\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x06R\x02ts\"%\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xdc\x0f\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xd5\x0e\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1916,22 +1897,22 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12&\n" +
 	"\fskipped_rows\x18F \x01(\bH\x00R\vskippedRows\x88\x01\x01\x12%\n" +
 	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12%\n" +
-	"\x0eexported_epoch\x18\x1f \x01(\x04R\rexportedEpoch\x12!\n" +
-	"\funseen_after\x18  \x01(\x04R\vunseenAfter\x12#\n" +
-	"\runseen_before\x18! \x01(\x04R\funseenBefore\x12!\n" +
-	"\fovertaken_ts\x18\" \x01(\x04R\vovertakenTs\x12(\n" +
-	"\rheard_edition\x18# \x01(\x04H\x01R\fheardEdition\x88\x01\x01\x12&\n" +
-	"\x0fempty_change_ts\x18$ \x01(\x04R\remptyChangeTs\x12'\n" +
-	"\x0fheirs_unscanned\x18% \x01(\bR\x0eheirsUnscanned\x12!\n" +
-	"\fopened_epoch\x18P \x01(\x04R\vopenedEpoch\x12(\n" +
-	"\x10unbroken_from_ts\x18Q \x01(\x04R\x0eunbrokenFromTs\x12&\n" +
-	"\x0fskipped_from_ts\x18R \x01(\x04R\rskippedFromTs\x127\n" +
+	"\x0eexported_epoch\x18\x1f \x01(\x04R\rexportedEpoch\x12&\n" +
+	"\x0fempty_change_ts\x18$ \x01(\x04R\remptyChangeTs\x127\n" +
 	"\x05ended\x18S \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12J\n" +
 	"\x0funused_sessions\x18T \x01(\v2!.fairfeed.puller.v1.EndedSessionsR\x0eunusedSessions\x12$\n" +
-	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12\x1d\n" +
+	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12\x14\n" +
+	"\x05stamp\x18d \x01(\x04R\x05stamp\x12\x1f\n" +
+	"\vprior_stamp\x18e \x01(\x04R\n" +
+	"priorStamp\x12\x1f\n" +
+	"\vrollback_ts\x18f \x01(\x04R\n" +
+	"rollbackTs\x12$\n" +
+	"\x0ereplay_from_ts\x18g \x01(\x04R\freplayFromTs\x12\x1d\n" +
 	"\n" +
-	"resumed_ts\x18Z \x01(\x04R\tresumedTs\x12+\n" +
-	"\x0funasked_read_ts\x18_ \x01(\x04H\x02R\runaskedReadTs\x88\x01\x01\x12>\n" +
+	"sink_place\x18h \x01(\tR\tsinkPlace\x12'\n" +
+	"\x0fledger_revision\x18i \x01(\x03R\x0eledgerRevision\x12\x12\n" +
+	"\x04held\x18j \x01(\tR\x04held\x12$\n" +
+	"\x0eknows_last_ack\x18k \x01(\bR\fknowsLastAck\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
@@ -1944,9 +1925,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
-	"\r_skipped_rowsB\x10\n" +
-	"\x0e_heard_editionB\x12\n" +
-	"\x10_unasked_read_ts\"\xf7\x03\n" +
+	"\r_skipped_rowsJ\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\xf7\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
@@ -1985,32 +1964,15 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xa4\x05\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xae\x02\n" +
 	"\tTombstone\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12\x18\n" +
-	"\aedition\x18\x03 \x01(\x04R\aedition\x123\n" +
-	"\tdelivered\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tdelivered\x12:\n" +
-	"\rever_followed\x18\x05 \x03(\v2\x15.fairfeed.v1.KeyRangeR\feverFollowed\x123\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
+	"\tdelivered\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tdelivered\x123\n" +
 	"\tuncleared\x18\x06 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tuncleared\x12\x1d\n" +
 	"\n" +
-	"sink_place\x18\a \x01(\tR\tsinkPlace\x12!\n" +
-	"\fhad_snapshot\x18\b \x01(\bR\vhadSnapshot\x12\x12\n" +
-	"\x04lost\x18\t \x01(\bR\x04lost\x12\x1f\n" +
-	"\vrestored_ts\x18\n" +
-	" \x01(\x04R\n" +
-	"restoredTs\x12\x14\n" +
-	"\x05epoch\x18\v \x01(\x04R\x05epoch\x12%\n" +
-	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\x12$\n" +
-	"\x0esink_kept_copy\x18\x1e \x01(\bR\fsinkKeptCopy\x12\x19\n" +
-	"\backed_ts\x18\x14 \x01(\x04R\aackedTs\x12!\n" +
-	"\fopened_epoch\x18\x15 \x01(\x04R\vopenedEpoch\x12$\n" +
-	"\x0eparts_acked_ts\x18\x16 \x03(\x04R\fpartsAckedTs\x120\n" +
-	"\n" +
-	"parts_owed\x18( \x03(\v2\x11.fairfeed.v1.KeysR\tpartsOwed\x127\n" +
-	"\x05ended\x18) \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\"\xb9\x01\n" +
+	"sink_place\x18\a \x01(\tR\tsinkPlace\x12%\n" +
+	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\x127\n" +
+	"\x05ended\x18) \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05endedJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\b\x10\fJ\x04\b\x14\x10\x17J\x04\b\x1e\x10\x1fJ\x04\b(\x10)\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
@@ -2034,22 +1996,22 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                      // 0: fairfeed.catalog.v1.Meta
-	(*Testimony)(nil),                 // 1: fairfeed.catalog.v1.Testimony
-	(*Ceilings)(nil),                  // 2: fairfeed.catalog.v1.Ceilings
-	(*Ceiling)(nil),                   // 3: fairfeed.catalog.v1.Ceiling
-	(*Served)(nil),                    // 4: fairfeed.catalog.v1.Served
-	(*Delivered)(nil),                 // 5: fairfeed.catalog.v1.Delivered
-	(*Reach)(nil),                     // 6: fairfeed.catalog.v1.Reach
-	(*Settings)(nil),                  // 7: fairfeed.catalog.v1.Settings
-	(*Head)(nil),                      // 8: fairfeed.catalog.v1.Head
-	(*Shape)(nil),                     // 9: fairfeed.catalog.v1.Shape
-	(*Census)(nil),                    // 10: fairfeed.catalog.v1.Census
-	(*Progress)(nil),                  // 11: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),                 // 12: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                      // 13: fairfeed.catalog.v1.Hold
-	nil,                               // 14: fairfeed.catalog.v1.Served.EpochsEntry
-	nil,                               // 15: fairfeed.catalog.v1.Served.ReachedEntry
-	nil,                               // 16: fairfeed.catalog.v1.Served.DeliveredEntry
+	(*Claim)(nil),                     // 1: fairfeed.catalog.v1.Claim
+	(*Replay)(nil),                    // 2: fairfeed.catalog.v1.Replay
+	(*Testimony)(nil),                 // 3: fairfeed.catalog.v1.Testimony
+	(*Sighting)(nil),                  // 4: fairfeed.catalog.v1.Sighting
+	(*Ceilings)(nil),                  // 5: fairfeed.catalog.v1.Ceilings
+	(*Ceiling)(nil),                   // 6: fairfeed.catalog.v1.Ceiling
+	(*Served)(nil),                    // 7: fairfeed.catalog.v1.Served
+	(*Settings)(nil),                  // 8: fairfeed.catalog.v1.Settings
+	(*Head)(nil),                      // 9: fairfeed.catalog.v1.Head
+	(*Shape)(nil),                     // 10: fairfeed.catalog.v1.Shape
+	(*Census)(nil),                    // 11: fairfeed.catalog.v1.Census
+	(*Progress)(nil),                  // 12: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),                 // 13: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                      // 14: fairfeed.catalog.v1.Hold
+	nil,                               // 15: fairfeed.catalog.v1.Sighting.ClaimsEntry
+	nil,                               // 16: fairfeed.catalog.v1.Served.EpochsEntry
 	nil,                               // 17: fairfeed.catalog.v1.Head.RenewedFromEntry
 	(*Shape_Territory)(nil),           // 18: fairfeed.catalog.v1.Shape.Territory
 	(*Census_Mark)(nil),               // 19: fairfeed.catalog.v1.Census.Mark
@@ -2064,44 +2026,43 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*v1.SinkReceipts)(nil),           // 28: fairfeed.v1.SinkReceipts
 	(*v1.Edit)(nil),                   // 29: fairfeed.v1.Edit
 	(*v1.SinkReceipt)(nil),            // 30: fairfeed.v1.SinkReceipt
-	(*v1.Keys)(nil),                   // 31: fairfeed.v1.Keys
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	0,  // 0: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
-	4,  // 1: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
-	2,  // 2: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
-	3,  // 3: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
-	14, // 4: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	15, // 5: fairfeed.catalog.v1.Served.reached:type_name -> fairfeed.catalog.v1.Served.ReachedEntry
-	16, // 6: fairfeed.catalog.v1.Served.delivered:type_name -> fairfeed.catalog.v1.Served.DeliveredEntry
-	22, // 7: fairfeed.catalog.v1.Delivered.keys:type_name -> fairfeed.v1.KeyRange
-	23, // 8: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	24, // 9: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	17, // 10: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	25, // 11: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	25, // 12: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
-	26, // 13: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	27, // 14: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	28, // 15: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	26, // 16: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	22, // 17: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	10, // 18: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	18, // 19: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	29, // 20: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	22, // 21: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	22, // 22: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	20, // 23: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	19, // 24: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	21, // 25: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	22, // 26: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	30, // 27: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	22, // 28: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	22, // 29: fairfeed.catalog.v1.Tombstone.ever_followed:type_name -> fairfeed.v1.KeyRange
-	22, // 30: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	31, // 31: fairfeed.catalog.v1.Tombstone.parts_owed:type_name -> fairfeed.v1.Keys
-	25, // 32: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	6,  // 33: fairfeed.catalog.v1.Served.ReachedEntry.value:type_name -> fairfeed.catalog.v1.Reach
-	5,  // 34: fairfeed.catalog.v1.Served.DeliveredEntry.value:type_name -> fairfeed.catalog.v1.Delivered
+	22, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
+	22, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
+	2,  // 2: fairfeed.catalog.v1.Claim.replays:type_name -> fairfeed.catalog.v1.Replay
+	22, // 3: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
+	4,  // 4: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
+	0,  // 5: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
+	7,  // 6: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
+	5,  // 7: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
+	15, // 8: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
+	6,  // 9: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
+	16, // 10: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	23, // 11: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	24, // 12: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	17, // 13: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	25, // 14: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	25, // 15: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
+	26, // 16: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	27, // 17: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	28, // 18: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	26, // 19: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	22, // 20: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	11, // 21: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	18, // 22: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	29, // 23: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	22, // 24: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	22, // 25: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	20, // 26: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	19, // 27: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	21, // 28: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	22, // 29: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	30, // 30: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	22, // 31: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	22, // 32: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	25, // 33: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	1,  // 34: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
 	22, // 35: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
@@ -2115,8 +2076,7 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 	if File_fairfeed_catalog_v1_catalog_proto != nil {
 		return
 	}
-	file_fairfeed_catalog_v1_catalog_proto_msgTypes[0].OneofWrappers = []any{}
-	file_fairfeed_catalog_v1_catalog_proto_msgTypes[8].OneofWrappers = []any{}
+	file_fairfeed_catalog_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

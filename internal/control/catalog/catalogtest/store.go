@@ -28,7 +28,6 @@ type Store struct {
 	heedless  bool
 	holdCalls int
 	down      bool
-	notes     map[string][]byte
 }
 
 type hold struct{ ts, expiry uint64 }
@@ -38,7 +37,7 @@ func NewStore() *Store { return NewStoreAt(tso.FromTime(time.Date(2027, 1, 1, 0,
 
 // NewStoreAt is NewStore with its clock at now.
 func NewStoreAt(now uint64) *Store {
-	return &Store{ID: 7, now: now, safepoint: tso.Add(now, -time.Hour), holds: map[string]hold{}, notes: map[string][]byte{}}
+	return &Store{ID: 7, now: now, safepoint: tso.Add(now, -time.Hour), holds: map[string]hold{}}
 }
 
 // ClusterID returns ID.
@@ -157,19 +156,4 @@ func (s *Store) HoldCalls() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.holdCalls
-}
-
-// Notes returns what PutNote has stored.
-func (s *Store) Notes(context.Context) ([][]byte, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Collect(maps.Values(s.notes)), nil
-}
-
-// PutNote adds or replaces a note.
-func (s *Store) PutNote(_ context.Context, name string, note []byte) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.notes[name] = note
-	return nil
 }

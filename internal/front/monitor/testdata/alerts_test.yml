@@ -53,6 +53,10 @@ tests:
       - { series: 'fairfeed_subscription_state{instance="a",subscription="lost",state="failed"}', values: 1x20 }
       - { series: 'fairfeed_hold_expiry_timestamp_seconds{instance="a",subscription="lost"}', values: 0x20 }
       - { series: 'fairfeed_hold_left_seconds{instance="a",subscription="lost"}', values: 0x20 }
+
+      - { series: 'fairfeed_subscription_state{instance="a",subscription="moved",state="held"}', values: 1x20 }
+      - { series: 'fairfeed_parts{instance="a",subscription="moved"}', values: 1x20 }
+      - { series: 'fairfeed_connected_consumers{instance="a",subscription="moved"}', values: 0x20 }
     promql_expr_test:
       - expr: count by (alertname, subscription) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -67,6 +71,7 @@ tests:
           - { labels: '{alertname="FairfeedConsumerStalled",subscription="stuck"}', value: 1 }
           - { labels: '{alertname="FairfeedHoldExpiring",subscription="forgotten"}', value: 1 }
           - { labels: '{alertname="FairfeedSubscriptionFailed",subscription="lost"}', value: 1 }
+          - { labels: '{alertname="FairfeedSubscriptionHeld",subscription="moved"}', value: 1 }
 
   - name: one puller that is well, and one that is not
     interval: 1m

@@ -1,0 +1,229 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// A heartbeat is written to the catalog and then to the ledger, so a catalog that is behind the ledger's was restored.
+// It also lists its process as running. A catalog that takes a claim waits until each listed process of the former owner has heeded that.
+
+const (
+	// A process looks at the ledger every lookInterval. It beats if anything has changed, and otherwise every beatInterval.
+	lookInterval = time.Second
+	beatInterval = 5 * time.Second
+	// A process serves for defaultLedgerGrace after it was listed, which is over a minute after its last look. Others count on listedFor.
+	defaultLedgerGrace = 68 * time.Second
+	listedFor          = 75 * time.Second
+
+	everyRevision   = math.MaxInt64
+	restoredMessage = "etcd was restored from a backup, or replaced: restart the pullers"
+)
+
+var errUnlisted = status.Error(codes.Unavailable, "this puller has not reached "+ledgerName+" for a minute, so another cluster may own its subscriptions")
+
+// pulse is a process's last heartbeat.
+type pulse struct {
+	at time.Time
+	// claims and heads are the revisions that it had seen, and holds what it told of.
+	claims, heads int64
+	holds         []uint64
+	// heeded is the revision of the ledger up to which it has stopped serving what it has lost.
+	heeded int64
+	// unfinished says that some subscription waits, or that its consumers may not have stopped.
+	unfinished bool
+}
+
+func (l *ledger) catalog(id uint64) record { return l.get(catalogsDir + sortable(id)) }
+
+// running returns the address of a listed process of those catalogs that has yet to heed a revision, or "".
+func (l *ledger) running(revision int64, catalogs ...uint64) (address string) {
+	if len(catalogs) == 0 {
+		return ""
+	}
+	for listed, r := range l.dirs[pullersDir] {
+		if r.isLive() && r.Heeded < revision && slices.Contains(catalogs, r.CatalogId) && tso.Sub(l.now, r.Stamp) < listedFor {
+			address = min(cmp.Or(address, listed), listed)
+		}
+	}
+	return address
+}
+
+// speaksFor reports whether this is that catalog, or its backup and the original has not run since.
+func (c *Catalog) speaksFor(id uint64) bool {
+	return id == c.ID() || slices.Contains(c.meta.FormerIds, id) && c.ledger.catalog(id).GetStamp() < c.meta.RestoredTs
+}
+
+// CheckLedger fails unless this process is sure to be listed. It takes no lock, since a leg calls it for each message.
+func (c *Catalog) CheckLedger() error {
+	if until := c.servesUntil.Load(); until == nil || time.Until(*until) <= 0 {
+		return errUnlisted
+	}
+	return nil
+}
+
+// Heartbeat settles every name, gives the restored subscriptions their new epochs, and beats. Run calls it by itself.
+func (c *Catalog) Heartbeat(ctx context.Context) error {
+	if err := c.lookAndMend(ctx, true); err != nil {
+		return err
+	}
+	return c.lookAndMend(ctx, false)
+}
+
+func (c *Catalog) lookAndMend(ctx context.Context, mustBeat bool) error {
+	restored, err := c.look(ctx, mustBeat)
+	if err != nil || len(restored) == 0 {
+		return err
+	}
+	return c.mendAll(ctx, restored, mending{count: uncounted})
+}
+
+func (c *Catalog) keepBeating(ctx context.Context) {
+	for wait.Sleep(ctx, lookInterval) {
+		err := c.lookAndMend(ctx, false)
+		if !c.health.ledgerSilent.Swap(err != nil) && err != nil && ctx.Err() == nil {
+			c.logger.Warn("cannot check who owns the subscriptions; retrying", "error", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookInterval)
+	defer cancel()
+	c.servesUntil.Store(nil)
+	_ = c.withLedger(ctx, func(l *ledger) error { // Or else the listing lapses.
+		defer l.dropWatch()
+		if own := l.get(pullersDir + c.self); own.GetCatalogId() == c.ID() {
+			return l.commit(ctx, conditions(own.unchanged()), own.release())
+		}
+		return nil
+	})
+}
+
+func (c *Catalog) look(ctx context.Context, mustBeat bool) (restored []*Subscription, _ error) {
+	began := time.Now()
+	err := c.withLedger(ctx, func(l *ledger) error {
+		found, err := c.sightUnrestored(ctx)
+		if err != nil {
+			return err
+		}
+		next := pulse{at: began, claims: l.claimsRevision, heads: found.headRevision, holds: termsOf(found.hold), heeded: l.revision}
+		last := l.pulse
+		if mustBeat = mustBeat || last.unfinished || time.Since(last.at) >= beatInterval ||
+			next.claims != last.claims || next.heads != last.heads || !slices.Equal(next.holds, last.holds); mustBeat {
+			if restored, err = c.settleAll(ctx, &next); err != nil {
+				return err
+			}
+		}
+		// Whoever took a claim before the last listing has been heeded now, and anybody later has seen that listing.
+		c.servesUntil.Store(new(last.at.Add(c.ledgerGrace)))
+		if !mustBeat {
+			return c.tellWitness(ctx)
+		}
+		if err := c.writeBeat(ctx, found, next); err != nil {
+			return err
+		}
+		return c.releaseAbandonedHolds(ctx)
+	})
+	return restored, err
+}
+
+// settleAll returns the subscriptions that can have their new epochs now.
+func (c *Catalog) settleAll(ctx context.Context, next *pulse) (restored []*Subscription, _ error) {
+	l := c.ledger
+	c.judged.RLock()
+	names := slices.Collect(maps.Keys(c.judged.byName))
+	for _, sub := range c.All() {
+		if _, known := c.judged.byName[sub.Name]; !known {
+			names = append(names, sub.Name)
+		}
+	}
+	for name, claim := range l.dirs[namesDir] {
+		if _, known := c.judged.byName[name]; !known && claim.isLive() && claim.CatalogId == c.ID() {
+			names = append(names, name)
+		}
+	}
+	c.judged.RUnlock()
+	if err := c.settleInTurn(ctx, names); err != nil {
+		return nil, err
+	}
+	originalIsGone := l.running(everyRevision, c.meta.FormerIds...) == ""
+	for _, sub := range c.All() {
+		switch verdict := c.judgementOf(sub).verdict; {
+		case verdict == served || verdict == held && (l.pulse.at.IsZero() || time.Since(sub.Learned) >= c.leaseTerm):
+			continue
+		case verdict == held:
+			next.heeded = l.pulse.heeded
+		case verdict == needsEpoch && (originalIsGone || sub.Epoch >= c.meta.RestoredTs):
+			restored = append(restored, sub)
+		}
+		next.unfinished = true
+	}
+	return restored, nil
+}
+
+func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) error {
+	l := c.ledger
+	var ops []clientv3.Op
+	if c.self != "" {
+		ops = append(ops, l.get(pullersDir+c.self).put(&catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Heeded: next.heeded}))
+	}
+	for address, r := range l.dirs[pullersDir] { // A rollback would bring a lapsed listing back.
+		if r.isLive() && address != c.self && tso.Sub(l.now, r.Stamp) >= listedFor && len(ops) < batchWrites {
+			ops = append(ops, clientv3.OpTxn(conditions(r.unchanged()), []clientv3.Op{r.release()}, nil))
+		}
+	}
+	if found.beat < sortable(l.now) {
+		// A catalog that is too full for this cannot change either.
+		if resp, err := c.commit(ctx, conditions(revisionIs(beatKey, found.beatRevision)), clientv3.OpPut(beatKey, sortable(l.now))); err == nil && resp.Succeeded {
+			own := l.catalog(c.ID())
+			ops = append(ops, clientv3.OpTxn(conditions(own.unchanged()), []clientv3.Op{own.put(&catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Holds: next.holds})}, nil))
+		}
+	}
+	if err := l.commit(ctx, nil, ops...); err != nil {
+		return err
+	}
+	l.pulse = next
+	return c.tellWitness(ctx)
+}
+
+// releaseAbandonedHolds ends those of each catalog that is not running, and has no name left.
+func (c *Catalog) releaseAbandonedHolds(ctx context.Context) error {
+	l := c.ledger
+	for _, other := range slices.Collect(maps.Values(l.dirs[catalogsDir])) {
+		if !other.isLive() || other.CatalogId == c.ID() || l.running(everyRevision, other.CatalogId) != "" || l.hasNames(other.CatalogId) {
+			continue
+		}
+		holds := other.Holds
+		if slices.Contains(c.meta.FormerIds, other.CatalogId) {
+			holds = slices.Concat(holds, holdsOfRestores(c.meta))
+		}
+		if len(holds) > 0 {
+			if err := c.handToKeeper(ctx, holds); err != nil {
+				return err
+			}
+		}
+		if err := l.commit(ctx, conditions(other.unchanged()), other.release()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *ledger) hasNames(catalog uint64) bool {
+	for _, claim := range l.dirs[namesDir] {
+		if claim.isLive() && claim.CatalogId == catalog {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,224 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// The ledger is in PD's etcd, which every catalog of a store shares. Each of its records is a catalogv1.Claim:
+//
+//	names/NAME          who owns a name
+//	places/HASH/NAME    the same claim, as of that name's last delivery to a topic or a receiver
+//	markers/HASH        the highest number that a file sink's part has reserved
+//	catalogs/ID         a catalog's last heartbeat, and its GC holds
+//	pullers/ADDRESS     a process's last heartbeat, and how much of the ledger it has heeded
+//	rollback            when the ledger was last found to have gone back
+//	latest              empty; written with every other
+const (
+	// ledgerPrefix is apart from the catalog's keys, which may be in the same etcd and be deleted together.
+	ledgerPrefix = "/claimed-by-fairfeed/"
+	namesDir     = "names/"
+	markersDir   = "markers/"
+	catalogsDir  = "catalogs/"
+	pullersDir   = "pullers/"
+	rollbackKey  = "rollback"
+	latestKey    = "latest"
+
+	ledgerName = "the ledger in PD's etcd"
+)
+
+var errLedgerMoved = errors.New("it must be read again")
+
+// record has a nil Claim, and revision 0, if the ledger lacks its key. The Claim is never modified.
+type record struct {
+	*catalogv1.Claim
+	key      string
+	revision int64
+}
+
+func (r record) unchanged() clientv3.Cmp               { return revisionIs(ledgerPrefix+r.key, r.revision) }
+func (r record) put(next *catalogv1.Claim) clientv3.Op { return putOp(ledgerPrefix+r.key, next) }
+func (r record) isLive() bool                          { return r.Claim != nil && !r.Released }
+
+func (r record) release() clientv3.Op {
+	released := proto.CloneOf(r.Claim)
+	released.Released = true
+	return r.put(released)
+}
+
+// ledger is a process's mirror of the ledger. All of it belongs to whoever is in withLedger.
+type ledger struct {
+	etcd *clientv3.Client
+	turn chan struct{}
+	// dirs has the records by the folder and the last element of their keys.
+	dirs map[string]map[string]record
+	// revision and writes are the revision and the version of latestKey. now is the store's time just before they were read.
+	revision, writes int64
+	now              uint64
+	// claimsRevision is that of the last write which can change who owns what.
+	claimsRevision int64
+	// watch is read only when it is needed, and keeps its events until then. It is nil after an error.
+	watch     clientv3.WatchChan
+	stopWatch context.CancelFunc
+	witness   witnessState
+	pulse     pulse
+}
+
+// withLedger calls do with a mirror that has every earlier write.
+func (c *Catalog) withLedger(ctx context.Context, do func(*ledger) error) (err error) {
+	l := c.ledger
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	if l.now, err = c.Now(ctx); err != nil {
+		return err
+	}
+	resp, err := l.txn(ctx, nil, clientv3.OpGet(ledgerPrefix+latestKey), clientv3.OpGet(l.witness.key()))
+	if err != nil {
+		return err
+	}
+	switch latest := firstKV(resp, 0).ModRevision; {
+	case firstKV(resp, 1).Version < l.witness.count:
+		err = c.repairLedger(ctx)
+	case l.watch == nil || latest < l.revision || l.catchUp(ctx, latest) != nil:
+		err = l.reload(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return do(l)
+}
+
+// firstKV returns what a transaction's read of one key found, or an empty record.
+func firstKV(resp *clientv3.TxnResponse, op int) *mvccpb.KeyValue {
+	if found := resp.Responses[op].GetResponseRange().Kvs; len(found) > 0 {
+		return found[0]
+	}
+	return new(mvccpb.KeyValue)
+}
+
+func (l *ledger) txn(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	return call(ctx, ledgerName, func(ctx context.Context) (*clientv3.TxnResponse, error) {
+		return l.etcd.Txn(ctx).If(when...).Then(ops...).Commit()
+	})
+}
+
+// commit runs ops if every condition holds. The mirror then has them, or else the write that came first.
+func (l *ledger) commit(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) error {
+	write := clientv3.OpTxn(when, append(ops, clientv3.OpPut(ledgerPrefix+latestKey, "")), nil)
+	resp, err := l.txn(ctx, nil, write, clientv3.OpGet(ledgerPrefix+latestKey))
+	if err != nil {
+		return err
+	}
+	latest := firstKV(resp, 1).ModRevision
+	if latest <= l.revision { // Something else than a puller has written it.
+		l.dropWatch()
+		return Unreachable(ctx, ledgerName, errLedgerMoved)
+	}
+	return l.catchUp(ctx, latest)
+}
+
+func (l *ledger) catchUp(ctx context.Context, revision int64) error {
+	_, err := call(ctx, ledgerName, func(ctx context.Context) (none struct{}, _ error) {
+		for l.revision < revision {
+			select {
+			case <-ctx.Done():
+				return none, ctx.Err()
+			case resp, open := <-l.watch:
+				if !open || resp.Err() != nil {
+					return none, errLedgerMoved
+				}
+				for _, event := range resp.Events {
+					before := l.writes
+					if l.apply(event.Kv); event.Type == clientv3.EventTypeDelete || l.writes != before && l.writes != before+1 {
+						return none, errLedgerMoved
+					}
+				}
+			}
+		}
+		return none, nil
+	})
+	if err != nil {
+		l.dropWatch()
+	}
+	return err
+}
+
+func (l *ledger) dropWatch() {
+	if l.watch != nil {
+		l.stopWatch()
+		l.watch = nil
+	}
+}
+
+// reload reads the whole ledger, and watches it from there.
+func (l *ledger) reload(ctx context.Context) error {
+	l.dropWatch()
+	l.dirs, l.revision, l.writes = map[string]map[string]record{}, 0, 0
+	var revision int64
+	for from, more := ledgerPrefix, true; more; {
+		resp, err := call(ctx, ledgerName, func(ctx context.Context) (*clientv3.GetResponse, error) {
+			return l.etcd.Get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(ledgerPrefix)), clientv3.WithLimit(pageRecords), clientv3.WithRev(revision))
+		})
+		if err != nil {
+			return err
+		}
+		if more = resp.More; revision == 0 {
+			revision = resp.Header.Revision
+		}
+		for _, kv := range resp.Kvs {
+			l.apply(kv)
+			from = keys.Next(string(kv.Key))
+		}
+	}
+	l.claimsRevision, l.pulse.heeded = revision, min(l.pulse.heeded, l.revision)
+	watching, stop := context.WithCancel(clientv3.WithRequireLeader(context.Background()))
+	defer time.AfterFunc(callTimeout, stop).Stop() // Watch waits for a connection.
+	l.watch, l.stopWatch = l.etcd.Watch(watching, ledgerPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1)), stop
+	return nil
+}
+
+// apply takes a damaged record for a missing one, which proves nothing.
+func (l *ledger) apply(kv *mvccpb.KeyValue) {
+	r := record{new(catalogv1.Claim), strings.TrimPrefix(string(kv.Key), ledgerPrefix), kv.ModRevision}
+	if r.key == latestKey {
+		l.revision, l.writes = kv.ModRevision, kv.Version
+		return
+	}
+	if proto.Unmarshal(kv.Value, r.Claim) != nil || r.Stamp == 0 {
+		r.Claim = nil
+	}
+	dir, name := path.Split(r.key)
+	if l.dirs[dir] == nil {
+		l.dirs[dir] = map[string]record{}
+	}
+	if l.dirs[dir][name] = r; dir == namesDir || r.key == rollbackKey {
+		l.claimsRevision = r.revision
+	}
+	if r.Claim != nil {
+		l.witness.see(r.key, r.Claim)
+	}
+}
+
+func (l *ledger) get(key string) record {
+	dir, name := path.Split(key)
+	r := l.dirs[dir][name]
+	r.key = key
+	return r
+}
+
+func (l *ledger) rollbackTS() uint64 { return l.get(rollbackKey).GetStamp() }

@@ -1,0 +1,100 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// Release 9638e84 had no ledger. It left notes in PD's etcd and in the data directories, which a catalog reads until its first heartbeat.
+
+const earlierNotesPrefix = "/seen-by-fairfeed/"
+
+// earlierNotes must be read before the records that they are compared with.
+type earlierNotes []*catalogv1.Testimony
+
+func (c *Catalog) readEarlierNotes(ctx context.Context, notes earlierNotes) (earlierNotes, error) {
+	resp, err := c.ledger.txn(ctx, nil, clientv3.OpGet(earlierNotesPrefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range resp.Responses[0].GetResponseRange().Kvs {
+		if seen := new(catalogv1.Testimony); proto.Unmarshal(kv.Value, seen) == nil {
+			notes = append(notes, seen)
+		}
+	}
+	return notes, nil
+}
+
+// areAheadOf reports whether the catalog was once seen in a later state than it has.
+func (notes earlierNotes) areAheadOf(found sighting) bool {
+	return slices.ContainsFunc(notes, func(seen *catalogv1.Testimony) bool {
+		// An operator may have deleted the record of the hold. Revisions from either side of a restore cannot be compared.
+		later := seen.HeadRevision > found.headRevision || seen.HoldRevision > found.holdRevision && found.holdRevision != 0
+		return seen.Meta != nil && seen.Meta.CatalogId == found.meta.GetCatalogId() &&
+			(seen.Meta.RestoredTs > found.meta.RestoredTs || seen.Meta.RestoredTs == found.meta.RestoredTs && later)
+	})
+}
+
+// adoptNotes gives the ledger the file sinks' ceilings, and keeps for the first heartbeat which copies other catalogs have served.
+func (c *Catalog) adoptNotes(ctx context.Context, notes earlierNotes) error {
+	ceilings := map[string]*catalogv1.Claim{}
+	c.servedElsewhere = map[uint64]uint64{}
+	for _, seen := range notes {
+		for _, ceiling := range seen.Ceilings.GetChains() {
+			key := markersKey(ceiling.Chain)
+			ceilings[key] = &catalogv1.Claim{Stamp: max(ceiling.Number, ceilings[key].GetStamp(), 1)}
+		}
+		if note := seen.Served; note.GetClusterId() == c.store.ClusterID() && note.CatalogId != c.ID() && !slices.Contains(c.meta.FormerIds, note.CatalogId) {
+			for id, used := range note.Epochs {
+				c.servedElsewhere[id] = max(c.servedElsewhere[id], used)
+			}
+		}
+	}
+	return c.ledger.merge(ctx, ceilings)
+}
+
+// wasServedElsewhere reports whether sub's copy went on in another catalog. Consumers that have read on here since are others.
+func (c *Catalog) wasServedElsewhere(sub *Subscription) bool {
+	name, uri := sub.Name, sub.head.Spec.Sink
+	if uri != "" {
+		name += "\x00" + cmp.Or(sub.SinkIdentity().GetPlace(), uri)
+	}
+	used := c.servedElsewhere[hashOf(name)]
+	readOn := uri == "" && slices.ContainsFunc(c.Progress(sub), func(p PartProgress) bool { return p.TS > max(used, sub.Epoch) })
+	return used > max(sub.ID, sub.ImportTS()) && !readOn
+}
+
+// outbidEarlier returns a sink that has some of sub's keys at its place, which that release allowed. The rows of the later epoch have won there.
+func (c *Catalog) outbidEarlier(sub *Subscription) (rival string, shared keys.Set) {
+	if sub.head.Stamp != 0 {
+		return "", nil
+	}
+	for _, other := range c.All() {
+		if other.Epoch > sub.Epoch && other.place() == sub.place() && len(shared) == 0 {
+			rival, shared = other.Name, other.Ranges.Intersect(sub.Ranges)
+		}
+	}
+	return rival, shared
+}
+
+// wasLeftEarlier reports whether that release may have deleted a subscription of this name, or lost it with etcd.
+func (c *Catalog) wasLeftEarlier(ctx context.Context, name string) (bool, error) {
+	resp, err := c.get(ctx, fmt.Sprintf("%sname-%04x", leftPrefix, uint16(crc32.ChecksumIEEE([]byte(name)))))
+	return err == nil && (len(resp.Kvs) > 0 || c.meta.HasPredecessor), err
+}
+
+func hashOf(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])
+}

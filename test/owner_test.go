@@ -1,0 +1,37 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/fairfeed/fairfeed/lab/proc"
+)
+
+func TestASubscriptionMovesBetweenRunningClustersAndBack(t *testing.T) {
+	t.Parallel()
+	_, sh := bareStore(t)
+	startServer(sh, `$serve --listen $FAIRFEED_SERVER --data-dir first`)
+	_, address := startServer(sh, `$serve --listen `+proc.NewAddress()+` --data-dir second --etcd `+newEtcdMember().start(t).address)
+	const read = `fairfeed consume orders --ack --until now | cut -f3- | grep -v opened`
+	second := "FAIRFEED_SERVER=" + address + " "
+	sh.ok(`put a/1 v; fairfeed subscription create orders --prefix a/`)
+	sh.equals(read, "snapshot\ta/1\tv")
+	sh.ok(`fairfeed subscription export orders.json`)
+	sh.fails(second+`fairfeed subscription create orders --prefix b/`, "give --claim")
+	sh.fails(second+`fairfeed subscription import orders.json`, "give --claim")
+
+	consumer := sh.start(`exec fairfeed consume orders --ack --watermarks`)
+	consumer.await("watermark")
+	sh.ok(second + `fairfeed subscription import orders.json --claim`)
+	sh.ok(`put a/2 v`)
+	sh.equals(second+read, "put\ta/2\tv")
+	if consumer.wait() == 0 {
+		t.Error("the first cluster's consumer ended with no error")
+	}
+	sh.prints(`fairfeed subscription describe orders`, "held", "resume orders --claim")
+	sh.fails(`fairfeed consume orders`, "is held")
+	sh.fails(`fairfeed subscription resume orders`, "is held")
+
+	sh.ok(`fairfeed subscription resume orders --claim`)
+	sh.equals(read, "put\ta/2\tv", "clear\ta/\ta0", "snapshot\ta/1\tv", "snapshot\ta/2\tv")
+	sh.prints(second+`fairfeed cluster claim`, "claimed: 1")
+}
