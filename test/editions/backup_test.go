@@ -1,13 +1,6 @@
 package editions
 
-import (
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/proto"
-
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	"github.com/fairfeed/fairfeed/internal/control/catalog"
-)
+import "github.com/fairfeed/fairfeed/internal/control/catalog"
 
 func (w *world) export() {
 	w.takeExport()
@@ -19,18 +12,15 @@ func (w *world) export() {
 func (w *world) takeExport() {
 	w.logf("export")
 	w.exported, w.exportIsStale, w.movedSinceExport, w.restoredSinceExport = must(w.catalog.Export(w.ctx)), false, false, false
-	w.exportHadSnapshot, w.exportedRecords = w.hadSnapshot, w.records()
+	if w.exportHadSnapshot = w.hadSnapshot; w.restoresEtcd {
+		w.exportedVolume = w.cluster.backUp()
+	}
 }
 
 // importLastExport is the recovery from a delete, or from a lost etcd.
 func (w *world) importLastExport() {
 	if w.exported == nil {
 		return
-	}
-	w.delete()
-	etcdIsLost := w.oneIn(2) || w.restoresEtcd
-	if etcdIsLost {
-		w.loseTombstone()
 	}
 	if w.isSink {
 		w.importSink()
@@ -39,14 +29,11 @@ func (w *world) importLastExport() {
 	sub := w.returnToExport()
 	w.dropBackups()
 	switch {
-	case w.restoredSinceExport || w.exportIsStale && !w.exportHadSnapshot && (etcdIsLost || !w.hadSnapshot):
+	case w.restoredSinceExport || w.exportIsStale && !w.exportHadSnapshot && !w.hadSnapshot:
 		// Nothing says that the copies want rows, or that they are behind. The manual says to empty them, and seek with a snapshot.
 		w.followed, w.remembered = sub.Ranges, w.tick()
 		w.emptyCopies()
 		w.seekWithSnapshot(w.tick())
-	case w.exportIsStale && etcdIsLost:
-		w.promised.shared.set(everything, anything)
-		w.promiseRefill()
 	case w.exportIsStale:
 		w.promised.shared.set(w.followed, absent)
 		w.promiseRefill()
@@ -55,25 +42,41 @@ func (w *world) importLastExport() {
 	}
 }
 
-// returnToExport brings the deleted subscription back as the last export has it.
+// returnToExport takes the subscription away, and brings it back as the last export has it.
 func (w *world) returnToExport() *catalog.Subscription {
-	if !w.restoresEtcd {
-		w.exported.Current = !w.exportIsStale && w.oneIn(2)
-		w.logf("import; said to be current: %t", w.exported.Current)
-		return must(w.catalog.Import(w.ctx, w.exported, w.census))[0]
+	switch {
+	case w.restoresEtcd:
+		w.replaceEtcd(w.exportedVolume)
+		must(w.catalog.Claim(w.ctx, nil, w.census))
+		return w.subscription()
+	case w.oneIn(4):
+		w.replaceEtcd("")
+	default:
+		w.delete()
 	}
-	w.logf("restore etcd, and start the puller again")
-	w.stopPuller()
-	w.putRecords(w.exportedRecords)
-	// The puller that noticed the restore has noted its time.
-	const metaKey = "/fairfeed/catalog/meta"
-	meta := new(catalogv1.Meta)
-	w.check(proto.Unmarshal(must(w.etcd.Get(w.ctx, metaKey)).Kvs[0].Value, meta))
-	meta.RestoredTs = w.tick()
-	must(w.etcd.Put(w.ctx, metaKey, string(must(proto.Marshal(meta)))))
-	w.tick()
+	w.logf("import")
+	return must(w.catalog.Import(w.ctx, w.exported, w.census))[0]
+}
+
+// replaceEtcd restores a volume, or loses it if that is "", while the puller is down.
+func (w *world) replaceEtcd(volume string) {
+	w.logf("etcd is replaced; by an empty one: %t", volume == "")
+	w.kill()
+	w.running.Wait()
+	for _, c := range w.consumers {
+		w.crash(c)
+	}
+	w.cluster.restore(volume)
 	w.startPuller()
-	return w.subscription()
+}
+
+// loseEverything leaves only the store's rows, and the copies.
+func (w *world) loseEverything() {
+	w.logf("PD's etcd and the data directory are lost")
+	w.kill()
+	w.pd.restore("")
+	w.dataDir = copyOf("", w.pd.scratch)
+	w.replaceEtcd("")
 }
 
 // dropBackups follows an import. They may now be ahead of the shared copy, which no backup covers.
@@ -90,45 +93,20 @@ func (w *world) promiseRefill() {
 	w.promise(w.followed, wholeRow)
 }
 
-// etcdBackup is the subscription's records, as of an epoch.
-type etcdBackup struct {
-	records []*mvccpb.KeyValue
-	epoch   uint64
-}
-
-var backedUp = []string{"/fairfeed/catalog/shapes/", "/fairfeed/catalog/live/subscriptions/"}
-
 func (w *world) backUpEtcd() {
 	w.logf("back etcd up")
-	w.etcdBackup = &etcdBackup{epoch: w.subscription().Epoch, records: w.records()}
-}
-
-func (w *world) records() (records []*mvccpb.KeyValue) {
-	for _, prefix := range backedUp {
-		records = append(records, must(w.etcd.Get(w.ctx, prefix, clientv3.WithPrefix())).Kvs...)
-	}
-	return records
-}
-
-func (w *world) putRecords(records []*mvccpb.KeyValue) {
-	var puts []clientv3.Op
-	for _, record := range records {
-		puts = append(puts, clientv3.OpPut(string(record.Key), string(record.Value)))
-	}
-	must(w.etcd.Txn(w.ctx).Then(puts...).Commit())
+	w.backup, w.backupEpoch = w.cluster.backUp(), w.subscription().Epoch
 }
 
 // restoreEtcd takes the catalog back behind some operation, and imports a current export over it.
 func (w *world) restoreEtcd() {
-	if w.etcdBackup == nil || w.etcdBackup.epoch == w.subscription().Epoch || !w.hadSnapshot || w.restoresEtcd {
+	if w.backup == "" || w.backupEpoch == w.subscription().Epoch || w.restoresEtcd {
 		return
 	}
 	w.takeExport()
-	w.delete()
-	w.loseTombstone()
-	w.logf("restore etcd, and import")
-	w.putRecords(w.etcdBackup.records)
-	must(w.catalog.Import(w.ctx, w.exported, w.census))
+	w.replaceEtcd(w.backup)
+	w.logf("import")
+	sub := must(w.catalog.Import(w.ctx, w.exported, w.census))[0]
+	w.exportIsStale = sub.Edition == sub.Epoch
 	w.dropBackups()
-	w.promiseRefill()
 }

@@ -4,16 +4,14 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 var (
@@ -28,24 +26,13 @@ const (
 )
 
 func TestTwoClustersLeaveNoWrongCopy(t *testing.T) {
-	var (
-		group errgroup.Group
-		wrong = make([]error, *clusterSeeds)
-	)
-	group.SetLimit(16)
 	for seed := range uint64(*clusterSeeds) {
-		group.Go(func() error {
-			if d, err := playClusters(t.Context(), seed); err != nil {
-				t.Logf("seed %d: %v", seed, err)
-				if wrong[seed] = err; *reduces {
-					t.Logf("seed %d: %q", seed, d.log)
-				}
-			}
-			return nil
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			d, err := playClusters(t.Context(), seed)
+			d.report(t, err)
 		})
 	}
-	_ = group.Wait()
-	testtool.KnownIssue(t, "two-clusters-serve-one-copy", cmp.Or(wrong...))
 }
 
 func playClusters(ctx context.Context, seed uint64) (*deployment, error) {

@@ -3,8 +3,6 @@ package editions
 import (
 	"context"
 	"fmt"
-	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,7 +14,7 @@ import (
 // commands is what the operator of a deployment may ask for. None gives up a row or a change.
 var commands = []func(*deployment){
 	(*deployment).create, (*deployment).delete, (*deployment).change, (*deployment).change, (*deployment).seek, (*deployment).pause,
-	(*deployment).resume, (*deployment).resume, (*deployment).moveSink,
+	(*deployment).resume, (*deployment).resume, (*deployment).claimAll, (*deployment).moveSink,
 	(*deployment).export, (*deployment).export, (*deployment).export, (*deployment).importOne, (*deployment).importOne, (*deployment).importOne,
 }
 
@@ -52,15 +50,20 @@ func (d *deployment) create() {
 		spec.Copy = fairfeedv1.SubscriptionSpec_OWN
 	}
 	if m := d.anyPuller(nil); m != nil {
-		what := fmt.Sprintf("create %s %v, %d parts, %s %s", spec.Name, ranges, spec.Parts, spec.Start, spec.Sink)
-		_ = send(d, m, what, (*admin.Service).CreateSubscription, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+		claim := d.oneIn(2)
+		what := fmt.Sprintf("create %s %v, %d parts, %s %s; claim: %t", spec.Name, ranges, spec.Parts, spec.Start, spec.Sink, claim)
+		_ = send(d, m, what, (*admin.Service).CreateSubscription, &fairfeedv1.CreateSubscriptionRequest{Spec: spec, Claim: claim})
 	}
 }
 
 func (d *deployment) delete() {
 	if m, sub := d.anySubscription(); m != nil {
-		_ = send(d, m, "delete "+sub.Name, (*admin.Service).DeleteSubscription, &fairfeedv1.DeleteSubscriptionRequest{Name: sub.Name})
+		_ = d.deleteAt(m, sub.Name)
 	}
+}
+
+func (d *deployment) deleteAt(m *machine, name string) error {
+	return send(d, m, "delete "+name, (*admin.Service).DeleteSubscription, &fairfeedv1.DeleteSubscriptionRequest{Name: name})
 }
 
 func (d *deployment) change() {
@@ -115,6 +118,16 @@ func (d *deployment) resume() {
 	}
 }
 
+func (d *deployment) claim(m *machine, names ...string) error {
+	return send(d, m, fmt.Sprint("claim ", names), (*admin.Service).ClaimSubscriptions, &fairfeedv1.ClaimSubscriptionsRequest{Names: names})
+}
+
+func (d *deployment) claimAll() {
+	if m := d.anyPuller(nil); m != nil {
+		_ = d.claim(m)
+	}
+}
+
 func (d *deployment) moveSink() {
 	if m, sub := d.anySubscription(); m != nil && len(d.places) > 0 && !takesOnlyChanges(sub) {
 		_ = d.update(m, &fairfeedv1.UpdateSubscriptionRequest{Name: sub.Name, Sink: new(pick(d.history, d.places))})
@@ -142,38 +155,6 @@ func (d *deployment) importOne() {
 		number = d.random.IntN(len(d.exports))
 	}
 	export := proto.CloneOf(d.exports[number])
-	_ = send(d, m, fmt.Sprintf("import export %d", number), (*admin.Service).ImportSubscriptions, export)
-}
-
-// recover is an operator who wants a subscription to run, and does what its cluster says until it does.
-func (d *deployment) recover() {
-	defer d.withoutInterrupts()()
-	d.startAll()
-	d.keepUp()
-	m, sub := d.anySubscription()
-	if m == nil {
-		return
-	}
-	d.logf("%s is to run at %s", sub.Name, m.name)
-	for tries := 0; ; tries++ {
-		obstacle := d.catchUp(m, sub.Name)
-		if obstacle == nil {
-			return
-		}
-		if tries == 5 {
-			d.fail("no remedy works: %v", obstacle)
-		}
-		d.remedy(m, sub.Name, obstacle.Error())
-	}
-}
-
-func (d *deployment) remedy(m *machine, name, obstacle string) {
-	switch {
-	case obstacle == errPaused.Error():
-		_ = d.update(m, &fairfeedv1.UpdateSubscriptionRequest{Name: name, Paused: new(false)})
-	case strings.Contains(obstacle, "with a snapshot"):
-		_ = d.seekTo(m, name, d.tick(), true)
-	default:
-		d.pass(2 * time.Minute)
-	}
+	export.Claim = d.oneIn(2)
+	_ = send(d, m, fmt.Sprintf("import export %d; claim: %t", number, export.Claim), (*admin.Service).ImportSubscriptions, export)
 }

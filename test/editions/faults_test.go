@@ -3,6 +3,7 @@ package editions
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -106,7 +107,11 @@ func (d *deployment) stopCluster() {
 	for _, m := range d.machines {
 		if m.cluster != cluster {
 			d.start(m)
-		} else if !m.frozen {
+		} else if m.answers() {
+			if d.oneIn(2) {
+				d.logf("%s is asked to stop", m.name)
+				m.stop()
+			}
 			d.kill(m)
 		}
 	}
@@ -134,7 +139,7 @@ func (d *deployment) start(m *machine) {
 	}
 	d.logf("%s starts", m.name)
 	var err error
-	m.puller, err = startPuller(d.history, m.cluster, d.pd, m.dataDir, d.shards)
+	m.puller, err = startPuller(d.history, m, d.pd, d.shards)
 	d.check(err)
 }
 
@@ -160,7 +165,12 @@ func (d *deployment) keepUp() {
 	for range 2 {
 		for _, m := range d.machines {
 			if d.tick(); m.answers() {
-				m.keepUp()
+				if err := m.keepUp(); err != nil {
+					d.logf("%s cannot beat: %v", m.name, err)
+					if strings.Contains(err.Error(), "restart the pullers") {
+						d.restartCluster(m.cluster)
+					}
+				}
 			}
 		}
 		d.restartExited()

@@ -54,7 +54,7 @@ func (w *world) create(usedCopies bool) {
 	if w.created.Snapshot() {
 		w.promise(ranges, wholeRow)
 	}
-	w.followed, w.exported, w.etcdBackup, w.hadSnapshot, w.remembered = ranges, nil, nil, w.created.Snapshot(), sub.StartTS
+	w.followed, w.exported, w.backup, w.hadSnapshot, w.remembered = ranges, nil, "", w.created.Snapshot(), sub.StartTS
 	w.voidBackups()
 	if w.isSink && !w.hadSnapshot { // as one that took over from another system, and was filled later
 		w.seekWithSnapshot(w.tick())
@@ -71,7 +71,7 @@ func (w *world) deleteAndCreate() {
 		w.emptyCopies()
 		w.elsewhere = place{}
 	case w.oneIn(2):
-		w.loseTombstone()
+		w.loseEverything()
 		w.promised.shared.set(everything, anything)
 	case w.isSink: // Only a sink's own subscription can tell its strays from other rows.
 		w.promised.shared.set(everything, anything)
@@ -87,11 +87,6 @@ func (w *world) emptyCopies() {
 		c.own, c.saved.own = rows{}, rows{}
 	}
 	w.promise(everything, absent)
-}
-
-func (w *world) loseTombstone() {
-	w.logf("the tombstone is lost")
-	must(w.etcd.Delete(w.ctx, "/fairfeed/catalog/tombstones/"+name))
 }
 
 // voidBackups follows what the manual names as ending a backup's position.

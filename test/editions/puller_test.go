@@ -1,6 +1,7 @@
 package editions
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -25,6 +26,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/start"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -35,28 +37,39 @@ type puller struct {
 	opener  *leg.Service
 
 	etcd, pd *clientv3.Client
+	clock    *catalogtest.Store
+	// beatTS is the store's time at its last heartbeat.
+	beatTS uint64
 	// life ends when it is killed, or exits.
-	life    context.Context
-	end     context.CancelCauseFunc
-	running sync.WaitGroup
+	life      context.Context
+	end       context.CancelCauseFunc
+	askToStop func()
+	running   sync.WaitGroup
 }
 
-func startPuller(h *history, etcd, pd *etcdServer, dataDir string, shards int) (*puller, error) {
-	p, quiet := new(puller), slog.New(slog.DiscardHandler)
+// leaseGrace is how long a puller serves without a heartbeat. The product counts that in real time, and the model by the store's clock.
+const leaseGrace = 68 * time.Second
+
+func startPuller(h *history, m *machine, pd *etcdServer, shards int) (*puller, error) {
+	p, quiet := &puller{clock: h.clock, beatTS: h.tick()}, slog.New(slog.DiscardHandler)
 	p.life, p.end = context.WithCancelCause(h.ctx)
-	p.etcd, p.pd = etcd.connect(p.intercept), pd.connect(p.intercept)
-	store := &placement{h.clock, shardMap{Shards: shards, Nodes: 1, RowsPerShard: 1, Start: func(i int) string { return key(i).String() }}, p.pd}
+	p.etcd, p.pd = m.cluster.connect(p.intercept), pd.connect(p.intercept)
+	store := &placement{h.clock, shardMap{Shards: shards, Nodes: 1, RowsPerShard: 1, Start: func(i int) string { return key(i).String() }}}
 	var err error
-	p.catalog, err = catalog.Open(p.life, catalog.Config{Etcd: p.etcd, Store: store, Ledger: p.pd, Witness: scratch.NewNotebook(dataDir), Logger: quiet})
+	p.catalog, err = catalog.Open(p.life, catalog.Config{Etcd: p.etcd, Ledger: p.pd, Store: store, Witness: scratch.NewNotebook(m.dataDir), Self: m.name, Logger: quiet})
 	if err != nil {
 		p.kill()
 		return nil, err
 	}
-	p.running.Go(func() { p.end(p.catalog.Run(p.life)) })
-	p.running.Go(func() { _ = p.catalog.RunUpkeep(p.life, func() bool { return true }) })
+	run, askToStop := context.WithCancel(p.life)
+	p.askToStop = askToStop
+	p.running.Go(func() { p.end(p.catalog.Run(run)) })
 	idle, layout := feed.New(feed.Config{}), func() *pullerv1.Layout { return nil }
 	p.opener = leg.NewService(leg.Config{Catalog: p.catalog, Feed: idle, Starts: start.New(idle, p.catalog, layout), Layout: layout})
-	p.admin = admin.New(admin.Config{Catalog: p.catalog, Store: store, Member: noPeers{}, Sinks: anySink{}, ScanCap: 1, Logger: quiet})
+	p.admin = admin.New(admin.Config{
+		Catalog: p.catalog, Store: store, Member: noPeers{}, Sinks: anySink{}, ScanCap: 1, Logger: quiet,
+		AwaitHeard: func(context.Context, *catalog.Subscription) error { return nil },
+	})
 	return p, nil
 }
 
@@ -67,8 +80,21 @@ func (p *puller) kill() {
 	p.pd.Close()
 }
 
+// stop lets it say goodbye.
+func (p *puller) stop() {
+	p.askToStop()
+	p.running.Wait()
+}
+
 // keepUp lets the puller do what it does every few seconds.
-func (p *puller) keepUp() { time.Sleep(60 * time.Millisecond) }
+func (p *puller) keepUp() error {
+	now := p.clock.Advance(0)
+	err := cmp.Or(p.catalog.Sync(p.life), p.catalog.Heartbeat(p.life))
+	if err == nil {
+		p.beatTS = now
+	}
+	return err
+}
 
 // reconnect returns once a server that was replaced answers.
 func (p *puller) reconnect() {
@@ -79,7 +105,15 @@ func (p *puller) reconnect() {
 
 // leases reports whether a stream may get rows now.
 func (p *puller) leases(s *stream) (*catalog.Subscription, error) {
+	if tso.Sub(p.clock.Advance(0), p.beatTS) > leaseGrace {
+		if err := p.keepUp(); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := p.catalog.Refresh(p.life, s.sub.Name); err != nil {
+		return nil, err
+	}
+	if err := p.catalog.CheckLedger(); err != nil {
 		return nil, err
 	}
 	return p.catalog.Identify(p.life, s.plan.Reader)
@@ -123,31 +157,14 @@ func writes(request any) bool {
 
 type shardMap = censustest.Store
 
-// placement is PD as one puller reaches it.
+// placement is all of PD but its etcd.
 type placement struct {
 	*catalogtest.Store
 	shardMap
-	etcd *clientv3.Client
 }
 
 func (*placement) CheckKeys(context.Context, keys.Set) error  { return nil }
 func (*placement) Nodes(context.Context) ([]tikv.Node, error) { return nil, nil }
-
-func (p *placement) Notes(ctx context.Context) (notes [][]byte, _ error) {
-	found, err := p.etcd.Get(ctx, "/seen-by-fairfeed/", clientv3.WithPrefix())
-	if err != nil {
-		return nil, err
-	}
-	for _, note := range found.Kvs {
-		notes = append(notes, note.Value)
-	}
-	return notes, nil
-}
-
-func (p *placement) PutNote(ctx context.Context, name string, note []byte) error {
-	_, err := p.etcd.Put(ctx, "/seen-by-fairfeed/"+name, string(note))
-	return err
-}
 
 type noPeers struct{}
 

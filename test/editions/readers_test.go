@@ -228,7 +228,7 @@ func (d *deployment) read(r *reader, ts uint64, page keys.Set) error {
 	}
 	d.logf("%s reads up to %s and owes %v", r, d.time(s.at.TS), s.at.Unscanned)
 	s.checkpoint = must(position.Encode(s.plan.Reader, s.at))
-	if s.atWatermark() && !r.via.catalog.Voided(r.name, s.plan.Reader.Epoch) {
+	if s.atWatermark() {
 		s.watermark = s.at.TS
 		d.checkWatermark(r)
 	}

@@ -1,24 +1,13 @@
 package editions
 
 import (
-	"context"
 	"flag"
 	"fmt"
-	"log/slog"
 	"slices"
-	"sync"
 	"testing"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-
-	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
-	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
-	"github.com/fairfeed/fairfeed/internal/deliver/leg"
-	"github.com/fairfeed/fairfeed/internal/deliver/start"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -68,11 +57,8 @@ func TestCopiesStayExactWhenPositionsAreWidened(t *testing.T) {
 type world struct {
 	*history
 
-	etcd    *clientv3.Client
-	catalog *catalog.Catalog
-	opener  *leg.Service
-	// stopPuller ends catalog.
-	stopPuller func()
+	machine
+	pd *etcdServer
 
 	// The model.
 	followed keys.Set
@@ -92,10 +78,12 @@ type world struct {
 	movedSinceExport bool
 	// restoredSinceExport says that the export's positions may be ahead of a copy.
 	restoredSinceExport bool
-	etcdBackup          *etcdBackup
-	// restoresEtcd says that the operator recovers with exportedRecords, the catalog as of the export.
-	restoresEtcd    bool
-	exportedRecords []*mvccpb.KeyValue
+	// backup is the volume of the catalog's etcd as of backupEpoch.
+	backup      string
+	backupEpoch uint64
+	// restoresEtcd says that the operator recovers with exportedVolume, which is as of the export.
+	restoresEtcd   bool
+	exportedVolume string
 
 	consumers   []*consumer
 	shared      rows
@@ -108,9 +96,16 @@ type world struct {
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
-	w := &world{history: newHistory(t.Context(), seed), etcd: catalogtest.Etcd(t), isSink: seed%3 == 2}
+	scratch := t.TempDir()
+	w := &world{history: newHistory(t.Context(), seed), pd: newEtcd("PD's etcd", scratch), isSink: seed%3 == 2}
+	w.machine = machine{name: "puller", cluster: newEtcd("etcd", scratch), dataDir: copyOf("", scratch)}
 	w.startPuller()
-	t.Cleanup(func() { w.stopPuller() })
+	t.Cleanup(func() {
+		w.kill()
+		w.running.Wait()
+		w.cluster.close()
+		w.pd.close()
+	})
 	for part := range uint32(maxParts) {
 		w.consumers = append(w.consumers, &consumer{part: part, resumesItself: w.oneIn(2), transactional: w.oneIn(2), slow: w.oneIn(3)})
 	}
@@ -118,16 +113,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 }
 
 func (w *world) startPuller() {
-	w.catalog = must(catalog.Open(w.ctx, catalog.Config{Etcd: w.etcd, Store: w.clock, Logger: slog.New(slog.DiscardHandler)}))
-	ctx, cancel := context.WithCancel(w.ctx)
-	ended := make(chan error)
-	go func(c *catalog.Catalog) { ended <- c.Run(ctx) }(w.catalog)
-	w.stopPuller = sync.OnceFunc(func() {
-		cancel()
-		w.check(<-ended)
-	})
-	idle, layout := feed.New(feed.Config{}), func() *pullerv1.Layout { return nil }
-	w.opener = leg.NewService(leg.Config{Catalog: w.catalog, Feed: idle, Starts: start.New(idle, w.catalog, layout), Layout: layout})
+	w.puller = must(startPuller(w.history, &w.machine, w.pd, 1))
 }
 
 // run leaves out some kinds of operation in each history, so that the others meet more often.

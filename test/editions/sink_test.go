@@ -58,7 +58,7 @@ func (w *world) changeAddress() {
 	w.promiseReplay(ts, ts)
 }
 
-// importSink follows a delete. The operator does nothing else, and says that the export is current only if it is.
+// importSink needs nothing else of the operator.
 func (w *world) importSink() {
 	sub := w.returnToExport()
 	if w.movedSinceExport {

@@ -1,0 +1,71 @@
+package editions
+
+import (
+	"regexp"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+var (
+	overlaps  = regexp.MustCompile(`subscription "(\w+)" delivers the keys`)
+	uncleared = regexp.MustCompile(`sink of subscription "(\w+)" has yet to delete`)
+)
+
+// recover is an operator who wants some subscription to run.
+func (d *deployment) recover() {
+	defer d.withoutInterrupts()()
+	d.startAll()
+	if m, sub := d.anySubscription(); m != nil {
+		d.logf("%s is to run at %s", sub.Name, m.name)
+		d.makeRun(m, sub.Name, new(10))
+	}
+}
+
+// makeRun does what each refusal says, until every part has a watermark.
+func (d *deployment) makeRun(m *machine, name string, remedies *int) {
+	for obstacle := d.catchUp(m, name); obstacle != nil && status.Code(obstacle) != codes.NotFound; {
+		if *remedies--; *remedies < 0 {
+			d.fail("no remedy works: %v", obstacle)
+		}
+		obstacle = d.remedy(m, name, obstacle.Error(), remedies)
+		if d.restartExited(); obstacle == nil {
+			obstacle = d.catchUp(m, name)
+		}
+	}
+}
+
+func (d *deployment) remedy(m *machine, name, obstacle string, remedies *int) error {
+	switch {
+	case obstacle == errPaused.Error():
+		return d.update(m, &fairfeedv1.UpdateSubscriptionRequest{Name: name, Paused: new(false)})
+	case strings.Contains(obstacle, "restart the pullers"):
+		d.restartCluster(m.cluster)
+	case strings.Contains(obstacle, "--claim"):
+		return d.claim(m, name)
+	case overlaps.MatchString(obstacle):
+		for _, some := range d.machines { // It may not say in which cluster.
+			_ = d.deleteAt(some, overlaps.FindStringSubmatch(obstacle)[1])
+		}
+	case uncleared.MatchString(obstacle):
+		d.makeRun(m, uncleared.FindStringSubmatch(obstacle)[1], remedies)
+	case strings.Contains(obstacle, "with a snapshot"):
+		return d.seekTo(m, name, d.tick(), true)
+	default:
+		d.pass(2 * time.Minute)
+	}
+	return nil
+}
+
+func (d *deployment) restartCluster(cluster *etcdServer) {
+	for _, m := range d.machines {
+		if m.cluster == cluster && m.answers() {
+			d.kill(m)
+			d.start(m)
+		}
+	}
+}
