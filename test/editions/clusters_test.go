@@ -22,7 +22,7 @@ var (
 const (
 	clusterSteps = 400
 	// patience ends a history in which a call never returns.
-	patience = 3 * time.Minute
+	patience = 2 * time.Minute
 )
 
 func TestTwoClustersLeaveNoWrongCopy(t *testing.T) {
@@ -82,6 +82,8 @@ type deployment struct {
 
 	exports []*fairfeedv1.Export
 	backups []backup
+	// pdIsUnmended says that PD's etcd was replaced, and some puller has yet to look at it.
+	pdIsUnmended bool
 
 	readers []*reader
 	// replicas has what has been delivered under each name, or to each place.

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // faults is what may befall a deployment. One that is listed twice is twice as likely.
@@ -55,10 +58,14 @@ func (d *deployment) replaceEtcds(volumes backup) {
 	losesDisks := restarts && d.oneIn(2)
 	someCannotKnow := rollsPDBack && (losesDisks || slices.ContainsFunc(d.machines, func(m *machine) bool { return m.puller == nil }))
 	var witness *machine
-	if rollsPDBack && losesDisks {
+	if losesDisks && (rollsPDBack || d.pdIsUnmended) {
 		d.startAll()
 		d.keepUp()
+	}
+	if rollsPDBack {
 		witness = pick(d.history, d.machines)
+	} else if losesDisks && slices.Contains(replaced, d.pd) {
+		d.backups = nil // Nobody could tell that they are old.
 	}
 	for _, m := range d.machines {
 		if restarts && !m.frozen {
@@ -73,6 +80,7 @@ func (d *deployment) replaceEtcds(volumes backup) {
 		etcd.restore(volumes[etcd])
 	}
 	d.tick()
+	d.pdIsUnmended = d.pdIsUnmended || slices.Contains(replaced, d.pd)
 	for _, m := range d.machines {
 		if m.puller != nil {
 			m.reconnect()
@@ -94,7 +102,7 @@ func (d *deployment) restartPuller() {
 	if m.frozen {
 		return
 	}
-	if d.kill(m); d.oneIn(2) {
+	if d.kill(m); d.oneIn(2) || d.pdIsUnmended {
 		m.oldDataDir = copyOf(m.dataDir, d.scratch)
 	} else {
 		d.replaceDisk(m)
@@ -139,7 +147,9 @@ func (d *deployment) start(m *machine) {
 	}
 	d.logf("%s starts", m.name)
 	var err error
-	m.puller, err = startPuller(d.history, m, d.pd, d.shards)
+	if m.puller, err = startPuller(d.history, m, d.pd, d.shards); status.Code(err) == codes.Unavailable { // A real one tries for a minute.
+		m.puller, err = startPuller(d.history, m, d.pd, d.shards)
+	}
 	d.check(err)
 }
 
@@ -162,6 +172,7 @@ func (d *deployment) restartExited() {
 
 // keepUp lets every puller hear what any other has to say.
 func (d *deployment) keepUp() {
+	d.pdIsUnmended = d.pdIsUnmended && slices.ContainsFunc(d.machines, func(m *machine) bool { return !m.answers() })
 	for range 2 {
 		for _, m := range d.machines {
 			if d.tick(); m.answers() {

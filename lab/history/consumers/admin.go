@@ -123,6 +123,9 @@ func (s *subscription) create(ctx, faults context.Context) error {
 			spec.Start = fairfeedv1.SubscriptionSpec_TIMESTAMP
 		}
 		created, err := api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+		if asksForClaim(err) && s.lastSaved != nil { // Its last subscription went with etcd.
+			created, err = api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec, Claim: true})
+		}
 		if err == nil && (spec.Parts > 1 || s.extra == extras.Edits) {
 			_, err = api.UpdateSubscription(ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Copy: fairfeedv1.SubscriptionSpec_OWN})
 		}

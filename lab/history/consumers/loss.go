@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 const (
 	wentBack      = "subscription went back to an earlier state"
 	wentOn        = "subscription went on with no refill"
+	wasHeld       = "subscription was held"
 	createdAfresh = "subscription could not be recovered"
 )
 
@@ -115,7 +117,8 @@ func (s *subscription) save(ctx context.Context, sink *sink) (_ *saved, err erro
 
 // abandonConsumers leaves them to read until they are cut off. A peek has no session to lose, and so is stopped.
 func (s *subscription) abandonConsumers(ctx context.Context) {
-	s.supersede().Deleted = true
+	old := s.supersede()
+	old.Deleted, old.LostEtcd = true, true
 	for _, c := range s.consumers {
 		for c.habit == peeker && !c.exited.Load() && chance.Sleep(ctx, 50*time.Millisecond) {
 			if crash := c.crash.Load(); crash != nil {
@@ -164,7 +167,7 @@ func (s *subscription) recover(ctx context.Context, loss rig.Loss, lostTS uint64
 	return state, found(state)
 }
 
-// importOver first deletes another subscription of that name, if the refusal asks for that.
+// importOver deletes another subscription of that name, or claims the name, if a refusal asks for that.
 func (s *subscription) importOver(ctx context.Context, export *fairfeedv1.Export) error {
 	_, _, err := s.sendImport(ctx, export)
 	if status.Code(err) == codes.AlreadyExists {
@@ -172,6 +175,22 @@ func (s *subscription) importOver(ctx context.Context, export *fairfeedv1.Export
 			_, _, err = s.sendImport(ctx, export)
 		}
 	}
+	if export.Claim = asksForClaim(err); export.Claim {
+		_, _, err = s.sendImport(ctx, export)
+	}
+	return err
+}
+
+func asksForClaim(err error) bool {
+	return status.Code(err) == codes.FailedPrecondition && strings.Contains(err.Error(), "--claim")
+}
+
+func (s *subscription) claim(ctx context.Context) error {
+	s.fleet.count(wasHeld, true)
+	_, err := s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) error {
+		_, err := api.ClaimSubscriptions(ctx, &fairfeedv1.ClaimSubscriptionsRequest{Names: []string{s.name}})
+		return err
+	})
 	return err
 }
 
@@ -185,6 +204,12 @@ func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, lostTS u
 		described, err := s.describe(ctx)
 		if err != nil {
 			return err
+		}
+		if described.State == fairfeedv1.Subscription_HELD {
+			if err := s.claim(ctx); err != nil {
+				return fmt.Errorf("claim: %w", err)
+			}
+			continue
 		}
 		got, want := export.Subscriptions[0], state.export.Subscriptions[0]
 		if got.Epoch < lostTS && described.State != fairfeedv1.Subscription_FAILED {

@@ -170,7 +170,8 @@ type Generation struct {
 	LastNumber uint64
 	// Superseded is when the call that ended it was sent, and Replaced when that was confirmed. Each may be 0.
 	Superseded, Replaced Time
-	Deleted              bool
+	// One that ended with a loss of etcd counts as deleted too.
+	Deleted, LostEtcd bool
 
 	Streams []*Stream
 	Acks    []Ack

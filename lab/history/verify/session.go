@@ -138,6 +138,11 @@ func (s *stream) maybeDeleted() bool {
 	return deleted(s.g.Generation) || slices.ContainsFunc(s.g.later, deleted)
 }
 
+func (s *stream) maybeLostEtcd() bool {
+	lost := func(g *record.Generation) bool { return g.LostEtcd && g.Superseded < s.Ended }
+	return lost(s.g.Generation) || slices.ContainsFunc(s.g.later, lost)
+}
+
 // maybePartless reports whether a change of parts can have done away with the stream's part before it opened.
 func (s *stream) maybePartless() bool {
 	return len(s.Events) == 0 && slices.ContainsFunc(s.g.later, func(g *record.Generation) bool {
@@ -183,6 +188,8 @@ func (s *stream) checkEnd() {
 		explained = s.maybeReplaced()
 	case codes.NotFound:
 		explained = s.maybeDeleted()
+	case codes.FailedPrecondition:
+		explained = s.maybeLostEtcd() // it is held, or the pullers must be restarted
 	case codes.InvalidArgument:
 		explained = s.maybeDeleted() || s.maybePartless() // its position or its part may exist no more
 	case codes.OutOfRange:
