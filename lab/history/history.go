@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,7 +84,7 @@ func (o Options) setting() rig.Config {
 		config.SinkDir = filepath.Join(o.Dir, "sinks")
 	}
 	config.ClockOffset = []time.Duration{0, 7 * time.Minute, -7 * time.Minute}[o.Seed%3]
-	if o.Seed%5 == 4 && o.UpgradeFrom == "" { // lost history calls for a seek, whose clear the last release writes with no epoch
+	if o.Seed%5 == 4 && o.UpgradeFrom == "" { // lost history calls for a seek, which `fairfeed consume` does not survive
 		config.Hold = 4 * time.Second
 	}
 	if o.losesEtcd() {
@@ -106,10 +107,13 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		return nil, err
 	}
 	defer log.Close()
+	if o.UpgradeFrom != "" { // The last release gets their previous values wrong.
+		o.Extras = slices.DeleteFunc(slices.Clone(o.Extras), extras.Set{extras.Pessimistic}.Has)
+	}
 	setting := o.setting()
 	r := &run{Options: o, setting: setting, log: slog.New(slog.NewTextHandler(log, nil))}
 	r.report = Report{History: &r.history, Faults: map[string]int{}, Setting: fmt.Sprintf("store clock %+.0f s, holds up to %s, pullers %s, extras %s", setting.ClockOffset.Seconds(), setting.Hold, setting.PullerFlags, o.Extras)}
-	r.history.HoldsLapse, r.history.Upgrades = setting.HoldsLapse(), o.UpgradeFrom != ""
+	r.history.HoldsLapse = setting.HoldsLapse()
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}

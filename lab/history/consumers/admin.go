@@ -105,6 +105,9 @@ func (s *subscription) changeRates(ctx, faults context.Context) {
 
 func (s *subscription) create(ctx, faults context.Context) error {
 	spec, keys := s.drawSpec()
+	if s.owesCopy = spec.Parts > 1 || s.extra == extras.Edits; s.owesCopy && s.fleet.isUpgraded() {
+		spec.Copy, s.owesCopy = fairfeedv1.SubscriptionSpec_OWN, false
+	}
 	g := &record.Generation{Subscription: s.name, Keys: keys, PreviousValues: spec.PreviousValues}
 	from := s.drawStart(s.index + int(s.fleet.Seed%4))
 	if from.rolling {
@@ -125,9 +128,6 @@ func (s *subscription) create(ctx, faults context.Context) error {
 		created, err := api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
 		if asksForClaim(err) && s.lastSaved != nil { // Its last subscription went with etcd.
 			created, err = api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec, Claim: true})
-		}
-		if err == nil && (spec.Parts > 1 || s.extra == extras.Edits) {
-			_, err = api.UpdateSubscription(ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Copy: fairfeedv1.SubscriptionSpec_OWN})
 		}
 		return created, err
 	})

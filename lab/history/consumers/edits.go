@@ -159,7 +159,7 @@ func (s *subscription) changeParts(ctx context.Context) error {
 }
 
 func (s *subscription) change(ctx context.Context, request *fairfeedv1.ChangeSubscriptionRequest) (edit record.Edit, answer *fairfeedv1.Subscription, err error) {
-	request.Snapshot = !request.ChangesOnly
+	request.Snapshot = !request.ChangesOnly && s.fleet.isUpgraded()
 	edit = record.Edit{Period: record.Period{Began: record.Now()}, Keys: s.keys(), Rescan: rangesOf(request.Rescan.GetRanges()), ChangesOnly: request.ChangesOnly}
 	before, err := s.fleet.Now(ctx)
 	if err != nil {

@@ -132,6 +132,16 @@ func Start(ctx, faults context.Context, config Config) (_ *Fleet, err error) {
 // FinishUpgrade tells the fleet that every process runs this release.
 func (f *Fleet) FinishUpgrade() { close(f.upgraded) }
 
+// isUpgraded reports whether every process runs this release. Until then the Go client cannot be used.
+func (f *Fleet) isUpgraded() bool {
+	select {
+	case <-f.upgraded:
+		return true
+	default:
+		return false
+	}
+}
+
 // AddExtras adds the other subscriptions. It must come after an upgrade and before the faults of processes.
 func (f *Fleet) AddExtras(faults context.Context) {
 	f.began = record.Now()

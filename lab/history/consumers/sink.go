@@ -65,11 +65,7 @@ func (s *sink) openDestination(faults context.Context, place string) (*destinati
 	case record.Kafka:
 		return destinations.OpenKafka()
 	case record.Files:
-		files := destinations.OpenFiles(s.fleet.SinkDir, place, mostParts)
-		if s.fleet.isUpgraded() {
-			files.URI += destinations.PromptMarkers
-		}
-		return files, nil
+		return destinations.OpenFiles(s.fleet.SinkDir, place, mostParts), nil
 	case record.Postgres:
 		return destinations.OpenTable(s.fleet.Database, place), nil
 	}
@@ -165,11 +161,6 @@ func (s *sink) beginGeneration(ctx context.Context, cause record.Cause, keys rec
 }
 
 func (s *sink) operate(ctx, faults context.Context) error {
-	if !s.fleet.isUpgraded() {
-		if err := s.finishUpgrade(ctx); err != nil {
-			return err
-		}
-	}
 	for !s.isGone() && chance.Sleep(ctx, time.Second) {
 		if err := s.fleet.act(func() error { return s.lookAfter(ctx, faults) }); err != nil {
 			return err
@@ -249,7 +240,7 @@ func (s *sink) interfere(ctx, faults context.Context) error {
 		// Its seek may yet take effect once more, and undo a change.
 	case n == 3:
 		return s.rescan(ctx)
-	case n == 4 && !s.fleet.HoldsLapse:
+	case n == 4 && !s.fleet.HoldsLapse && s.fleet.isUpgraded(): // the changelog allows no import during an upgrade
 		return s.backUpAndRestore(ctx, faults)
 	case (n == 5 || n == 6) && s.name != bankTable:
 		return s.change(ctx, s.bands, s.drawChangeOfParts(len(s.lastEpoch().Parts)))
@@ -361,8 +352,8 @@ func (s *sink) watermark() uint64 {
 	if s.isGone() {
 		return lowest
 	}
-	if last.Cause == record.Created {
-		last.Earliest = 0 // the last release wrote no epochs
+	if s.recorded.Destination == record.Consume {
+		last.Earliest = 0 // it prints no epochs
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

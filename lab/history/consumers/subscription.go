@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -27,6 +28,8 @@ type subscription struct {
 	random  *rand.Rand
 	// bands are the keys that the edits extra adds and removes.
 	bands bands
+	// owesCopy says that it has yet to take the changelog's step, and say whose rows its copy holds.
+	owesCopy bool
 	// lost is the last generation whose history a consumer found gone.
 	lost atomic.Pointer[record.Generation]
 	// calm is set while nothing more will be done to it.
@@ -46,6 +49,8 @@ func (s *subscription) operate(ctx, faults context.Context, delay time.Duration)
 	for due := record.Now(); err == nil && chance.Sleep(ctx, 100*time.Millisecond); {
 		err = s.fleet.act(func() (err error) {
 			switch {
+			case s.owesCopy && s.fleet.isUpgraded():
+				s.owesCopy, err = false, s.update(ctx, s.random, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Copy: fairfeedv1.SubscriptionSpec_OWN})
 			case s.lost.Load() == s.current():
 				err = s.seek(ctx, start{snapshot: true, rolling: s.current().Rolling})
 			case faults.Err() != nil:
@@ -81,7 +86,7 @@ func (s *subscription) interfere(ctx, faults context.Context) error {
 		}
 		chance.Sleep(faults, length)
 		return s.setPaused(ctx, false)
-	case n == 15 && s.fleet.isUpgraded(): // the changelog allows no seek during an upgrade
+	case n == 15:
 		return s.seek(ctx, s.drawStart(s.random.IntN(4)))
 	}
 	return nil

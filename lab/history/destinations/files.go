@@ -18,9 +18,6 @@ import (
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
-// PromptMarkers is to be added to a file sink's URI. Without it, a part with no new rows gives a watermark only once a minute.
-const PromptMarkers = "&idle-interval=500ms"
-
 // OpenFiles follows each part's chain of markers while it is written, in a folder of the pullers' --sink-dir.
 func OpenFiles(sinkDir, folder string, mostParts int) *Destination {
 	f := &files{Destination: newDestination(), root: os.DirFS(filepath.Join(sinkDir, folder)), chains: make([]chain, mostParts)}
@@ -31,7 +28,7 @@ func OpenFiles(sinkDir, folder string, mostParts int) *Destination {
 			f.follow()
 		}
 	})
-	f.URI = "file:" + folder + "?flush-interval=500ms&file-size=1MiB"
+	f.URI = "file:" + folder + "?flush-interval=500ms&file-size=1MiB&idle-interval=500ms"
 	f.BackUp = func(context.Context) (func(context.Context) error, error) {
 		// A file never changes, so its name will do. Markers come first, so that each has its files.
 		kept := slices.Concat(f.find("part-*/*/*.json"), f.find("part-*/*/*.ndjson"))

@@ -26,8 +26,6 @@ type History struct {
 	Trials      []Trial
 	// HoldsLapse says that the store honours a hold on its history only briefly.
 	HoldsLapse bool
-	// Upgrades says that the run began on the last release, whose sinks wrote no epochs.
-	Upgrades bool
 	// Outages are the times when some puller may have been unable to reach etcd.
 	Outages []Period
 	// EndTS was issued after the writers stopped.

@@ -16,9 +16,9 @@ func (g *generation) isSought() bool {
 
 func (g *generation) exported() *generation { return g.earlier[g.Restores.Generation] }
 
-// isOutdated reports whether g was imported from an export that is older than a seek.
+// isOutdated reports whether g was imported from an export that is older than a seek, or than another import.
 func (g *generation) isOutdated() bool {
-	return g.Restores != nil && slices.ContainsFunc(g.earlier[g.Restores.Generation+1:], func(e *generation) bool { return e.Restores == nil })
+	return g.Restores != nil && g.exported() != g.previous()
 }
 
 // hadSnapshot reports whether the subscription has had one, up to and including g.

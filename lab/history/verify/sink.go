@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -20,9 +19,8 @@ type partition struct {
 	// readers keep their copies through every epoch. Each is named for a violation to quote.
 	readers map[string]reader
 
-	// read is the deliveries so far as a reader takes them, and firstEpoch the first that any had.
-	read       []*record.Delivery
-	firstEpoch uint64
+	// read is the deliveries so far.
+	read []*record.Delivery
 
 	// clears holds all that came in each epoch, sooner or later.
 	clears map[uint64][]record.Cleared
@@ -142,8 +140,7 @@ func (p *partition) receive(d *record.Delivery) {
 		return // a create tries a webhook with an empty request
 	}
 	e := p.epochOf(d.Epoch)
-	fromLastRelease := p.history.Upgrades && d.Epoch == 0
-	if d.Epoch < e.Earliest && !fromLastRelease || d.Epoch > e.Latest && !e.Retried {
+	if d.Epoch < e.Earliest && p.Destination != record.Consume || d.Epoch > e.Latest && !e.Retried {
 		p.fail(Versions, "no call was made at the epoch %d: the nearest, a %s, lasted from %d to %d", d.Epoch, e.Cause, e.Earliest, e.Latest)
 	}
 	if d.Part >= len(e.Parts) || d.Session != 0 && d.Parts != len(e.Parts) {
@@ -163,7 +160,10 @@ func (p *partition) receive(d *record.Delivery) {
 			p.checkOnce(e, d, row)
 		}
 	}
-	p.handToReaders(*d)
+	p.read = append(p.read, d)
+	for _, r := range p.readers {
+		r.apply(d)
+	}
 	if covered := max(d.Watermark, d.ResumeTS); covered != 0 {
 		p.checkComplete(e, d, covered)
 	}
@@ -173,18 +173,6 @@ func (p *partition) receive(d *record.Delivery) {
 	if d.Watermark != 0 && d.Epoch == p.highest {
 		p.reached[d.Part] = max(p.reached[d.Part], d.Watermark)
 		p.checkCopies(e, d.Part)
-	}
-}
-
-// handToReaders gives what the last release wrote the first epoch seen, since during an upgrade it can follow what this one wrote.
-// Files have no need of that: the last release stops at a newer marker.
-func (p *partition) handToReaders(d record.Delivery) {
-	if p.firstEpoch = cmp.Or(p.firstEpoch, d.Epoch); p.history.Upgrades && p.Destination != record.Files {
-		d.Epoch = cmp.Or(d.Epoch, p.firstEpoch)
-	}
-	p.read = append(p.read, &d)
-	for _, r := range p.readers {
-		r.apply(&d)
 	}
 }
 

@@ -212,14 +212,6 @@ func TestKafka(t *testing.T) {
 			p.change(epoch(record.Changed, changed, 2, 42, p.g.Keys, p.g.Parts...), record.Delivery{Rows: p.tombstones(0, "bob"), Watermark: 65})
 			p.Sinks[0].Left = true
 		}},
-		{"a part falls back to the last release", "", func(p *play) {
-			s := p.Sinks[0]
-			s.Epochs, s.Deliveries, p.Upgrades = s.Epochs[:1], s.Deliveries[:3], true
-			p.delivery(2).Epoch = 0
-			p.append(record.Delivery{Epoch: created, Generation: 1, Session: 3, Rows: []record.Row{{Key: "row", TS: 40, Op: record.Delete, Previous: "new"}}, Watermark: 50})
-			s.Deliveries[3].Epoch = 0
-			p.append(record.Delivery{Epoch: created, Generation: 1, Session: 4, Watermark: 50})
-		}},
 		{"a former owner commits", verify.Fenced, func(p *play) { p.deliver(3, 1) }},
 		{"a partition is late", verify.Replica, func(p *play) { p.repeatAtEnd(2) }},
 		{"a clear with no deletes", verify.Replica, func(p *play) { p.delivery(3).Rows = nil }},

@@ -17,8 +17,8 @@ type versionedCopy struct {
 // checkEpoch applies to Opened. An epoch must be above those of all earlier editions and generations, and the same throughout an edition.
 func (s *stream) checkEpoch(epoch uint64) {
 	s.epoch = epoch
-	if s.Peek || s.g.repeated || s.g.history.Upgrades {
-		return // the stream may be of another generation, or from a puller that knows no epochs
+	if s.Peek || s.g.repeated {
+		return // the stream may be of another generation
 	}
 	var floor uint64
 	for _, g := range s.g.earlier {
@@ -54,7 +54,7 @@ func (s *stream) applyVersioned(e *record.Event) {
 // checkVersionedCopy compares the part's keys with the store at a watermark, unless a later epoch has begun to clear them.
 func (s *stream) checkVersionedCopy(watermark uint64) {
 	c := s.g.copies.versioned
-	if s.epoch < c.highest || s.g.history.Upgrades {
+	if s.epoch < c.highest {
 		return
 	}
 	for _, key := range s.g.truth.keys {
@@ -73,7 +73,7 @@ func (s *stream) checkVersionedCopy(watermark uint64) {
 // checkVersionedEnd applies once every part has reached the last edition.
 func (g *generation) checkVersionedEnd() {
 	for _, key := range g.truth.keys {
-		if _, followed := g.lastEdition().keys[key]; !followed && g.copies.versioned.row(key).Value != "" && !g.history.Upgrades {
+		if _, followed := g.lastEdition().keys[key]; !followed && g.copies.versioned.row(key).Value != "" {
 			g.result.add(Versions, g.name, "%q is no longer followed, and no clear voids %v", key, g.copies.versioned.row(key))
 			return
 		}
