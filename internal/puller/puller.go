@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -181,9 +182,10 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	host, _ := os.Hostname() // Two clusters may have the same address on different machines.
 	p.catalog, err = catalog.Open(ctx, catalog.Config{
 		Etcd: p.etcd, EtcdTLS: etcdTLS, CompactEtcd: len(config.Etcd) > 0, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger,
-		Smallest: p.smallestMember, Ledger: p.pdEtcd, Witness: scratch.NewNotebook(config.DataDir), Self: config.Advertise, LeaseTerm: lease.Term,
+		Smallest: p.smallestMember, Ledger: p.pdEtcd, Witness: scratch.NewNotebook(config.DataDir), Self: config.Advertise + " on " + host, LeaseTerm: lease.Term,
 	})
 	if err != nil {
 		return err

@@ -2340,7 +2340,6 @@ type ChangeSubscriptionRequest struct {
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	// Scans neither the keys that are added nor those that change parts. Once the call has
 	// succeeded, every later change to the added keys is delivered. Repeat it after UNAVAILABLE.
-	// It also lets a sink clear keys that one with no snapshot delivers to the same place.
 	ChangesOnly bool `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	// Scans the keys that are added or change parts, although the subscription began with no snapshot.
 	Snapshot bool `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`

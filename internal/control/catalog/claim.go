@@ -191,7 +191,7 @@ func (c *Catalog) subOrRelease(ctx context.Context, name string, batch *ledgerBa
 	sub, err := c.Refresh(ctx, name)
 	switch status.Code(err) {
 	case codes.NotFound:
-		batch.release(claim, c.ledger.get(placeDir(claim.Place)+name))
+		batch.release(c.ledger.now, claim, c.ledger.get(placeDir(claim.Place)+name))
 	case codes.DataLoss:
 	default:
 		return sub, err
@@ -292,7 +292,7 @@ func (c *Catalog) swap(sub *Subscription, prior record, batch *ledgerBatch) (ver
 		batch.add(at, at.put(next))
 	}
 	if prior.GetPlace() != next.Place {
-		batch.release(l.get(placeDir(prior.GetPlace()) + sub.Name))
+		batch.release(l.now, l.get(placeDir(prior.GetPlace())+sub.Name))
 	}
 	return pending, ""
 }
@@ -337,10 +337,10 @@ func (b *ledgerBatch) add(r record, op clientv3.Op) {
 	b.when, b.ops, b.bytes = append(b.when, r.unchanged()), append(b.ops, op), b.bytes+len(op.ValueBytes())
 }
 
-func (b *ledgerBatch) release(records ...record) {
+func (b *ledgerBatch) release(now uint64, records ...record) {
 	for _, r := range records {
 		if r.isLive() {
-			b.add(r, r.release())
+			b.add(r, r.release(now))
 		}
 	}
 }

@@ -285,3 +285,22 @@ func TestADeleteThatMissedTheLedgerFreesItsNameLater(t *testing.T) {
 	w.start(w.etcd, Config{})
 	other.create("orders", 1, span("a", "z"))
 }
+
+func TestAClaimIsForgottenOnceNoPositionFromBeforeItsDeleteIsUsable(t *testing.T) {
+	w := newWorld(t)
+	w.createAt("gone", span("a", "m"))
+	w.createAt("kept", span("n", "z"))
+	check(t, w.Delete(w.ctx, "gone"))
+	k, later := newUpkeep(w.Catalog), w.fake.Advance(w.holds.MaxAge()+time.Minute)
+	for _, want := range []int64{4, 2} {
+		w.lead(k, provisionalTTL)
+		left := must(w.pd.Get(w.ctx, ledgerPrefix+namesDir, clientv3.WithRange(ledgerPrefix+pullersDir), clientv3.WithCountOnly()))
+		if left.Count != want {
+			t.Errorf("the ledger has %d claims, want %d", left.Count, want)
+		}
+		w.fake.Collect(later)
+	}
+	if w.consume("gone").Edition == 0 {
+		t.Error("its name passes for new")
+	}
+}

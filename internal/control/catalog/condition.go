@@ -81,7 +81,7 @@ func noteOwnWrite(ctx context.Context, sub *Subscription) {
 	}
 }
 
-// unconditional is for what a request does to other subscriptions than its own.
+// unconditional is for writes that a request's conditions do not concern.
 func unconditional(ctx context.Context) context.Context {
 	return context.WithValue(context.WithValue(ctx, revisionKey{}, nil), epochKey{}, nil)
 }

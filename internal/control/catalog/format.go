@@ -31,7 +31,7 @@ import (
 //	uploads/ACCEPT_TS                   this GC hold and these chunks have no Head yet
 //	retired/RETIRE_TS/ACCEPT_TS         this GC hold is to be released once more
 //	tombstones/NAME                     Tombstone
-//	left/HASH                           empty; release 9638e84 has deleted a subscription of such a name
+//	left/HASH                           empty; such a name was used, and the ledger may not say so
 //	markers/ID-HASH/N                   in decimal, the highest number that a file sink's part may have used at that place
 //
 // Pullers watch live/ and meta. A head sorts before its parts, and is written before them.

@@ -103,7 +103,7 @@ func (c *Catalog) keepBeating(ctx context.Context) {
 	_ = c.withLedger(ctx, func(l *ledger) error { // Or else the listing lapses.
 		defer l.dropWatch()
 		if own := l.get(pullersDir + c.self); own.GetCatalogId() == c.ID() {
-			return l.commit(ctx, conditions(own.unchanged()), own.release())
+			return l.commit(ctx, conditions(own.unchanged()), own.release(l.now))
 		}
 		return nil
 	})
@@ -179,7 +179,7 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 	}
 	for address, r := range l.dirs[pullersDir] { // A rollback would bring a lapsed listing back.
 		if r.isLive() && address != c.self && tso.Sub(l.now, r.Stamp) >= listedFor && len(ops) < batchWrites {
-			ops = append(ops, clientv3.OpTxn(conditions(r.unchanged()), []clientv3.Op{r.release()}, nil))
+			ops = append(ops, clientv3.OpTxn(conditions(r.unchanged()), []clientv3.Op{r.release(l.now)}, nil))
 		}
 	}
 	if found.beat < sortable(l.now) {
@@ -212,7 +212,7 @@ func (c *Catalog) releaseAbandonedHolds(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := l.commit(ctx, conditions(other.unchanged()), other.release()); err != nil {
+		if err := l.commit(ctx, conditions(other.unchanged()), other.release(l.now)); err != nil {
 			return err
 		}
 	}

@@ -51,9 +51,9 @@ func (r record) unchanged() clientv3.Cmp               { return revisionIs(ledge
 func (r record) put(next *catalogv1.Claim) clientv3.Op { return putOp(ledgerPrefix+r.key, next) }
 func (r record) isLive() bool                          { return r.Claim != nil && !r.Released }
 
-func (r record) release() clientv3.Op {
+func (r record) release(now uint64) clientv3.Op {
 	released := proto.CloneOf(r.Claim)
-	released.Released = true
+	released.Released, released.ReleasedTs = true, now
 	return r.put(released)
 }
 
@@ -144,7 +144,7 @@ func (l *ledger) catchUp(ctx context.Context, revision int64) error {
 				}
 				for _, event := range resp.Events {
 					before := l.writes
-					if l.apply(event.Kv); event.Type == clientv3.EventTypeDelete || l.writes != before && l.writes != before+1 {
+					if l.apply(event.Kv); l.writes != before && l.writes != before+1 {
 						return none, errLedgerMoved
 					}
 				}
@@ -185,6 +185,13 @@ func (l *ledger) reload(ctx context.Context) error {
 			from = keys.Next(string(kv.Key))
 		}
 	}
+	for _, note := range l.witness.seen {
+		for key := range note {
+			if l.get(key).Claim == nil {
+				l.witness.forget(key)
+			}
+		}
+	}
 	l.claimsRevision, l.pulse.heeded = revision, min(l.pulse.heeded, l.revision)
 	watching, stop := context.WithCancel(clientv3.WithRequireLeader(context.Background()))
 	defer time.AfterFunc(callTimeout, stop).Stop() // Watch waits for a connection.
@@ -209,7 +216,12 @@ func (l *ledger) apply(kv *mvccpb.KeyValue) {
 	if l.dirs[dir][name] = r; dir == namesDir || r.key == rollbackKey {
 		l.claimsRevision = r.revision
 	}
-	if r.Claim != nil {
+	if kv.Version == 0 { // It was deleted.
+		if delete(l.dirs[dir], name); len(l.dirs[dir]) == 0 {
+			delete(l.dirs, dir)
+		}
+		l.witness.forget(r.key)
+	} else if r.Claim != nil {
 		l.witness.see(r.key, r.Claim)
 	}
 }

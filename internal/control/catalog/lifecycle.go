@@ -87,7 +87,7 @@ func (c *Catalog) publishNew(ctx context.Context, a *acceptance, find func() (*S
 	return sub, err
 }
 
-// Delete removes a subscription. It works however full etcd is, unless a very large sink must take over its keys.
+// Delete removes a subscription. It works however full etcd is.
 func (c *Catalog) Delete(ctx context.Context, name string) error {
 	for {
 		e, err := c.refreshEntry(ctx, name)

@@ -103,8 +103,8 @@ func (b *ledgerBatch) takePlace(l *ledger, place string, displaced []neighbour) 
 		if i == batchWrites/3 {
 			return false
 		}
-		if b.release(other.record); l.get(namesDir+other.name).GetPlace() == place {
-			b.release(l.get(namesDir + other.name))
+		if b.release(l.now, other.record); l.get(namesDir+other.name).GetPlace() == place {
+			b.release(l.now, l.get(namesDir+other.name))
 		}
 	}
 	return true

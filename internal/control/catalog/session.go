@@ -41,9 +41,6 @@ func (s *Subscription) IsCurrent(part uint32, session uint64) bool {
 	return int(part) < len(s.Parts) && s.Parts[part].Session == session
 }
 
-// HasHadConsumer reports whether any has taken over since s was created, sought, changed or imported.
-func (s *Subscription) HasHadConsumer() bool { return s.head.OpenUnixMs != 0 }
-
 // Takeover is the first revision with a part's present session that this puller knew of, and when it learned of that.
 type Takeover struct {
 	Revision int64

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -47,16 +49,21 @@ func (c *Catalog) tombstoneOp(ctx context.Context, name string, tombstone *catal
 	return clientv3.OpPut(tombstoneKey(name), string(marshal(tombstone)), clientv3.WithLease(lease.ID)), nil
 }
 
+// leftKey marks a name whose claim is forgotten. The marks are few, since they are hashes.
+func leftKey(name string) string {
+	return fmt.Sprintf("%sname-%04x", leftPrefix, uint16(crc32.ChecksumIEEE([]byte(name))))
+}
+
 // succeed authorizes a create, and makes it owe its copy what earlier subscriptions of its name have left undone.
 func (c *Catalog) succeed(ctx context.Context, a *acceptance, spec Spec) error {
+	left, err := c.get(ctx, leftKey(a.name))
+	if err != nil {
+		return err
+	}
 	var former keys.Set
 	if err := c.withLedger(ctx, func(l *ledger) error {
 		claim, err := c.authorize(a, spec.Claim)
-		wasUsed := claim != nil || l.rollbackTS() != 0
-		if err == nil && !wasUsed {
-			wasUsed, err = c.wasLeftEarlier(ctx, a.name)
-		}
-		if wasUsed {
+		if claim != nil || l.rollbackTS() != 0 || len(left.Kvs) > 0 || c.meta.HasPredecessor {
 			former = l.everFollowed(claim)
 		}
 		return err

@@ -5,8 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
-	"hash/crc32"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -86,12 +84,6 @@ func (c *Catalog) outbidEarlier(sub *Subscription) (rival string, shared keys.Se
 		}
 	}
 	return rival, shared
-}
-
-// wasLeftEarlier reports whether that release may have deleted a subscription of this name, or lost it with etcd.
-func (c *Catalog) wasLeftEarlier(ctx context.Context, name string) (bool, error) {
-	resp, err := c.get(ctx, fmt.Sprintf("%sname-%04x", leftPrefix, uint16(crc32.ChecksumIEEE([]byte(name)))))
-	return err == nil && (len(resp.Kvs) > 0 || c.meta.HasPredecessor), err
 }
 
 func hashOf(name string) uint64 {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -37,6 +38,8 @@ type upkeep struct {
 	// The record of the hold has had seenRevision since the store's time seenAt.
 	seenRevision int64
 	seenAt       uint64
+	// forgotAt is when no released claim was left to forget.
+	forgotAt uint64
 }
 
 func newUpkeep(c *Catalog) *upkeep {
@@ -76,7 +79,7 @@ func (u *upkeep) round(ctx context.Context, chosen bool) error {
 	}
 	holdErr := u.keeper.Lead(ctx, now, safepoint)
 	stale := slices.DeleteFunc(u.snapshot(), func(e entry) bool { return !e.hasStaleFailure(safepoint) })
-	return errors.Join(holdErr, u.updateFailures(ctx, stale), u.sweep(ctx, now))
+	return errors.Join(holdErr, u.updateFailures(ctx, stale), u.sweep(ctx, now), u.forgetReleased(ctx, now, safepoint))
 }
 
 // unrenewedFor returns for how long this puller has seen the record of the hold go unwritten.
@@ -112,6 +115,36 @@ func (u *upkeep) sweep(ctx context.Context, now uint64) error {
 			}
 			return u.dropUpload(ctx, acceptTS)
 		}))
+}
+
+// forgetReleased deletes the ledger's records that were released so long ago that no position from before then is usable.
+func (u *upkeep) forgetReleased(ctx context.Context, now, safepoint uint64) error {
+	if tso.Sub(now, u.forgotAt) < provisionalTTL {
+		return nil
+	}
+	return u.withLedger(ctx, func(l *ledger) error {
+		var (
+			batch ledgerBatch
+			marks = map[string]clientv3.Op{}
+		)
+		for dir, records := range l.dirs {
+			for name, r := range records {
+				if dir != catalogsDir && r.GetReleased() && tso.Add(r.ReleasedTs, u.holds.MaxAge()) < safepoint && !batch.isFull() {
+					if batch.add(r, clientv3.OpDelete(ledgerPrefix+r.key)); dir == namesDir {
+						marks[leftKey(name)] = clientv3.OpPut(leftKey(name), "")
+					}
+				}
+			}
+		}
+		if len(batch.ops) == 0 {
+			u.forgotAt = now
+			return nil
+		}
+		if _, err := u.commit(ctx, nil, slices.Collect(maps.Values(marks))...); err != nil {
+			return err
+		}
+		return l.commit(ctx, batch.when, batch.ops...)
+	})
 }
 
 // sweepMarkers calls clean for the markers under prefix that are older than before.

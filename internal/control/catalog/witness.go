@@ -45,8 +45,17 @@ type witnessState struct {
 
 func (w *witnessState) key() string { return witnessesPrefix + w.id }
 
+func noteOf(key string) uint32 { return crc32.ChecksumIEEE([]byte(key)) % witnessNotes }
+
+func (w *witnessState) forget(key string) {
+	if note := noteOf(key); w.seen[note][key].GetReleased() {
+		delete(w.seen[note], key)
+		w.unsaved[note] = true
+	}
+}
+
 func (w *witnessState) see(key string, claim *catalogv1.Claim) {
-	note := crc32.ChecksumIEEE([]byte(key)) % witnessNotes
+	note := noteOf(key)
 	if w.seen[note] == nil {
 		w.seen[note] = map[string]*catalogv1.Claim{}
 	}

@@ -131,6 +131,7 @@ type Claim struct {
 	Stamp uint64 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The subscription was deleted or displaced, the process has stopped, or the catalog's holds have been ended.
 	Released       bool   `protobuf:"varint,3,opt,name=released,proto3" json:"released,omitempty"`
+	ReleasedTs     uint64 `protobuf:"varint,15,opt,name=released_ts,json=releasedTs,proto3" json:"released_ts,omitempty"`
 	SubscriptionId uint64 `protobuf:"varint,4,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
 	// The ledger's last rollback when it was made. After another, its stamp proves nothing.
 	RollbackTs uint64 `protobuf:"varint,5,opt,name=rollback_ts,json=rollbackTs,proto3" json:"rollback_ts,omitempty"`
@@ -204,6 +205,13 @@ func (x *Claim) GetReleased() bool {
 		return x.Released
 	}
 	return false
+}
+
+func (x *Claim) GetReleasedTs() uint64 {
+	if x != nil {
+		return x.ReleasedTs
+	}
+	return 0
 }
 
 func (x *Claim) GetSubscriptionId() uint64 {
@@ -1805,12 +1813,14 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xe8\x03\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\x89\x04\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1a\n" +
-	"\breleased\x18\x03 \x01(\bR\breleased\x12'\n" +
+	"\breleased\x18\x03 \x01(\bR\breleased\x12\x1f\n" +
+	"\vreleased_ts\x18\x0f \x01(\x04R\n" +
+	"releasedTs\x12'\n" +
 	"\x0fsubscription_id\x18\x04 \x01(\x04R\x0esubscriptionId\x12\x1f\n" +
 	"\vrollback_ts\x18\x05 \x01(\x04R\n" +
 	"rollbackTs\x12'\n" +
