@@ -1,8 +1,10 @@
 package editions
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -51,8 +53,29 @@ func (d *deployment) create() {
 	}
 	if m := d.anyPuller(nil); m != nil {
 		claim := d.oneIn(2)
+		defer d.watchOthers(m, claim)()
 		what := fmt.Sprintf("create %s %v, %d parts, %s %s; claim: %t", spec.Name, ranges, spec.Parts, spec.Start, spec.Sink, claim)
 		_ = send(d, m, what, (*admin.Service).CreateSubscription, &fairfeedv1.CreateSubscriptionRequest{Spec: spec, Claim: claim})
+	}
+}
+
+// watchOthers comes before a request to m, and check after it. Unless that claims, the other cluster must lose nothing that it runs.
+func (d *deployment) watchOthers(m *machine, claims bool) (check func()) {
+	other := d.anyPuller(nil)
+	if claims || d.interrupts || d.pdIsUnmended || other.cluster == m.cluster || cmp.Or(m.keepUp(), other.keepUp()) != nil {
+		return func() {}
+	}
+	running := slices.DeleteFunc(other.catalog.All(), func(sub *catalog.Subscription) bool {
+		reason, _ := other.catalog.Withheld(sub)
+		return reason != ""
+	})
+	return func() {
+		_, _ = m.keepUp(), other.keepUp()
+		for _, sub := range running {
+			if reason, held := other.catalog.Withheld(other.catalog.Cached(sub.Name)); held {
+				d.fail("with no claim, %s is now held at %s: %s", sub.Name, other.name, reason)
+			}
+		}
 	}
 }
 
@@ -156,5 +179,6 @@ func (d *deployment) importOne() {
 	}
 	export := proto.CloneOf(d.exports[number])
 	export.Claim = d.oneIn(2)
+	defer d.watchOthers(m, export.Claim)()
 	_ = send(d, m, fmt.Sprintf("import export %d; claim: %t", number, export.Claim), (*admin.Service).ImportSubscriptions, export)
 }
