@@ -3,6 +3,7 @@ package consumers
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -63,7 +64,8 @@ type consumer struct {
 	opening sync.Mutex
 	retired atomic.Bool
 	exited  atomic.Bool
-	// crash ends the open stream.
+	// stop ends it for good, and crash only the open stream.
+	stop      context.CancelCauseFunc
 	crash     atomic.Pointer[context.CancelFunc]
 	stall     atomic.Int64
 	watermark atomic.Uint64
@@ -155,7 +157,7 @@ func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
 		defer f.close()
 		err = c.consume(ctx, f, stream, index, func() { c.crash.Store(&crash); opened() })
 	}
-	stream.Ended, stream.Lingered = record.Now(), run.Err() != nil && c.retired.Load()
+	stream.Ended, stream.Lingered = record.Now(), run.Err() != nil && !errors.Is(context.Cause(run), errRestarted) && c.retired.Load()
 	if ctx.Err() == nil {
 		stream.Code, stream.Error = status.Code(err), status.Convert(err).Message()
 	}
@@ -174,9 +176,9 @@ func (c *consumer) open(ctx context.Context, request *fairfeedv1.SubscribeReques
 		return openPlain(ctx, c.fleet.plain, c.random, request)
 	case record.Batched:
 		opened := record.Event{Kind: record.Opened, Edition: c.generation.Edition, TS: max(c.latest.ts, c.generation.StartTS), Snapshot: c.generation.Snapshot}
-		return openBatches(ctx, c.fleet.client, c.random, request, opened)
+		return openBatches(ctx, c.fleet.client.Load(), c.random, request, opened)
 	default:
-		return openClient(ctx, c.fleet.client, request, c.via == record.Gateway, c.slow())
+		return openClient(ctx, c.fleet.client.Load(), request, c.via == record.Gateway, c.slow())
 	}
 }
 

@@ -5,9 +5,11 @@ package consumers
 import (
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -68,10 +70,10 @@ type Fleet struct {
 	// upgraded is closed by FinishUpgrade.
 	upgraded      chan struct{}
 	began         record.Time
-	client        *client.Client
+	client        atomic.Pointer[client.Client]
 	plain         []consumerAPI
 	admin         []fairfeedv1.FairfeedClient
-	conns         []*grpc.ClientConn
+	conns         []io.Closer
 	subscriptions []*subscription
 	sinks         []*sink
 	open          context.Context
@@ -109,7 +111,7 @@ func Start(ctx, faults context.Context, config Config) (_ *Fleet, err error) {
 	if f.admin, err = f.dial(config.AdminPullers); err != nil {
 		return nil, err
 	}
-	if f.client, err = client.New(client.Config{Addrs: config.Pullers}); err != nil {
+	if err = f.startClient(); err != nil {
 		return nil, err
 	}
 	f.open, f.cancel = context.WithCancel(ctx)
@@ -198,6 +200,15 @@ func (f *Fleet) count(play string, cameAbout bool) {
 	}
 }
 
+func (f *Fleet) startClient() error {
+	next, err := client.New(client.Config{Addrs: f.Pullers})
+	if err == nil {
+		f.conns = append(f.conns, next)
+		f.client.Store(next)
+	}
+	return err
+}
+
 func (f *Fleet) dial(addresses []string) (apis []fairfeedv1.FairfeedClient, _ error) {
 	eager := backoff.DefaultConfig
 	eager.BaseDelay, eager.MaxDelay = 100*time.Millisecond, 500*time.Millisecond
@@ -234,7 +245,7 @@ func (f *Fleet) awaitSafePoint(ctx context.Context) (uint64, error) {
 
 // SliceStarts returns the first key of each slice, by any puller's account.
 func (f *Fleet) SliceStarts(ctx context.Context) (starts []string) {
-	cluster, _ := f.client.GetClusterStatus(ctx, &fairfeedv1.GetClusterStatusRequest{})
+	cluster, _ := f.client.Load().GetClusterStatus(ctx, &fairfeedv1.GetClusterStatusRequest{})
 	for _, slice := range cluster.GetSlices() {
 		starts = append(starts, string(slice.GetRange().GetStart()))
 	}
@@ -273,7 +284,6 @@ func (f *Fleet) Stop(h *record.History) (played map[string]int) {
 	for _, s := range f.subscriptions {
 		s.noteLastNumber(ctx)
 	}
-	_ = f.client.Close()
 	for _, conn := range f.conns {
 		_ = conn.Close()
 	}

@@ -66,6 +66,11 @@ func (f *Fleet) Survive(ctx, faults context.Context, loseEtcd func() (rig.Loss, 
 	if err != nil {
 		return err
 	}
+	if loss == rig.Forgotten {
+		if err := f.restartClient(); err != nil {
+			return err
+		}
+	}
 	f.forEach(func(s *subscription, sink *sink) error {
 		if sink != nil {
 			return sink.survive(ctx, loss, lostTS)
@@ -74,6 +79,20 @@ func (f *Fleet) Survive(ctx, faults context.Context, loseEtcd func() (rig.Loss, 
 	})
 	f.backupEnded = 0
 	return nil
+}
+
+var errRestarted = errors.New("its program is restarted")
+
+// restartClient ends the consumers that use the Go client, and gives later ones another.
+func (f *Fleet) restartClient() error {
+	for _, s := range f.subscriptions {
+		for _, c := range s.consumers {
+			if c.via != record.GRPC {
+				c.stop(errRestarted)
+			}
+		}
+	}
+	return f.startClient()
 }
 
 // mayMove is false while a restore could take a sink back to a destination whose record has ended.

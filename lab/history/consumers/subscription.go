@@ -171,6 +171,7 @@ func (s *subscription) startConsumer(ctx context.Context, part int, via record.V
 		c.stored = s.inheritance(part)
 		c.latest = c.stored
 	}
+	ctx, c.stop = context.WithCancelCause(ctx)
 	s.consumers = append(s.consumers, c)
 	s.fleet.running.Go(func() { c.run(ctx) })
 }

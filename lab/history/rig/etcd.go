@@ -61,11 +61,13 @@ func (r *Rig) BackUpEtcd() {
 // Loss says what has become of the etcd that has the subscriptions.
 type Loss string
 
-// The losses. With Spared, it was only PD's etcd that was lost or restored.
+// The losses. With Spared, it was only PD's etcd that was lost or restored. With Forgotten, every
+// data directory went too, so that clients take the pullers for another cluster's.
 const (
-	Lost     Loss = "lost"
-	Restored Loss = "restored"
-	Spared   Loss = "spared"
+	Lost      Loss = "lost"
+	Restored  Loss = "restored"
+	Forgotten Loss = "forgotten"
+	Spared    Loss = "spared"
 )
 
 // LoseEtcd empties the pullers' etcd, PD's or both, or puts their backups in their place. That happens while every process of fairfeed
@@ -110,6 +112,12 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 	}}).play(ctx, 0)
 	if !slices.Contains(victims, all[len(all)-1]) {
 		loss = Spared
+	}
+	if loss == Lost && losesDisks {
+		if loss = Forgotten; r.gateway != nil {
+			defer seize([]*member{r.gateway})()
+			r.kill("restart gateway", r.gateway).play(ctx, 0)
+		}
 	}
 	return loss, ctx.Err()
 }
