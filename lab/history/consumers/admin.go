@@ -105,10 +105,10 @@ func (s *subscription) changeRates(ctx, faults context.Context) {
 
 func (s *subscription) create(ctx, faults context.Context) error {
 	spec, keys := s.drawSpec()
-	if s.owesCopy = spec.Parts > 1 || s.extra == extras.Edits; s.owesCopy && s.fleet.isUpgraded() {
+	g := &record.Generation{Subscription: s.name, Keys: keys, PreviousValues: spec.PreviousValues, OwnsCopy: spec.Parts > 1 || s.extra == extras.Edits}
+	if s.owesCopy = g.OwnsCopy; s.owesCopy && s.fleet.isUpgraded() {
 		spec.Copy, s.owesCopy = fairfeedv1.SubscriptionSpec_OWN, false
 	}
-	g := &record.Generation{Subscription: s.name, Keys: keys, PreviousValues: spec.PreviousValues}
 	from := s.drawStart(s.index + int(s.fleet.Seed%4))
 	if from.rolling {
 		from.ago = 0 // only a seek can start a rolling snapshot in the past

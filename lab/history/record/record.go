@@ -144,6 +144,8 @@ type Generation struct {
 	// Keys, Snapshot, Rolling and PreviousValues are what was asked for. A rolling snapshot has both of its flags.
 	Keys                              Ranges
 	Snapshot, Rolling, PreviousValues bool
+	// OwnsCopy says that it was created with a copy that has no other rows, or told so later.
+	OwnsCopy bool
 	// Restores is set if an import began it.
 	Restores *Export
 	// LostTS, unless 0, says that it was recovered after a loss of etcd. It is a store timestamp from just before that.

@@ -34,6 +34,23 @@ func (g *generation) hadSnapshot() bool {
 
 func (g *generation) refills() bool { return g.isOutdated() && g.hadSnapshot() }
 
+// mayReplay reports whether g takes only changes, and its export may be older than a replay or a clear. It must then go back behind those.
+func (g *generation) mayReplay() bool {
+	wentBack := func(s *record.Stream) bool { return s.Restored }
+	return g.Restores != nil && !g.exported().hadSnapshot() && (g.isOutdated() || slices.ContainsFunc(g.exported().Streams, wentBack))
+}
+
+// earliestStart allows for such a replay, if a seek since the export went back behind its start.
+func (g *generation) earliestStart() uint64 {
+	earliest := g.EarliestTS
+	if g.mayReplay() {
+		for _, since := range g.earlier[g.Restores.Generation:] {
+			earliest = min(earliest, since.StartTS)
+		}
+	}
+	return earliest
+}
+
 // addRecoveredEdition goes on from the saved one. Whether that needs a refill is for fairfeed to know, and for the copies to show.
 func (g *generation) addRecoveredEdition(edit record.Edit) {
 	saved, refilled := g.exported().editions[g.Restores.Edits], g.Edition > g.LostTS

@@ -88,6 +88,12 @@ func TestChangesOfKeys(t *testing.T) {
 		{"an edition that nobody made", verify.Edits, func(p *play) { p.third.Events[0].Edition = 36 }},
 		{"a clear with no change", verify.Edits, func(p *play) { insert(p.first, 1, clearing(between("y", ""))) }},
 		{"a clear before the first snapshot", "", func(p *play) { insert(p.first, 1, clearing(between("", "y"))); p.g.Acks[0].Event++ }},
+		{"it reaches keys that are not followed", verify.Edits, func(p *play) { insert(p.first, 1, clearing(between("z", ""))); p.g.Acks[0].Event++ }},
+		{"it does so in a copy of its own", "", func(p *play) {
+			insert(p.first, 1, clearing(between("z", "")))
+			p.g.Acks[0].Event++
+			p.g.OwnsCopy = true
+		}},
 		{"a clear after its first rows", verify.Edits, func(p *play) { insert(p.first, 2, clearing(between("x", "y"))) }},
 		{"a key changes parts", verify.Parts, func(p *play) { p.g.Edits[0].Parts = []record.Share{{}, p.g.Parts[0]}; p.g.Streams = p.g.Streams[:2] }},
 	})

@@ -105,7 +105,7 @@ func (g *generation) lastNumber() uint64 {
 
 func (g *generation) check() {
 	g.result.Counts.Generations++
-	if g.StartTS < g.EarliestTS || g.StartTS > g.LatestTS {
+	if g.StartTS < g.earliestStart() || g.StartTS > g.LatestTS {
 		g.result.add(Start, g.name, "it starts at %d, outside [%d, %d]", g.StartTS, g.EarliestTS, g.LatestTS)
 	}
 	if len(g.earlier) > 0 && !g.previous().Deleted && g.Divides == nil && g.Number <= g.previous().Number {

@@ -43,6 +43,9 @@ func (g *generation) acknowledged(part int, call record.Period, visit func(*chec
 	if g.Restores != nil {
 		lowest, highest = g.earlier[g.Restores.Generation].acknowledged(part, g.Restores.Period, visit)
 	}
+	if g.mayReplay() {
+		lowest = g.StartTS
+	}
 	if g.Divides != nil {
 		lowest, highest = g.acknowledgedBeforeDivision(part)
 	}

@@ -83,7 +83,7 @@ func (s *stream) receive(index int) {
 		s.handOut(e)
 	case record.Clear, record.Reassigned:
 		beginsSnapshot := s.edition.snapshot && s.settled == s.g.StartTS && len(s.last) == 0 &&
-			(e.Kind == record.Reassigned || !slices.ContainsFunc(slices.Concat(e.Keys.Whole, e.Keys.Hashed), s.reachesUnfollowed))
+			(e.Kind == record.Reassigned || s.g.OwnsCopy || !slices.ContainsFunc(slices.Concat(e.Keys.Whole, e.Keys.Hashed), s.reachesUnfollowed))
 		if !s.edition.edited && len(s.g.earlier) == 0 && !beginsSnapshot {
 			s.fail(Edits, "%s came with no change or seek", e.Kind)
 		}
