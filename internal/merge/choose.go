@@ -84,8 +84,10 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 			if here.refused || at.silent > goneAfter || cheap && (at.suspected || at.silent >= probeTimeout) {
 				return i, false
 			}
-		case other.Unheard < here.Unheard && at.stalled, other.frees(here) && (at.stalled || cheap):
+		case other.frees(here) && (at.stalled || cheap):
 			return i, !cheap
+		case other.Unheard < here.Unheard && at.stalled: // If both lack its node, the other may only be later to give that up.
+			return i, !cheap || here.HeldBy != 0
 		case at.scanning && !at.movedForRoom && other.Idle && other.outscans(here) && other.hearsAsMuch(here):
 			return i, true
 		}

@@ -253,6 +253,7 @@ func TestPick(t *testing.T) {
 		"a lost node is left before any stall":      {owner: muted, heir: ready, want: 1},
 		"but not for a cold heir":                   {owner: muted, heir: idle},
 		"nor after several moves":                   {owner: muted, heir: ready, at: place{wary: true}},
+		"nor at once if the heir has lost it too":   {owner: heldUp, heir: muted, at: stalled, want: 1, mustLast: true},
 		"and a late round there sends nothing back": {owner: muted, heir: lateRound, current: 1, want: 1},
 		"one that is cut off is left if that lasts": {owner: cutOff, heir: idle, at: stalled, want: 1, mustLast: true},
 		"at once, if the heir is ready":             {owner: cutOff, heir: ready, at: stalled, want: 1},
