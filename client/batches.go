@@ -164,6 +164,9 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		case SchemaChange:
 			b.preface.TableChanges = event.TableChanges
 		case Clear:
+			if b.split.endTS != 0 {
+				return b.handBefore(ctx, event)
+			}
 			b.preface.Clear, b.preface.ClearTS = append(b.preface.Clear, *event.Keys), event.TS
 		case ClearOwn:
 			b.preface.ClearOwn = append(b.preface.ClearOwn, *event.Keys)

@@ -26,8 +26,8 @@ const (
 	Rewind
 	// Heartbeat follows a second with no other event.
 	Heartbeat
-	// Clear says to delete Keys from your copy: they are no longer followed, or their rows come again.
-	// It follows Opened, after a change in place or a seek with a snapshot. Its version is (Epoch, TS).
+	// Clear says to delete Keys from your copy: they are no longer followed, TiDB has dropped them, or their rows come again.
+	// It follows Opened, or for a DDL or an import a Checkpoint. Its version is (Epoch, TS).
 	Clear
 	// Reassigned says that the keys were divided anew, and that this part has no others than Keys.
 	// If the part has a copy of its own, delete the others. If the parts share one, do nothing.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,14 @@ func (s *split) overflow(newest, replanTS uint64) {
 	if s.endTS = max(s.endTS, newest); s.firstEndTS == 0 {
 		s.firstEndTS = s.endTS
 	}
+}
+
+// handBefore hands over all that a split holds, since a batch's clears precede its changes. The clear begins the next.
+func (b *Batches) handBefore(ctx context.Context, cleared Event) (*Batch, error) {
+	b.split.overflow(b.held.newest(), b.replanTS)
+	batch, err := b.hand(ctx, Event{TS: b.split.endTS, Epoch: cleared.Epoch})
+	b.preface.Clear, b.preface.ClearTS = []Keys{*cleared.Keys}, cleared.TS
+	return batch, err
 }
 
 // fallShort takes a checkpoint below the end. Those of an exact snapshot stand still, and so never pass the first end.

@@ -137,3 +137,18 @@ func TestASplitBatchEndsAtARescan(t *testing.T) {
 		})
 	}
 }
+
+func TestAClearFollowsTheEarlierChangesOfASplitBatch(t *testing.T) {
+	large := putAt("large", 9)
+	large.Value = make([]byte, 1000)
+	checkpoint := func(ts uint64) Event { return Event{Kind: Checkpoint, TS: ts, Position: []byte("position")} }
+	cleared := Event{Kind: Clear, TS: 5, Keys: new(Keys)}
+	batches := newBatches(playEvents(rowsEvent(large), rowsEvent(putAt("t", 4)), checkpoint(4), cleared, rowsEvent(putAt("t", 6)), checkpoint(9)),
+		BatchOptions{MemoryBytes: 200, Disk: NewDisk(t.TempDir(), 500), Split: true})
+	defer batches.Close()
+	for _, want := range []string{"0 [large@009] ", "0 [t@004] ", "5 [t@006] position"} {
+		if batch, changes := nextBatch(t, batches); fmt.Sprintf("%d %s %s", batch.ClearTS, changes, batch.Position) != want {
+			t.Errorf("got a clear at %d, then %s and the position %q, want %s", batch.ClearTS, changes, batch.Position, want)
+		}
+	}
+}

@@ -29,8 +29,11 @@ type Course struct {
 	Ranges keys.Set
 	Added  keys.Timeline
 	// Restart has all that is above the position come again, and the rows of Scan beside it, as of some later time.
-	Restart bool
-	Scan    keys.Set
+	// It leaves the keys of Kept alone.
+	Restart    bool
+	Scan, Kept keys.Set
+	// Checkpoint asks for one at once, even if it says nothing new.
+	Checkpoint bool
 }
 
 // steer takes the guide's course, for as long as that lets the position move.
@@ -42,7 +45,7 @@ func (m *merger) steer(ctx context.Context) error {
 		}
 		raised := course.Limit != m.limit
 		m.take(ctx, course)
-		if atLimit := m.reached() == m.limit && m.limit > m.at.TS; !atLimit && (!raised || !m.moved() || !m.affordsCheckpoint()) {
+		if atLimit := m.reached() == m.limit && m.limit > m.at.TS; !atLimit && !course.Checkpoint && (!raised || !m.moved() || !m.affordsCheckpoint()) {
 			break
 		}
 		if err := m.checkpoint(); err != nil {
@@ -61,16 +64,38 @@ func (m *merger) take(ctx context.Context, course Course) {
 	}
 	switch {
 	case course.Restart:
-		m.retire(m.pieces)
-		if m.scanned = nil; len(course.Scan) > 0 {
-			m.Plan, m.inSnapshot = proto.CloneOf(m.Plan), true
-			m.Plan.Rolling, m.Plan.MinPageTs = true, max(m.Plan.MinPageTs, m.at.TS+1)
-		}
-		m.begin(ctx)
+		m.restart(ctx, course)
 	case course.Ranges != nil:
 		m.recut(ctx, m.layouts.current.Load(), course.Added)
 	}
 	for i := 0; reselected && i < len(m.pieces); i++ {
 		m.pieces[i].selection.Store(m.Selection)
 	}
+}
+
+func (m *merger) restart(ctx context.Context, course Course) {
+	for _, p := range m.pieces {
+		p.stop()
+	}
+	defer m.retire(m.pieces)
+	if len(course.Scan) > 0 {
+		// Rows from before the floor would bring no watermark sooner. And a consumer may skip the changes below it, if a former part has stored them.
+		m.Plan, m.inSnapshot = proto.CloneOf(m.Plan), true
+		m.Plan.Rolling, m.Plan.MinPageTs = true, max(m.Plan.MinPageTs, m.at.TS+1, m.Plan.WatermarkFloor)
+	}
+	if len(course.Kept) == 0 || len(m.pieces) == 0 {
+		m.scanned = nil
+		m.begin(ctx)
+		return
+	}
+	again := m.ranges.Subtract(course.Kept)
+	for i, pages := range m.scanned {
+		m.scanned[i].ranges = keys.NewSet(pages.ranges...).Subtract(again)
+	}
+	whole := m.succeed(m.ranges, m.pieces, keys.Timeline{{Range: keys.Everything, TS: m.at.TS}}.Only(again))
+	whole.delivered.forget(func(key []byte, _ uint64) bool { return again.Contains(string(key)) })
+	from := &whole.progress
+	from.unscanned, from.highTS = from.unscanned.Union(again.Intersect(m.at.Unscanned)), max(from.highTS, m.Plan.MinPageTs)
+	whole.merged.scanning, m.pieces = len(from.unscanned) > 0, []*piece{whole}
+	m.recut(ctx, m.layouts.current.Load(), nil)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // pauseBytes is over a second of a very busy stream.
@@ -36,20 +37,22 @@ type pause struct {
 	over  chan struct{}
 }
 
-// sift returns the changes up to limit, and holds the others.
+// sift holds the changes of tables above limit, and returns the others.
 func (h *heldRows) sift(encoded []byte, limit uint64) (ready []byte) {
 	later := chunk{lowTS: math.MaxUint64}
+	waits := func(c *change.Change) bool { return c.CommitTS > limit && schema.IsTableKey(c.Key) }
 	ready = change.Filter(encoded, func(c *change.Change) bool {
-		if c.CommitTS > limit {
-			later.lowTS = min(later.lowTS, c.CommitTS)
+		if !waits(c) {
+			return true
 		}
-		return c.CommitTS <= limit
+		later.lowTS = min(later.lowTS, c.CommitTS)
+		return false
 	})
 	if len(ready) == len(encoded) || h.overflowed {
 		return ready
 	}
 	if later.encoded = encoded; len(ready) > 0 {
-		later.encoded = change.Filter(encoded, func(c *change.Change) bool { return c.CommitTS > limit })
+		later.encoded = change.Filter(encoded, waits)
 	}
 	h.chunks = append(h.chunks, later)
 	h.charge(len(later.encoded))

@@ -40,6 +40,8 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 		run := merge.Run
 		if plan.Tables {
 			run = mergeTables
+		} else if plan.TableKeys != nil {
+			run = mergeTableKeys
 		}
 		err := run(ctx, config)
 		if !position.IsChanged(err) {
@@ -49,7 +51,7 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 		if err != nil {
 			return err
 		}
-		if plan.ReplanTs == 0 && config.Plan.Reader.Edition == plan.Reader.Edition {
+		if plan.ReplanTs == 0 && config.Plan.Reader.Edition == plan.Reader.Edition && (config.Plan.TableKeys == nil) == (plan.TableKeys == nil) {
 			return status.Error(codes.Unavailable, "the subscription's keys have changed, and this puller has not heard how; try another")
 		}
 	}

@@ -21,7 +21,7 @@ import (
 type schemaReader struct {
 	news wait.Signal
 	// unresolved is by timestamp and then by key, so that what comes twice counts once.
-	unresolved map[uint64]map[string]*fairfeedv1.TableChange
+	unresolved map[uint64]map[string]*pullerv1.SchemaStep
 
 	mu    sync.Mutex
 	fresh schemaNews
@@ -29,14 +29,28 @@ type schemaReader struct {
 
 // schemaNews has every schema change up to resolved that has not been taken. The very first creates the tables that the stream begins with.
 type schemaNews struct {
-	changes    []*fairfeedv1.SchemaChange
+	changes    []*schemaChange
+	imports    []awaitedImport
 	resolved   uint64
 	waitingFor string
 	err        error
 }
 
+// schemaChange is what one commit does to the stream's tables, or else to its raw keys.
+type schemaChange struct {
+	ts     uint64
+	tables []*fairfeedv1.TableChange
+	raw    []*pullerv1.SchemaStep
+}
+
+// awaitedImport says what watermarks wait for from ts on, if anything.
+type awaitedImport struct {
+	ts   uint64
+	what string
+}
+
 func newSchemaReader() *schemaReader {
-	return &schemaReader{news: wait.NewSignal(), unresolved: make(map[uint64]map[string]*fairfeedv1.TableChange)}
+	return &schemaReader{news: wait.NewSignal(), unresolved: make(map[uint64]map[string]*pullerv1.SchemaStep)}
 }
 
 func (r *schemaReader) run(ctx context.Context, rows merge.Config) {
@@ -52,34 +66,45 @@ func (r *schemaReader) run(ctx context.Context, rows merge.Config) {
 
 func (r *schemaReader) collect(encoded []byte) error {
 	for c := range change.All(encoded) {
-		table := new(fairfeedv1.TableChange)
-		if err := proto.Unmarshal(c.Value, table); err != nil {
+		step := new(pullerv1.SchemaStep)
+		if err := proto.Unmarshal(c.Value, step); err != nil {
 			return err
 		}
 		if r.unresolved[c.CommitTS] == nil {
-			r.unresolved[c.CommitTS] = make(map[string]*fairfeedv1.TableChange)
+			r.unresolved[c.CommitTS] = make(map[string]*pullerv1.SchemaStep)
 		}
-		r.unresolved[c.CommitTS][string(c.Key)] = table
+		r.unresolved[c.CommitTS][string(c.Key)] = step
 	}
 	return nil
 }
 
 func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 	resolved := event.GetCheckpoint().GetResumeTs()
-	var changes []*fairfeedv1.SchemaChange
+	var changes []*schemaChange
+	var imports []awaitedImport
 	for _, ts := range slices.Sorted(maps.Keys(r.unresolved)) {
 		if ts > resolved {
 			break
 		}
-		whole := &fairfeedv1.SchemaChange{Ts: ts}
+		whole := &schemaChange{ts: ts}
 		for _, key := range slices.Sorted(maps.Keys(r.unresolved[ts])) {
-			whole.Tables = append(whole.Tables, r.unresolved[ts][key])
+			switch step := r.unresolved[ts][key]; kind := step.Step.(type) {
+			case *pullerv1.SchemaStep_Awaited:
+				imports = append(imports, awaitedImport{ts, kind.Awaited})
+			case *pullerv1.SchemaStep_Table:
+				whole.tables = append(whole.tables, kind.Table)
+			default:
+				whole.raw = append(whole.raw, step)
+			}
 		}
-		changes = append(changes, whole)
+		if len(whole.tables)+len(whole.raw) > 0 {
+			changes = append(changes, whole)
+		}
 		delete(r.unresolved, ts)
 	}
 	r.update(func(n *schemaNews) {
-		n.changes, n.resolved, n.waitingFor = append(n.changes, changes...), max(n.resolved, resolved), event.GetHeartbeat().GetWaitingFor()
+		n.changes, n.imports = append(n.changes, changes...), append(n.imports, imports...)
+		n.resolved, n.waitingFor = max(n.resolved, resolved), event.GetHeartbeat().GetWaitingFor()
 	})
 	return nil
 }
@@ -95,6 +120,6 @@ func (r *schemaReader) take() schemaNews {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	taken := r.fresh
-	r.fresh.changes = nil
+	r.fresh.changes, r.fresh.imports = nil, nil
 	return taken
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,44 +19,17 @@ import (
 
 // mergeTables is merge.Run for a subscription to tables.
 func mergeTables(ctx context.Context, config merge.Config) error {
-	var reading sync.WaitGroup
-	defer reading.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
-	ts := config.Plan.ResumeTs
-	t := &tableStream{
-		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(), held: heldRows{memory: config.Memory},
-		part: keys.SetFromProto(config.Plan.Ranges), ids: make(map[int64]bool), schemaTS: ts, limit: ts,
-	}
-	defer t.held.drop()
-	rows := config
-	rows.Guide, rows.Changes, rows.Ranges = t, t.takeChanges, nil
-	rows.Event = func(event *fairfeedv1.SubscribeResponse) error { return t.takeEvent(ctx, event) }
-	reading.Go(func() { t.schemas.run(ctx, config) })
-	return merge.Run(ctx, rows)
+	t := &tableStream{sequencer: newSequencer(config), ids: make(map[int64]bool)}
+	t.filter, t.begin = t.followed, t.listTables
+	t.out.Event = func(event *fairfeedv1.SubscribeResponse) error { return config.Event(t.withIDs(event)) }
+	return t.merge(ctx, config, t)
 }
 
-// tableStream puts each schema change in its place among a merge's changes, and gives the merge the keys of its tables.
-//
-// A position at some timestamp has the tables as of then. A schema change is passed on when the position is just
-// below it, and until then so is no change from its timestamp on. Nor is any that may yet turn out to follow one.
+// tableStream passes on the schema changes of a subscription's tables, and gives the merge their keys.
 type tableStream struct {
-	out     Output
-	schemas *schemaReader
-	held    heldRows
-	// part is where this part of the subscription may have keys.
-	part keys.Set
-
-	// ids has the physical ids as of schemaTS, which is that of the last schema change to be passed on, or else the stream's start.
-	ids      map[int64]bool
-	schemaTS uint64
-	// pending is the later schema changes, up to resolved.
-	pending    []*fairfeedv1.SchemaChange
-	resolved   uint64
-	waitingFor string
-	// limit is how far changes are passed on.
-	limit uint64
+	*sequencer
+	// ids has the physical ids as of schemaTS.
+	ids map[int64]bool
 
 	// selection stands for tables, which is the keys of ids, and of those that the first few of pending bring.
 	// It has those of leaving too, which have left ids since it was made.
@@ -67,49 +38,31 @@ type tableStream struct {
 	leaving   []int64
 }
 
-func (t *tableStream) News() <-chan struct{}                { return t.schemas.news }
-func (t *tableStream) Await(ctx context.Context, ts uint64) { t.held.await(ctx, ts) }
-
 func (t *tableStream) Next(ts uint64, inExactSnapshot bool) (merge.Course, error) {
-	if err := t.takeNews(); err != nil {
-		return merge.Course{}, err
-	}
-	atLimit := ts == t.limit && !inExactSnapshot
-	course := merge.Course{Restart: t.selection == nil || atLimit && t.held.overflowed}
-	if atLimit && len(t.pending) > 0 && t.pending[0].Ts == ts+1 && t.selection != nil {
-		next := t.pending[0]
-		if scanned := scannedBy(next); len(scanned) > 0 {
+	course, due, err := t.plot(ts, inExactSnapshot)
+	if due != nil {
+		if scanned := scannedBy(due); len(scanned) > 0 {
 			course.Restart, course.Scan = true, row.Ranges(scanned).Intersect(t.part)
 		}
-		if course.Restart || next.Ts <= t.selection.ToTs {
-			if err := t.passSchemaChange(); err != nil {
-				return course, err
-			}
+		if course.Restart || due.ts <= t.selection.ToTs {
+			err = t.passSchemaChange()
 		}
 	}
+	if err != nil {
+		return course, err
+	}
 	if course.Restart {
-		t.held.drop()
 		t.tables, t.leaving = row.Ranges(slices.Collect(maps.Keys(t.ids))), nil
 	}
 	if from := max(ts, t.schemaTS); course.Restart || from >= t.selection.ToTs {
 		t.reselect(from, &course)
 	}
-	err := t.raiseLimit()
-	course.Limit, course.Selection, course.WaitingFor = t.limit, t.selection, t.waitingFor
-	return course, err
+	course.Selection = t.selection
+	return t.follow(course)
 }
 
-func (t *tableStream) takeNews() error {
-	news := t.schemas.take()
-	t.pending, t.resolved = append(t.pending, news.changes...), news.resolved
-	if t.waitingFor = "TiDB's definitions of its tables"; news.waitingFor != "" {
-		t.waitingFor += ", which wait for " + news.waitingFor
-	}
-	return news.err
-}
-
-func scannedBy(c *fairfeedv1.SchemaChange) (ids []int64) {
-	for _, table := range c.Tables {
+func scannedBy(c *schemaChange) (ids []int64) {
+	for _, table := range c.tables {
 		ids = append(ids, schema.Scanned(table)...)
 	}
 	return ids
@@ -123,11 +76,11 @@ func (t *tableStream) reselect(from uint64, course *merge.Course) {
 		if len(scannedBy(c)) > 0 {
 			break
 		}
-		to = c.Ts
-		for _, table := range c.Tables {
+		to = c.ts
+		for _, table := range c.tables {
 			for _, id := range schema.PhysicalIDs(table.After) {
 				if !t.ids[id] {
-					added[id] = cmp.Or(added[id], c.Ts-1)
+					added[id] = cmp.Or(added[id], c.ts-1)
 				}
 			}
 		}
@@ -148,114 +101,61 @@ func (t *tableStream) reselect(from uint64, course *merge.Course) {
 	course.Ranges = row.Selected(t.tables, t.part)
 }
 
-func (t *tableStream) raiseLimit() error {
-	defer func() { t.held.regulate(t.limit) }()
-	limit := t.resolved
-	if len(t.pending) > 0 {
-		limit = t.pending[0].Ts - 1
-	}
-	if limit <= t.limit || t.held.overflowed {
-		return nil
-	}
-	t.limit = limit
-	return t.held.release(limit, t.passChanges)
-}
-
-func (t *tableStream) takeChanges(encoded []byte) error {
-	return t.passChanges(t.held.sift(encoded, t.limit))
-}
-
-// passChanges drops what is no change of a table: a late write to one that is gone, and the delete of a row that its own transaction inserted.
-func (t *tableStream) passChanges(encoded []byte) error {
+// followed drops what is no change of a table: a late write to one that is gone, and the delete of a row that its own transaction inserted.
+func (t *tableStream) followed(encoded []byte) []byte {
 	lastID, followed := int64(0), false
-	encoded = change.Filter(encoded, func(c *change.Change) bool {
+	return change.Filter(encoded, func(c *change.Change) bool {
 		if id, _, _ := row.SplitKey(c.Key); id != lastID {
 			lastID, followed = id, t.ids[id]
 		}
 		return followed && (c.Op != fairfeedv1.Change_DELETE || len(c.PreviousValue) > 0)
 	})
-	if len(encoded) == 0 {
-		return nil
-	}
-	return t.out.Changes(encoded)
 }
 
 func (t *tableStream) passSchemaChange() error {
-	next := t.applySchemaChange()
-	return inEvents(next.Tables, func(some []*fairfeedv1.TableChange, more bool) error {
-		event := &fairfeedv1.SchemaChange{Ts: next.Ts, Tables: some, More: more}
+	next := t.pop()
+	t.apply(next)
+	return inEvents(next.tables, func(some []*fairfeedv1.TableChange, more bool) error {
+		event := &fairfeedv1.SchemaChange{Ts: next.ts, Tables: some, More: more}
 		return t.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_SchemaChange{SchemaChange: event}})
 	})
 }
 
-func (t *tableStream) applySchemaChange() *fairfeedv1.SchemaChange {
-	next := t.pending[0]
-	t.pending[0], t.pending, t.schemaTS = nil, t.pending[1:], next.Ts
+func (t *tableStream) apply(next *schemaChange) {
 	var before []int64
-	for _, table := range next.Tables {
+	for _, table := range next.tables {
 		before = append(before, schema.PhysicalIDs(table.Before)...)
 	}
 	for _, id := range before {
 		delete(t.ids, id)
 	}
-	for _, table := range next.Tables {
+	for _, table := range next.tables {
 		for _, id := range schema.PhysicalIDs(table.After) {
 			t.ids[id] = true
 		}
 	}
 	t.leaving = append(t.leaving, slices.DeleteFunc(before, func(id int64) bool { return t.ids[id] })...)
-	return next
 }
 
-func (t *tableStream) takeEvent(ctx context.Context, event *fairfeedv1.SubscribeResponse) error {
-	switch e := event.Event.(type) {
-	case *fairfeedv1.SubscribeResponse_Opened:
-		if err := t.out.Event(event); err != nil {
-			return err
-		}
-		return t.listTables(ctx)
-	case *fairfeedv1.SubscribeResponse_Checkpoint:
-		if e.Checkpoint.ResumeTs < t.schemaTS { // A consumer that resumed there would apply the last schema change twice.
-			return nil
-		}
-	case *fairfeedv1.SubscribeResponse_Rewind:
-		t.held.rewind(keys.SetFromProto(e.Rewind.Ranges), e.Rewind.Ts)
-	case *fairfeedv1.SubscribeResponse_Clear, *fairfeedv1.SubscribeResponse_ClearOwn:
-		event = proto.CloneOf(event)
-		t.nameIDs(cmp.Or(event.GetClear(), event.GetClearOwn()))
-	}
-	return t.out.Event(event)
-}
-
-// listTables waits for the tables that the stream begins with, and passes them on.
-func (t *tableStream) listTables(ctx context.Context) (err error) {
-	heartbeats := time.Tick(merge.HeartbeatAfter)
-	for t.resolved < t.schemaTS {
-		select {
-		case <-t.schemas.news:
-			err = t.takeNews()
-		case <-heartbeats:
-			err = t.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: &fairfeedv1.Heartbeat{WaitingFor: t.waitingFor}}})
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-		if err != nil {
-			return err
-		}
-	}
+// listTables passes on the tables that the stream begins with.
+func (t *tableStream) listTables(first *schemaChange) error {
+	t.apply(first)
 	var tables []*fairfeedv1.Table
-	if len(t.pending) > 0 && t.pending[0].Ts == t.schemaTS {
-		for _, table := range t.applySchemaChange().Tables {
-			tables = append(tables, table.After)
-		}
+	for _, table := range first.tables {
+		tables = append(tables, table.After)
 	}
 	return inEvents(tables, func(some []*fairfeedv1.Table, more bool) error {
 		return t.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Tables{Tables: &fairfeedv1.Tables{Tables: some, More: more}}})
 	})
 }
 
-// nameIDs lists the ids of which a clear covers all that the part has.
-func (t *tableStream) nameIDs(cleared *fairfeedv1.PartKeys) {
+// withIDs has a clear list the ids of which it covers all that the part has.
+func (t *tableStream) withIDs(event *fairfeedv1.SubscribeResponse) *fairfeedv1.SubscribeResponse {
+	if event.GetClear() == nil && event.GetClearOwn() == nil {
+		return event
+	}
+	event = proto.CloneOf(event)
+	cleared := cmp.Or(event.GetClear(), event.GetClearOwn())
 	bounds := keys.ShareFromProto(cleared).Bounds()
 	kept := t.part.Subtract(bounds)
 	for _, id := range slices.Sorted(maps.Keys(t.ids)) {
@@ -263,4 +163,5 @@ func (t *tableStream) nameIDs(cleared *fairfeedv1.PartKeys) {
 			cleared.Ids = append(cleared.Ids, id)
 		}
 	}
+	return event
 }

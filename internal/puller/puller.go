@@ -35,6 +35,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/splits"
 	"github.com/fairfeed/fairfeed/internal/control/standby"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/deliver/imports"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/deliver/start"
@@ -233,6 +234,7 @@ func (p *Puller) assemble(now uint64) {
 	leases := lease.New(lease.Config{Catalog: p.catalog, Etcd: p.etcd, Self: config.Advertise, Peers: p.otherMembers, Dial: p.peers.Conn})
 	p.tables = tables.New(tables.Config{
 		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, Logger: config.Logger,
+		Imports: imports.New(imports.Config{Etcd: p.pdEtcd, Placement: p.store, FirstRow: p.backfill.FirstRow, Logger: config.Logger}),
 		Read: func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error {
 			return p.legs.ReadOwn(ctx, set, ts, snapshot, take)
 		},

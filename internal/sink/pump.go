@@ -136,7 +136,7 @@ func (p *pump) clear(beforeTS uint64, all ...client.Keys) error {
 			err = p.writer.Clear(cleared, beforeTS)
 		}
 	}
-	p.dirty = true
+	p.dirty, p.checkpoint.Watermark = true, 0 // After the clear it would say that the rows have come again.
 	return err
 }
 

@@ -7,7 +7,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
-- [Imports, restores and range deletes pass under watermarks in silence](writes-that-no-feed-carries.md)
+- [Range deletes and ingests that TiDB does not announce in time pass under watermarks](writes-that-no-feed-carries.md)
 
 ### Lag and the scan cap
 

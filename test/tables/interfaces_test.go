@@ -100,3 +100,9 @@ func readBatches(t *testing.T, api *client.Client, name string) string {
 		}
 	}
 }
+
+func TestEveryPartHearsOfEveryTable(t *testing.T) {
+	im := startTiDB(t)
+	im.expect(t, `fairfeed subscription create parts --table 'shop.*' --parts 2
+		for part in 0 1; do fairfeed consume parts --part $part --until now; done`, "shop.busy", "shop.idle", "shop.target", "shop.busy", "shop.idle", "shop.target")
+}

@@ -43,6 +43,8 @@ type table struct {
 	name         string
 	columns      []int64
 	partitions   []int64
+	// adding is the partition that a reorganization is filling, or 0.
+	adding int64
 	// rows is by physical id and key, and then by column.
 	rows map[[2]int64]map[int64]int64
 }
@@ -66,7 +68,7 @@ func (t *table) definition() string {
 	}
 	return string(must(json.Marshal(object{
 		"id": t.id, "name": object{"O": t.name}, "state": 5, "pk_is_handle": true, "cols": columns,
-		"partition": object{"enable": partitions != nil, "type": 2, "definitions": partitions},
+		"partition": object{"enable": partitions != nil, "type": 2, "definitions": partitions, "adding_definitions": []object{{"id": t.adding}}[:min(t.adding, 1)]},
 	})))
 }
 
@@ -162,13 +164,15 @@ func (s *source) alter(i int) {
 		t.partitions = t.partitions[1:]
 	case choice == 10 && t.partitions != nil: // reorganize
 		id := s.newID()
+		t.adding = id
+		s.commit()
 		for at, values := range maps.Clone(t.rows) {
 			if at[0] == t.partitions[0] {
 				s.put(t, [2]int64{id, at[1]}, values)
 			}
 		}
 		s.commit()
-		t.partitions[0] = id
+		t.partitions[0], t.adding = id, 0
 	case choice >= 11 && t.partitions != nil && other.partitions == nil: // exchange
 		t.partitions[0], other.id = other.id, t.partitions[0]
 		maps.Copy(t.rows, other.rows)

@@ -824,7 +824,7 @@ type PartKeys struct {
 	HashedRanges []*KeyRange            `protobuf:"bytes,2,rep,name=hashed_ranges,json=hashedRanges,proto3" json:"hashed_ranges,omitempty"`
 	Part         uint32                 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
 	Parts        uint32                 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
-	// In a clear, this and Opened.epoch are its version. It is 0 unless the keys are scanned again on request.
+	// In a clear, this and Opened.epoch are its version. It is 0 unless the keys are dropped or scanned again.
 	BeforeTs uint64 `protobuf:"varint,5,opt,name=before_ts,json=beforeTs,proto3" json:"before_ts,omitempty"`
 	// In a clear of tables: the partitions, and the tables that have none, of which it covers all of the part's rows.
 	// A copy that does not keep the rows' keys need clear only these.
@@ -3941,8 +3941,8 @@ type SubscribeResponse_Heartbeat struct {
 }
 
 type SubscribeResponse_Clear struct {
-	// Delete these keys from your copy: they are no longer followed, or their rows come again.
-	// It follows Opened, and may come again on the next stream.
+	// Delete these keys from your copy: they are no longer followed, TiDB has dropped them, or their rows come again.
+	// It follows Opened, or for a DDL or an import a checkpoint, and may come again on the next stream.
 	Clear *PartKeys `protobuf:"bytes,7,opt,name=clear,proto3,oneof"`
 }
 
@@ -4234,7 +4234,7 @@ type Checkpoint struct {
 	Position []byte `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	ResumeTs uint64 `protobuf:"varint,2,opt,name=resume_ts,json=resumeTs,proto3" json:"resume_ts,omitempty"`
 	// Every change at or below this has been delivered. It never goes backward.
-	// 0 during the snapshot and while withheld; otherwise equal to resume_ts.
+	// 0 during a snapshot or an import, and while withheld; otherwise equal to resume_ts.
 	Watermark     uint64 `protobuf:"varint,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -4,9 +4,11 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
-	"google.golang.org/protobuf/proto"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // Ack durably makes a token's position its part's, unless the same session has acknowledged a later one.
@@ -39,8 +41,8 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 		}
 		at := e.sub.shape.editions.advance(acked, reader.Edition)
 		stored := e.progress[reader.Part]
-		if len(e.sub.Tables) > 0 && at.TS > stored.TS { // A schema change since then may have brought rows.
-			stored.Owed = stored.Owed.Union(at.Unscanned)
+		if at.TS > stored.TS { // A DDL or an import since then may have brought rows.
+			stored.Owed = stored.Owed.Union(at.Unscanned.Clip(schema.TableKeys))
 		}
 		next, moved := stored.accept(at, reader, e.sub.Parts[reader.Part], e.sub.Census)
 		next.receipt = e.receiptAfter(reader.Part, reader.Session, token)

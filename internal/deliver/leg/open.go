@@ -215,7 +215,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		FormerParts:    sub.FormerParts(tso.Add(at.TS, -lease.Grace)),
 		WatermarkFloor: floor, Layout: s.config.Layout(),
 		Rolling: start.Rolling, MinPageTs: start.MinPageTS, Tables: len(sub.Tables) > 0, PreviousValues: sub.Options().PreviousValues,
-		Established: s.config.Starts.Established(sub, at), ProbeRestMs: s.probeRestMS(),
+		Established: s.config.Starts.Established(sub, at), ProbeRestMs: s.probeRestMS(), TableKeys: s.tableKeys(ctx, sub, sub.Parts[reader.Part]),
 	}, nil
 }
 
@@ -229,23 +229,14 @@ func preface(start catalog.Resumption, part catalog.Part) (events []*fairfeedv1.
 			events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Reassigned{Reassigned: kept}})
 		}
 	}
-	for _, cleared := range eventSized(start.Clear) {
+	for _, cleared := range start.Clear.EventSized() {
 		cleared.BeforeTs = start.ClearTS
 		events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Clear{Clear: cleared}})
 	}
-	for _, cleared := range eventSized(start.ClearOwn) {
+	for _, cleared := range start.ClearOwn.EventSized() {
 		events = append(events, &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_ClearOwn{ClearOwn: cleared}})
 	}
 	return events
-}
-
-func eventSized(share keys.Share) (pieces []*fairfeedv1.PartKeys) {
-	if bounds := share.Bounds(); len(bounds) > 0 {
-		for _, some := range bounds.EventSized() {
-			pieces = append(pieces, share.Intersect(some).Proto())
-		}
-	}
-	return pieces
 }
 
 // admit returns reader's subscription, or why it may not read.

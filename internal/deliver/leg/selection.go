@@ -9,6 +9,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -18,6 +19,35 @@ type Selector interface {
 	Select(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, within keys.Set) (keys.Set, error)
 	// SendSchemas makes the messages of a leg of schemas, until it fails.
 	SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error
+	// TableKeys returns where DDLs and imports may change the keys of set, if anywhere.
+	TableKeys(ctx context.Context, set keys.Set) keys.Set
+	// WithoutTables returns a context that ends once they may.
+	WithoutTables(set keys.Set) context.Context
+}
+
+// tableKeys returns that field of a plan.
+func (s *Service) tableKeys(ctx context.Context, sub *catalog.Subscription, part catalog.Part) *fairfeedv1.PartKeys {
+	if len(sub.Tables) > 0 || s.config.Selector == nil {
+		return nil
+	}
+	if set := s.config.Selector.TableKeys(ctx, part.Ranges); len(set) > 0 {
+		return part.Territory.Intersect(set).Proto()
+	}
+	return nil
+}
+
+// runWithoutTables serves a stream that reads no schemas. That needs a new plan if TiDB arrives.
+func (l *leg) runWithoutTables(ctx context.Context) error {
+	without := l.service.config.Selector.WithoutTables(l.ranges)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(without, cancel)()
+	if without.Err() == nil {
+		if err := l.run(ctx); without.Err() == nil {
+			return err
+		}
+	}
+	return position.Changed()
 }
 
 func (s *Service) selected(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, within keys.Set) (keys.Set, error) {

@@ -117,7 +117,7 @@ func (l *leg) transmit(message *pullerv1.ReadResponse) error {
 }
 
 func (l *leg) dropOtherParts(message *pullerv1.ReadResponse) {
-	if keep := l.sub.Load().Parts[l.request.Leg.Reader.Part].Keep; keep != nil {
+	if keep := l.sub.Load().Parts[l.request.Leg.Reader.Part].Keep; keep != nil && !l.request.Leg.GetSelection().GetSchemas() {
 		message.Changes = change.Filter(message.Changes, func(c *change.Change) bool {
 			kept := keep(c.Key)
 			if !kept && message.Snapshot {

@@ -190,6 +190,9 @@ func (s *Service) serve(ctx context.Context, request *pullerv1.ReadRequest, send
 	if request.Leg.GetSelection().GetSchemas() {
 		return l.relaySchemas(ctx)
 	}
+	if request.Leg.Selection == nil && s.config.Selector != nil {
+		return l.runWithoutTables(ctx)
+	}
 	return l.run(ctx)
 }
 

@@ -23,7 +23,10 @@ import (
 // upcomingWithin tells a definition that has just committed from one that a follower meets as it catches up.
 const upcomingWithin = 3 * time.Second
 
-var errLoaded = errors.New("the snapshot is whole")
+var (
+	errLoaded    = errors.New("the snapshot is whole")
+	errJobsMoved = errors.New("the jobs of IMPORT INTO have other keys")
+)
 
 // follower keeps a history of the definitions, from a snapshot on.
 type follower struct {
@@ -38,6 +41,9 @@ type follower struct {
 	loaded     bool
 	news       chan struct{}
 	selections map[string]*selection
+	// These two are as of the end of history.
+	importing importing
+	highestID int64
 	// askedTS is the lowest timestamp that was asked for since tidied.
 	used, tidied time.Time
 	askedTS      uint64
@@ -45,6 +51,12 @@ type follower struct {
 	// Its goroutine owns these. unresolved is by commit timestamp and then by key, since a leg may repeat a change.
 	schema     *schema.Schema
 	unresolved map[uint64]map[string]change.Change
+	// updates has one for each of those timestamps, and for each at which a recorded import begins or ends, up to recordedTo.
+	updates map[uint64]*schema.Update
+	jobs    jobs
+	// recorded has the names of those that have begun by then, and not ended.
+	recorded   map[string]bool
+	recordedTo uint64
 }
 
 func (s *Service) startFollower(ts uint64) *follower {
@@ -53,6 +65,8 @@ func (s *Service) startFollower(ts uint64) *follower {
 		service: s, stop: stop, done: make(chan struct{}), history: schema.NewHistory(ts, nil), news: make(chan struct{}),
 		selections: make(map[string]*selection), tidied: time.Now(), askedTS: ts,
 		schema: schema.New(), unresolved: make(map[uint64]map[string]change.Change),
+		importing: make(importing), updates: make(map[uint64]*schema.Update), jobs: jobs{running: make(map[string]int64)},
+		recorded: make(map[string]bool), recordedTo: ts - 1,
 	}
 	s.workers.Go(func() {
 		defer close(f.done)
@@ -65,6 +79,9 @@ func (s *Service) startFollower(ts uint64) *follower {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.followers = slices.DeleteFunc(s.followers, func(other *follower) bool { return other == f })
+		if len(s.followers) == 0 {
+			s.looked.Store(false)
+		}
 		if status.Code(f.err) == codes.OutOfRange {
 			s.goneTS = max(s.goneTS, ts)
 		}
@@ -73,10 +90,60 @@ func (s *Service) startFollower(ts uint64) *follower {
 }
 
 func (f *follower) run(ctx context.Context, ts uint64) error {
-	read, unscanned := f.service.config.Read, schema.SnapshotKeys
-	err := read(ctx, schema.SnapshotKeys, ts, true, func(message *pullerv1.ReadResponse) error {
+	if err := f.load(ctx, ts); err != nil {
+		return err
+	}
+	for {
+		// A leg that had begun with a snapshot would give way to live work for a while.
+		err := f.service.config.Read(ctx, keys.Set{schema.Keys}.Union(f.jobs.keys), ts, false, func(message *pullerv1.ReadResponse) (err error) {
+			if f.collect(message.Changes); message.ResolvedTs > ts {
+				ts, err = f.resolve(ctx, message.ResolvedTs)
+			}
+			return err
+		})
+		if !errors.Is(err, errJobsMoved) {
+			return err
+		}
+	}
+}
+
+func (f *follower) load(ctx context.Context, ts uint64) error {
+	err := f.scan(ctx, schema.SnapshotKeys, ts, func(key, value []byte) {
+		f.defines(key)
+		f.schema.Load(key, value)
+	})
+	if err != nil {
+		return err
+	}
+	first := f.update(ts)
+	f.jobs.define(f.schema.Find(jobsDatabase, jobsTable))
+	if err := f.scan(ctx, f.jobs.keys, ts, func(key, value []byte) { f.writeJob(first, key, value) }); err != nil {
+		return err
+	}
+	if err := f.scheduleRecorded(ctx, ts); err != nil {
+		return err
+	}
+	delete(f.updates, ts)
+	f.schema.LoadImports(first.Imports)
+	tables := f.schema.Loaded()
+	f.publish(true, func() {
+		f.history, f.loaded = schema.NewHistory(ts, tables), true
+		for id, table := range tables {
+			if table.Importing() {
+				f.importing[id] = table
+			}
+		}
+	})
+	return nil
+}
+
+func (f *follower) scan(ctx context.Context, unscanned keys.Set, ts uint64, take func(key, value []byte)) error {
+	if len(unscanned) == 0 {
+		return nil
+	}
+	err := f.service.config.Read(ctx, unscanned, ts, true, func(message *pullerv1.ReadResponse) error {
 		for c := range change.All(message.Changes) {
-			f.schema.Load(c.Key, c.Value)
+			take(c.Key, c.Value)
 		}
 		for _, page := range message.Pages {
 			unscanned = unscanned.Subtract(keys.Set{keys.FromProto(page.Range)})
@@ -86,48 +153,96 @@ func (f *follower) run(ctx context.Context, ts uint64) error {
 		}
 		return nil
 	})
-	if !errors.Is(err, errLoaded) {
-		return err
-	}
-	tables := f.schema.Loaded()
-	f.publish(true, func() { f.history, f.loaded = schema.NewHistory(ts, tables), true })
-	// A leg that had begun with a snapshot would give way to live work for a while.
-	return read(ctx, keys.Set{schema.Keys}, ts, false, f.take)
-}
-
-func (f *follower) take(message *pullerv1.ReadResponse) error {
-	for c := range change.All(message.Changes) {
-		if !schema.Defines(c.Key) {
-			continue
-		}
-		if f.unresolved[c.CommitTS] == nil {
-			f.unresolved[c.CommitTS] = make(map[string]change.Change)
-		}
-		c.Key, c.Value = bytes.Clone(c.Key), bytes.Clone(c.Value)
-		f.unresolved[c.CommitTS][string(c.Key)] = c
-		f.announce(c)
-	}
-	if message.ResolvedTs == 0 {
+	if errors.Is(err, errLoaded) {
 		return nil
 	}
+	return err
+}
+
+// defines reports whether key is that of a definition. A table's shows that the store has TiDB.
+func (f *follower) defines(key []byte) bool {
+	anything, table := schema.Defines(key)
+	if table {
+		f.service.findTiDB()
+	}
+	return anything
+}
+
+func (f *follower) collect(encoded []byte) {
+	for c := range change.All(encoded) {
+		if f.defines(c.Key) {
+			f.keep(c)
+			f.announce(c)
+		} else if schema.IsTableKey(c.Key) {
+			f.keep(c)
+		}
+	}
+}
+
+func (f *follower) keep(c change.Change) {
+	if f.update(c.CommitTS); f.unresolved[c.CommitTS] == nil {
+		f.unresolved[c.CommitTS] = make(map[string]change.Change)
+	}
+	c.Key, c.Value = bytes.Clone(c.Key), bytes.Clone(c.Value)
+	f.unresolved[c.CommitTS][string(c.Key)] = c
+}
+
+// resolve extends the history up to ts, or until errJobsMoved. It returns how far that came.
+func (f *follower) resolve(ctx context.Context, ts uint64) (_ uint64, err error) {
+	if err := f.scheduleRecorded(ctx, ts); err != nil {
+		return 0, err
+	}
 	var commits []schema.Commit
-	for _, ts := range slices.Sorted(maps.Keys(f.unresolved)) {
-		if ts > message.ResolvedTs {
+	for _, next := range slices.Sorted(maps.Keys(f.updates)) {
+		if next > ts {
 			break
 		}
-		if commit := f.schema.Apply(slices.Collect(maps.Values(f.unresolved[ts]))); len(commit.Changes) > 0 {
+		if f.updates[next].Whole {
+			if err := f.readWhole(ctx, next); err != nil {
+				return 0, err
+			}
+		}
+		jobKeys := f.jobs.keys
+		if commit := f.apply(f.updates[next]); len(commit.Changes) > 0 {
 			commits = append(commits, commit)
 		}
-		delete(f.unresolved, ts)
+		if !slices.Equal(jobKeys, f.jobs.keys) {
+			ts, err = next, errJobsMoved
+		}
 	}
-	f.publish(len(commits) > 0, func() { f.history.Extend(commits, message.ResolvedTs) })
-	return nil
+	f.publish(len(commits) > 0, func() {
+		f.history.Extend(commits, ts)
+		for _, commit := range commits {
+			f.importing.apply(commit)
+		}
+	})
+	return ts, err
+}
+
+func (f *follower) apply(u *schema.Update) schema.Commit {
+	for key, c := range f.unresolved[u.TS] {
+		if f.jobs.keys.Contains(key) {
+			f.writeJob(u, c.Key, c.Value)
+		} else if !schema.IsTableKey(c.Key) {
+			u.Writes = append(u.Writes, c)
+		}
+	}
+	delete(f.unresolved, u.TS)
+	delete(f.updates, u.TS)
+	commit := f.schema.Apply(*u)
+	if slices.ContainsFunc(commit.Changes, func(c schema.Change) bool { return definesJobs(c.Before) || definesJobs(c.After) }) {
+		for _, name := range f.jobs.define(f.schema.Find(jobsDatabase, jobsTable)) {
+			f.update(u.TS + 1).Imports[name] = nil
+		}
+	}
+	return commit
 }
 
 func (f *follower) publish(changed bool, update func()) {
 	f.service.mu.Lock()
 	defer f.service.mu.Unlock()
 	update()
+	f.highestID = f.schema.HighestID()
 	close(f.news)
 	if f.news = make(chan struct{}); changed {
 		f.service.changed.Raise()

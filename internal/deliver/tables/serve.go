@@ -1,89 +1,36 @@
 package tables
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-const messageBytes = 256 << 10
-
 // Select implements leg.Selector.
 func (s *Service) Select(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, within keys.Set) (set keys.Set, err error) {
 	switch asked := leg.Selection; {
 	case asked == nil:
 		return nil, status.Errorf(codes.FailedPrecondition, "subscription %q follows tables: use a Go client, gateway or `fairfeed` command from the pullers' release", sub.Name)
-	case len(sub.Tables) == 0:
-		return nil, status.Errorf(codes.InvalidArgument, "subscription %q follows no tables", sub.Name)
 	case asked.Schemas:
 		return keys.Set{schema.Keys}, nil
+	case len(sub.Tables) == 0:
+		return within, nil
 	default:
 		err = s.when(ctx, asked.FromTs, max(asked.FromTs, asked.ToTs, 1), func(f *follower) {
 			set = f.selection(sub.Tables).during(asked.FromTs, asked.ToTs, within.Span())
 		})
 		return row.Selected(set, sub.Parts[leg.Reader.Part].Ranges).Intersect(within), err
 	}
-}
-
-// SendSchemas implements leg.Selector.
-func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error {
-	for sent, first := leg.ProgressTs, leg.Selection.FromTs; ; {
-		var wanted schema.Wanted
-		var commits []schema.Commit
-		var resolved uint64
-		err := s.when(ctx, max(sent, first), max(sent+1, first), func(f *follower) {
-			wanted, commits, resolved = f.selection(sub.Tables).wanted, f.history.After(max(sent, first)), f.history.To
-			if sent < first {
-				list := schema.Commit{TS: first}
-				for _, table := range f.history.At(first, wanted) {
-					list.Changes = append(list.Changes, schema.Change{After: table})
-				}
-				commits = append([]schema.Commit{list}, commits...)
-			}
-		})
-		if err == nil {
-			err = sendCommits(commits, wanted, resolved, send)
-		}
-		if sent = resolved; err != nil {
-			return err
-		}
-	}
-}
-
-func sendCommits(commits []schema.Commit, wanted schema.Wanted, resolved uint64, send func(*pullerv1.ReadResponse) error) error {
-	var encoded []byte
-	for _, commit := range commits {
-		effects, err := commit.Effect(wanted)
-		if err != nil {
-			return status.Error(codes.FailedPrecondition, err.Error())
-		}
-		for i, effect := range effects {
-			c := change.Change{CommitTS: commit.TS, Op: fairfeedv1.Change_PUT}
-			c.Key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(schema.Keys.Start), commit.TS), uint32(i))
-			c.Value, err = proto.Marshal(effect)
-			if encoded = change.Append(encoded, &c); err == nil && len(encoded) >= messageBytes {
-				encoded, err = nil, send(&pullerv1.ReadResponse{Changes: encoded, ResolvedTs: commit.TS - 1})
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return send(&pullerv1.ReadResponse{Changes: encoded, ResolvedTs: resolved})
 }
 
 // Keys returns those of the tables that rules have lately picked. It waits for the definitions only if the puller has none.
@@ -102,10 +49,11 @@ func (s *Service) Keys(ctx context.Context, rules []string) (keys.Set, error) {
 func (s *Service) latest(rules []string) (set keys.Set, tables int, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !slices.ContainsFunc(s.followers, func(f *follower) bool { return f.loaded }) {
+	f := s.furthestLocked()
+	if f == nil {
 		return nil, 0, false
 	}
-	selection := slices.MaxFunc(s.followers, func(a, b *follower) int { return cmp.Compare(a.resolved(), b.resolved()) }).selection(rules)
+	selection := f.selection(rules)
 	return selection.current(), selection.tables, true
 }
 
@@ -135,7 +83,9 @@ func (s *Service) All() []*catalog.Subscription {
 	for i, sub := range subs {
 		subs[i] = s.Narrow(sub)
 	}
-	if slices.ContainsFunc(subs, func(sub *catalog.Subscription) bool { return len(sub.Tables) > 0 }) {
+	if slices.ContainsFunc(subs, func(sub *catalog.Subscription) bool {
+		return len(sub.Tables) > 0 || s.hasTiDB() && sub.Ranges.Overlaps(schema.TableKeys)
+	}) {
 		subs = append(subs, &catalog.Subscription{Ranges: keys.Set{schema.Keys}, Priority: fairfeedv1.SubscriptionSpec_HIGH})
 	}
 	return subs

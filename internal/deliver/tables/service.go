@@ -1,4 +1,4 @@
-// Package tables follows TiDB's definitions, once for the whole puller and only while some subscription needs them.
+// Package tables follows TiDB's definitions and imports, once for the whole puller and only while some subscription needs them.
 // It tells legs which keys a subscription's tables have, and tells streams how those tables change.
 package tables
 
@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,8 +15,10 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/deliver/imports"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 const (
@@ -40,6 +43,7 @@ type Config struct {
 	Read func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error
 	// Upcoming is told of keys whose changes above ts a subscription is about to want.
 	Upcoming func(set keys.Set, ts uint64)
+	Imports  *imports.Watcher
 	Logger   *slog.Logger
 }
 
@@ -50,6 +54,10 @@ type Service struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 	changed wait.Signal
+	// withoutTiDB ends once a table's definition has been seen. looked says that followers have kept up since there was none.
+	withoutTiDB context.Context
+	findTiDB    context.CancelFunc
+	looked      atomic.Bool
 
 	// mu also guards the followers' fields.
 	mu sync.Mutex
@@ -63,6 +71,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{config: config, changed: wait.NewSignal()}
 	s.life, s.stop = context.WithCancel(context.Background())
+	s.withoutTiDB, s.findTiDB = context.WithCancel(context.Background())
 	return s
 }
 
@@ -73,6 +82,13 @@ func (s *Service) Changed() <-chan struct{} { return s.changed }
 func (s *Service) Run(ctx context.Context) {
 	defer s.workers.Wait()
 	defer s.stop()
+	s.workers.Go(func() {
+		select {
+		case <-s.withoutTiDB.Done():
+			s.config.Imports.Run(ctx)
+		case <-ctx.Done():
+		}
+	})
 	for more := true; more; more = wait.Sleep(ctx, upkeepInterval) {
 		s.upkeep()
 	}
@@ -95,11 +111,11 @@ func (s *Service) upkeep() {
 	}
 }
 
-// oldestPosition returns the lowest acknowledged position of any subscription to tables, within bounds, and whether there is one at all.
+// oldestPosition returns the lowest acknowledged position of any subscription to tables or their keys, within bounds, and whether there is one at all.
 func (s *Service) oldestPosition(floor, ceiling uint64) (ts uint64, some bool) {
 	ts = ceiling
 	for _, sub := range s.config.Catalog.All() {
-		if len(sub.Tables) == 0 || sub.Failure != "" {
+		if !sub.Ranges.Overlaps(schema.TableKeys) || sub.Failure != "" {
 			continue
 		}
 		for _, part := range s.config.Catalog.Progress(sub) {
@@ -125,6 +141,16 @@ func (s *Service) followerLocked(ts uint64) (best *follower) {
 		s.followers = append(s.followers, best)
 	}
 	best.noteUse(ts)
+	return best
+}
+
+// furthestLocked returns nil if no follower has loaded.
+func (s *Service) furthestLocked() (best *follower) {
+	for _, f := range s.followers {
+		if f.loaded && (best == nil || f.resolved() > best.resolved()) {
+			best = f
+		}
+	}
 	return best
 }
 

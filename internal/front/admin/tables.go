@@ -9,8 +9,10 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/front/monitor"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // Tables is the part of tables.Service that the service uses.
@@ -18,6 +20,7 @@ type Tables interface {
 	Keys(ctx context.Context, rules []string) (keys.Set, error)
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)
+	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
 }
 
 // resolveTables puts keys in place of the tables that a change names.
@@ -52,6 +55,20 @@ func (s *Service) tableCount(sub *catalog.Subscription) *uint32 {
 		return new(uint32(count))
 	}
 	return nil
+}
+
+// addImports says which import withholds the watermark, and which others may yet turn out to concern sub.
+func (s *Service) addImports(out *fairfeedv1.Subscription, sub *catalog.Subscription) {
+	if !sub.Ranges.Overlaps(schema.TableKeys) || s.cfg.Tables == nil {
+		return
+	}
+	awaited, tasks := s.cfg.Tables.Imports(sub)
+	if awaited != "" {
+		out.WatermarkTs, out.StateReason = 0, join(waitingFor(awaited), out.StateReason)
+	}
+	if len(tasks) > 0 {
+		out.StateReason = join(out.StateReason, "an import or restore is running, whose key in PD's etcd names no table: "+monitor.Some(tasks))
+	}
 }
 
 // followedKeys returns ranges, or if there are rules the keys of their tables.

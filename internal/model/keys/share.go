@@ -43,3 +43,13 @@ func (s Share) Bounds() Set {
 func (s Share) Intersect(set Set) Share {
 	return Share{s.Ranges.Intersect(set), s.HashedRanges.Intersect(set), s.Part, s.Parts}
 }
+
+// EventSized returns s in pieces that each fit an event.
+func (s Share) EventSized() (pieces []*fairfeedv1.PartKeys) {
+	if bounds := s.Bounds(); len(bounds) > 0 {
+		for _, some := range bounds.EventSized() {
+			pieces = append(pieces, s.Intersect(some).Proto())
+		}
+	}
+	return pieces
+}

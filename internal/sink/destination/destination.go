@@ -41,7 +41,7 @@ type Writer interface {
 	// Write may buffer, and blocks to slow the stream. It keeps each key's order.
 	Write(changes iter.Seq[change.Change]) error
 	// Clear tells readers to drop the rows of some keys whose version is below the epoch and beforeTS.
-	// Nothing is unflushed before it.
+	// Nothing is unflushed before it, unless a Ledger's batch has been split.
 	Clear(cleared keys.Share, beforeTS uint64) error
 	// Flush returns once all that was written is durable. That covers at least checkpoint.
 	Flush(checkpoint Checkpoint) error

@@ -12,6 +12,9 @@ import (
 // Wanted picks tables by name.
 type Wanted func(database, table string) bool
 
+// All picks every table, TiDB's own too.
+func All(_, _ string) bool { return true }
+
 // Has is also true of a table whose name cannot be read.
 func (w Wanted) Has(d *Definition) bool {
 	return d != nil && (d.Database == "" || d.Name == "" || w(d.Database, d.Name))
@@ -27,8 +30,9 @@ func (c Commit) Effect(wanted Wanted) (changes []*fairfeedv1.TableChange, err er
 		if wanted.Has(change.After) {
 			effect.After, err = change.After.Table, cmp.Or(err, change.After.Err)
 		}
-		if effect.Before != nil || effect.After != nil {
-			c.findRows(effect)
+		c.findRows(effect)
+		c.findImports(effect)
+		if effect.Snapshot || !proto.Equal(effect.Before, effect.After) {
 			changes = append(changes, effect)
 		}
 	}
@@ -54,6 +58,25 @@ func (c Commit) findRows(effect *fairfeedv1.TableChange) {
 	}
 }
 
+// findImports has the rows of a table, or of some partitions, replaced once their import has ended.
+func (c Commit) findImports(effect *fairfeedv1.TableChange) {
+	if len(c.imported) == 0 {
+		return
+	}
+	kept := func(id int64) bool { return !c.imported[rowsPrefix(id)] }
+	if len(slices.DeleteFunc(PhysicalIDs(effect.After), kept)) == 0 {
+		return
+	}
+	if effect.Snapshot = true; effect.Emptied || effect.Before == nil {
+		return
+	}
+	emptied := slices.Concat(effect.EmptiedPartitions, slices.DeleteFunc(PhysicalIDs(effect.Before), kept))
+	slices.Sort(emptied)
+	if effect.EmptiedPartitions = slices.Compact(emptied); len(effect.EmptiedPartitions) == len(PhysicalIDs(effect.Before)) {
+		effect.Emptied, effect.EmptiedPartitions = true, nil
+	}
+}
+
 // Scanned returns the ids whose rows follow a change as a snapshot.
 func Scanned(effect *fairfeedv1.TableChange) []int64 {
 	switch {
@@ -62,13 +85,16 @@ func Scanned(effect *fairfeedv1.TableChange) []int64 {
 	case effect.Emptied:
 		return PhysicalIDs(effect.After)
 	}
-	return without(effect.After, effect.Before)
+	return except(PhysicalIDs(effect.After), except(PhysicalIDs(effect.Before), effect.EmptiedPartitions))
 }
 
 // without returns the physical ids of a that b lacks.
-func without(a, b *fairfeedv1.Table) []int64 {
-	others := slices.Sorted(slices.Values(PhysicalIDs(b)))
-	return slices.DeleteFunc(PhysicalIDs(a), func(id int64) bool {
+func without(a, b *fairfeedv1.Table) []int64 { return except(PhysicalIDs(a), PhysicalIDs(b)) }
+
+// except deletes others from ids.
+func except(ids, others []int64) []int64 {
+	others = slices.Sorted(slices.Values(others))
+	return slices.DeleteFunc(ids, func(id int64) bool {
 		_, found := slices.BinarySearch(others, id)
 		return found
 	})

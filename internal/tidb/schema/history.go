@@ -45,12 +45,21 @@ func (h *History) At(ts uint64, wanted Wanted) []*Definition {
 	return list
 }
 
+// List returns a commit that would create the wanted tables as they are at ts.
+func (h *History) List(ts uint64, wanted Wanted) Commit {
+	list := Commit{TS: ts, listing: true}
+	for _, table := range h.At(ts, wanted) {
+		list.Changes = append(list.Changes, Change{After: table})
+	}
+	return list
+}
+
 // Forget raises From to ts, or to To if that is lower.
 func (h *History) Forget(ts uint64) {
 	if ts = min(ts, h.To); ts <= h.From {
 		return
 	}
-	h.replay(h.first, ts, func(_, _ string) bool { return true })
+	h.replay(h.first, ts, All)
 	h.commits, h.From = slices.Clone(h.After(ts)), ts
 }
 

@@ -15,8 +15,11 @@ var Keys = keys.Prefix([]byte("mDB"))
 // lastIDKey holds the last id that TiDB has given to anything.
 var lastIDKey = codec.EncodeUint(codec.EncodeBytes([]byte("m"), []byte("NextGlobalID")), 's')
 
+// LastIDKey covers just that key.
+var LastIDKey = keys.Prefix(lastIDKey)
+
 // SnapshotKeys is what a Schema is loaded from.
-var SnapshotKeys = keys.Set{Keys, keys.Prefix(lastIDKey)}
+var SnapshotKeys = keys.Set{Keys, LastIDKey}
 
 // place is where a definition is stored. A database's has no table.
 type place struct{ database, table int64 }

@@ -26,18 +26,45 @@ const maxKnownIDs = 1 << 20
 type Definition struct {
 	*fairfeedv1.Table
 	// Err says why it cannot be read. It then has its id, and perhaps its names.
-	Err error
+	Err         error
+	keysUnknown bool
+	// indexIDs is the public indexes, and addingIDs the partitions that a DDL is still filling.
+	indexIDs, addingIDs []int64
+	mode                int
+	// importing is the prefixes that imports are filling, in order. importer names one of those.
+	importing []string
+	importer  string
+}
+
+// sameKeys reports whether the two are alike in all that their Table leaves out.
+func (d *Definition) sameKeys(other *Definition) bool {
+	return slices.Equal(d.indexIDs, other.indexIDs) && slices.Equal(d.addingIDs, other.addingIDs) && slices.Equal(d.importing, other.importing) && d.importer == other.importer
 }
 
 // Change is what a commit did to one table. One of the two may be nil.
 type Change struct{ Before, After *Definition }
 
-// Commit is a step of a DDL that SQL can see.
+// Update is all that happens at one timestamp.
+type Update struct {
+	TS     uint64
+	Writes []change.Change
+	// Whole says that Writes has every definition that there is.
+	Whole bool
+	// Imports has those that begin, by name, and nil for those that end.
+	Imports map[string]*Import
+	Filled  []Filled
+}
+
+// Commit is a step of a DDL or of an import that bears on copies.
 type Commit struct {
 	TS      uint64
 	Changes []Change
 	// unused has the ids that it brings which no table has had before.
 	unused map[int64]bool
+	// imported has the prefixes whose import it ends.
+	imported map[string]bool
+	// listing says that it only lists the tables that there are.
+	listing bool
 }
 
 // Schema is the store's definitions as of one timestamp.
@@ -46,6 +73,11 @@ type Schema struct {
 	// No table has had an id above lastID, unless that is in defined.
 	lastID  int64
 	defined map[int64]bool
+	// highestID is the highest that TiDB is known to have given out.
+	highestID int64
+	imports   map[string]*Import
+	// namedTS is when an import last named each prefix. Its end has had that scanned.
+	namedTS map[string]uint64
 }
 
 type database struct {
@@ -58,13 +90,14 @@ type database struct {
 
 // New returns a schema with no tables.
 func New() *Schema {
-	return &Schema{databases: make(map[int64]*database), defined: make(map[int64]bool)}
+	return &Schema{databases: make(map[int64]*database), defined: make(map[int64]bool), imports: make(map[string]*Import), namedTS: make(map[string]uint64)}
 }
 
 // Load takes one row of a snapshot of SnapshotKeys. They may come in any order.
 func (s *Schema) Load(key, value []byte) {
 	if bytes.Equal(key, lastIDKey) {
 		s.lastID, _ = strconv.ParseInt(string(value), 10, 64) // Loaded allows for none.
+		s.highestID = s.lastID
 	} else if p, ok := parseKey(key); ok {
 		s.write(p, key, value)
 	}
@@ -74,6 +107,7 @@ func (s *Schema) Load(key, value []byte) {
 func (s *Schema) Loaded() map[int64]*Definition {
 	tables := make(map[int64]*Definition)
 	for id := range s.databases {
+		s.markImports(place{database: id})
 		s.collect(tables, place{database: id})
 	}
 	if s.lastID == 0 && len(s.databases) > 0 {
@@ -82,32 +116,67 @@ func (s *Schema) Loaded() map[int64]*Definition {
 	return tables
 }
 
-// Defines reports whether key is that of a definition.
-func Defines(key []byte) bool {
-	_, ok := parseKey(key)
-	return ok
+// HighestID returns the highest id that TiDB is known to have given out.
+func (s *Schema) HighestID() int64 { return s.highestID }
+
+// Find returns a table, or nil.
+func (s *Schema) Find(database, name string) *Definition {
+	for _, d := range s.databases {
+		if !d.visible || d.name != database {
+			continue
+		}
+		for _, table := range d.tables {
+			if table.Name == name {
+				return table
+			}
+		}
+	}
+	return nil
 }
 
-// Apply takes all the writes to definitions that share the next commit timestamp.
-func (s *Schema) Apply(writes []change.Change) Commit {
+// Defines reports whether key is that of a definition, and whether of a table's.
+func Defines(key []byte) (anything, table bool) {
+	p, ok := parseKey(key)
+	return ok, ok && p.table != 0
+}
+
+// Apply takes the next update.
+func (s *Schema) Apply(u Update) Commit {
 	before, after := make(map[int64]*Definition), make(map[int64]*Definition)
-	places := make([]place, len(writes))
-	for i, w := range writes {
+	places := make([]place, len(u.Writes))
+	for i, w := range u.Writes {
 		places[i], _ = parseKey(w.Key)
-		s.collect(before, places[i])
 	}
-	for i, w := range writes {
+	places = append(places, s.importPlaces(u)...)
+	for _, p := range places {
+		s.collect(before, p)
+	}
+	if u.Whole {
+		for id := range s.databases {
+			s.collect(before, place{database: id})
+		}
+		clear(s.databases)
+	}
+	for i, w := range u.Writes {
 		s.write(places[i], w.Key, w.Value)
 	}
+	s.LoadImports(u.Imports)
 	for _, p := range places {
+		s.markImports(p)
 		s.collect(after, p)
 	}
 
-	commit := Commit{TS: writes[0].CommitTS, Changes: pair(before, after), unused: make(map[int64]bool)}
+	commit := Commit{TS: u.TS, unused: make(map[int64]bool), imported: s.findImported(u, before, after)}
+	commit.Changes = pair(before, after, commit.imported)
 	for _, table := range after {
-		for _, id := range PhysicalIDs(table.Table) {
+		for _, id := range table.ids() {
 			if id > s.lastID && !s.defined[id] {
 				commit.unused[id], s.defined[id] = true, true
+			}
+		}
+		for _, id := range slices.Concat(table.ids(), table.addingIDs) {
+			if id <= MaxGivenID {
+				s.highestID = max(s.highestID, id)
 			}
 		}
 	}
@@ -168,7 +237,9 @@ func (d *database) define(id int64, key, value []byte) {
 	d.visible, d.name, d.err = err != nil || stored.State == public, stored.Name.O, unreadable(key, stored.Name.O, err)
 	for id, table := range d.tables {
 		if table.Database != d.name || d.err != nil {
-			d.tables[id] = d.own(proto.CloneOf(table.Table), table.Err)
+			renamed := *table
+			renamed.Table = proto.CloneOf(table.Table)
+			d.tables[id] = d.own(&renamed)
 		}
 	}
 }
@@ -177,20 +248,20 @@ func (d *database) defineTable(id int64, key, value []byte) {
 	if delete(d.tables, id); len(value) == 0 {
 		return
 	}
-	table, err := ParseTable(value)
+	table := parseDefinition(value)
 	if table == nil {
 		return
 	}
-	if err == nil && table.Id != id {
-		err = errors.New("it has another id than its key")
+	if table.Err == nil && table.Id != id {
+		table.Err, table.keysUnknown = errors.New("it has another id than its key"), true
 	}
-	table.Id = id
-	d.tables[id] = d.own(table, unreadable(key, table.Name, err))
+	table.Id, table.Err = id, unreadable(key, table.Name, table.Err)
+	d.tables[id] = d.own(table)
 }
 
-func (d *database) own(table *fairfeedv1.Table, err error) *Definition {
-	table.Database = d.name
-	return &Definition{table, cmp.Or(err, d.err)}
+func (d *database) own(table *Definition) *Definition {
+	table.Database, table.Err = d.name, cmp.Or(table.Err, d.err)
+	return table
 }
 
 func unreadable(key []byte, name string, err error) error {
@@ -201,7 +272,7 @@ func unreadable(key []byte, name string, err error) error {
 }
 
 // pair matches tables by id, and the rest by name: a truncation or an exchange gives a table another id.
-func pair(before, after map[int64]*Definition) (changes []Change) {
+func pair(before, after map[int64]*Definition, imported map[string]bool) (changes []Change) {
 	byName := make(map[[2]string]*Definition)
 	for id, table := range before {
 		if after[id] == nil {
@@ -214,7 +285,8 @@ func pair(before, after map[int64]*Definition) (changes []Change) {
 		if previous != nil {
 			delete(before, previous.Id)
 		}
-		if previous == nil || previous.Err != nil || next.Err != nil || !proto.Equal(previous.Table, next.Table) {
+		filled := len(imported) > 0 && slices.ContainsFunc(next.prefixes(allTables), func(prefix string) bool { return imported[prefix] })
+		if previous == nil || filled || previous.Err != nil || next.Err != nil || !previous.sameKeys(next) || !proto.Equal(previous.Table, next.Table) {
 			changes = append(changes, Change{previous, next})
 		}
 	}

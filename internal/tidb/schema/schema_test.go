@@ -155,7 +155,7 @@ func TestWhatEachDDLDoesToACopy(t *testing.T) {
 		s.Loaded()
 		var got []string
 		for _, commit := range c.commits {
-			effects, err := s.Apply(commit).Effect(func(database, _ string) bool { return database == "shop" })
+			effects, err := s.Apply(Update{Writes: commit}).Effect(func(database, _ string) bool { return database == "shop" })
 			if err != nil {
 				got, effects = append(got, "error"), nil
 			}

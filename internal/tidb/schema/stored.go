@@ -7,6 +7,9 @@ import "encoding/json"
 // public is the state of whatever SQL can see. The others are steps of a DDL.
 const public = 5
 
+// normalMode is that of a table which no import or restore is filling.
+const normalMode = 0
+
 // The bits of a column's Flag.
 const (
 	notNullFlag       = 1
@@ -40,6 +43,7 @@ type storedTable struct {
 	View           *struct{}        `json:"view"`
 	Sequence       *struct{}        `json:"sequence"`
 	TempTableType  int              `json:"temp_table_type"`
+	Mode           int              `json:"mode"`
 }
 
 type storedColumn struct {
@@ -67,6 +71,7 @@ type storedColumn struct {
 }
 
 type storedIndex struct {
+	ID      int64      `json:"id"`
 	Name    storedName `json:"idx_name"`
 	State   int        `json:"state"`
 	Columns []struct {
@@ -89,6 +94,9 @@ type storedPartition struct {
 		LessThan []string   `json:"less_than"`
 		InValues [][]string `json:"in_values"`
 	} `json:"definitions"`
+	Adding []struct {
+		ID int64 `json:"id"`
+	} `json:"adding_definitions"`
 }
 
 // constant is a default. TiDB writes it as a string, and its early releases wrote numbers too.

@@ -34,24 +34,61 @@ var binaryTypes = map[fairfeedv1.Column_Type]fairfeedv1.Column_Type{
 // ParseTable reads TiDB's definition of a table, which does not name its database. It returns nil for one that
 // has no rows in the store, such as a view, or that is being made or dropped. With an error it returns the id and name, as far as it has read them.
 func ParseTable(definition []byte) (*fairfeedv1.Table, error) {
-	var stored storedTable
-	err := json.Unmarshal(definition, &stored)
-	table := &fairfeedv1.Table{Id: stored.ID, Name: stored.Name.O, Charset: stored.Charset, Collation: stored.Collate, Comment: stored.Comment}
+	return new(storedTable).parse(definition)
+}
+
+// parseDefinition is ParseTable, and also finds the table's keys, even if its columns cannot be read.
+func parseDefinition(text []byte) *Definition {
+	stored := new(storedTable)
+	table, err := stored.parse(text)
+	if table == nil {
+		return nil
+	}
+	d := &Definition{Table: table, Err: err}
+	if err != nil {
+		var lenient struct {
+			storedTable
+			Columns json.RawMessage `json:"cols"`
+		}
+		stored = &lenient.storedTable
+		if err = json.Unmarshal(text, &lenient); err == nil && stored.ID != 0 && stored.State != public {
+			return nil
+		} else if err == nil {
+			d.Partitioning, err = stored.Partition.proto(stored.ID)
+		}
+		d.keysUnknown = err != nil || stored.ID == 0
+	}
+	for _, index := range stored.Indexes {
+		if index.State == public {
+			d.indexIDs = append(d.indexIDs, index.ID)
+		}
+	}
+	if d.mode = stored.Mode; stored.Partition != nil {
+		for _, partition := range stored.Partition.Adding {
+			d.addingIDs = append(d.addingIDs, partition.ID)
+		}
+	}
+	return d
+}
+
+func (t *storedTable) parse(definition []byte) (*fairfeedv1.Table, error) {
+	err := json.Unmarshal(definition, t)
+	table := &fairfeedv1.Table{Id: t.ID, Name: t.Name.O, Charset: t.Charset, Collation: t.Collate, Comment: t.Comment}
 	switch {
 	case err != nil:
 		return table, err
-	case stored.ID == 0 || stored.Name.O == "":
+	case t.ID == 0 || t.Name.O == "":
 		return table, errors.New("it has no id or no name")
-	case stored.State != public || stored.View != nil || stored.Sequence != nil || stored.TempTableType != 0:
+	case t.State != public || t.View != nil || t.Sequence != nil || t.TempTableType != 0:
 		return nil, nil
-	case stored.PKIsHandle:
+	case t.PKIsHandle:
 		table.Handle = fairfeedv1.Table_INTEGER
-	case stored.IsCommonHandle:
+	case t.IsCommonHandle:
 		table.Handle = fairfeedv1.Table_COMMON
 	}
-	slices.SortStableFunc(stored.Columns, func(a, b storedColumn) int { return cmp.Compare(a.Offset, b.Offset) })
-	for i := range stored.Columns {
-		switch c, position := &stored.Columns[i], len(table.Columns)+len(table.VirtualColumns); {
+	slices.SortStableFunc(t.Columns, func(a, b storedColumn) int { return cmp.Compare(a.Offset, b.Offset) })
+	for i := range t.Columns {
+		switch c, position := &t.Columns[i], len(table.Columns)+len(table.VirtualColumns); {
 		case c.State != public || c.Hidden:
 		case c.GeneratedExpr != "" && !c.GeneratedStored:
 			table.VirtualColumns = append(table.VirtualColumns, c.proto(position))
@@ -62,8 +99,8 @@ func ParseTable(definition []byte) (*fairfeedv1.Table, error) {
 	if len(table.Columns)+len(table.VirtualColumns) == 0 {
 		return table, errors.New("it has no columns")
 	}
-	if table.Indexes, err = stored.indexes(); err == nil {
-		table.Partitioning, err = stored.Partition.proto(stored.ID)
+	if table.Indexes, err = t.indexes(); err == nil {
+		table.Partitioning, err = t.Partition.proto(t.ID)
 	}
 	return table, err
 }

@@ -1,11 +1,15 @@
 package placement
 
 import (
+	"fmt"
+
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
+	"github.com/fairfeed/fairfeed/lab/store/internal/rpc"
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
@@ -19,10 +23,27 @@ func (s *server) ingestLocked(shard topology.Shard, rows int) {
 	for i := range writes {
 		key := s.workload.IngestedKey(span.Lo+(span.Hi-span.Lo)*workload.Row(i)/workload.Row(rows), ts, i)
 		value, _ := s.workload.Ingested(key)
-		version := mvcc.Version{StartTS: ts, CommitTS: ts, Op: kvrpcpb.Op_Put, Value: value.AppendValue(nil)}
-		writes[i] = mvcc.Write{Kind: workload.OnePhase, Key: key, Lock: mvcc.Lock{Version: version}, Bypass: mvcc.Ingested}
+		writes[i] = ingested(key, value.AppendValue(nil), ts)
 	}
 	s.writeLocked(shard, writes)
+}
+
+func (s *server) ingest(request control.Ingestion) (rpc.None, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, key := range request.Keys {
+		if versions := s.data.Get(key).Versions; len(versions) > 0 && versions[len(versions)-1].CommitTS >= request.CommitTS {
+			return false, fmt.Errorf("key %q has a later version than the one to ingest", key)
+		}
+		shard, _ := s.shards.At(s.workload.Home(key))
+		s.writeLocked(shard, []mvcc.Write{ingested(key, request.Values[i], request.CommitTS)})
+	}
+	return false, nil
+}
+
+func ingested(key, value []byte, ts uint64) mvcc.Write {
+	version := mvcc.Version{StartTS: ts, CommitTS: ts, Op: kvrpcpb.Op_Put, Value: value}
+	return mvcc.Write{Kind: workload.OnePhase, Key: key, Lock: mvcc.Lock{Version: version}, Bypass: mvcc.Ingested}
 }
 
 // dropIngestedLocked destroys what ingests put in a shard, as dropping an imported table would.

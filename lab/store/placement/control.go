@@ -25,6 +25,7 @@ func (s *server) controlService() *grpc.ServiceDesc {
 			control.StartMethod.Serve(s.start),
 			control.ChangeMethod.Serve(s.change),
 			control.SplitTablesMethod.Serve(s.splitTables),
+			control.IngestMethod.Serve(s.ingest),
 			control.HandoverMethod.Serve(s.handover),
 			control.IsolateMethod.Serve(s.isolate),
 			control.AddMemberMethod.Serve(func(rpc.None) ([]string, error) { return s.endpoints.Succeed() }),

@@ -162,6 +162,8 @@ type Plan struct {
 	// Of ranges, the stream has only the rows of some tables. A leg of schemas says which.
 	Tables         bool `protobuf:"varint,50,opt,name=tables,proto3" json:"tables,omitempty"`
 	PreviousValues bool `protobuf:"varint,51,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	// Set if the stream has raw keys of TiDB's tables, to the part's share of those. A leg of schemas says which to clear and scan.
+	TableKeys *v1.PartKeys `protobuf:"bytes,52,opt,name=table_keys,json=tableKeys,proto3" json:"table_keys,omitempty"`
 	// Set if keys have changed parts with no scan, and this stream repeats changes that these may have stored.
 	FormerParts   []*FormerPart `protobuf:"bytes,40,rep,name=former_parts,json=formerParts,proto3" json:"former_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -336,6 +338,13 @@ func (x *Plan) GetPreviousValues() bool {
 		return x.PreviousValues
 	}
 	return false
+}
+
+func (x *Plan) GetTableKeys() *v1.PartKeys {
+	if x != nil {
+		return x.TableKeys
+	}
+	return nil
 }
 
 func (x *Plan) GetFormerParts() []*FormerPart {
@@ -550,7 +559,7 @@ type Leg struct {
 	Ahead      *Timeline `protobuf:"bytes,6,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// The stream has been live, so its changes go before any newcomer's work.
 	Established bool `protobuf:"varint,5,opt,name=established,proto3" json:"established,omitempty"`
-	// Set if the plan has tables.
+	// Set if the plan has tables or table_keys.
 	Selection     *Selection `protobuf:"bytes,7,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -634,7 +643,7 @@ type Selection struct {
 	FromTs uint64                 `protobuf:"varint,1,opt,name=from_ts,json=fromTs,proto3" json:"from_ts,omitempty"`
 	ToTs   uint64                 `protobuf:"varint,2,opt,name=to_ts,json=toTs,proto3" json:"to_ts,omitempty"`
 	// The leg carries their definitions as of from_ts, and then what each later commit does to them.
-	// Each is a change of its own key, whose value is a fairfeed.v1.TableChange.
+	// Each is a change of its own key, whose value is a SchemaStep.
 	Schemas       bool `protobuf:"varint,3,opt,name=schemas,proto3" json:"schemas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -691,6 +700,156 @@ func (x *Selection) GetSchemas() bool {
 	return false
 }
 
+// One thing that a DDL or an import does to a stream.
+type SchemaStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*SchemaStep_Table
+	//	*SchemaStep_Shown
+	//	*SchemaStep_Hidden
+	//	*SchemaStep_Scanned
+	//	*SchemaStep_LastId
+	//	*SchemaStep_Awaited
+	Step          isSchemaStep_Step `protobuf_oneof:"step"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchemaStep) Reset() {
+	*x = SchemaStep{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemaStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemaStep) ProtoMessage() {}
+
+func (x *SchemaStep) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemaStep.ProtoReflect.Descriptor instead.
+func (*SchemaStep) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SchemaStep) GetStep() isSchemaStep_Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *SchemaStep) GetTable() *v1.TableChange {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_Table); ok {
+			return x.Table
+		}
+	}
+	return nil
+}
+
+func (x *SchemaStep) GetShown() []byte {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_Shown); ok {
+			return x.Shown
+		}
+	}
+	return nil
+}
+
+func (x *SchemaStep) GetHidden() []byte {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_Hidden); ok {
+			return x.Hidden
+		}
+	}
+	return nil
+}
+
+func (x *SchemaStep) GetScanned() []byte {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_Scanned); ok {
+			return x.Scanned
+		}
+	}
+	return nil
+}
+
+func (x *SchemaStep) GetLastId() int64 {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_LastId); ok {
+			return x.LastId
+		}
+	}
+	return 0
+}
+
+func (x *SchemaStep) GetAwaited() string {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_Awaited); ok {
+			return x.Awaited
+		}
+	}
+	return ""
+}
+
+type isSchemaStep_Step interface {
+	isSchemaStep_Step()
+}
+
+type SchemaStep_Table struct {
+	Table *v1.TableChange `protobuf:"bytes,1,opt,name=table,proto3,oneof"`
+}
+
+type SchemaStep_Shown struct {
+	// For raw keys: a prefix of rows or of an index that SQL begins to see, no longer sees, or that must be scanned again.
+	Shown []byte `protobuf:"bytes,2,opt,name=shown,proto3,oneof"`
+}
+
+type SchemaStep_Hidden struct {
+	Hidden []byte `protobuf:"bytes,3,opt,name=hidden,proto3,oneof"`
+}
+
+type SchemaStep_Scanned struct {
+	Scanned []byte `protobuf:"bytes,4,opt,name=scanned,proto3,oneof"`
+}
+
+type SchemaStep_LastId struct {
+	// For raw keys: TiDB has given out the ids up to this, so their prefixes are hidden unless shown.
+	LastId int64 `protobuf:"varint,5,opt,name=last_id,json=lastId,proto3,oneof"`
+}
+
+type SchemaStep_Awaited struct {
+	// From now on watermarks wait for this import, or for none if it is empty.
+	Awaited string `protobuf:"bytes,6,opt,name=awaited,proto3,oneof"`
+}
+
+func (*SchemaStep_Table) isSchemaStep_Step() {}
+
+func (*SchemaStep_Shown) isSchemaStep_Step() {}
+
+func (*SchemaStep_Hidden) isSchemaStep_Step() {}
+
+func (*SchemaStep_Scanned) isSchemaStep_Step() {}
+
+func (*SchemaStep_LastId) isSchemaStep_Step() {}
+
+func (*SchemaStep_Awaited) isSchemaStep_Step() {}
+
 // Every change in range at or below ts is delivered.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -702,7 +861,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +873,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +886,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetRange() *v1.KeyRange {
@@ -760,7 +919,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +931,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +944,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetLeg() *Leg {
@@ -858,7 +1017,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1029,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1042,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResponse) GetChanges() []byte {
@@ -1006,7 +1165,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1177,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1190,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProbeResponse) GetLayoutVersion() uint64 {
@@ -1105,7 +1264,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
 	"\bdivision\x18\a \x01(\x04R\bdivision\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xff\x06\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xb5\a\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -1127,7 +1286,9 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\treplan_ts\x18\x12 \x01(\x04R\breplanTs\x122\n" +
 	"\x05ahead\x18\x18 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12\x16\n" +
 	"\x06tables\x182 \x01(\bR\x06tables\x12'\n" +
-	"\x0fprevious_values\x183 \x01(\bR\x0epreviousValues\x12A\n" +
+	"\x0fprevious_values\x183 \x01(\bR\x0epreviousValues\x124\n" +
+	"\n" +
+	"table_keys\x184 \x01(\v2\x15.fairfeed.v1.PartKeysR\ttableKeys\x12A\n" +
 	"\fformer_parts\x18( \x03(\v2\x1e.fairfeed.puller.v1.FormerPartR\vformerPartsB\x12\n" +
 	"\x10_current_sessionJ\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0f\"S\n" +
 	"\n" +
@@ -1152,7 +1313,16 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
-	"\aschemas\x18\x03 \x01(\bR\aschemas\"G\n" +
+	"\aschemas\x18\x03 \x01(\bR\aschemas\"\xcb\x01\n" +
+	"\n" +
+	"SchemaStep\x120\n" +
+	"\x05table\x18\x01 \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\x05table\x12\x16\n" +
+	"\x05shown\x18\x02 \x01(\fH\x00R\x05shown\x12\x18\n" +
+	"\x06hidden\x18\x03 \x01(\fH\x00R\x06hidden\x12\x1a\n" +
+	"\ascanned\x18\x04 \x01(\fH\x00R\ascanned\x12\x19\n" +
+	"\alast_id\x18\x05 \x01(\x03H\x00R\x06lastId\x12\x1a\n" +
+	"\aawaited\x18\x06 \x01(\tH\x00R\aawaitedB\x06\n" +
+	"\x04step\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xdd\x01\n" +
@@ -1211,7 +1381,7 @@ func file_fairfeed_puller_v1_puller_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_puller_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Reader)(nil),               // 0: fairfeed.puller.v1.Reader
 	(*Plan)(nil),                 // 1: fairfeed.puller.v1.Plan
@@ -1221,49 +1391,53 @@ var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Timeline)(nil),             // 5: fairfeed.puller.v1.Timeline
 	(*Leg)(nil),                  // 6: fairfeed.puller.v1.Leg
 	(*Selection)(nil),            // 7: fairfeed.puller.v1.Selection
-	(*Progress)(nil),             // 8: fairfeed.puller.v1.Progress
-	(*ReadRequest)(nil),          // 9: fairfeed.puller.v1.ReadRequest
-	(*ReadResponse)(nil),         // 10: fairfeed.puller.v1.ReadResponse
-	(*ProbeResponse)(nil),        // 11: fairfeed.puller.v1.ProbeResponse
-	(*v1.KeyRange)(nil),          // 12: fairfeed.v1.KeyRange
-	(*v1.SubscribeResponse)(nil), // 13: fairfeed.v1.SubscribeResponse
-	(*v1.PartKeys)(nil),          // 14: fairfeed.v1.PartKeys
-	(*v1.Slice)(nil),             // 15: fairfeed.v1.Slice
-	(*v1.SubscribeRequest)(nil),  // 16: fairfeed.v1.SubscribeRequest
+	(*SchemaStep)(nil),           // 8: fairfeed.puller.v1.SchemaStep
+	(*Progress)(nil),             // 9: fairfeed.puller.v1.Progress
+	(*ReadRequest)(nil),          // 10: fairfeed.puller.v1.ReadRequest
+	(*ReadResponse)(nil),         // 11: fairfeed.puller.v1.ReadResponse
+	(*ProbeResponse)(nil),        // 12: fairfeed.puller.v1.ProbeResponse
+	(*v1.KeyRange)(nil),          // 13: fairfeed.v1.KeyRange
+	(*v1.SubscribeResponse)(nil), // 14: fairfeed.v1.SubscribeResponse
+	(*v1.PartKeys)(nil),          // 15: fairfeed.v1.PartKeys
+	(*v1.Slice)(nil),             // 16: fairfeed.v1.Slice
+	(*v1.TableChange)(nil),       // 17: fairfeed.v1.TableChange
+	(*v1.SubscribeRequest)(nil),  // 18: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
-	12, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
-	12, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
+	13, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
+	13, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
 	4,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
-	13, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
+	14, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
 	5,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
-	2,  // 6: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
-	14, // 7: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
-	15, // 8: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
-	0,  // 9: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	12, // 10: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
-	5,  // 11: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
-	7,  // 12: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
-	12, // 13: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 14: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	12, // 15: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	8,  // 16: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 17: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	12, // 18: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	16, // 19: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 20: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	9,  // 21: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 22: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 23: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 24: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	10, // 25: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	11, // 26: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	23, // [23:27] is the sub-list for method output_type
-	19, // [19:23] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 6: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
+	2,  // 7: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
+	15, // 8: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
+	16, // 9: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	0,  // 10: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
+	13, // 11: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	5,  // 12: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
+	7,  // 13: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
+	17, // 14: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
+	13, // 15: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 16: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	13, // 17: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 18: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 19: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	13, // 20: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	18, // 21: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 22: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	10, // 23: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 24: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 25: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 26: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	11, // 27: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	12, // 28: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1272,13 +1446,21 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 		return
 	}
 	file_fairfeed_puller_v1_puller_proto_msgTypes[1].OneofWrappers = []any{}
+	file_fairfeed_puller_v1_puller_proto_msgTypes[8].OneofWrappers = []any{
+		(*SchemaStep_Table)(nil),
+		(*SchemaStep_Shown)(nil),
+		(*SchemaStep_Hidden)(nil),
+		(*SchemaStep_Scanned)(nil),
+		(*SchemaStep_LastId)(nil),
+		(*SchemaStep_Awaited)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_puller_proto_rawDesc), len(file_fairfeed_puller_v1_puller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

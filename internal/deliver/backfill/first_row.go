@@ -1,0 +1,66 @@
+package backfill
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+var (
+	seekBackoff = wait.Backoff{First: 20 * time.Millisecond, Max: time.Second}
+	errNotYet   = errors.New("the keys have no leader, or are locked")
+)
+
+// FirstRow returns the first in span as of ts, or no key. It reads one row where a job would read pages of many shards.
+// It tries until ctx ends, and does not check the GC safepoint.
+func (p *Pool) FirstRow(ctx context.Context, span keys.Range, ts uint64, keyOnly bool) (key, value []byte, _ error) {
+	request := tikv.PageRequest{Span: span, TS: ts, MaxRows: 1, MaxBytes: minPageBytes, KeyOnly: keyOnly, Bypass: tikv.Bypass{TS: ts}}
+	for failures := 0; key == nil && !request.Span.Empty(); {
+		var err error
+		if key, value, err = p.seek(ctx, &request); err != nil {
+			if failures++; !seekBackoff.Sleep(ctx, failures) {
+				return nil, nil, errors.Join(ctx.Err(), err)
+			}
+		}
+	}
+	return key, value, nil
+}
+
+// seek asks one shard. If that has no row, it moves request on.
+func (p *Pool) seek(ctx context.Context, request *tikv.PageRequest) (key, value []byte, _ error) {
+	routes, _, err := p.Store.Lookup(ctx, keys.Set{request.Span}, 1)
+	if err != nil || len(routes) == 0 || routes[0].Node == 0 || !routes[0].Range.Contains(request.Span.Start) {
+		return nil, nil, errors.Join(errNotYet, err)
+	}
+	ticket, err := p.Slots.Acquire(ctx, slots.Task{Node: routes[0].Node, Class: queue.History})
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	one := *request
+	one.Route, one.Span = routes[0], request.Span.Intersect(routes[0].Range)
+	page, err := p.Store.ReadPage(ctx, one)
+	defer page.Recycle()
+	switch ticket.Release(); {
+	case err != nil:
+		return nil, nil, err
+	case len(page.Rows) > 0:
+		return bytes.Clone(page.Rows[0].Key), bytes.Clone(page.Rows[0].Value), nil
+	}
+	var blocked bool
+	if request.Span.Start = page.End; len(page.Locks) > 0 {
+		request.Bypass, blocked, err = p.Store.ResolveForRead(ctx, request.TS, page.Locks, request.Bypass)
+	}
+	if blocked {
+		err = errNotYet
+	}
+	return nil, nil, err
+}

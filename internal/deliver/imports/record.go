@@ -1,0 +1,135 @@
+package imports
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tikv/client-go/v2/util/codec"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// Lightning, BR and IMPORT INTO each keep a key here while they run. It names no table.
+const (
+	taskPrefix    = "/tidb/brie/import/"
+	restorePrefix = taskPrefix + "restore/"
+	jobPrefix     = taskPrefix + "import-into/"
+)
+
+// Record is one life of a task's key or of a region label. It is stored as JSON, and never changes in memory.
+type Record struct {
+	// Source is that key, and Revision the one that created it.
+	Source   string `json:"source"`
+	Revision int64  `json:"revision"`
+	// From is a timestamp from before it appeared, or from when it was found if Found is set.
+	From  uint64 `json:"from,string"`
+	Found bool   `json:"found,omitempty"`
+	// Ranges is a label's, each as a start and an end.
+	Ranges [][2][]byte `json:"ranges,omitempty"`
+
+	// For a task's key, LastID is the last id that TiDB had given out at From. If Surveyed, Occupied has the ids that had rows then.
+	// Once it has ended, Filled has the others that have rows by now.
+	LastID   int64 `json:"last_id,omitempty"`
+	Surveyed bool  `json:"surveyed,omitempty"`
+	Occupied idSet `json:"occupied,omitempty"`
+	Filled   idSet `json:"filled,omitempty"`
+
+	// Until is when its keys are scanned. It is chosen only after Ended has been stored.
+	Ended bool   `json:"ended,omitempty"`
+	Until uint64 `json:"until,string,omitempty"`
+}
+
+// Name is unique.
+func (r *Record) Name() string { return fmt.Sprint(r.Revision, r.Source) }
+
+// IsTask reports whether it names no table.
+func (r *Record) IsTask() bool { return strings.HasPrefix(r.Source, taskPrefix) }
+
+// MayDefine reports whether it may have ingested definitions too, as a restore to a point in time does.
+func (r *Record) MayDefine() bool {
+	return strings.HasPrefix(r.Source, restorePrefix) || r.Source == gapSource
+}
+
+// needsSurvey is false for IMPORT INTO, whose job names its table.
+func (r *Record) needsSurvey() bool { return r.IsTask() && !strings.HasPrefix(r.Source, jobPrefix) }
+
+// Import returns what waits for it, or nil. BR fills the tables that it creates. Lightning may
+// fill any empty one, but nearly every subscription has such a table, so only its labels hold any.
+func (r *Record) Import() *schema.Import {
+	switch {
+	case !r.IsTask():
+		var ranges []keys.Range
+		for _, bounds := range r.Ranges {
+			ranges = append(ranges, keys.NewRange(bounds[0], bounds[1]))
+		}
+		return &schema.Import{What: "an import that has labelled the table's shards", Keys: keys.NewSet(ranges...)}
+	case strings.HasPrefix(r.Source, restorePrefix) && r.LastID > 0:
+		return &schema.Import{What: "a restore that may have created the table", FirstID: r.LastID + 1, LastID: schema.MaxGivenID}
+	}
+	return nil
+}
+
+// FilledKeys returns what it may have written unannounced.
+func (r *Record) FilledKeys() schema.Filled {
+	var ranges []keys.Range
+	for _, id := range r.Filled.ids() {
+		ranges = append(ranges, schema.IDKeys(id, id))
+	}
+	return schema.Filled{Keys: keys.NewSet(ranges...), Since: r.From}
+}
+
+// idSet has the differences between ascending ids, which are short.
+type idSet []int64
+
+func newIDSet(ids []int64) idSet {
+	set := slices.Clone(ids)
+	for i := 1; i < len(ids); i++ {
+		set[i] -= ids[i-1]
+	}
+	return set
+}
+
+func (s idSet) ids() []int64 {
+	ids := slices.Clone(s)
+	for i := 1; i < len(ids); i++ {
+		ids[i] += ids[i-1]
+	}
+	return ids
+}
+
+// labelledRanges returns the tables' keys for which a rule of PD's stops scheduling for a while, as an import has it do.
+// A rule with no TTL is an operator's.
+func labelledRanges(text []byte) (ranges [][2][]byte) {
+	type label struct{ Key, Value, TTL string }
+	var rule struct {
+		Labels []label
+		Data   []struct {
+			Start string `json:"start_key"`
+			End   string `json:"end_key"`
+		}
+	}
+	pauses := func(l label) bool { return l.Key == "schedule" && l.Value == "deny" && l.TTL != "" }
+	if json.Unmarshal(text, &rule) != nil || !slices.ContainsFunc(rule.Labels, pauses) {
+		return nil
+	}
+	for _, bounds := range rule.Data {
+		start, ok := decodeBound(bounds.Start)
+		end, okToo := decodeBound(bounds.End)
+		if r := keys.NewRange(start, end).Intersect(schema.TableKeys); ok && okToo && !r.Empty() {
+			ranges = append(ranges, [2][]byte{[]byte(r.Start), []byte(r.End)})
+		}
+	}
+	return ranges
+}
+
+func decodeBound(text string) (key []byte, ok bool) {
+	key, err := hex.DecodeString(text)
+	if err == nil && len(key) > 0 {
+		_, key, err = codec.DecodeBytes(key, nil)
+	}
+	return key, err == nil
+}

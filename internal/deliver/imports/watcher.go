@@ -1,0 +1,97 @@
+// Package imports learns from PD's etcd of the imports and restores that no transaction announces.
+//
+// Those signs have no timestamps, and vanish. So the pullers keep a record of each beside it, which any of them may write.
+// A record's end is set a few seconds ahead, so a puller that has read the records lately knows every end up to the present.
+// All streams therefore scan the same keys at the same timestamp, on whichever puller and however late they are read.
+package imports
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+const (
+	roundInterval = 500 * time.Millisecond
+	// notice is how far ahead an end is set, and so how long tables' watermarks go on without PD's etcd.
+	notice = 5 * time.Second
+)
+
+// Placement is the part of tikv.Store that a Watcher uses.
+type Placement interface {
+	ClusterID() uint64
+	Now(ctx context.Context) (uint64, error)
+	Safepoint(ctx context.Context) (uint64, error)
+}
+
+// Config connects a Watcher to the store.
+type Config struct {
+	// Etcd is PD's.
+	Etcd      *clientv3.Client
+	Placement Placement
+	// FirstRow is backfill.Pool.FirstRow.
+	FirstRow func(ctx context.Context, span keys.Range, ts uint64, keyOnly bool) (key, value []byte, _ error)
+	Logger   *slog.Logger
+}
+
+func (c *Config) labelPrefix() string {
+	return fmt.Sprintf("/pd/%d/region_label/", c.Placement.ClusterID())
+}
+
+// Watcher is safe for concurrent use.
+type Watcher struct {
+	config Config
+	view   atomic.Pointer[view]
+}
+
+// view has every record that ends at or below knownTo, and most that have begun.
+type view struct {
+	records  []*Record
+	knownTo  uint64
+	replaced chan struct{}
+}
+
+// New returns a watcher that knows nothing until it runs.
+func New(config Config) *Watcher {
+	w := &Watcher{config: config}
+	w.view.Store(&view{replaced: make(chan struct{})})
+	return w
+}
+
+// Run keeps the records until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	for more := true; more; more = wait.Sleep(ctx, roundInterval) {
+		if err := runSession(ctx, w); ctx.Err() == nil {
+			w.config.Logger.Warn("cannot follow the imports in PD's etcd", "error", err)
+		}
+	}
+}
+
+func (w *Watcher) publish(records []*Record, knownTo uint64) {
+	close(w.view.Swap(&view{records, knownTo, make(chan struct{})}).replaced)
+}
+
+// Latest returns the records as they were last read.
+func (w *Watcher) Latest() []*Record { return w.view.Load().records }
+
+// Await returns the records once no other can end at or below ts.
+func (w *Watcher) Await(ctx context.Context, ts uint64) ([]*Record, error) {
+	for {
+		v := w.view.Load()
+		if v.knownTo >= ts {
+			return v.records, nil
+		}
+		select {
+		case <-v.replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

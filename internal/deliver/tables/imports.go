@@ -1,0 +1,123 @@
+package tables
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// update returns what is to be applied at ts.
+func (f *follower) update(ts uint64) *schema.Update {
+	if f.updates[ts] == nil {
+		f.updates[ts] = &schema.Update{TS: ts, Imports: make(map[string]*schema.Import)}
+	}
+	return f.updates[ts]
+}
+
+func (f *follower) writeJob(u *schema.Update, key, value []byte) {
+	if err := f.jobs.write(u.Imports, key, value); err != nil {
+		f.service.config.Logger.Error("cannot read a job of IMPORT INTO, so only its table's mode and labels tell of it", "error", err)
+	}
+}
+
+// scheduleRecorded adds to the updates up to ts the imports that only PD's etcd tells of.
+func (f *follower) scheduleRecorded(ctx context.Context, ts uint64) error {
+	first := f.recordedTo + 1
+	if ts < first {
+		return nil
+	}
+	if f.recordedTo = ts; !f.service.hasTiDB() {
+		return nil
+	}
+	records, err := f.service.config.Imports.Await(ctx, ts)
+	if err != nil {
+		return err
+	}
+	lost := maps.Clone(f.recorded)
+	for _, r := range records {
+		if r.From > ts && !f.recorded[r.Name()] || r.Until != 0 && r.Until < first {
+			continue
+		}
+		name := r.Name()
+		if delete(lost, name); !f.recorded[name] && r.Import() != nil {
+			f.recorded[name], f.update(max(r.From, first)).Imports[name] = true, r.Import()
+		}
+		if r.Until == 0 || r.Until > ts {
+			continue
+		}
+		delete(f.recorded, name)
+		u := f.update(r.Until)
+		if u.Imports[name], u.Whole = nil, u.Whole || r.MayDefine(); len(r.Filled) > 0 {
+			u.Filled = append(u.Filled, r.FilledKeys())
+		}
+	}
+	for name := range lost { // etcd has been restored.
+		delete(f.recorded, name)
+		f.update(first).Imports[name] = nil
+	}
+	return nil
+}
+
+// readWhole puts every definition among the changes at ts.
+func (f *follower) readWhole(ctx context.Context, ts uint64) error {
+	return f.scan(ctx, keys.Set{schema.Keys}, ts, func(key, value []byte) {
+		if f.defines(key) {
+			f.keep(change.Change{Key: key, Value: value, CommitTS: ts})
+		}
+	})
+}
+
+// importing has the tables that imports are filling, by id.
+type importing map[int64]*schema.Definition
+
+func (m importing) apply(commit schema.Commit) {
+	for _, change := range commit.Changes {
+		if change.Before != nil {
+			delete(m, change.Before.Id)
+		}
+	}
+	for _, change := range commit.Changes {
+		if change.After.Importing() {
+			m[change.After.Id] = change.After
+		}
+	}
+}
+
+// awaited says what a's watermarks wait for, if anything.
+func (m importing) awaited(a audience) string {
+	for _, id := range slices.Sorted(maps.Keys(m)) {
+		switch d, what := m[id], m[id].Awaits(a.keys, a.raw); {
+		case what == "" || !a.wanted.Has(d):
+		case a.raw: // Its consumer is told no names.
+			return fmt.Sprintf("the rows of table %d, from %s", id, what)
+		default:
+			return fmt.Sprintf("the rows of %q.%q, from %s", d.Database, d.Name, what)
+		}
+	}
+	return ""
+}
+
+// Imports says what sub's watermark now waits for, if anything, and lists the keys of the running imports that name no table.
+func (s *Service) Imports(sub *catalog.Subscription) (awaited string, tasks []string) {
+	if !s.hasTiDB() || !sub.Ranges.Overlaps(schema.TableKeys) {
+		return "", nil
+	}
+	for _, r := range s.config.Imports.Latest() {
+		if r.IsTask() && !r.Ended {
+			tasks = append(tasks, r.Source)
+		}
+	}
+	slices.Sort(tasks)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.furthestLocked(); f != nil && len(f.importing) > 0 {
+		awaited = f.importing.awaited(f.audience(sub, sub.Ranges))
+	}
+	return awaited, tasks
+}

@@ -1,0 +1,147 @@
+package tables
+
+import (
+	"context"
+	"encoding/binary"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+const messageBytes = 256 << 10
+
+// audience is which tables concern a stream.
+type audience struct {
+	wanted schema.Wanted
+	keys   keys.Set
+	// raw says that it follows keys, and not names.
+	raw bool
+}
+
+func (f *follower) audience(sub *catalog.Subscription, set keys.Set) audience {
+	if len(sub.Tables) == 0 {
+		return audience{schema.All, set, true}
+	}
+	return audience{f.selection(sub.Tables).wanted, set, false}
+}
+
+// SendSchemas implements leg.Selector.
+func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error {
+	w := &stepWriter{send: send}
+	for sent, first := leg.ProgressTs, leg.Selection.FromTs; w.err == nil; {
+		var list schema.Commit
+		var commits []schema.Commit
+		var resolved uint64
+		var highestID int64
+		from := max(sent, first)
+		err := s.when(ctx, from, max(sent+1, first), func(f *follower) {
+			w.audience, commits, resolved = f.audience(sub, sub.Parts[leg.Reader.Part].Ranges), f.history.After(from), f.history.To
+			if w.importing == nil {
+				list, highestID = f.history.List(from, w.wanted), f.highestID
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if w.importing == nil {
+			w.importing = make(importing)
+			w.importing.apply(list)
+			// An earlier leg may have heard of an import sooner or later than this one.
+			w.ts, w.awaited = sent+1, w.importing.awaited(w.audience)
+			w.add('A', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Awaited{Awaited: w.awaited}})
+		}
+		if sent < first {
+			if w.addCommit(list); w.raw {
+				w.add('L', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_LastId{LastId: highestID}})
+			}
+		}
+		for _, commit := range commits {
+			w.addCommit(commit)
+		}
+		w.flush(resolved)
+		sent = resolved
+	}
+	return w.err
+}
+
+// stepWriter makes the messages of a leg of schemas. It does nothing after its first error.
+type stepWriter struct {
+	audience
+	send      func(*pullerv1.ReadResponse) error
+	importing importing
+	awaited   string
+	ts        uint64
+	encoded   []byte
+	err       error
+}
+
+func (w *stepWriter) addCommit(commit schema.Commit) {
+	add := w.addTables
+	if w.ts = commit.TS; w.raw {
+		add = w.addPrefixes
+	}
+	if err := add(commit); err != nil && w.err == nil {
+		w.err = status.Error(codes.FailedPrecondition, err.Error())
+	}
+	w.importing.apply(commit)
+	if awaited := w.importing.awaited(w.audience); awaited != w.awaited {
+		w.awaited = awaited
+		w.add('a', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Awaited{Awaited: awaited}})
+	}
+}
+
+func (w *stepWriter) addTables(commit schema.Commit) error {
+	effects, err := commit.Effect(w.wanted)
+	for i := 0; i < len(effects) && err == nil; i++ {
+		kind, table := byte('t'), effects[i].After
+		if table == nil {
+			kind, table = 'x', effects[i].Before
+		}
+		w.add(kind, binary.BigEndian.AppendUint64(nil, uint64(table.Id)), &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Table{Table: effects[i]}})
+	}
+	return err
+}
+
+func (w *stepWriter) addPrefixes(commit schema.Commit) error {
+	effect, err := commit.KeyEffect(w.keys)
+	for _, prefix := range effect.Shown {
+		w.add('+', []byte(prefix), &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Shown{Shown: []byte(prefix)}})
+	}
+	for _, prefix := range effect.Hidden {
+		w.add('-', []byte(prefix), &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Hidden{Hidden: []byte(prefix)}})
+	}
+	for _, prefix := range effect.Scanned {
+		w.add('s', []byte(prefix), &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Scanned{Scanned: []byte(prefix)}})
+	}
+	if effect.LastID != 0 {
+		w.add('l', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_LastId{LastId: effect.LastID}})
+	}
+	return err
+}
+
+// add gives a step a key that is the same on every puller, so that it counts once if a leg moves in mid-commit.
+func (w *stepWriter) add(kind byte, subject []byte, step *pullerv1.SchemaStep) {
+	if w.err != nil {
+		return
+	}
+	c := change.Change{CommitTS: w.ts, Op: fairfeedv1.Change_PUT}
+	c.Key = append(append(binary.BigEndian.AppendUint64([]byte(schema.Keys.Start), w.ts), kind), subject...)
+	c.Value, w.err = proto.Marshal(step)
+	if w.encoded = change.Append(w.encoded, &c); len(w.encoded) >= messageBytes {
+		w.flush(w.ts - 1)
+	}
+}
+
+func (w *stepWriter) flush(resolved uint64) {
+	if w.err == nil {
+		w.encoded, w.err = nil, w.send(&pullerv1.ReadResponse{Changes: w.encoded, ResolvedTs: resolved})
+	}
+}

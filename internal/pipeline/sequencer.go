@@ -1,0 +1,187 @@
+package pipeline
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// sequencer finds each schema change its place among a merge's changes, for tables and for their raw keys alike.
+//
+// A position at some timestamp has the tables as of then. A schema change is due when the position is just below it. Until
+// then no change of a table from its timestamp on is passed on, and nor is any that may yet turn out to follow one.
+// While an import fills some of the stream's keys, rows and positions go on, and only the watermark is withheld.
+type sequencer struct {
+	out     Output
+	schemas *schemaReader
+	held    heldRows
+	// part is where this part of the subscription may have keys.
+	part keys.Set
+	// filter drops the changes that are not the stream's as of schemaTS. begin takes what the stream starts with.
+	filter func(encoded []byte) []byte
+	begin  func(*schemaChange) error
+
+	// schemaTS is that of the last schema change to be passed on, or else the stream's start.
+	schemaTS uint64
+	// pending is the later schema changes, up to resolved.
+	pending    []*schemaChange
+	resolved   uint64
+	waitingFor string
+	// limit is how far changes are passed on.
+	limit uint64
+	// started says that the merge has had a course, and uncovered that something has been passed on since the last checkpoint.
+	started, uncovered bool
+
+	// imports ascend. The first is in force at the last checkpoint.
+	imports   []awaitedImport
+	explained time.Time
+}
+
+func newSequencer(config merge.Config) *sequencer {
+	ts := config.Plan.ResumeTs
+	return &sequencer{
+		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(), held: heldRows{memory: config.Memory},
+		part: keys.SetFromProto(config.Plan.Ranges), schemaTS: ts, limit: ts, imports: make([]awaitedImport, 1),
+	}
+}
+
+// merge is merge.Run, under a guide that is built on s.
+func (s *sequencer) merge(ctx context.Context, config merge.Config, guide merge.Guide) error {
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.held.drop()
+	rows := config
+	rows.Guide, rows.Ranges = guide, nil
+	rows.Changes = func(encoded []byte) error { return s.passChanges(s.held.sift(encoded, s.limit)) }
+	rows.Event = func(event *fairfeedv1.SubscribeResponse) error { return s.takeEvent(ctx, event) }
+	reading.Go(func() { s.schemas.run(ctx, config) })
+	return merge.Run(ctx, rows)
+}
+
+func (s *sequencer) News() <-chan struct{}                { return s.schemas.news }
+func (s *sequencer) Await(ctx context.Context, ts uint64) { s.held.await(ctx, ts) }
+
+// plot begins a guide's Next. It returns the schema change that is due, if any.
+func (s *sequencer) plot(ts uint64, inExactSnapshot bool) (_ merge.Course, due *schemaChange, _ error) {
+	if err := s.takeNews(); err != nil || !s.started {
+		s.started = true
+		return merge.Course{Restart: true}, nil, err
+	}
+	atLimit := ts == s.limit && !inExactSnapshot
+	if atLimit && len(s.pending) > 0 && s.pending[0].ts == ts+1 {
+		if due = s.pending[0]; s.uncovered { // A batch would take those rows to follow it.
+			return merge.Course{Checkpoint: true}, nil, nil
+		}
+	}
+	return merge.Course{Restart: atLimit && s.held.overflowed}, due, nil
+}
+
+// pop takes the next schema change as passed on.
+func (s *sequencer) pop() *schemaChange {
+	next := s.pending[0]
+	s.pending[0], s.pending, s.schemaTS = nil, s.pending[1:], next.ts
+	return next
+}
+
+// follow ends a guide's Next. It passes on the changes that need wait no longer.
+func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
+	if course.Restart {
+		s.held.drop()
+	}
+	limit := s.resolved
+	if len(s.pending) > 0 {
+		limit = s.pending[0].ts - 1
+	}
+	if limit > s.limit && !s.held.overflowed {
+		s.limit = limit
+		err = s.held.release(limit, s.passChanges)
+	}
+	s.held.regulate(s.limit)
+	course.Limit, course.WaitingFor = s.limit, s.waitingFor
+	return course, err
+}
+
+func (s *sequencer) takeNews() error {
+	news := s.schemas.take()
+	s.pending, s.imports, s.resolved = append(s.pending, news.changes...), append(s.imports, news.imports...), news.resolved
+	if s.waitingFor = "TiDB's definitions of its tables"; news.waitingFor != "" {
+		s.waitingFor += ", which wait for " + news.waitingFor
+	}
+	return news.err
+}
+
+func (s *sequencer) passChanges(encoded []byte) error {
+	if encoded = s.filter(encoded); len(encoded) == 0 {
+		return nil
+	}
+	s.uncovered = true
+	return s.out.Changes(encoded)
+}
+
+func (s *sequencer) takeEvent(ctx context.Context, event *fairfeedv1.SubscribeResponse) error {
+	switch e := event.Event.(type) {
+	case *fairfeedv1.SubscribeResponse_Opened:
+		if err := s.out.Event(event); err != nil {
+			return err
+		}
+		return s.awaitFirst(ctx)
+	case *fairfeedv1.SubscribeResponse_Checkpoint:
+		return s.passCheckpoint(event)
+	case *fairfeedv1.SubscribeResponse_Rewind:
+		s.held.rewind(keys.SetFromProto(e.Rewind.Ranges), e.Rewind.Ts)
+	case *fairfeedv1.SubscribeResponse_Clear, *fairfeedv1.SubscribeResponse_ClearOwn:
+		s.uncovered = true
+	}
+	return s.out.Event(event)
+}
+
+func (s *sequencer) passCheckpoint(event *fairfeedv1.SubscribeResponse) error {
+	checkpoint := event.GetCheckpoint()
+	if checkpoint.ResumeTs < s.schemaTS { // A consumer that resumed there would apply the last schema change twice.
+		return nil
+	}
+	for s.uncovered = false; len(s.imports) > 1 && s.imports[1].ts <= checkpoint.ResumeTs; {
+		s.imports = s.imports[1:]
+	}
+	awaited := s.imports[0].what
+	if awaited != "" {
+		checkpoint.Watermark = 0
+	}
+	if err := s.out.Event(event); err != nil || awaited == "" || time.Since(s.explained) < merge.HeartbeatAfter {
+		return err
+	}
+	s.explained = time.Now()
+	return s.heartbeat(awaited)
+}
+
+func (s *sequencer) heartbeat(waitingFor string) error {
+	return s.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: &fairfeedv1.Heartbeat{WaitingFor: waitingFor}}})
+}
+
+// awaitFirst waits for what the stream begins with.
+func (s *sequencer) awaitFirst(ctx context.Context) (err error) {
+	heartbeats := time.Tick(merge.HeartbeatAfter)
+	for s.resolved < s.schemaTS {
+		select {
+		case <-s.schemas.news:
+			err = s.takeNews()
+		case <-heartbeats:
+			err = s.heartbeat(s.waitingFor)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(s.pending) > 0 && s.pending[0].ts == s.schemaTS {
+		return s.begin(s.pop())
+	}
+	return s.begin(new(schemaChange))
+}
