@@ -49,7 +49,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
-- [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -388,6 +387,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
+- [A table's constraints made its sink retry for ever](constraints-retry-for-ever.md)
+- [A rescan emptied a table that people were reading](rescan-empties-live-table.md)
+- [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 - [`rows.sql` gave part of the rows, with no error](files-read-as-whole.md)
 - [A place whose name had expired refused the remedy in its status](expired-place-refuses-its-remedy.md)
 - [An upgraded table that lacks rows can read as whole](upgraded-table-without-snapshot-reads-whole.md)

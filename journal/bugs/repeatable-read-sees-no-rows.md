@@ -6,7 +6,7 @@
 
 **Cause** A rewritten table looks empty to an earlier snapshot, which still sees the progress. The manual's transaction took its snapshot and then waited for the table's lock.
 
-**Open.** The manual's statement is now right at every isolation level: it also compares the table's file with the one that its snapshot knows. Its transaction takes the lock first. A reader in `REPEATABLE READ` or `SERIALIZABLE` who does neither still gets the wrong answer.
+**First fix.** The manual's statement also compared the table's file with the one that its snapshot knew, and its transaction took the lock first. A reader in `REPEATABLE READ` or `SERIALIZABLE` who did neither still got the wrong answer.
 
 The sink never rewrites or truncates the table, and takes no part in that read. To help such a reader it must either prevent the user's rewrite, or have code run when the progress is read:
 
@@ -19,6 +19,7 @@ The sink never rewrites or truncates the table, and takes no part in that read. 
 | A view that compares them, in the progress table's place | Breaks the manual's `pg_dump -t` and `DROP TABLE`, and the readers' grants |
 | Extended statistics on the table, whose expression calls a function that compares the files. It is falsely declared `IMMUTABLE`, so the planner runs it | Tried on PostgreSQL 14, 15 and 18. The reader's query then fails with a serialization error. But `COPY` is not planned, and still returns no rows. A table that the sink's user does not own cannot have it. Readers that were right fail after `VACUUM FULL`, `DROP TABLE` fails once a table was made `LIKE` it, and reads by key were 7 to 36% slower, in one short run each |
 
-No way is right for every reader, and each breaks a step that the released manual gives, or a program that works today.
+**Fix.** The view, since it alone is right for every reader. It also locks the table, for one who reads the rows in a later statement. The migration copies the readers' grants.
+The price is two changed steps in the manual, and that an earlier release cannot write to a table once it is migrated.
 
-**Test** `TestTheManualsReadersAreRightWhileTheTableIsRewritten` runs the manual's own SQL. `TestAReaderInRepeatableReadWhoTakesNoLockIsRightAfterARewrite` is expected to fail.
+**Test** `TestAReaderInRepeatableReadWhoTakesNoLockIsRightAfterARewrite` and `TestAnUpgradeKeepsEveryonesRights`. `TestTheManualsReadersAreRightWhileTheTableIsRewritten` runs the manual's own SQL.

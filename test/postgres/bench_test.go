@@ -58,8 +58,9 @@ func (t *benchTable) prepare(rows []int, op fairfeedv1.Change_Op) (changes []cha
 
 func (t *benchTable) write(changes []change.Change) {
 	for some := range slices.Chunk(changes, flushRows) {
-		sinktest.Must(t, t.writer.Write(slices.Values(some)), t.writer.Flush(at(t.clock)))
+		sinktest.Must(t, t.writer.Write(slices.Values(some)), t.writer.Flush(destination.Checkpoint{Position: at(t.clock).Position}))
 	}
+	sinktest.Must(t, t.writer.Flush(at(t.clock)))
 }
 
 // measure reports the rate of work, and the CPU time of the server's process, which a busy machine disturbs less. It then checks every row.
@@ -122,6 +123,25 @@ func BenchmarkChanges(b *testing.B) {
 	t.exec("VACUUM ANALYZE orders")
 	changes := t.prepare(randomRows(benchRows/2), fairfeedv1.Change_PUT)
 	t.measure(b, "fairfeed 7", len(changes), func() { t.write(changes) })
+}
+
+// A snapshot begins with a clear, whether or not the table has rows.
+func BenchmarkLoad(b *testing.B) {
+	server := startServer(b, benchSettings...)
+	for _, name := range []string{"first", "again"} {
+		b.Run(name, func(b *testing.B) {
+			t := newBenchTable(newDatabaseOn(b, server))
+			if name == "again" {
+				t.write(t.prepare(scanOrder(), fairfeedv1.Change_SNAPSHOT))
+				t.exec("VACUUM ANALYZE orders")
+			}
+			rows := t.prepare(scanOrder(), fairfeedv1.Change_SNAPSHOT)
+			t.measure(b, "fairfeed 7", len(rows), func() {
+				sinktest.Must(b, t.writer.Clear(everyKey, 0))
+				t.write(rows)
+			})
+		})
+	}
 }
 
 // In a rolling snapshot, some keys' changes come before their rows.

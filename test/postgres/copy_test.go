@@ -9,9 +9,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
-// copyTables restores both tables in a new database as psql does by default, going on past errors.
+// copyTables restores the tables and the view in a new database as psql does by default, going on past errors.
 func (db *database) copyTables(flags ...string) *database {
-	dump, err := db.server.Dump(db.Context(), db.name, append(flags, "--table", "orders", "--table", "orders_fairfeed")...)
+	dump, err := db.server.Dump(db.Context(), db.name, append(flags, "--table", "orders", "--table", "orders_fairfeed", "--table", "orders_ff_*")...)
 	sinktest.Must(db, err)
 	moved := newDatabaseOn(db.TB, db.server)
 	sinktest.Must(db, db.server.Restore(db.Context(), moved.name, "\\unset ON_ERROR_STOP\n"+dump))
@@ -37,7 +37,7 @@ func TestACopyThatAnotherUserOwnsGetsItsGuardBackOnlyOnce(t *testing.T) {
 	sinktest.Must(t, commit(db.open(asText, partOf(0, 2, 1)), 1, "a=1"), commit(db.open(asText, partOf(1, 2, 1)), 1, "b=1"))
 	moved := db.copyTables()
 	moved.exec(fmt.Sprintf(`CREATE USER %[1]s PASSWORD 'guest'; GRANT CREATE ON SCHEMA public TO %[1]s;
-		GRANT SELECT, INSERT, UPDATE, DELETE, TRIGGER ON orders, orders_fairfeed TO %[1]s`, moved.name))
+		GRANT SELECT, INSERT, UPDATE, DELETE, TRIGGER ON orders, orders_ff_parts, orders_ff_stale TO %[1]s`, moved.name))
 	env := sinktest.Environment(t, map[string]string{"password": "guest"})
 	table := moved.parse(fmt.Sprintf("postgres://%s@%s/%[1]s?password=secret:password&%[3]s", moved.name, db.server.Address, asText))
 	sinktest.Must(t, commit(sinktest.Open(t, table, env, partOf(0, 2, 2)), 2, "a=2"))

@@ -65,7 +65,7 @@ func TestOneSinkCannotChangeAnothersRows(t *testing.T) {
 			customers := db.open(customersSink, other)
 			sinktest.Must(t, commit(customers, 1, "ann=1"), commit(db.open(asText, sinktest.Part(1)), 1, "a=ann"))
 			link(db)
-			sinktest.Fails(t, commit(customers, 2, "ann"), "only its fairfeed sink may change the rows of orders")
+			sinktest.Stops(t, commit(customers, 2, "ann"), "only its fairfeed sink may change the rows of orders")
 			db.expectRows("a=ann")
 		})
 	}

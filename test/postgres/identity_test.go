@@ -21,11 +21,11 @@ func TestTheSinkNoticesWhatBecomesOfItsTable(t *testing.T) {
 	}{
 		"truncated":              {prepare: sql("TRUNCATE orders")},
 		"dropped":                {prepare: sql("DROP TABLE orders")},
-		"both tables dropped":    {prepare: sql("DROP TABLE orders, orders_fairfeed")},
+		"all tables dropped":     {prepare: sql("DROP TABLE orders, orders_ff_parts, orders_ff_stale CASCADE")},
 		"swapped for a new one":  {prepare: sql("ALTER TABLE orders RENAME TO old; CREATE TABLE orders (LIKE old INCLUDING ALL)")},
 		"restored with progress": {prepare: func(db *database) func() { return db.dump() }, finds: at(1)},
 		"restored alone":         {prepare: func(db *database) func() { return db.dump("--table", "orders") }, stops: "cannot vouch for"},
-		"progress dropped":       {prepare: sql("DROP TABLE orders_fairfeed"), stops: "cannot vouch for"},
+		"progress dropped":       {prepare: sql("DROP TABLE orders_ff_parts CASCADE"), stops: "cannot vouch for"},
 		"guard dropped":          {prepare: sql("DROP FUNCTION orders_fairfeed CASCADE"), stops: "cannot vouch for"},
 		"guard disabled":         {prepare: sql("ALTER TABLE orders DISABLE TRIGGER USER"), stops: "cannot vouch for"},
 		"a column replaced":      {prepare: sql("ALTER TABLE orders RENAME value TO old; ALTER TABLE orders ADD value bytea"), stops: "column value is bytea"},
@@ -78,7 +78,7 @@ func TestACopyOfBothTablesGoesOnUnlessTheOriginalHadLostItsGuard(t *testing.T) {
 				db.exec("DROP FUNCTION orders_fairfeed CASCADE; UPDATE orders SET value = 'mine'")
 				sinktest.Stops(t, db.openError(sinktest.Part(2)), "cannot vouch for")
 			}
-			dump, err := db.server.Dump(t.Context(), db.name, "--table", "orders", "--table", "orders_fairfeed")
+			dump, err := db.server.Dump(t.Context(), db.name, "--table", "orders", "--table", "orders_ff_*")
 			sinktest.Must(t, err)
 			moved := newDatabaseOn(t, db.server)
 			sinktest.Must(t, db.server.Restore(t.Context(), moved.name, "\\unset ON_ERROR_STOP\n"+dump))
@@ -132,7 +132,7 @@ func TestATableHoldsOneSubscriptionInOneFormat(t *testing.T) {
 	sinktest.Stops(t, sinktest.Check(t, db.sink("table=orders&key-format=text"), db.env, sinktest.Source), "column value is text, and the sink writes bytea")
 	sinktest.Must(t, sinktest.Check(t, db.sink(asText), db.env, sinktest.Source), commit(w, 2))
 
-	db.exec("UPDATE orders_fairfeed SET format = 2")
+	db.exec("UPDATE orders_ff_parts SET format = 3")
 	sinktest.Stops(t, db.openError(sinktest.Part(2)), "format 2")
 	db.exec("TRUNCATE orders")
 	db.open(asText, other)

@@ -15,7 +15,7 @@ func TestAFormerOwnerCannotWrite(t *testing.T) {
 	former := db.open(asText, sinktest.Part(1))
 	sinktest.Must(t, commit(former, 1, "a=1"))
 	// It loses the name by which its successor would end its connection, so only the stored session stands in its way.
-	db.exec("UPDATE orders_fairfeed SET session = 100")
+	db.exec("UPDATE orders_ff_parts SET session = 100")
 	db.open(asText, sinktest.Part(2))
 	sinktest.Fails(t, commit(former, 2, "a=stale"), "another owner")
 	db.expectRows("a=1")

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -52,20 +51,23 @@ func TestTheManualsReadersAreRightWhileTheTableIsRewritten(t *testing.T) {
 }
 
 func TestAReaderInRepeatableReadWhoTakesNoLockIsRightAfterARewrite(t *testing.T) {
-	db := newDatabase(t)
-	sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1"))
-	reader := db.connect()
-	_, err := reader.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-	sinktest.Must(t, err)
-	db.exec("ALTER TABLE orders ADD size integer GENERATED ALWAYS AS (length(value)) STORED")
-	var (
-		rows  int
-		whole bool
-		wrong error
-	)
-	sinktest.Must(t, reader.QueryRow(t.Context(), "SELECT (SELECT count(*) FROM orders), bool_and(watermark IS NOT NULL) IS TRUE FROM orders_fairfeed").Scan(&rows, &whole))
-	if whole && rows != 1 {
-		wrong = fmt.Errorf("the table reads as whole with %d rows of 1", rows)
+	for _, rewrite := range []string{"ALTER TABLE orders ADD size integer GENERATED ALWAYS AS (length(value)) STORED", "TRUNCATE orders"} {
+		t.Run(rewrite, func(t *testing.T) {
+			db := newDatabase(t)
+			sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1"))
+			rewriter := db.connect()
+
+			// One who has seen the watermark may go on to read the rows.
+			db.exec("BEGIN ISOLATION LEVEL REPEATABLE READ")
+			db.expectWatermarks("1")
+			_, err := rewriter.Exec(t.Context(), "SET LOCAL lock_timeout = '50ms'; "+rewrite)
+			sinktest.Fails(t, err, "lock timeout")
+
+			db.exec("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+			_, err = rewriter.Exec(t.Context(), rewrite)
+			sinktest.Must(t, err)
+			db.expectRows()
+			db.expectWatermarks("0")
+		})
 	}
-	testtool.KnownIssue(t, "repeatable-read-sees-no-rows", wrong)
 }

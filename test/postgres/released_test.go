@@ -48,38 +48,70 @@ func TestATableKeepsItsPositionsUnlessTheyAreVouchedFor(t *testing.T) {
 
 func TestAnUpgradeThatWaitsForOneReaderLetsOthersRead(t *testing.T) {
 	db := newDatabase(t)
-	sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1"))
-	db.exec("ALTER TABLE orders_fairfeed DROP left_out, DROP ahead_ts, DROP partial_watermark, DROP home, DROP had_rows_at")
+	part := db.restoreLastRelease()
 	long := db.connect()
 	_, err := long.Exec(t.Context(), "BEGIN; SELECT FROM orders_fairfeed")
 	sinktest.Must(t, err)
 
 	db.exec("SET lock_timeout = '8s'")
-	opened := inBackground(func() error { return db.openError(sinktest.Part(2)) })
+	opened := inBackground(func() error { return db.openError(part) })
 	for len(opened) == 0 {
-		db.expectWatermarks("1")
+		db.expectWatermarks("471706190348488596")
 	}
 	err = <-opened
 	sinktest.Fails(t, err, "waiting to add columns to orders_fairfeed")
 	sinktest.Fails(t, err, fmt.Sprint(long.PgConn().PID()))
 
 	_, err = long.Exec(t.Context(), "COMMIT")
-	sinktest.Must(t, err, commit(db.open(asText, sinktest.Part(3)), 2, "b=2"))
+	sinktest.Must(t, err, commit(db.open(asText, part), 2, "b=2"))
 	db.expectWatermarks("2")
 }
 
 func TestATableThatAnEarlierReleaseHasRightlyEmptiedIsTrusted(t *testing.T) {
 	db := newDatabase(t)
-	first := db.open(asText, sinktest.Part(1))
-	sinktest.Must(t, commit(first, 1, "a=1"))
-	first.Close()
-	// This is that release's commit, which knows only its own columns.
+	part := db.restoreLastRelease()
+	// This is the commit of 9d9df55, which knows only its own columns.
 	db.exec(`SET LOCAL session_replication_role = replica; DELETE FROM orders;
-		UPDATE orders_fairfeed SET session = 2, position = 'position 2', resume_ts = 2, watermark = 2`)
-	w := db.open(asText, sinktest.Part(3))
+		UPDATE orders_fairfeed SET position = 'position 2', resume_ts = 2, watermark = 2`)
+	w := db.open(asText, part)
 	if got := string(w.Last().Position); got != "position 2" {
 		t.Errorf("it resumes at %q", got)
 	}
 	sinktest.Must(t, commit(w, 3, "b=1"))
 	db.expectWatermarks("3")
+}
+
+func (db *database) restoreLastRelease() destination.Part {
+	dump, err := os.ReadFile("testdata/9638e84/orders.sql")
+	sinktest.Must(db, err, db.server.Restore(db.Context(), db.name, string(dump)))
+	part := sinktest.Part(1799416284863002)
+	part.ID = 471706182579372593
+	return part
+}
+
+// The table is a user's own, and everyone has only the rights that the released manual lists.
+func TestAnUpgradeKeepsEveryonesRights(t *testing.T) {
+	db := newDatabase(t)
+	part := db.restoreLastRelease()
+	db.exec(fmt.Sprintf(`CREATE USER %[1]s PASSWORD 'guest'; CREATE USER %[1]s_owner; CREATE USER "%[1]s reader"; CREATE USER %[1]s_monitor;
+		ALTER TABLE orders OWNER TO %[1]s_owner; ALTER TABLE orders_fairfeed OWNER TO %[1]s; ALTER FUNCTION orders_fairfeed OWNER TO %[1]s;
+		GRANT CREATE ON SCHEMA public TO %[1]s; GRANT SELECT, INSERT, UPDATE, DELETE, TRIGGER ON orders TO %[1]s; GRANT SELECT, DELETE ON orders_fairfeed TO %[1]s_owner;
+		GRANT SELECT ON orders, orders_fairfeed TO "%[1]s reader"; GRANT SELECT (part, watermark) ON orders_fairfeed TO %[1]s_monitor;
+		CREATE VIEW freshness AS SELECT min(watermark)::text FROM orders_fairfeed`, db.name))
+	const columns = "SELECT json_object_keys(to_json(p)) FROM orders_fairfeed AS p"
+	before := db.query(columns)
+	env := sinktest.Environment(t, map[string]string{"password": "guest"})
+	table := db.parse(fmt.Sprintf("postgres://%s@%s/%[1]s?password=secret:password&%[3]s", db.name, db.server.Address, asText))
+	sinktest.Must(t, sinktest.Check(t, table, env, part.Source))
+	w := sinktest.Open(t, table, env, part)
+	sinktest.Must(t, w.Clear(everyKey, 0), scan(w, "shop/a2=new"), commit(w, 5))
+	db.expectRows("shop/a2=new")
+	db.expect(columns, before...)
+	db.expect("TABLE freshness", "5")
+	for _, role := range []string{" reader", "_monitor"} {
+		db.exec(`SET ROLE "` + db.name + role + `"`)
+		db.expectWatermarks("5")
+	}
+	db.exec("SET ROLE " + db.name + "_owner; TRUNCATE orders")
+	db.expectWatermarks()
 }

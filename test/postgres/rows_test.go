@@ -105,9 +105,9 @@ func TestASnapshotsRowsReplaceThoseThatArePresent(t *testing.T) {
 			w := db.open(asText, sinktest.Part(1))
 			sinktest.Must(t, commit(w, 1, puts...), w.Write(snapshot(rows...)), w.Flush(at(2)))
 			db.expect("SELECT count(*) || ' of ' || value FROM orders GROUP BY value", "3000 of row")
-			if collation == "C" { // Only an upsert leaves a lock on the row that it writes.
-				db.expect("SELECT count(*)::text FROM orders WHERE xmax <> '0'", "0")
-			}
+			// Only an upsert leaves a lock on the row that it writes.
+			sinktest.Must(t, w.Write(snapshot(manyPuts()...)), w.Flush(at(3)))
+			db.expect("SELECT count(*)::text FROM orders WHERE key LIKE 'many/%' AND xmax <> '0'", "0")
 		})
 	}
 }

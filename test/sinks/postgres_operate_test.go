@@ -2,7 +2,12 @@ package sinks
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/pgserver"
@@ -24,6 +29,7 @@ func TestOperatingPostgres(t *testing.T) {
 		"the sink moves to another table":                sinkMovesToAnotherTable,
 		"a table that lacks rows has no watermark":       tableThatLacksRowsHasNoWatermark,
 		"a reload reads each old row a few times":        reloadReadsEachOldRowAFewTimes,
+		"no reload takes a live row away":                noReloadTakesALiveRowAway,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -111,7 +117,7 @@ func reloadReadsEachOldRowAFewTimes(r *rig, db *database) {
 	check(reader.QueryRow(ctx, "SELECT count(*) FROM reloaded").Scan(&rows))
 	r.run("subscription", "seek", "reloaded", "--to", "now", "--snapshot=rolling", "--force")
 	r.await("the server has counted both loads", func() bool {
-		check(counter.QueryRow(ctx, `SELECT n_tup_ins, seq_tup_read + idx_tup_read
+		check(counter.QueryRow(ctx, `SELECT n_tup_ins + n_tup_upd, seq_tup_read + idx_tup_read
 			FROM pg_stat_user_tables t JOIN pg_stat_user_indexes USING (relid) WHERE t.relname = 'reloaded'`).Scan(&inserted, &visited))
 		return inserted >= 2*rows
 	})
@@ -175,7 +181,7 @@ func sinkMovesToAnotherTable(r *rig, db *database) {
 	r.awaitDelivery("roving")
 	r.expect(db, "here", "roving/2=b")
 
-	db.exec("DROP TABLE here, here_fairfeed")
+	db.exec("DROP TABLE here, here_ff_parts, here_ff_stale CASCADE")
 	r.awaitReason("roving", fairfeedv1.Subscription_FAILED, "emptied or replaced")
 	r.run("subscription", "update", "roving", "--sink", db.uri("here", ""))
 	r.awaitDelivery("roving")
@@ -197,7 +203,7 @@ func tableThatLacksRowsHasNoWatermark(r *rig, db *database) {
 	r.put("gappy/1", "a")
 	r.create("gappy", db.uri("gappy", "value-format=text&dead-letter=file:gappy"), "--snapshot=no")
 	expectWhole(false, "a create with no snapshot")
-	r.run("subscription", "change", "gappy", "--add-prefix", "gappy-scanned/")
+	r.run("subscription", "change", "gappy", "--add-prefix", "gappy-scanned/", "--snapshot")
 	expectWhole(false, "a scan of other keys")
 	refill()
 	r.run("subscription", "change", "gappy", "--add-prefix", "gappy-unscanned/", "--changes-only")
@@ -210,4 +216,37 @@ func tableThatLacksRowsHasNoWatermark(r *rig, db *database) {
 	expectWhole(false, "a dead letter")
 	r.put("gappy/1", "b")
 	expectWhole(true, "the row was mended")
+}
+
+func noReloadTakesALiveRowAway(r *rig, db *database) {
+	var want []string
+	for i := range 8 {
+		r.put(fmt.Sprint("live/", i), "new")
+		want = append(want, fmt.Sprint("live/", i, "=new"))
+	}
+	// The trigger would stop the sink.
+	db.exec(`CREATE TABLE live (key bytea PRIMARY KEY, value bytea, commit_ts bigint); INSERT INTO live VALUES ('live/1', 'old', 1);
+		CREATE FUNCTION keep_live() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'a live row is deleted'; END $$;
+		CREATE TRIGGER keep AFTER DELETE ON live FOR EACH ROW WHEN (old.key <> 'live/gone') EXECUTE FUNCTION keep_live()`)
+	create := []string{"create", "live", "--prefix", "live/", "--sink", db.uri("live", "adopt=true")}
+	reload := func(command ...string) {
+		r.Helper()
+		db.exec("SET session_replication_role = replica; INSERT INTO live VALUES ('live/gone', 'stale', 1e18)")
+		r.run(append([]string{"subscription"}, command...)...)
+		r.awaitDelivery("live")
+		r.await("the table is whole", func() bool { return slices.Min(must(db.tryRead(r.Context(), "live", func(record) {}))) != 0 })
+		r.expect(db, "live", want...)
+	}
+	began, backup := r.now(), filepath.Join(r.dir, "live.json")
+	reload(create...)
+	export := must(r.api.ExportSubscriptions(r.Context(), new(fairfeedv1.ExportSubscriptionsRequest)))
+	export.Subscriptions = slices.DeleteFunc(export.Subscriptions, func(s *fairfeedv1.ExportedSubscription) bool { return s.Spec.Name != "live" })
+	check(os.WriteFile(backup, must(protojson.Marshal(export)), 0o600))
+	reload("change", "live", "--rescan-prefix", "live/", "--force")
+	reload("seek", "live", "--to", fmt.Sprint(began), "--snapshot", "--force")
+	reload("change", "live", "--parts", "3", "--force")
+	r.run("subscription", "delete", "live", "--force")
+	reload("import", backup)
+	r.run("subscription", "delete", "live", "--force")
+	reload(create...)
 }

@@ -37,7 +37,7 @@ func (d directory) backUp(t *testing.T, name string) func() {
 func (d directory) rows(name string) table { return d.query(name) }
 
 func (db *database) backUp(t *testing.T, name string) func() {
-	dump := must(db.Dump(t.Context(), pgserver.Database, "--table", name, "--table", name+"_fairfeed"))
+	dump := must(db.Dump(t.Context(), pgserver.Database, "--table", name, "--table", name+"_fairfeed", "--table", name+"_ff_*"))
 	return func() { check(db.Restore(t.Context(), pgserver.Database, dump)) }
 }
 

@@ -1,17 +1,28 @@
 package postgres
 
 import (
-	"errors"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// apply writes changes, which are sorted by key and each to a different one.
+// refusal is the server's error about one of a statement's rows.
+type refusal struct {
+	error
+	fault fault
+}
+
+func (r *refusal) Unwrap() error { return r.error }
+
+func isDelete(c *change.Change) bool { return c.Op == fairfeedv1.Change_DELETE }
+
+// apply writes changes, which are each to a different key. A snapshot's rows among them are sorted by key.
 func (w *writer) apply(changes []*change.Change) error {
 	w.gaps.overwrite(changes)
-	if refusal, err := w.try(changes, w.table.load); refusal == nil {
+	if err := w.unmark(changes); err != nil {
+		return err
+	}
+	if refused, err := w.try(changes, w.table.load); refused == nil {
 		return err
 	}
 	return w.applyByHalves(changes)
@@ -20,12 +31,18 @@ func (w *writer) apply(changes []*change.Change) error {
 // applyByHalves finds the rows that the server refuses, since its error does not name them.
 // It writes a snapshot's rows as it does puts, which succeeds even where load missed a key that is present.
 func (w *writer) applyByHalves(changes []*change.Change) error {
-	refusal, err := w.try(changes, w.table.upsert)
+	refused, err := w.try(changes, w.table.upsert)
+	var evicted bool
+	if refused != nil && refused.fault == inRival {
+		evicted, err = w.evict(changes)
+	}
 	switch {
-	case refusal == nil:
+	case refused == nil || err != nil:
 		return err
+	case evicted:
+		return w.applyByHalves(changes)
 	case len(changes) == 1:
-		return w.refuse(changes[0])
+		return w.refuse(changes[0], refused)
 	}
 	half := len(changes) / 2
 	if err := w.applyByHalves(changes[:half]); err != nil {
@@ -34,19 +51,27 @@ func (w *writer) applyByHalves(changes []*change.Change) error {
 	return w.applyByHalves(changes[half:])
 }
 
-// refuse deals with a change that has failed alone. It is blamed only if the server then takes statements with no row, and yet refuses it again.
-func (w *writer) refuse(c *change.Change) error {
+// refuse deals with a change that has failed alone.
+func (w *writer) refuse(c *change.Change, refused *refusal) error {
+	if held, err := w.hold(c, refused); held || err != nil {
+		return err
+	}
+	return w.leaveOut(c)
+}
+
+// leaveOut blames a change only if the server takes statements with no row, and yet refuses it again.
+func (w *writer) leaveOut(c *change.Change) error {
 	if err := w.table.rehearse(w.ctx, w.conn); err != nil {
 		return err
 	}
-	refusal, err := w.try([]*change.Change{c}, w.table.upsert)
+	refused, err := w.try([]*change.Change{c}, w.table.upsert)
 	switch {
-	case refusal == nil:
+	case refused == nil:
 		return err
-	case c.Op == fairfeedv1.Change_DELETE:
-		return w.refuseDelete(c, refusal)
+	case isDelete(c):
+		return w.refuseDelete(c, refused)
 	}
-	if err := w.part.Refuse(c, refusal); err != nil {
+	if err := w.part.Refuse(c, refused); err != nil {
 		return err
 	}
 	w.gaps.leaveOut(append([]byte{}, c.Key...))
@@ -56,16 +81,16 @@ func (w *writer) refuse(c *change.Change) error {
 
 // refuseDelete stops the sink even if it may leave rows out, since the table would keep a row that the store lacks.
 // The one delete that is not needed is that of a key which the column cannot hold.
-func (w *writer) refuseDelete(c *change.Change, refusal error) error {
+func (w *writer) refuseDelete(c *change.Change, refused error) error {
 	misfit, err := w.attempt(func() error { return w.table.castKeys(w.ctx, w.conn, []*change.Change{c}) })
 	if misfit != nil || err != nil {
 		return err
 	}
 	return destination.Permanentf("the row of %s cannot be deleted: %w; remove the trigger or constraint that keeps it, and run `fairfeed subscription resume %s`",
-		destination.NameRow(c), refusal, w.part.Name)
+		destination.NameRow(c), refused, w.part.Name)
 }
 
-func (w *writer) try(changes []*change.Change, forSnapshot statement) (refusal, _ error) {
+func (w *writer) try(changes []*change.Change, forSnapshot statement) (*refusal, error) {
 	if len(changes) == 0 {
 		return nil, nil
 	}
@@ -78,13 +103,13 @@ func (w *writer) try(changes []*change.Change, forSnapshot statement) (refusal, 
 }
 
 // attempt runs work. If the server refuses a row, attempt undoes it all, and the transaction can go on.
-func (w *writer) attempt(work func() error) (refusal, _ error) {
+func (w *writer) attempt(work func() error) (refused *refusal, _ error) {
 	if _, err := w.conn.Exec(w.ctx, "SAVEPOINT attempt"); err != nil {
 		return nil, err
 	}
 	err := work()
-	if errors.Is(err, errIntercepted) || mayLieInRow(err) {
-		refusal = withholdValues(err)
+	if fault := faultOf(err); fault != notInRow {
+		refused = &refusal{withholdValues(err), fault}
 		_, err = w.conn.Exec(w.ctx, "ROLLBACK TO attempt")
 	}
 	if err == nil {
@@ -93,5 +118,5 @@ func (w *writer) attempt(work func() error) (refusal, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	return refusal, nil
+	return refused, nil
 }

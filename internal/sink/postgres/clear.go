@@ -1,62 +1,106 @@
 package postgres
 
 import (
-	"fmt"
-	"strings"
+	"slices"
 
-	"github.com/jackc/pgx/v5"
-
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// clearRange deletes the rows within r that are in cleared. SQL has no CRC-32 by which to tell a part's
-// keys from the other parts', so the keys are read through a cursor, a chunk at a time, and tested here.
-func (w *writer) clearRange(cleared keys.Share, r keys.Range) error {
-	key := w.table.primaryKey()
-	if key.sqlType == "text" {
-		r = widenToText(r)
-	}
-	query, bounds := fmt.Sprintf("DECLARE cleared CURSOR FOR SELECT %[1]s FROM %[2]s WHERE %[1]s%[3]s >= $1", key.name, w.table.rows(), key.collation()), []any{[]byte(r.Start)}
-	if r.End != "" {
-		query, bounds = query+fmt.Sprintf(" AND %s%s < $2", key.name, key.collation()), append(bounds, []byte(r.End))
-	}
-	if _, err := w.conn.Exec(w.ctx, query, bounds...); err != nil {
+// People read a table while it is loaded again, so a clear leaves the rows of followed keys in place, and marks them as stale.
+// Any write of a key takes its mark away. The rows that still have one are swept in the transaction of the next watermark.
+// journal/overwrite-and-sweep.md compares the ways to mark them.
+
+// maxSearches bounds the statements with which a clear looks for its rows, however many ranges it has.
+const maxSearches = 16
+
+func (w *writer) clear(cleared keys.Share) error {
+	scope, err := w.part.Scope()
+	if err != nil {
 		return err
 	}
-	for {
-		result, _ := w.conn.Query(w.ctx, fmt.Sprintf("FETCH %d FROM cleared", chunkRows), pgx.QueryExecModeDescribeExec)
-		found, err := pgx.CollectRows(result, pgx.RowTo[[]byte])
+	w.gaps.clear(cleared, scope)
+	bounds, mayRepeat := cleared.Bounds(), w.gaps.unswept
+	for some := range slices.Chunk(bounds, len(bounds)/maxSearches+1) {
+		// SQL has no CRC-32 by which to tell a part's keys from the others', so they are tested here.
+		searched := cleared.Intersect(some)
+		err := w.table.eachKey(w.ctx, w.conn, some.Span(), func(found [][]byte) error {
+			var stale, unwanted [][]byte
+			for _, key := range within(searched, found) {
+				if scope.Followed.Contains(string(key)) {
+					stale = append(stale, key)
+				} else {
+					unwanted = append(unwanted, key)
+				}
+			}
+			if err := w.mark(stale, mayRepeat); err != nil {
+				return err
+			}
+			return w.apply(deletesOf(unwanted))
+		})
 		if err != nil {
 			return err
 		}
-		if len(found) == 0 {
-			_, err := w.conn.Exec(w.ctx, "CLOSE cleared")
-			return err
-		}
-		var deletes []*change.Change
-		for _, key := range found {
-			if cleared.Contains(key) {
-				deletes = append(deletes, &change.Change{Key: key})
-			}
-		}
-		if err := w.table.delete(w.ctx, w.conn, deletes); err != nil {
-			return err
-		}
 	}
+	return nil
 }
 
-// widenToText returns a range that contains r, and whose bounds are plain ASCII. Any other bytes might not be valid as text.
-func widenToText(r keys.Range) keys.Range {
-	plainPrefix := func(key string) string {
-		if at := strings.IndexFunc(key, func(c rune) bool { return c == 0 || c > '~' }); at >= 0 {
-			return key[:at]
-		}
-		return key
+func (w *writer) mark(stale [][]byte, mayRepeat bool) error {
+	if len(stale) == 0 {
+		return nil
 	}
-	wider := keys.Range{Start: plainPrefix(r.Start), End: plainPrefix(r.End)}
-	if last := len(wider.End) - 1; wider.End != r.End && last >= 0 {
-		wider.End = wider.End[:last] + string(rune(wider.End[last]+1))
+	added, err := w.table.addMarks(w.ctx, w.conn, stale, mayRepeat)
+	w.gaps.marks, w.gaps.unswept = w.gaps.marks+added, true
+	return err
+}
+
+func (w *writer) unmark(changes []*change.Change) error {
+	if !w.gaps.unswept || len(changes) == 0 {
+		return nil
 	}
-	return wider
+	removed, err := w.table.removeMarks(w.ctx, w.conn, keysOf(changes))
+	w.gaps.marks -= removed
+	return err
+}
+
+// sweep deletes the part's stale rows. Its stream must owe no row.
+func (w *writer) sweep(territory keys.Share) error {
+	if !w.gaps.unswept {
+		return nil
+	}
+	err := w.table.eachMark(w.ctx, w.conn, func(marked [][]byte) error { return w.apply(deletesOf(within(territory, marked))) })
+	w.gaps.unswept = false
+	return err
+}
+
+// evict deletes the part's stale rows that have a unique value which one of changes needs.
+func (w *writer) evict(changes []*change.Change) (evicted bool, _ error) {
+	scope, err := w.part.Scope()
+	if err != nil || !w.gaps.unswept {
+		return false, err
+	}
+	var rivals [][]byte
+	if refused, err := w.attempt(func() (err error) {
+		rivals, err = w.table.staleRivals(w.ctx, w.conn, changes)
+		return err
+	}); refused != nil || err != nil {
+		return false, err
+	}
+	doomed := deletesOf(within(scope.Territory, rivals))
+	if refused, err := w.try(doomed, nil); refused != nil || err != nil { // A row that cannot go may yet be overwritten.
+		return false, err
+	}
+	return len(doomed) > 0, w.unmark(doomed)
+}
+
+func within(share keys.Share, all [][]byte) [][]byte {
+	return slices.DeleteFunc(all, func(key []byte) bool { return !share.Contains(key) })
+}
+
+func deletesOf(doomed [][]byte) (deletes []*change.Change) {
+	for _, key := range doomed {
+		deletes = append(deletes, &change.Change{Key: key, Op: fairfeedv1.Change_DELETE})
+	}
+	return deletes
 }

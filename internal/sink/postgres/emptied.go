@@ -19,8 +19,8 @@ func (t table) firstKey() string {
 }
 
 // lostRows is the condition that the table is empty, though a row p of its progress has the note of its present position.
-func (t table) lostRows(note string) string {
-	return fmt.Sprintf("(EXISTS (SELECT FROM %s AS p WHERE %s = sha256(p.position)) AND (%s) IS NULL)", t.progress(), note, t.firstKey())
+func (t table) lostRows() string {
+	return fmt.Sprintf("(EXISTS (SELECT FROM %s AS p WHERE p.had_rows_at = sha256(p.position)) AND (%s) IS NULL)", t.progress(), t.firstKey())
 }
 
 // hasOwnRow reports whether the table's first row is in a part's territory. It could not vouch for another's, who may delete it at any time.
@@ -33,8 +33,8 @@ func (t table) hasOwnRow(ctx context.Context, conn *pgx.Conn, territory keys.Sha
 	return territory.Contains(first), err
 }
 
-// hasLostRows reports whether the table is empty, though its progress says otherwise. An earlier release's has no such column.
+// hasLostRows reports whether the table is empty, though its progress says otherwise.
 func (t table) hasLostRows(ctx context.Context, conn *pgx.Conn) (lost bool, _ error) {
-	err := conn.QueryRow(ctx, "SELECT "+t.lostRows("(to_jsonb(p)->>'had_rows_at')::bytea")).Scan(&lost)
+	err := conn.QueryRow(ctx, "SELECT "+t.lostRows()).Scan(&lost)
 	return lost, err
 }

@@ -12,17 +12,22 @@ import (
 )
 
 var (
-	// rowCodes are the codes, and classes of codes, of errors that may lie in a row: bad data, a constraint, a limit, and a trigger's RAISE.
-	rowCodes = []string{"22", "23", "54", "P0001"}
+	// rowCodes are the classes of errors that may lie in a row: bad data, a constraint, a limit, and a function's.
+	rowCodes = []string{"21", "22", "23", "27", "2F", "38", "39", "54"}
+	// passingCodes are those with which a user's function asks for another try.
+	passingCodes = []string{"08", "40", "53", "55", "57"}
 	// serverLimits are the source files in which PostgreSQL runs out of transaction ids, multixacts, commands or blocks. It gives
 	// those the code of an index row that is too large, and its messages may be translated.
 	serverLimits = []string{"varsup.c", "multixact.c", "xact.c", "md.c", "bufmgr.c"}
-	// serverCodes are those whose messages speak of the server, the session or privileges, and never of data.
-	serverCodes = []string{"08", "25", "40", codeNoPrivilege, "53", "55", "57", "58"}
+	// plainCodes are those whose messages name a constraint, a limit, a privilege or the server's state, and never quote data.
+	plainCodes = []string{"08", "21", "23", "25", "27", "40", codeNoPrivilege, "53", "54", "55", "57", "58"}
 )
 
 const (
 	codeSequenceExhausted = "2200H"
+	codeForeignKey        = "23503"
+	codeUnique            = "23505"
+	codeExclusion         = "23P01"
 	codeNoPrivilege       = "42501"
 	codeLockTimeout       = "55P03"
 )
@@ -36,12 +41,7 @@ var meanings = []struct{ code, meaning string }{
 	{"22P05", "a character or Unicode escape that it cannot store"},
 	{codeSequenceExhausted, "a sequence that has run out"},
 	{"22", "bad data"},
-	{"23502", "a null in a column that allows none"},
-	{"23503", "a broken foreign key"},
-	{"23505", "a duplicate in a unique index"},
-	{"23514", "a broken check constraint"},
 	{"23", "a broken constraint"},
-	{"54", "something past its limits, such as the size of an index row"},
 	{"P0", "an error in a trigger or function"},
 	{"", "an error"},
 }
@@ -50,10 +50,35 @@ func hasCode(failure *pgconn.PgError, codes ...string) bool {
 	return slices.ContainsFunc(codes, func(code string) bool { return strings.HasPrefix(failure.Code, code) })
 }
 
-// mayLieInRow reports whether the server might have taken a statement but for one of its rows.
-func mayLieInRow(err error) bool {
-	failure, fromServer := errors.AsType[*pgconn.PgError](err)
-	return fromServer && hasCode(failure, rowCodes...) && failure.Code != codeSequenceExhausted && !slices.Contains(serverLimits, failure.File)
+// fault says why the server has refused a statement.
+type fault int
+
+const (
+	notInRow fault = iota
+	// inRow says that it might have taken the statement but for one of its rows.
+	inRow
+	// inRival says that another row has a value which that one may not share.
+	inRival
+	// inReference says that the row breaks a foreign key.
+	inReference
+)
+
+func faultOf(err error) fault {
+	switch failure, fromServer := errors.AsType[*pgconn.PgError](err); {
+	case errors.Is(err, errIntercepted):
+		return inRow
+	case !fromServer || hasCode(failure, passingCodes...) || failure.Code == codeSequenceExhausted || slices.Contains(serverLimits, failure.File):
+		return notInRow
+	case isRaised(failure):
+		return inRow
+	case hasCode(failure, codeUnique, codeExclusion):
+		return inRival
+	case hasCode(failure, codeForeignKey):
+		return inReference
+	case hasCode(failure, rowCodes...):
+		return inRow
+	}
+	return notInRow
 }
 
 // withholdValues makes the error of a statement that had rows fit for a log. The server quotes the data that it
@@ -78,11 +103,14 @@ func withholdValues(err error) error {
 	}
 }
 
-func isRaised(failure *pgconn.PgError) bool { return strings.HasPrefix(failure.File, "pl") }
+// isRaised reports whether an error comes from a procedural language. Their source files begin with pl, and the planner's with pla.
+func isRaised(failure *pgconn.PgError) bool {
+	return strings.HasPrefix(failure.File, "pl") && !strings.HasPrefix(failure.File, "pla")
+}
 
 func quotesNoData(failure *pgconn.PgError) bool {
 	if isRaised(failure) {
 		return strings.HasPrefix(failure.Message, guardMessage)
 	}
-	return slices.Contains(serverLimits, failure.File) || hasCode(failure, serverCodes...) && failure.InternalQuery == ""
+	return slices.Contains(serverLimits, failure.File) || hasCode(failure, plainCodes...) && failure.InternalQuery == ""
 }

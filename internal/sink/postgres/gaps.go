@@ -1,12 +1,10 @@
 package postgres
 
 import (
-	"context"
 	"maps"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -28,7 +26,13 @@ type gaps struct {
 	unlisted bool
 	// aheadTS is how far the rows had come before the stream went back. Until then it has only some of them as they were.
 	aheadTS uint64
-	// unstored says that the list has changed since the last commit.
+	// waiting has the changes that a constraint holds up, by key.
+	waiting      map[string]*waiter
+	waitingBytes int
+	// unswept says that some of its rows may be stale. marks is how many marks it has added, less those that it has removed.
+	unswept bool
+	marks   int64
+	// unstored says that a list has changed since the last commit.
 	unstored bool
 }
 
@@ -54,6 +58,9 @@ func (g *gaps) overwrite(changes []*change.Change) {
 		if g.leftOut[string(c.Key)] {
 			g.forget(string(c.Key))
 		}
+		if len(g.waiting) > 0 {
+			g.stopWaiting(string(c.Key))
+		}
 	}
 }
 
@@ -64,79 +71,84 @@ func (g *gaps) clear(cleared keys.Share, scope destination.Scope) {
 			g.forget(key)
 		}
 	}
+	for key, waiter := range g.waiting {
+		if cleared.Contains(waiter.Key) {
+			g.stopWaiting(key)
+		}
+	}
 	own := scope.Territory.Intersect(scope.Followed)
 	if len(own.Ranges.Subtract(cleared.Ranges))+len(own.HashedRanges.Subtract(cleared.Bounds())) == 0 {
 		g.unstored, g.unlisted, g.aheadTS = g.unstored || g.unlisted, false, 0
 	}
 }
 
-func (g *gaps) list() [][]byte {
-	list := [][]byte{}
+// stored lists the keys of the waiting changes among those that are left out.
+func (g *gaps) stored() storedGaps {
+	s := storedGaps{AheadTS: g.aheadTS, Marks: g.marks}
+	if !g.unstored {
+		return s
+	}
+	s.LeftOut, s.Waiting = [][]byte{}, []storedWaiter{}
 	for _, key := range slices.Sorted(maps.Keys(g.leftOut)) {
-		list = append(list, append([]byte{}, key...))
+		s.LeftOut = append(s.LeftOut, append([]byte{}, key...))
+	}
+	for _, waiter := range g.waiters() {
+		stored := storedWaiter{Key: waiter.Key, CommitTS: waiter.CommitTS, Since: waiter.since, Refused: g.leftOut[string(waiter.Key)]}
+		if !isDelete(waiter.Change) {
+			stored.Value = append([]byte{}, waiter.Value...)
+		}
+		if s.Waiting = append(s.Waiting, stored); !stored.Refused {
+			s.LeftOut = append(s.LeftOut, waiter.Key)
+		}
 	}
 	if g.unlisted {
-		list = append(list, nil)
+		s.LeftOut = append(s.LeftOut, nil)
 	}
-	return list
+	return s
 }
 
-// loadGaps reads those of a part that has been claimed. A new division gives every part the keys of all.
-func (t table) loadGaps(ctx context.Context, conn *pgx.Conn, part destination.Part) (*gaps, error) {
-	scope, err := part.Scope()
+// loadGaps reads those of a part that is being claimed. A new division gives every part the keys of all.
+func (w *writer) loadGaps(scope destination.Scope) error {
+	s, marked, err := w.table.readGaps(w.ctx, w.conn, w.part.Number)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	g := &gaps{leftOut: map[string]bool{}, unstored: true}
-	var list [][]byte
-	err = conn.QueryRow(ctx, "SELECT left_out, ahead_ts FROM "+t.progress()+" WHERE part = $1", part.Number).Scan(&list, &g.aheadTS)
-	for _, key := range list {
-		if key == nil || scope.Territory.Contains(key) && scope.Followed.Contains(string(key)) {
+	g := &gaps{leftOut: map[string]bool{}, waiting: map[string]*waiter{}, aheadTS: s.AheadTS, unswept: marked, marks: s.Marks, unstored: true}
+	own, onlyWaiting := scope.Territory.Intersect(scope.Followed), map[string]bool{}
+	for _, stored := range s.Waiting {
+		c := &change.Change{Key: stored.Key, Value: stored.Value, CommitTS: stored.CommitTS, Op: fairfeedv1.Change_PUT}
+		if stored.Value == nil {
+			c.Op = fairfeedv1.Change_DELETE
+		}
+		if onlyWaiting[string(c.Key)] = !stored.Refused; own.Contains(c.Key) {
+			g.wait(&waiter{Change: c, since: stored.Since})
+		}
+	}
+	for _, key := range s.LeftOut {
+		if key == nil || own.Contains(key) && !onlyWaiting[string(key)] {
 			g.leaveOut(key)
 		}
 	}
-	return g, err
-}
-
-// carryGaps runs divide, which replaces the progress, and gives each new part the gaps of all the old.
-func (t table) carryGaps(ctx context.Context, conn *pgx.Conn, divide func() error) error {
-	var (
-		list    [][]byte
-		aheadTS uint64
-	)
-	err := conn.QueryRow(ctx, "WITH old AS (SELECT * FROM "+t.progress()+` FOR UPDATE)
-		SELECT ARRAY(SELECT DISTINCT unnest(left_out) FROM old), coalesce(max(greatest(ahead_ts, resume_ts)), 0) FROM old`).Scan(&list, &aheadTS)
-	if err == nil {
-		err = divide()
-	}
-	if err == nil {
-		_, err = conn.Exec(ctx, "UPDATE "+t.progress()+" SET left_out = $1, ahead_ts = $2", list, aheadTS)
-	}
-	return err
+	w.gaps, w.trouble.traced = g, w.trouble.traced || len(g.waiting) > 0
+	return w.table.writeWaiting(w.ctx, w.conn, w.part.Number, g.stored().Waiting)
 }
 
 // storeGaps is part of a commit. It returns the watermark that the part may show.
-func (w *writer) storeGaps(checkpoint destination.Checkpoint) (uint64, error) {
-	watermark := checkpoint.Watermark
-	scope, err := w.part.Scope()
-	if err != nil {
-		return 0, err
-	}
-	g := w.gaps
+func (w *writer) storeGaps(checkpoint destination.Checkpoint, scope destination.Scope) (uint64, error) {
+	g, watermark := w.gaps, checkpoint.Watermark
 	var partial uint64
-	if scope.Skipped || len(g.leftOut) > 0 || g.unlisted || watermark < g.aheadTS {
+	if scope.Skipped || len(g.leftOut)+len(g.waiting) > 0 || g.unlisted || watermark < g.aheadTS {
 		watermark, partial = 0, watermark
-	}
-	var list [][]byte
-	if g.unstored {
-		list, g.unstored = g.list(), false
 	}
 	hasRows, err := w.table.hasOwnRow(w.ctx, w.conn, scope.Territory)
 	if err != nil {
 		return 0, err
 	}
-	_, err = w.conn.Exec(w.ctx, "UPDATE "+w.table.progress()+" SET left_out = coalesce($2, left_out), ahead_ts = $3, partial_watermark = nullif($4::bigint, 0), "+
-		"had_rows_at = CASE WHEN $5 THEN sha256($6) END WHERE part = $1",
-		w.part.Number, list, g.aheadTS, partial, hasRows, checkpoint.Position)
-	return watermark, err
+	var hadRowsAt []byte
+	if hasRows {
+		hadRowsAt = checkpoint.Position
+	}
+	stored := g.stored()
+	g.unstored = false
+	return watermark, w.table.writeGaps(w.ctx, w.conn, w.part.Number, stored, partial, hadRowsAt)
 }

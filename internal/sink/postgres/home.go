@@ -17,9 +17,7 @@ const presentHome = `(
 
 // homes returns the tables that the progress was last guarded with, and the one that now has t's name.
 func (t table) homes(ctx context.Context, conn *pgx.Conn) (noted []string, present string, _ error) {
-	// An earlier release's progress has no such column.
-	err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT home FROM (SELECT to_jsonb(p)->>'home' AS home FROM "+t.progress()+
-		" AS p) AS parts WHERE home IS NOT NULL), "+presentHome, t.rows()).Scan(&noted, &present)
+	err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT home FROM "+t.progress()+" WHERE home IS NOT NULL), "+presentHome, t.rows()).Scan(&noted, &present)
 	return noted, present, err
 }
 

@@ -49,13 +49,14 @@ type postgres struct {
 	sslMode        sslMode
 	tls            destination.TLS
 
-	table         table
-	createTable   bool
-	flushInterval time.Duration
+	table               table
+	createTable, adopts bool
+	flushInterval       time.Duration
 
 	// givenUp counts the connections that writers have given up as stuck. Each doubles their patience, since it may only have been slow.
 	givenUp     int
 	lastGivenUp time.Time
+	trouble     constraintTrouble
 }
 
 // Parse reads postgres://USER@HOST:PORT/DATABASE?table=NAME.
@@ -65,6 +66,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		database:      strings.TrimPrefix(uri.Path, "/"),
 		table:         parseTable(params),
 		createTable:   params.Bool("create-table", false),
+		adopts:        params.Bool("adopt", false),
 		user:          cmp.Or(uri.User.Username(), defaultUser),
 		password:      params.Secret("password"),
 		tls:           params.TLS(),

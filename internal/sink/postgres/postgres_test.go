@@ -1,7 +1,10 @@
 package postgres
 
 import (
+	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -20,6 +23,15 @@ func TestAServerBeyondLoopbackIsVerifiedUnlessTheURISaysOtherwise(t *testing.T) 
 	} {
 		if got := sinktest.Parse(t, Parse, "postgres://"+uri+"table=t").(*postgres).sslMode; got != want {
 			t.Errorf("%s has sslmode=%s, want %s", uri, got, want)
+		}
+	}
+}
+
+func TestThePlannersMessagesAreNotTakenForATriggers(t *testing.T) {
+	for file, shown := range map[string]bool{"plancat.c": true, "plancache.c": true, "pl_exec.c": false, "plpy_elog.c": false} {
+		failure := &pgconn.PgError{Code: "55000", Message: "the message", File: file}
+		if got := withholdValues(failure).Error(); strings.Contains(got, ": the message") != shown {
+			t.Errorf("an error from %s reads %q", file, got)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
-// windowKeys is how many neighbouring keys mayBePresent asks about at once.
+// windowKeys is how many neighbouring keys splitByPresence asks about at once.
 const windowKeys = 16
 
 var errIntercepted = errors.New("a trigger of the table skips or alters the change")
@@ -95,7 +95,7 @@ func (t table) selectGiven(changes []*change.Change) (query string, args []any) 
 // expectStored reads back the rows that changes have written. It does not go by a statement's
 // count, since a trigger may alter a row that is counted, or rightly skip an update that changes nothing.
 func (t table) expectStored(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
-	written := slices.DeleteFunc(slices.Clone(changes), func(c *change.Change) bool { return c.Op == fairfeedv1.Change_DELETE })
+	written := slices.DeleteFunc(slices.Clone(changes), isDelete)
 	rows, args := t.selectGiven(written)
 	var equal []string
 	for _, c := range t.columns() {
@@ -107,11 +107,11 @@ func (t table) expectStored(ctx context.Context, conn *pgx.Conn, changes []*chan
 }
 
 // load writes a snapshot's rows with COPY, which takes half the time of upsert but can only add rows.
-// In a rolling snapshot a key's change may come before its row, so load first deletes the keys that may be present.
+// The table may have a key from before a clear, or from a change in a rolling snapshot. Such rows are overwritten.
 func (t table) load(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
-	present, err := t.mayBePresent(ctx, conn, changes)
+	present, changes, err := t.splitByPresence(ctx, conn, changes)
 	if err == nil && len(present) > 0 {
-		err = t.delete(ctx, conn, present)
+		err = t.upsert(ctx, conn, present)
 	}
 	if err != nil {
 		return err
@@ -127,10 +127,10 @@ func (t table) load(ctx context.Context, conn *pgx.Conn, changes []*change.Chang
 	return err
 }
 
-// mayBePresent leaves out most of the changes whose keys the table lacks. They must be sorted by key.
+// splitByPresence sets apart most of the changes whose keys the table lacks. They must be sorted by key.
 // A snapshot's rows come in long runs where the table has almost none, so one look-up rules out a whole window of them.
-// It may leave out too many if the user gave the table a collation that does not sort by bytes.
-func (t table) mayBePresent(ctx context.Context, conn *pgx.Conn, changes []*change.Change) (suspects []*change.Change, _ error) {
+// It may take too many for absent if the user gave the table a collation that does not sort by bytes.
+func (t table) splitByPresence(ctx context.Context, conn *pgx.Conn, changes []*change.Change) (suspects, absent []*change.Change, _ error) {
 	windows := slices.Collect(slices.Chunk(changes, windowKeys))
 	var firsts, lasts pgtype.FlatArray[[]byte]
 	for _, window := range windows {
@@ -143,9 +143,9 @@ func (t table) mayBePresent(ctx context.Context, conn *pgx.Conn, changes []*chan
 		WHERE (SELECT %[2]s FROM %[3]s WHERE %[2]s BETWEEN windows.low AND windows.high ORDER BY %[2]s LIMIT 1) IS NOT NULL`, key.sqlType, key.name, t.rows()), firsts, lasts)
 	occupied, err := pgx.CollectRows(result, pgx.RowTo[int])
 	for _, number := range occupied {
-		suspects = append(suspects, windows[number]...)
+		suspects, windows[number] = append(suspects, windows[number]...), nil
 	}
-	return suspects, err
+	return suspects, slices.Concat(windows...), err
 }
 
 func keysOf(changes []*change.Change) pgtype.FlatArray[[]byte] {

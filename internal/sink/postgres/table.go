@@ -16,8 +16,8 @@ import (
 const (
 	// PostgreSQL silently shortens a longer name.
 	maxNameBytes = 63
-	// progressSuffix makes the name of a table's progress table, which is also that of its guard.
-	progressSuffix = "_fairfeed"
+	// These make the names of what the sink keeps beside a table, and are equally long. The guard has the view's name.
+	viewSuffix, progressSuffix, marksSuffix = "_fairfeed", "_ff_parts", "_ff_stale"
 	// writerSetting is on in a sink's sessions, and lets them past the guard.
 	writerSetting = "fairfeed.sink"
 	guardMessage  = "only its fairfeed sink may change the rows of"
@@ -51,9 +51,11 @@ func isName(text string, maxBytes int) bool {
 	return text != "" && len(text) <= maxBytes && utf8.ValidString(text) && !strings.ContainsAny(text, ".\x00")
 }
 
-// rows and progress return the two tables' names, quoted for SQL.
+// These return names that are quoted for SQL.
 func (t table) rows() string     { return pgx.Identifier{t.schema, t.name}.Sanitize() }
 func (t table) progress() string { return pgx.Identifier{t.schema, t.name + progressSuffix}.Sanitize() }
+func (t table) marks() string    { return pgx.Identifier{t.schema, t.name + marksSuffix}.Sanitize() }
+func (t table) view() string     { return pgx.Identifier{t.schema, t.name + viewSuffix}.Sanitize() }
 
 // primaryKey holds the store's key byte for byte. A jsonb column cannot, since it takes {"a":1} and {"a": 1} for one value.
 func (t table) primaryKey() column {
@@ -99,6 +101,8 @@ type shape struct {
 	PrimaryKey []string
 	// MergesKeys says that the primary key's collation takes some different texts for equal.
 	MergesKeys bool
+	// DeferredKey names a deferrable constraint on the primary key's column alone, with which no upsert works.
+	DeferredKey string
 	// Related says that it is a partition, or has a parent or a child. Its guard does not see the statements that name those.
 	Related bool
 	// Cascade names a foreign key by which PostgreSQL itself would delete its rows, or change the sink's columns.
@@ -120,6 +124,8 @@ const shapeQuery = `
 			WHERE indrelid = class.oid AND indisprimary),
 		EXISTS (SELECT FROM pg_index JOIN pg_collation ON pg_collation.oid = ANY (indcollation)
 			WHERE indrelid = class.oid AND indisprimary AND NOT collisdeterministic),
+		(SELECT coalesce(min(conname::text), '') FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND conkey = ARRAY[attnum]
+			WHERE conrelid = class.oid AND contype IN ('p', 'u') AND condeferrable AND attname = ($3::text[])[1]),
 		EXISTS (SELECT FROM pg_inherits WHERE class.oid IN (inhrelid, inhparent)),
 		(SELECT coalesce(min(conname::text), '') FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
 			WHERE conrelid = class.oid AND contype = 'f'
@@ -133,7 +139,7 @@ const shapeQuery = `
 
 // inspect returns nil if there is no such table.
 func (t table) inspect(ctx context.Context, conn *pgx.Conn) (*shape, error) {
-	result, _ := conn.Query(ctx, shapeQuery, t.rows(), t.name+progressSuffix, t.columnNames())
+	result, _ := conn.Query(ctx, shapeQuery, t.rows(), t.name+viewSuffix, t.columnNames())
 	found, err := pgx.CollectOneRow(result, pgx.RowToAddrOfStructByPos[shape])
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil, nil
@@ -171,16 +177,19 @@ func (t table) checkShape(found *shape) error {
 	if key := t.primaryKey().name; !slices.Equal(found.PrimaryKey, []string{key}) {
 		return destination.Permanentf("its primary key must be the column %s alone", key)
 	}
+	if found.DeferredKey != "" {
+		return destination.Permanentf("the constraint %s on its primary key is deferrable, and PostgreSQL then allows no upsert; drop it, and add it again without DEFERRABLE", found.DeferredKey)
+	}
 	if found.MergesKeys {
 		return destination.Permanentf(`its key has a nondeterministic collation, under which two of the store's keys could share a row; give it the collation "C"`)
 	}
 	return nil
 }
 
-// guardFunction refuses a write that does not come from a sink, which would leave the copy wrong for good.
+// guardBody refuses a write that does not come from a sink, which would leave the copy wrong for good.
 // It allows TRUNCATE, and then forgets the progress, so that neither readers nor the sink take the table for whole.
-const guardFunction = `
-	DECLARE progress regclass := to_regclass(format('%I.%I', TG_TABLE_SCHEMA, TG_NAME));
+const guardBody = `
+	DECLARE progress regclass := to_regclass(format('%I.%I', TG_TABLE_SCHEMA, regexp_replace(TG_NAME, '` + viewSuffix + `$', '` + progressSuffix + `')));
 	BEGIN
 		IF TG_OP <> 'TRUNCATE' THEN
 			RAISE '` + guardMessage + ` %', TG_RELID::regclass USING ERRCODE = 'insufficient_privilege',
@@ -191,18 +200,21 @@ const guardFunction = `
 		RETURN NULL;
 	END`
 
-// guard installs the trigger that runs guardFunction. The trigger, its function and the progress table share one name.
+// guard installs the trigger that runs guardBody. The trigger, its function and the view share one name.
 func (t table) guard(ctx context.Context, conn *pgx.Conn) error {
-	_, err := conn.Exec(ctx, fmt.Sprintf("CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $guard$%s$guard$; %s",
-		t.progress(), guardFunction, t.guardTrigger()))
+	_, err := conn.Exec(ctx, t.guardFunction()+"; "+t.guardTrigger())
 	return err
+}
+
+func (t table) guardFunction() string {
+	return fmt.Sprintf("CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $guard$%s$guard$", t.view(), guardBody)
 }
 
 // guardTrigger lets only a sink's own statements pass. What a foreign key or a trigger does runs in the sink's session too, but deeper.
 func (t table) guardTrigger() string {
 	return fmt.Sprintf(`CREATE OR REPLACE TRIGGER %s BEFORE INSERT OR UPDATE OF %s OR DELETE OR TRUNCATE ON %s
 		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0) EXECUTE FUNCTION %s()`,
-		pgx.Identifier{t.name + progressSuffix}.Sanitize(), strings.Join(t.columnNames(), ", "), t.rows(), writerSetting, t.progress())
+		pgx.Identifier{t.name + viewSuffix}.Sanitize(), strings.Join(t.columnNames(), ", "), t.rows(), writerSetting, t.view())
 }
 
 // renewGuard replaces an earlier release's trigger, which let all of any sink's session pass. It commits by
@@ -210,7 +222,7 @@ func (t table) guardTrigger() string {
 func (t table) renewGuard(ctx context.Context, conn *pgx.Conn) error {
 	var outdated bool
 	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass($1) AND tgname = $2 AND tgenabled IN ('O', 'A')
-		AND pg_get_triggerdef(oid) NOT LIKE '%pg_trigger_depth()%')`, t.rows(), t.name+progressSuffix).Scan(&outdated)
+		AND pg_get_triggerdef(oid) NOT LIKE '%pg_trigger_depth()%')`, t.rows(), t.name+viewSuffix).Scan(&outdated)
 	if err == nil && outdated {
 		_, err = conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; "+t.guardTrigger())
 	}

@@ -34,6 +34,8 @@ type writer struct {
 	inTransaction bool
 	committed     destination.Checkpoint
 	gaps          *gaps
+	// nextSettling is when the waiting changes may be tried again, and lastReport when one was named.
+	nextSettling, lastReport time.Time
 	// shape is the table's, which the transaction's lock keeps from changing.
 	shape *shape
 }
@@ -46,13 +48,7 @@ func (p *postgres) Open(ctx context.Context, env destination.Environment, part d
 	}
 	w := &writer{postgres: p, part: part, env: env, conn: conn, filling: new(chunk), sent: new(chunk)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
-	err = w.watch(func() (err error) {
-		if w.found, err = p.claim(w.ctx, conn, part); err == nil {
-			w.gaps, err = p.table.loadGaps(w.ctx, conn, part)
-		}
-		return err
-	})
-	if err != nil {
+	if err := w.watch(w.claim); err != nil {
 		w.Close()
 		return nil, err
 	}
@@ -102,7 +98,12 @@ func (w *writer) start(work func() error) error {
 				if w.shape, err = w.table.begin(w.ctx, w.conn, w.part, w.committed); err != nil {
 					return err
 				}
-				w.inTransaction = true
+				if w.inTransaction = true; w.trouble.traced {
+					err = w.table.checkAtOnce(w.ctx, w.conn)
+				}
+			}
+			if err != nil {
+				return err
 			}
 			return withholdValues(work())
 		})
@@ -114,40 +115,42 @@ func (w *writer) start(work func() error) error {
 func (w *writer) Begin(uint64) {}
 
 func (w *writer) Clear(cleared keys.Share, _ uint64) error {
-	return w.start(func() error {
-		scope, err := w.part.Scope()
-		if err != nil {
-			return err
-		}
-		w.gaps.clear(cleared, scope)
-		for _, r := range cleared.Bounds() {
-			if err := w.clearRange(cleared, r); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.sendChunk(); err != nil {
 		return err
 	}
-	watermark := checkpoint.Watermark
-	err := w.start(func() (err error) {
-		w.inTransaction, w.committed = false, checkpoint
-		if checkpoint.Watermark, err = w.storeGaps(checkpoint); err != nil {
-			return err
-		}
-		return w.table.commit(w.ctx, w.conn, w.part, checkpoint)
-	})
+	return w.start(func() error { return w.clear(cleared) })
+}
+
+func (w *writer) Flush(checkpoint destination.Checkpoint) error {
+	err := w.sendChunk()
+	if err == nil {
+		err = w.start(func() error { return w.commit(checkpoint) })
+	}
 	if err == nil {
 		err = w.sending.Wait()
 	}
 	if err == nil {
-		w.noteCommit(watermark)
+		w.noteCommit(checkpoint.Watermark)
 	}
 	return err
+}
+
+func (w *writer) commit(checkpoint destination.Checkpoint) error {
+	w.inTransaction, w.committed = false, checkpoint
+	scope, err := w.part.Scope()
+	if err == nil && checkpoint.Watermark != 0 {
+		err = w.sweep(scope.Territory)
+	}
+	if err == nil {
+		err = w.settle(checkpoint.Watermark)
+	}
+	if err == nil {
+		checkpoint.Watermark, err = w.storeGaps(checkpoint, scope)
+	}
+	if err != nil {
+		return err
+	}
+	return w.trouble.afterCommit(w.table.commit(w.ctx, w.conn, w.part, checkpoint), w.committed.Watermark, len(w.gaps.waiting) > 0)
 }
 
 func (w *writer) Close() {

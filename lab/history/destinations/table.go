@@ -62,7 +62,7 @@ type table struct {
 }
 
 func (t *table) backUp(ctx context.Context) (func(context.Context) error, error) {
-	dump, err := t.server.Dump(ctx, pgserver.Database, "--if-exists", "--strict-names", "--table", t.name, "--table", t.name+"_fairfeed")
+	dump, err := t.server.Dump(ctx, pgserver.Database, "--if-exists", "--strict-names", "--table", t.name, "--table", t.name+"_(fairfeed|ff_parts|ff_stale)")
 	return func(ctx context.Context) error {
 		t.turn.Lock()
 		defer t.turn.Unlock()

@@ -1,0 +1,220 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// claimLimits keep a process that freezes within a claim from holding up the others.
+const claimLimits = "SET LOCAL lock_timeout = '10s'; SET LOCAL idle_in_transaction_session_timeout = '5s'"
+
+const adoptRemedy = "add adopt=true to the URI to have a snapshot replace them, TRUNCATE it, or choose another table"
+
+// beginAlone begins a transaction, of which only one is open for a table at a time. Any progress has the present format in it.
+func (t table) beginAlone(ctx context.Context, conn *pgx.Conn) error {
+	if _, err := conn.Exec(ctx, "BEGIN; "+claimLimits); err != nil {
+		return err
+	}
+	if _, err := conn.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", t.view()); err != nil {
+		return err
+	}
+	return t.migrate(ctx, conn)
+}
+
+// prepare begins a transaction in which the tables exist, have the right shape, and are source's or nobody's.
+// It returns the parts' progress, of which a table that is nobody's has none.
+func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destination.Source) ([]progress, error) {
+	if err := p.table.beginAlone(ctx, conn); err != nil {
+		return nil, err
+	}
+	found, err := p.findOrCreate(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := p.table.readProgress(ctx, conn)
+	var trusted bool
+	if err == nil && len(parts) > 0 {
+		trusted, err = p.table.agreesWithProgress(ctx, conn, found)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !trusted:
+	case parts[0].Format > progressFormat:
+		return nil, destination.Permanentf("its progress has format %d, and this fairfeed reads format %d", parts[0].Format, progressFormat)
+	case parts[0].SubscriptionID == source.ID:
+		return parts, nil
+	case !p.adopts:
+		return nil, destination.Permanentf("it holds the rows of another subscription, which is or was named %.128q; %s", parts[0].Subscription, adoptRemedy)
+	case source.ID != 0 && source.ID < parts[0].SubscriptionID: // or two that adopt would take it from each other for ever
+		return nil, destination.Permanentf("it holds the rows of a later subscription, which is or was named %.128q; choose another table, or TRUNCATE this one", parts[0].Subscription)
+	}
+	return nil, p.adopt(ctx, conn)
+}
+
+func (t table) agreesWithProgress(ctx context.Context, conn *pgx.Conn, found *shape) (bool, error) {
+	if !found.Guarded {
+		if isCopy, err := t.guardCopy(ctx, conn); !isCopy || err != nil {
+			return false, err
+		}
+	}
+	lost, err := t.hasLostRows(ctx, conn)
+	if err == nil && !lost {
+		lost, err = t.hasLostMarks(ctx, conn)
+	}
+	return !lost, err
+}
+
+// findOrCreate locks the table against being dropped, altered or truncated, and creates what is missing beside it.
+func (p *postgres) findOrCreate(ctx context.Context, conn *pgx.Conn) (*shape, error) {
+	found, err := p.table.inspect(ctx, conn)
+	if err == nil && found == nil && p.createTable {
+		_, err = conn.Exec(ctx, p.table.createStatement())
+	} else if err == nil {
+		err = p.table.checkShape(found)
+	}
+	if err == nil {
+		found, err = p.table.lock(ctx, conn)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return found, p.table.createCompanions(ctx, conn)
+}
+
+// createCompanions creates whichever of the progress, the marks and the view are missing.
+func (t table) createCompanions(ctx context.Context, conn *pgx.Conn) error {
+	for name, create := range map[string]string{t.progress(): createProgress + "; " + addColumns, t.marks(): createMarks} {
+		exists, err := relationExists(ctx, conn, name)
+		if err == nil && !exists {
+			_, err = conn.Exec(ctx, fmt.Sprintf(create, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if exists, err := relationExists(ctx, conn, t.view()); exists || err != nil {
+		return err
+	}
+	return t.createView(ctx, conn)
+}
+
+// adopt takes a table for which no progress of this subscription vouches. It must be empty, unless the URI says that its rows may go.
+func (p *postgres) adopt(ctx context.Context, conn *pgx.Conn) error {
+	t := p.table
+	if err := t.guard(ctx, conn); err != nil {
+		return err
+	}
+	hasRows, err := t.hasRows(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if hasRows && !p.adopts {
+		return destination.Permanentf("it has rows that the sink cannot vouch for, as a table does that was filled by others, restored without %s and %s, or left without its trigger; %s",
+			t.name+progressSuffix, t.name+marksSuffix, adoptRemedy)
+	}
+	_, err = conn.Exec(ctx, "DELETE FROM "+t.progress()+"; DELETE FROM "+t.marks())
+	return err
+}
+
+// displace prepares for claim. It withdraws the watermarks of a table that is no longer the sink's, and
+// ends the connections of the former owners, since one that is frozen would hold its locks for ever.
+func (t table) displace(ctx context.Context, conn *pgx.Conn, part destination.Part) error {
+	if exists, err := relationExists(ctx, conn, t.progress()); err != nil || !exists {
+		return err
+	}
+	withdrawn, err := conn.Exec(ctx, "UPDATE "+t.progress()+` SET watermark = NULL WHERE kept_table IS DISTINCT FROM to_regclass($1)
+		OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = kept_table AND tgname = $2 AND tgenabled IN ('O', 'A'))
+		OR EXISTS (SELECT FROM pg_inherits WHERE kept_table::oid IN (inhrelid, inhparent))`, t.rows(), t.name+viewSuffix)
+	if err == nil && withdrawn.RowsAffected() > 0 {
+		err = t.forgetHome(ctx, conn)
+	}
+	if err != nil {
+		return err
+	}
+	parts, err := t.readProgress(ctx, conn)
+	if err != nil {
+		return err
+	}
+	var former []string
+	for _, p := range parts {
+		if p.SubscriptionID == part.ID && (p.Part == part.Number || !p.sharesKeysAs(part)) {
+			former = append(former, writerName(part.ID, p.Part, p.Session))
+		}
+	}
+	// Without this, a former owner that has just woken up would cut off its successor.
+	if err := part.Confirm(ctx); err != nil {
+		return err
+	}
+	_, err = conn.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE application_name = ANY ($1) AND datname = current_database() AND usename = session_user`, former)
+	return err
+}
+
+// makeWay commits what must last even if the claim is then refused.
+func (t table) makeWay(ctx context.Context, conn *pgx.Conn, part destination.Part) error {
+	if err := t.beginAlone(ctx, conn); err != nil {
+		return err
+	}
+	if _, err := conn.Exec(ctx, "COMMIT"); err != nil {
+		return err
+	}
+	if err := t.displace(ctx, conn, part); err != nil {
+		return err
+	}
+	return t.renewGuard(ctx, conn)
+}
+
+// claim stores the part's session in its row, after which no former owner can commit.
+func (w *writer) claim() error {
+	ctx, conn, t, part := w.ctx, w.conn, w.table, w.part
+	if err := t.makeWay(ctx, conn, part); err != nil {
+		return err
+	}
+	earlier, err := w.prepare(ctx, conn, part.Source)
+	if err == nil && (len(earlier) == 0 || !earlier[0].sharesKeysAs(part)) {
+		err = t.carryGaps(ctx, conn, func() error { return t.divide(ctx, conn, part) })
+	}
+	if err == nil {
+		err = cmp.Or(t.noteHome(ctx, conn, part.Number), t.letOwnerTruncate(ctx, conn), t.noteSession(ctx, conn, part))
+	}
+	if err == nil {
+		w.found, err = t.readProgress(ctx, conn)
+	}
+	if err != nil {
+		return err
+	}
+	if len(w.found) != part.Count || w.found[part.Number].Part != part.Number {
+		return destination.Permanentf("%s does not have one row for each part; TRUNCATE the table, and seek with a snapshot", t.name+progressSuffix)
+	}
+	scope, err := part.Scope()
+	if err == nil {
+		err = w.loadGaps(scope)
+	}
+	if err == nil && len(earlier) == 0 && w.adopts && !scope.Skipped {
+		err = w.markAdopted()
+	}
+	if err != nil {
+		return err
+	}
+	// Claims take turns. So if this session is the owner now, any later owner's claim comes after this one.
+	if err := part.Confirm(ctx); err != nil {
+		return err
+	}
+	_, err = conn.Exec(ctx, "COMMIT")
+	return err
+}
+
+// markAdopted takes every row for stale, in all parts. None goes before its part has had a snapshot.
+func (w *writer) markAdopted() error {
+	if err := w.table.eachKey(w.ctx, w.conn, keys.Everything, func(all [][]byte) error { return w.mark(all, false) }); err != nil {
+		return err
+	}
+	return w.table.writeGaps(w.ctx, w.conn, w.part.Number, w.gaps.stored(), 0, nil)
+}
