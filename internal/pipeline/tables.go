@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -99,6 +101,9 @@ func (t *tableStream) reselect(from uint64, course *merge.Course) {
 	}
 	t.tables, t.leaving = t.tables.Subtract(row.Ranges(t.leaving)).Union(course.Added.Reached(1)), nil
 	course.Ranges = row.Selected(t.tables, t.part)
+	if len(course.Ranges) == 1 && !t.tables.Overlaps(course.Ranges[0]) { // The key that stands in for no tables is new too.
+		course.Added.Raise(course.Ranges[0], from)
+	}
 }
 
 // followed drops what is no change of a table: a late write to one that is gone, and the delete of a row that its own transaction inserted.
@@ -115,6 +120,11 @@ func (t *tableStream) followed(encoded []byte) []byte {
 func (t *tableStream) passSchemaChange() error {
 	next := t.pop()
 	t.apply(next)
+	for _, table := range next.tables {
+		if err := row.SetAddedValues(table); err != nil {
+			return status.Error(codes.FailedPrecondition, err.Error())
+		}
+	}
 	return inEvents(next.tables, func(some []*fairfeedv1.TableChange, more bool) error {
 		event := &fairfeedv1.SchemaChange{Ts: next.ts, Tables: some, More: more}
 		return t.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_SchemaChange{SchemaChange: event}})

@@ -5080,7 +5080,7 @@ type Column struct {
 	// What an insert that omits it gets: a constant, or else an SQL expression.
 	DefaultValue      *string `protobuf:"bytes,12,opt,name=default_value,json=defaultValue,proto3,oneof" json:"default_value,omitempty"`
 	DefaultExpression string  `protobuf:"bytes,13,opt,name=default_expression,json=defaultExpression,proto3" json:"default_expression,omitempty"`
-	// The constant that it has in rows from before it was added. In both constants, a BIT is a decimal number.
+	// The constant that it has in rows from before it was added, as TiDB spells it. In both constants, a BIT is a decimal number.
 	OriginalDefault *string `protobuf:"bytes,14,opt,name=original_default,json=originalDefault,proto3,oneof" json:"original_default,omitempty"`
 	// Set for a TIMESTAMP from before TiDB 3.0. Its constants are in the zone of some server, and not in UTC.
 	LocalDefaults            bool   `protobuf:"varint,15,opt,name=local_defaults,json=localDefaults,proto3" json:"local_defaults,omitempty"`
@@ -5089,8 +5089,10 @@ type Column struct {
 	OnUpdateCurrentTimestamp bool   `protobuf:"varint,18,opt,name=on_update_current_timestamp,json=onUpdateCurrentTimestamp,proto3" json:"on_update_current_timestamp,omitempty"`
 	Zerofill                 bool   `protobuf:"varint,19,opt,name=zerofill,proto3" json:"zerofill,omitempty"`
 	Comment                  string `protobuf:"bytes,20,opt,name=comment,proto3" json:"comment,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Set only by the TableChange that adds it to rows which stay: the value that those now have.
+	AddedValue    *Value `protobuf:"bytes,21,opt,name=added_value,json=addedValue,proto3" json:"added_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Column) Reset() {
@@ -5261,6 +5263,13 @@ func (x *Column) GetComment() string {
 		return x.Comment
 	}
 	return ""
+}
+
+func (x *Column) GetAddedValue() *Value {
+	if x != nil {
+		return x.AddedValue
+	}
+	return nil
 }
 
 type Index struct {
@@ -6907,7 +6916,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06ROW_ID\x10\x00\x12\v\n" +
 	"\aINTEGER\x10\x01\x12\n" +
 	"\n" +
-	"\x06COMMON\x10\x02\"\x80\t\n" +
+	"\x06COMMON\x10\x02\"\xb5\t\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -6929,7 +6938,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0eauto_increment\x18\x11 \x01(\bR\rautoIncrement\x12=\n" +
 	"\x1bon_update_current_timestamp\x18\x12 \x01(\bR\x18onUpdateCurrentTimestamp\x12\x1a\n" +
 	"\bzerofill\x18\x13 \x01(\bR\bzerofill\x12\x18\n" +
-	"\acomment\x18\x14 \x01(\tR\acomment\"\x8a\x03\n" +
+	"\acomment\x18\x14 \x01(\tR\acomment\x123\n" +
+	"\vadded_value\x18\x15 \x01(\v2\x12.fairfeed.v1.ValueR\n" +
+	"addedValue\"\x8a\x03\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aTINYINT\x10\x01\x12\f\n" +
@@ -7282,54 +7293,55 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	7,   // 80: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
 	61,  // 81: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
 	8,   // 82: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	73,  // 83: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	9,   // 84: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	74,  // 85: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	68,  // 86: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	70,  // 87: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	71,  // 88: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	72,  // 89: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	67,  // 90: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	10,  // 91: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	21,  // 92: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	69,  // 93: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	22,  // 94: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	21,  // 95: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	75,  // 96: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	11,  // 97: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	25,  // 98: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	26,  // 99: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	28,  // 100: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	29,  // 101: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	30,  // 102: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	31,  // 103: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	32,  // 104: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	34,  // 105: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	35,  // 106: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	24,  // 107: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	43,  // 108: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	62,  // 109: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	64,  // 110: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	65,  // 111: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	15,  // 112: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	27,  // 113: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	15,  // 114: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 115: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 116: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 117: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	33,  // 118: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	35,  // 119: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	27,  // 120: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	27,  // 121: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	44,  // 122: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	63,  // 123: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	66,  // 124: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	66,  // 125: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	112, // [112:126] is the sub-list for method output_type
-	98,  // [98:112] is the sub-list for method input_type
-	98,  // [98:98] is the sub-list for extension type_name
-	98,  // [98:98] is the sub-list for extension extendee
-	0,   // [0:98] is the sub-list for field type_name
+	54,  // 83: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	73,  // 84: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	9,   // 85: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	74,  // 86: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	68,  // 87: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	70,  // 88: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	71,  // 89: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	72,  // 90: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	67,  // 91: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	10,  // 92: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	21,  // 93: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	69,  // 94: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	22,  // 95: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	21,  // 96: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	75,  // 97: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	11,  // 98: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	25,  // 99: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	26,  // 100: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	28,  // 101: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	29,  // 102: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	30,  // 103: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	31,  // 104: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	32,  // 105: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	34,  // 106: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	35,  // 107: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	24,  // 108: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	43,  // 109: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	62,  // 110: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	64,  // 111: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	65,  // 112: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	15,  // 113: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	27,  // 114: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	15,  // 115: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 116: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 117: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 118: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	33,  // 119: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	35,  // 120: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	27,  // 121: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	27,  // 122: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	44,  // 123: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	63,  // 124: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	66,  // 125: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	66,  // 126: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	113, // [113:127] is the sub-list for method output_type
+	99,  // [99:113] is the sub-list for method input_type
+	99,  // [99:99] is the sub-list for extension type_name
+	99,  // [99:99] is the sub-list for extension extendee
+	0,   // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }

@@ -1,6 +1,7 @@
 package row
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,6 +26,28 @@ var (
 var zeros = map[Kind]string{
 	Int: "0000", Uint: "0", Bit: "0", Float: "0", Double: "0", Decimal: "0",
 	Date: "0000-00-00", DateTime: "0000-00-00", Time: "00:00:00", JSON: "null", Vector: "[]",
+}
+
+// SetAddedValues gives each column that a change adds its value in the rows that stay. It fails with an *Error.
+func SetAddedValues(change *fairfeedv1.TableChange) error {
+	if change.Before == nil || change.Emptied {
+		return nil
+	}
+	had := make(map[int64]bool)
+	for _, definition := range change.Before.Columns {
+		had[definition.Id] = true
+	}
+	for i, definition := range change.After.GetColumns() {
+		if had[definition.Id] {
+			continue
+		}
+		c, err := newColumn(i, definition)
+		if err = cmp.Or(err, c.errAbsent); err != nil {
+			return &Error{Database: change.After.Database, Table: change.After.Name, Column: definition.Name, Err: err}
+		}
+		definition.AddedValue = c.absent.Proto()
+	}
+	return nil
 }
 
 // originalDefault returns the column's value in rows that were written before it was added.
