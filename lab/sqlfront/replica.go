@@ -3,11 +3,15 @@ package sqlfront
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
 
 	"github.com/fairfeed/fairfeed/lab/mysqlserver"
 	"github.com/fairfeed/fairfeed/lab/sqlfront/binlog"
@@ -77,6 +81,12 @@ func (r *replica) query(query string, args ...any) []result { return r.ask(r.ses
 
 func (r *replica) ask(q querier, query string, args ...any) []result {
 	results, err := collect(q.QueryContext(r.ctx, query, args...))
+	if errors.Is(err, mysql.ErrInvalidConn) { // It is crashing, and once it has, its log gives the better reason.
+		select {
+		case <-r.ctx.Done():
+		case <-time.After(5 * time.Second):
+		}
+	}
 	if err != nil {
 		r.fail(fmt.Errorf("the replica failed at %.200q: %w", query, err))
 	}

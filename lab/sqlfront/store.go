@@ -148,6 +148,7 @@ func (s *store) attempt(source uint64, build func(startTS uint64) writes, unlock
 		return err
 	}
 	txn.SetEnable1PC(true)
+	txn.SetEnableAsyncCommit(true)
 	txn.SetTxnSource(source)
 	txn.SetBackgroundGoroutineLifecycleHooks(transaction.LifecycleHooks{Pre: func() { unlocking.Add(1) }, Post: unlocking.Done})
 	for key, value := range build(startTS) {

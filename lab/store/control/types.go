@@ -120,4 +120,6 @@ type Commit struct {
 	Key, Value        []byte
 	Delete            bool
 	StartTS, CommitTS uint64
+	// Unfed is set if its txn_source kept it from the feed.
+	Unfed bool
 }

@@ -47,5 +47,5 @@ func (s *server) executeLocked(m *member, c *link.Command) {
 }
 
 func commitOf(w mvcc.Write) control.Commit {
-	return control.Commit{Key: w.Key, Value: w.Lock.Value, Delete: w.Lock.Op == kvrpcpb.Op_Del, StartTS: w.Lock.StartTS, CommitTS: w.Lock.CommitTS}
+	return control.Commit{Key: w.Key, Value: w.Lock.Value, Delete: w.Lock.Op == kvrpcpb.Op_Del, Unfed: w.Lock.Unfed(), StartTS: w.Lock.StartTS, CommitTS: w.Lock.CommitTS}
 }

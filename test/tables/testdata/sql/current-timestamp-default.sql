@@ -1,0 +1,6 @@
+-- Tests that a TIMESTAMP filled in at the source keeps the source's time.
+CREATE TABLE p23 (id INT PRIMARY KEY, n INT, at TIMESTAMP NOT NULL DEFAULT CURRENT_TIMESTAMP ON UPDATE CURRENT_TIMESTAMP);
+SET timestamp = 1600000000;
+INSERT INTO p23 (id) VALUES (1), (2);
+UPDATE p23 SET n = 1 WHERE id = 2;
+SET timestamp = DEFAULT;

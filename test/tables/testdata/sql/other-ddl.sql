@@ -1,0 +1,26 @@
+-- Tests tables that come and go, and what MySQL changes by itself: cascades and triggers.
+CREATE TABLE t (id INT PRIMARY KEY, n INT) ENGINE = MyISAM;
+INSERT INTO t VALUES (1, 1), (2, 2);
+CREATE TABLE IF NOT EXISTS t (other INT);
+CREATE TABLE selected SELECT * FROM t;
+CREATE VIEW v AS SELECT * FROM t;
+ALTER VIEW v AS SELECT id FROM t;
+DROP TABLE IF EXISTS t, absent;
+CREATE TABLE t (id CHAR(3) PRIMARY KEY);
+INSERT INTO t VALUES ('new');
+ALTER TABLE selected RENAME TO renamed, ADD m INT DEFAULT 4, COMMENT 'DROP n, RENAME TO x';
+ANALYZE TABLE renamed;
+FLUSH BINARY LOGS;
+UPDATE renamed SET m = 5 WHERE id = 1;
+
+CREATE TABLE parent (id INT PRIMARY KEY);
+CREATE TABLE child (id INT PRIMARY KEY, parent INT, FOREIGN KEY (parent) REFERENCES parent (id) ON DELETE CASCADE ON UPDATE CASCADE);
+CREATE TABLE grandchild (child INT, FOREIGN KEY (child) REFERENCES child (id) ON DELETE SET NULL);
+CREATE TRIGGER adopt AFTER INSERT ON child FOR EACH ROW INSERT INTO grandchild VALUES (NEW.id);
+INSERT INTO parent VALUES (1), (2);
+INSERT INTO child VALUES (10, 1), (20, 2), (21, 2);
+BEGIN;
+UPDATE parent SET id = 3 WHERE id = 2;
+DELETE FROM child WHERE id = 21;
+DELETE FROM parent WHERE id = 1;
+COMMIT;
