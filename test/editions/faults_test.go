@@ -43,8 +43,8 @@ func (d *deployment) loseEtcds() {
 
 // replaceEtcds gives one or more of them another volume. The pullers run on, or start again with any data directory.
 //
-// If PD's etcd goes back, only a puller that has seen more can tell. So then one that was running keeps its data directory, or its
-// cluster's own etcd. And if some other cannot know, no stream opens before that one has had its say.
+// If PD's etcd goes back, only a puller that has seen more can tell. So then one that was running keeps its data directory.
+// And if some other cannot know, no stream opens before that one has had its say.
 func (d *deployment) replaceEtcds(volumes backup) {
 	replaced := []*etcdServer{pick(d.history, d.etcds)}
 	if d.oneIn(3) {
@@ -70,7 +70,7 @@ func (d *deployment) replaceEtcds(volumes backup) {
 	for _, m := range d.machines {
 		if restarts && !m.frozen {
 			d.kill(m)
-			if losesDisks && (m != witness || !slices.Contains(replaced, m.cluster)) {
+			if losesDisks && m != witness {
 				d.replaceDisk(m)
 			}
 		}

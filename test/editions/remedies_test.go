@@ -49,7 +49,9 @@ func (d *deployment) remedy(m *machine, name, obstacle string, remedies *int) er
 		return d.claim(m, name)
 	case overlaps.MatchString(obstacle):
 		for _, some := range d.machines { // It may not say in which cluster.
-			_ = d.deleteAt(some, overlaps.FindStringSubmatch(obstacle)[1])
+			if err := d.deleteAt(some, overlaps.FindStringSubmatch(obstacle)[1]); err != nil && status.Code(err) != codes.NotFound {
+				return err
+			}
 		}
 	case uncleared.MatchString(obstacle):
 		d.makeRun(m, uncleared.FindStringSubmatch(obstacle)[1], remedies)
