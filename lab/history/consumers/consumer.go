@@ -71,6 +71,8 @@ type consumer struct {
 	watermark atomic.Uint64
 	// credentials are those of its last checkpoint.
 	credentials atomic.Pointer[credentials]
+	// reopened says that a stream has opened since, which may have cleared rows that the checkpoint covers.
+	reopened atomic.Bool
 
 	stored, latest, backup position
 	session                uint64
@@ -211,6 +213,7 @@ func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, i
 		opened()
 		switch e.Kind {
 		case record.Opened:
+			c.reopened.Store(true)
 			if !stream.Peek {
 				c.session = e.session
 			}
@@ -221,6 +224,7 @@ func (c *consumer) consume(ctx context.Context, f feed, stream *record.Stream, i
 		case record.Checkpoint:
 			c.latest = position{place: &record.Place{Stream: index, Event: len(stream.Events) - 1}, token: e.position, ts: e.TS}
 			c.credentials.Store(&credentials{part: c.part, place: c.latest.place, position: e.position, ts: e.TS, session: c.session})
+			c.reopened.Store(false)
 			c.watermark.Store(max(c.watermark.Load(), e.Watermark))
 			if c.backup.place == nil {
 				c.backup = c.latest

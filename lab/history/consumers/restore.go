@@ -99,7 +99,7 @@ func (s *subscription) inheritance(part int) position {
 			if c.generation != s.generations[export.Generation] || c.part != part || c.habit == peeker {
 				continue
 			}
-			if last := c.credentials.Load(); last != nil {
+			if last := c.credentials.Load(); last != nil && (!s.current().KeepsCopies || !c.reopened.Load()) {
 				return position{last.place, last.position, last.ts, true}
 			}
 			break // an earlier consumer's may be below the exported position

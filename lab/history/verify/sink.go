@@ -200,7 +200,8 @@ func (p *partition) checkTurn(d *record.Delivery) (inTurn bool) {
 
 // standsForClear reports whether a row is one of the deletes with which Kafka's sink spells out a clear.
 // They come before its notice, so if the epoch ends in between, only a later epoch has a clear of that key, and
-// none has if the sink leaves before its copy is whole again. A key that is not followed may be deleted as a leftover, with no notice.
+// none has if the sink leaves before its copy is whole again, or goes back to a state without that key.
+// A key that is not followed may be deleted as a leftover, with no notice.
 func (p *partition) standsForClear(e *epoch, number uint64, row record.Row) bool {
 	if p.Destination != record.Kafka || row.Op != record.Delete {
 		return false
@@ -208,6 +209,13 @@ func (p *partition) standsForClear(e *epoch, number uint64, row record.Row) bool
 	fitsSomeClear := row.TS == 0 || slices.ContainsFunc(p.epochs, func(e *epoch) bool { return row.TS+1 == e.Edition })
 	_, followed := e.keys[row.Key]
 	if e.Cause != record.Created && (!followed && row.TS == 0 || p.Left && number > p.lastWhole && fitsSomeClear) {
+		return true
+	}
+	becomesLeftover := func(later *epoch) bool {
+		_, followed := later.keys[row.Key]
+		return later.index > e.index && later.refills && !followed
+	}
+	if fitsSomeClear && slices.ContainsFunc(p.epochs, becomesLeftover) {
 		return true
 	}
 	for of, clears := range p.clears {
