@@ -50,7 +50,7 @@ func (w *world) returnToExport() *catalog.Subscription {
 		must(w.catalog.Claim(w.ctx, nil, w.census))
 		return w.subscription()
 	case w.oneIn(4):
-		w.replaceEtcd("")
+		w.replaceEtcd(nil)
 	default:
 		w.delete()
 	}
@@ -58,15 +58,15 @@ func (w *world) returnToExport() *catalog.Subscription {
 	return must(w.catalog.Import(w.ctx, w.exported, w.census))[0]
 }
 
-// replaceEtcd restores a volume, or loses it if that is "", while the puller is down.
-func (w *world) replaceEtcd(volume string) {
-	w.logf("etcd is replaced; by an empty one: %t", volume == "")
+// replaceEtcd restores a volume, or loses it if that is nil, while the puller is down.
+func (w *world) replaceEtcd(backup volume) {
+	w.logf("etcd is replaced; by an empty one: %t", backup == nil)
 	w.kill()
 	w.running.Wait()
 	for _, c := range w.consumers {
 		w.crash(c)
 	}
-	w.cluster.restore(volume)
+	w.cluster.restore(backup)
 	w.startPuller()
 }
 
@@ -74,9 +74,9 @@ func (w *world) replaceEtcd(volume string) {
 func (w *world) loseEverything() {
 	w.logf("PD's etcd and the data directory are lost")
 	w.kill()
-	w.pd.restore("")
+	w.pd.restore(nil)
 	w.dataDir = copyOf("", w.pd.scratch)
-	w.replaceEtcd("")
+	w.replaceEtcd(nil)
 }
 
 // dropBackups follows an import. They may now be ahead of the shared copy, which no backup covers.
@@ -100,7 +100,7 @@ func (w *world) backUpEtcd() {
 
 // restoreEtcd takes the catalog back behind some operation, and imports a current export over it.
 func (w *world) restoreEtcd() {
-	if w.backup == "" || w.backupEpoch == w.subscription().Epoch || w.restoresEtcd {
+	if w.backup == nil || w.backupEpoch == w.subscription().Epoch || w.restoresEtcd {
 		return
 	}
 	w.takeExport()

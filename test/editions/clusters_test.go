@@ -1,7 +1,6 @@
 package editions
 
 import (
-	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -178,10 +177,10 @@ func (d *deployment) step() {
 	}
 }
 
-// anyPuller returns one that answers, of that cluster or else of any. It returns nil if there is none.
-func (d *deployment) anyPuller(cluster *etcdServer) *machine {
+// anyPuller returns one that answers, or nil.
+func (d *deployment) anyPuller() *machine {
 	for _, i := range d.random.Perm(len(d.machines)) {
-		if m := d.machines[i]; m.answers() && cmp.Or(cluster, m.cluster) == m.cluster {
+		if m := d.machines[i]; m.answers() {
 			return m
 		}
 	}

@@ -51,7 +51,7 @@ func (d *deployment) create() {
 	} else {
 		spec.Copy = fairfeedv1.SubscriptionSpec_OWN
 	}
-	if m := d.anyPuller(nil); m != nil {
+	if m := d.anyPuller(); m != nil {
 		claim := d.oneIn(2)
 		defer d.watchOthers(m, claim)()
 		what := fmt.Sprintf("create %s %v, %d parts, %s %s; claim: %t", spec.Name, ranges, spec.Parts, spec.Start, spec.Sink, claim)
@@ -61,7 +61,7 @@ func (d *deployment) create() {
 
 // watchOthers comes before a request to m, and check after it. Unless that claims, the other cluster must lose nothing that it runs.
 func (d *deployment) watchOthers(m *machine, claims bool) (check func()) {
-	other := d.anyPuller(nil)
+	other := d.anyPuller()
 	if claims || d.interrupts || d.pdIsUnmended || other.cluster == m.cluster || cmp.Or(m.keepUp(), other.keepUp()) != nil {
 		return func() {}
 	}
@@ -146,7 +146,7 @@ func (d *deployment) claim(m *machine, names ...string) error {
 }
 
 func (d *deployment) claimAll() {
-	if m := d.anyPuller(nil); m != nil {
+	if m := d.anyPuller(); m != nil {
 		_ = d.claim(m)
 	}
 }
@@ -169,7 +169,7 @@ func (d *deployment) export() {
 }
 
 func (d *deployment) importOne() {
-	m := d.anyPuller(nil)
+	m := d.anyPuller()
 	if m == nil || len(d.exports) == 0 {
 		return
 	}

@@ -1,12 +1,17 @@
 package editions
 
 import (
+	"bytes"
 	"context"
+	"io/fs"
+	"math"
 	"net"
 	"net/url"
 	"os"
-	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
+	"testing/fstest"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -23,50 +28,71 @@ func init() { wal.SegmentSizeBytes = 1 << 20 }
 // etcdServer is a real etcd whose volume can be backed up, restored and lost. Its revisions go back with it.
 type etcdServer struct {
 	name string
-	// scratch holds its volumes and their backups.
+	// scratch holds its volumes.
 	scratch string
 	server  atomic.Pointer[embed.Etcd]
 }
 
 func newEtcd(name, scratch string) *etcdServer {
 	e := &etcdServer{name: name, scratch: scratch}
-	e.restore("")
+	e.restore(nil)
 	return e
 }
 
-// restore replaces the server by one on a copy of backup, or on an empty volume if that is "". Clients reconnect by themselves.
-func (e *etcdServer) restore(backup string) {
+// volume is the files of an etcd.
+type volume = fstest.MapFS
+
+// blankVolume has no keys, but a Raft snapshot. An etcd that restarts without one can panic, if it compacts its log before its first election.
+var blankVolume = sync.OnceValue(func() volume {
+	e := &etcdServer{scratch: must(os.MkdirTemp("", "editions"))}
+	defer os.RemoveAll(e.scratch)
+	server := e.start(volume{}, 1)
+	server.Close()
+	return readVolume(server.Config().Dir, volume{}, "member/snap/db")
+})
+
+func (e *etcdServer) start(files volume, snapshotCount uint64) *embed.Etcd {
 	cfg := embed.NewConfig()
-	cfg.Dir, cfg.UnsafeNoFsync = copyOf(backup, e.scratch), true
+	cfg.Dir, cfg.UnsafeNoFsync, cfg.SnapshotCount = copyOf("", e.scratch), true, snapshotCount
+	must(0, os.CopyFS(cfg.Dir, files))
 	cfg.TickMs, cfg.ElectionMs = 5, 25
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	cfg.ListenClientUrls, cfg.ListenPeerUrls = anyPort, nil
 	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = anyPort, anyPort
 	cfg.InitialCluster, cfg.EnableGRPCGateway = cfg.InitialClusterFromName(cfg.Name), false
-	next := must(embed.StartEtcd(cfg))
-	<-next.Server.ReadyNotify()
-	if former := e.server.Swap(next); former != nil {
+	server := must(embed.StartEtcd(cfg))
+	<-server.Server.ReadyNotify()
+	return server
+}
+
+// restore replaces the server by one on a backup, or on a blank volume if that is nil. Clients reconnect by themselves.
+func (e *etcdServer) restore(backup volume) {
+	if backup == nil {
+		backup = blankVolume()
+	}
+	if former := e.server.Swap(e.start(backup, math.MaxUint32)); former != nil {
 		halt(former)
 	}
 }
 
-// backUp returns a copy of the volume. It takes the log last, which may be ahead of the database but not behind.
-func (e *etcdServer) backUp() string {
-	server, backup := e.server.Load(), copyOf("", e.scratch)
-	must(0, os.MkdirAll(filepath.Join(backup, "member/snap"), 0o700))
-	file := must(os.Create(filepath.Join(backup, "member/snap/db")))
-	defer file.Close()
+// backUp takes the log last, which may be ahead of the database but not behind.
+func (e *etcdServer) backUp() volume {
+	server := e.server.Load()
 	server.Server.KV().Commit()
-	database := server.Server.Backend().Snapshot()
+	database, data := server.Server.Backend().Snapshot(), new(bytes.Buffer)
 	defer database.Close()
-	must(database.WriteTo(file))
-	log := filepath.Join(server.Config().Dir, "member/wal")
-	must(0, os.Mkdir(filepath.Join(backup, "member/wal"), 0o700))
-	for _, segment := range must(filepath.Glob(filepath.Join(log, "*.wal"))) {
-		must(0, os.WriteFile(filepath.Join(backup, "member/wal", filepath.Base(segment)), must(os.ReadFile(segment)), 0o600))
+	must(database.WriteTo(data))
+	return readVolume(server.Config().Dir, volume{"member/snap/db": {Data: data.Bytes()}})
+}
+
+// readVolume adds Raft's files, and some others, to files.
+func readVolume(dir string, files volume, others ...string) volume {
+	root := os.DirFS(dir)
+	for _, name := range slices.Concat(others, must(fs.Glob(root, "member/snap/*.snap")), must(fs.Glob(root, "member/wal/*.wal"))) {
+		files[name] = &fstest.MapFile{Data: must(fs.ReadFile(root, name))}
 	}
-	return backup
+	return files
 }
 
 func (e *etcdServer) close() { halt(e.server.Load()) }
@@ -75,6 +101,7 @@ func (e *etcdServer) close() { halt(e.server.Load()) }
 func halt(server *embed.Etcd) {
 	server.Server.HardStop()
 	server.Close()
+	os.RemoveAll(server.Config().Dir)
 }
 
 func (e *etcdServer) connect(intercept grpc.UnaryClientInterceptor) *clientv3.Client {

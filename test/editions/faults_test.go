@@ -17,7 +17,7 @@ var faults = []func(*deployment){
 }
 
 // backup has the volume of every etcd.
-type backup map[*etcdServer]string
+type backup map[*etcdServer]volume
 
 func (d *deployment) backUp() {
 	d.logf("backup %d of every etcd", len(d.backups))

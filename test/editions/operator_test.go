@@ -54,7 +54,7 @@ func (w *world) create(usedCopies bool) {
 	if w.created.Snapshot() {
 		w.promise(ranges, wholeRow)
 	}
-	w.followed, w.exported, w.backup, w.hadSnapshot, w.remembered = ranges, nil, "", w.created.Snapshot(), sub.StartTS
+	w.followed, w.exported, w.backup, w.hadSnapshot, w.remembered = ranges, nil, nil, w.created.Snapshot(), sub.StartTS
 	w.voidBackups()
 	if w.isSink && !w.hadSnapshot { // as one that took over from another system, and was filled later
 		w.seekWithSnapshot(w.tick())

@@ -79,11 +79,11 @@ type world struct {
 	// restoredSinceExport says that the export's positions may be ahead of a copy.
 	restoredSinceExport bool
 	// backup is the volume of the catalog's etcd as of backupEpoch.
-	backup      string
+	backup      volume
 	backupEpoch uint64
 	// restoresEtcd says that the operator recovers with exportedVolume, which is as of the export.
 	restoresEtcd   bool
-	exportedVolume string
+	exportedVolume volume
 
 	consumers   []*consumer
 	shared      rows

@@ -105,7 +105,7 @@ func (f *Fleet) forEach(visit func(*subscription, *sink) error) {
 	start := func(s *subscription, sink *sink) {
 		visiting.Go(func() {
 			if err := visit(s, sink); err != nil {
-				f.mishap(s.name, fmt.Errorf("around the loss of etcd: %w", err))
+				s.unrecovered = fmt.Errorf("around the loss of etcd: %w", err)
 			}
 		})
 	}

@@ -170,8 +170,8 @@ func (s *sink) operate(ctx, faults context.Context) error {
 }
 
 func (s *sink) lookAfter(ctx, faults context.Context) error {
-	if s.isGone() {
-		return nil
+	if s.isGone() || s.unrecovered != nil {
+		return s.unrecovered
 	}
 	if err := s.recoverIfFailed(ctx); err != nil {
 		return err

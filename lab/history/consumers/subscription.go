@@ -36,6 +36,8 @@ type subscription struct {
 	calm atomic.Bool
 	// backedUp is its state in the backup of etcd, and lastSaved that just before the loss. Each is nil if it did not exist.
 	backedUp, lastSaved *saved
+	// unrecovered ends its operator.
+	unrecovered error
 
 	// mu guards the slices here and in the generations. Only the operator adds generations and consumers.
 	mu          sync.Mutex
@@ -49,6 +51,8 @@ func (s *subscription) operate(ctx, faults context.Context, delay time.Duration)
 	for due := record.Now(); err == nil && chance.Sleep(ctx, 100*time.Millisecond); {
 		err = s.fleet.act(func() (err error) {
 			switch {
+			case s.unrecovered != nil:
+				err = s.unrecovered
 			case s.owesCopy && s.fleet.isUpgraded():
 				s.owesCopy, err = false, s.update(ctx, s.random, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Copy: fairfeedv1.SubscriptionSpec_OWN})
 			case s.lost.Load() == s.current():

@@ -84,7 +84,7 @@ func (s *stream) receive(index int) {
 	case record.Clear, record.Reassigned:
 		beginsSnapshot := s.edition.snapshot && s.settled == s.g.StartTS && len(s.last) == 0 &&
 			(e.Kind == record.Reassigned || s.g.OwnsCopy || !slices.ContainsFunc(slices.Concat(e.Keys.Whole, e.Keys.Hashed), s.reachesUnfollowed))
-		if !s.edition.edited && len(s.g.earlier) == 0 && !beginsSnapshot {
+		if !s.edition.edited && len(s.g.earlier) == 0 && !beginsSnapshot && !s.clearsOnlyStrays(e) {
 			s.fail(Edits, "%s came with no change or seek", e.Kind)
 		}
 		s.handOut(e)
@@ -250,6 +250,12 @@ func (s *stream) checkWatermark(e *record.Event) {
 		s.g.watermarks[s.Part] = append(s.g.watermarks[s.Part], receipt{e.At, e.Watermark})
 	}
 	s.watermark = max(s.watermark, e.Watermark)
+}
+
+// clearsOnlyStrays reports whether e is the clear of unfollowed keys that a copy of its own gets, until it has acknowledged something.
+func (s *stream) clearsOnlyStrays(e *record.Event) bool {
+	isFollowed := func(key string) bool { return e.Keys.Contains(key) && s.g.Keys.Contain(key) }
+	return e.Kind == record.Clear && s.g.OwnsCopy && s.g.Snapshot && !slices.ContainsFunc(s.g.truth.keys, isFollowed)
 }
 
 // reachesUnfollowed reports whether r has a key of the store's, or begins at one, that the generation does not follow.
