@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,9 @@ A change of parts ends their streams.`,
 	request := &fairfeedv1.ChangeSubscriptionRequest{
 		Add: keyFlags(flags, "add-", "follow"), Remove: keyFlags(flags, "remove-", "stop following"), Rescan: keyFlags(flags, "rescan-", "scan again"),
 	}
+	var removed []string
+	tableFlag(flags, "add-table", "follow", &request.AddTables)
+	tableFlag(flags, "remove-table", "stop following", &removed)
 	tableFlag(flags, "rescan-table", "scan again", &request.RescanTables)
 	flags.Uint32Var(&request.Parts, "parts", 0, "divide the keys anew among `N` consumers")
 	flags.BoolVar(&request.ChangesOnly, "changes-only", false, "scan neither the keys that are added nor those that change parts")
@@ -31,11 +35,16 @@ A change of parts ends their streams.`,
 	addForceFlag(cmd)
 	return remote(cmd, func(in *invocation, args []string) error {
 		request.Name = args[0]
-		clears := hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || len(request.GetRescanTables()) > 0 || request.GetParts() > 0 && !request.GetChangesOnly()
+		for _, rule := range removed {
+			if rule = strings.TrimSpace(rule); rule != "" && rule[0] != '#' {
+				request.AddTables = append(request.AddTables, "!"+rule)
+			}
+		}
+		clears := len(removed) > 0 || hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || len(request.GetRescanTables()) > 0 || request.GetParts() > 0 && !request.GetChangesOnly()
 		switch {
 		case flags.Changed("parts") && request.GetParts() == 0:
 			return usagef("--parts must be at least 1")
-		case !clears && !hasKeys(request.GetAdd()) && request.GetParts() == 0:
+		case !clears && !hasKeys(request.GetAdd()) && len(request.GetAddTables()) == 0 && request.GetParts() == 0:
 			return usagef("nothing to change: give keys to add, remove or rescan, or --parts")
 		case clears && !forced(cmd):
 			if err := confirm(cmd, fmt.Sprintf("Have the consumers of subscription %s clear some of their keys?", args[0])); err != nil {

@@ -66,6 +66,16 @@ func TestEveryInterfaceHasTypedRows(t *testing.T) {
 	lab.expect(t, `fairfeed subscription export saved.json; fairfeed subscription delete billing --force; fairfeed subscription import saved.json
 		fairfeed subscription change billing --rescan-table shop.orders --force
 		fairfeed consume billing --until now --watermarks`, "Tables that match now:  1", "clear_ids\t11")
+	tmp := source.tables[1]
+	source.put(orders, [2]int64{orders.id, 5}, nil)
+	source.writes[rowKey([2]int64{tmp.id, 6})] = "\x00"
+	source.commit()
+	const read = `echo "<$(fairfeed consume billing --ack --until now | cut -f3,4 | grep -v '^clear\b' | xargs)>"; `
+	lab.expect(t, read+`fairfeed subscription change billing --add-table shop.orders_tmp; `+read+read+
+		`fairfeed subscription change billing --remove-table shop.orders --force; `+read+
+		`fairfeed subscription change billing --add-table shop.orders; fairfeed subscription seek billing --to now --force; `+read,
+		"<table shop.orders table shop.orders_tmp clear_ids 12 snapshot shop.orders_tmp>", "<table shop.orders table shop.orders_tmp>",
+		"<table shop.orders_tmp>", "snapshot shop.orders ")
 	lab.expect(t, `! fairfeed subscription change billing --add-prefix a`, "follows tables")
 	lab.expect(t, `! fairfeed subscription create bad --table orders`, "DATABASE.TABLE")
 	lab.expect(t, `printf 'name: bad\ntables:\n- shop.*\n- !shop.tmp\n' >bad.yaml; ! fairfeed subscription create --file bad.yaml`, "single quotes")

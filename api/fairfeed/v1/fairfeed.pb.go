@@ -2336,6 +2336,8 @@ type ChangeSubscriptionRequest struct {
 	Rescan *Keys `protobuf:"bytes,4,opt,name=rescan,proto3" json:"rescan,omitempty"`
 	// For a subscription to tables, in place of rescan: rules that pick those to scan again.
 	RescanTables []string `protobuf:"bytes,20,rep,name=rescan_tables,json=rescanTables,proto3" json:"rescan_tables,omitempty"`
+	// Rules to put after its own, so that they decide. The rows of the tables that they add come, and no other table's.
+	AddTables []string `protobuf:"bytes,21,rep,name=add_tables,json=addTables,proto3" json:"add_tables,omitempty"`
 	// If not 0, divides the keys anew among this many parts. Those that change parts are scanned again.
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	// Scans neither the keys that are added nor those that change parts. Once the call has
@@ -2410,6 +2412,13 @@ func (x *ChangeSubscriptionRequest) GetRescan() *Keys {
 func (x *ChangeSubscriptionRequest) GetRescanTables() []string {
 	if x != nil {
 		return x.RescanTables
+	}
+	return nil
+}
+
+func (x *ChangeSubscriptionRequest) GetAddTables() []string {
+	if x != nil {
+		return x.AddTables
 	}
 	return nil
 }
@@ -3335,8 +3344,10 @@ func (x *SinkIdentity) GetSpacedKeys() bool {
 type Edit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Edition uint64                 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
-	Scan    []*KeyRange            `protobuf:"bytes,2,rep,name=scan,proto3" json:"scan,omitempty"`
-	Clear   []*KeyRange            `protobuf:"bytes,3,rep,name=clear,proto3" json:"clear,omitempty"`
+	// The rules for tables that it replaced, if it did.
+	FormerTables []string    `protobuf:"bytes,30,rep,name=former_tables,json=formerTables,proto3" json:"former_tables,omitempty"`
+	Scan         []*KeyRange `protobuf:"bytes,2,rep,name=scan,proto3" json:"scan,omitempty"`
+	Clear        []*KeyRange `protobuf:"bytes,3,rep,name=clear,proto3" json:"clear,omitempty"`
 	// Whether the keys were divided anew.
 	Divided bool `protobuf:"varint,4,opt,name=divided,proto3" json:"divided,omitempty"`
 	// The keys of scan that are cleared once a stream has reached the edition.
@@ -3392,6 +3403,13 @@ func (x *Edit) GetEdition() uint64 {
 		return x.Edition
 	}
 	return 0
+}
+
+func (x *Edit) GetFormerTables() []string {
+	if x != nil {
+		return x.FormerTables
+	}
+	return nil
 }
 
 func (x *Edit) GetScan() []*KeyRange {
@@ -6649,13 +6667,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05_sinkB\v\n" +
 	"\t_if_epochB\x0e\n" +
 	"\f_if_revisionB\v\n" +
-	"\t_priority\"\xd1\x02\n" +
+	"\t_priority\"\xf0\x02\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
 	"\x06remove\x18\x03 \x01(\v2\x11.fairfeed.v1.KeysR\x06remove\x12)\n" +
 	"\x06rescan\x18\x04 \x01(\v2\x11.fairfeed.v1.KeysR\x06rescan\x12#\n" +
-	"\rrescan_tables\x18\x14 \x03(\tR\frescanTables\x12\x14\n" +
+	"\rrescan_tables\x18\x14 \x03(\tR\frescanTables\x12\x1d\n" +
+	"\n" +
+	"add_tables\x18\x15 \x03(\tR\taddTables\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12!\n" +
 	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12\x1a\n" +
 	"\bsnapshot\x18\x1e \x01(\bR\bsnapshot\x12\x1e\n" +
@@ -6760,9 +6780,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\tR\x04mark\x12&\n" +
 	"\x0fkey_schema_name\x18\v \x01(\tR\rkeySchemaName\x12\x1f\n" +
 	"\vspaced_keys\x18\f \x01(\bR\n" +
-	"spacedKeys\"\xcb\x03\n" +
+	"spacedKeys\"\xf0\x03\n" +
 	"\x04Edit\x12\x18\n" +
-	"\aedition\x18\x01 \x01(\x04R\aedition\x12)\n" +
+	"\aedition\x18\x01 \x01(\x04R\aedition\x12#\n" +
+	"\rformer_tables\x18\x1e \x03(\tR\fformerTables\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +
 	"\x05clear\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05clear\x12\x18\n" +
 	"\adivided\x18\x04 \x01(\bR\adivided\x12-\n" +

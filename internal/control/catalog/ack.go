@@ -41,7 +41,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 		}
 		at := e.sub.shape.editions.advance(acked, reader.Edition)
 		stored := e.progress[reader.Part]
-		if at.TS > stored.TS { // A DDL or an import since then may have brought rows.
+		if at.TS > stored.TS || reader.Edition > stored.edition { // A DDL, an import or new rules may have brought rows.
 			stored.Owed = stored.Owed.Union(at.Unscanned.Clip(schema.TableKeys))
 		}
 		next, moved := stored.accept(at, reader, e.sub.Parts[reader.Part], e.sub.Census)

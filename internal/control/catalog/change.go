@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
 // maxDivisionBytes bounds the spans that added keys bring, which an export must have room for beside the keys.
@@ -24,6 +25,8 @@ const maxDivisionBytes = 256 << 10
 type Change struct {
 	Name                string
 	Add, Remove, Rescan keys.Set
+	// AddTables is rules to put after the subscription's. It goes with no other change.
+	AddTables []string
 	// Parts is 0 unless the keys are to be divided anew.
 	Parts int
 	// ChangesOnly scans no key for being added or changing parts. Failing that, Snapshot scans them all.
@@ -41,6 +44,8 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 		return set
 	}
 	change.Add, change.Remove, change.Rescan = parse(request.GetAdd()), parse(request.GetRemove()), parse(request.GetRescan())
+	change.AddTables = request.GetAddTables()
+	others := len(change.Add) + len(change.Remove) + len(change.Rescan) + change.Parts
 	switch both := change.Add.Intersect(change.Remove); {
 	case err != nil:
 		return Change{}, err
@@ -50,7 +55,9 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 		return Change{}, invalid("a change takes either changes_only or snapshot")
 	case len(both) > 0:
 		return Change{}, invalid("the keys from %.80q are both added and removed", both[0].Start)
-	case len(change.Add)+len(change.Remove)+len(change.Rescan)+change.Parts == 0:
+	case others > 0 && len(change.AddTables) > 0, len(change.AddTables) > 0 && (change.ChangesOnly || change.Snapshot):
+		return Change{}, invalid("add or remove tables in a change of its own; their rows come if the subscription has had a snapshot")
+	case others+len(change.AddTables) == 0:
 		return Change{}, invalid("a change needs keys to add, remove or scan again, or a number of parts")
 	}
 	return change, nil
@@ -155,6 +162,8 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 	switch {
 	case sub.Failure != "":
 		return nil, edit{}, status.Errorf(codes.FailedPrecondition, "subscription %q has failed: %s", sub.Name, sub.Failure)
+	case len(change.AddTables) > 0:
+		return change.reshapeTables(sub)
 	case len(ranges) == 0:
 		return nil, edit{}, invalid("that would leave subscription %q no keys; delete it instead", sub.Name)
 	case len(change.Rescan) > 0 && len(rescan) == 0:
@@ -317,6 +326,9 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 	head.SkippedRows = new(e.sub.SkippedRows() || len(edit.unscannedAdds) > 0)
 	if len(head.CreatedDigest) == 0 {
 		head.CreatedDigest = digest(e.sub.Ranges, len(e.sub.Parts))
+	}
+	if len(change.AddTables) > 0 {
+		head.Spec.Tables = filter.Append(head.Spec.Tables, change.AddTables)
 	}
 	if edit.divided {
 		head.Spec.Parts = uint32(len(shape.parts))

@@ -180,6 +180,13 @@ func (s *Service) recheck(ctx context.Context, name string) (*catalog.Subscripti
 }
 
 func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *pullerv1.Reader, start catalog.Resumption, floor uint64) (*pullerv1.Plan, error) {
+	if len(start.FormerTables) > 0 {
+		added, removed, err := s.config.Selector.Compare(ctx, start.FormerTables, sub.Tables, start.At.TS)
+		if err != nil {
+			return nil, err
+		}
+		start.ChangeTables(sub, reader.Part, added, removed)
+	}
 	// Its keys may be further on than its own last watermark, if other parts had them. Those stop once their leases do.
 	var othersReached uint64
 	if sub.Division != 0 {

@@ -17,6 +17,8 @@ import (
 type Selector interface {
 	// Select returns the keys that a leg reads, given those of its part in its span.
 	Select(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, within keys.Set) (keys.Set, error)
+	// Compare returns the keys as of ts that rules pick and some former ones do not, and the reverse.
+	Compare(ctx context.Context, former [][]string, rules []string, ts uint64) (added, removed keys.Set, _ error)
 	// SendSchemas makes the messages of a leg of schemas, until it fails.
 	SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error
 	// TableKeys returns where DDLs and imports may change the keys of set, if anywhere.

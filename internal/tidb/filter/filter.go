@@ -100,6 +100,15 @@ func (f *Filter) add(text string, v verdict) error {
 	return err
 }
 
+// Append returns rules followed by more, less those that more repeats or reverses.
+func Append(rules, more []string) []string {
+	replaced := make(map[string]bool)
+	for _, text := range more {
+		replaced[strings.TrimPrefix(text, "!")] = true
+	}
+	return append(slices.DeleteFunc(slices.Clone(rules), func(text string) bool { return replaced[strings.TrimPrefix(text, "!")] }), more...)
+}
+
 // Matches reports whether the filter accepts a table. It accepts none of TiDB's own.
 func (f *Filter) Matches(database, table string) bool {
 	names := [2]string{fold(database), fold(table)}
