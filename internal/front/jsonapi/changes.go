@@ -7,8 +7,8 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
-// changeOverheadBytes is a little more than a change's names, timestamp and padding take.
-const changeOverheadBytes = 112
+// changeOverheadBytes is a little more than a change's names, timestamps and padding take.
+const changeOverheadBytes = 144
 
 // Marshal writes a stream's changes itself, since reflection is most of
 // what they would cost. The JSON is the same, and the rest is left to the library.
@@ -30,6 +30,7 @@ func (c codec) Marshal(v any) ([]byte, error) {
 		out = append(append(out, `","op":"`...), fairfeedv1.Change_Op_name[int32(change.Op)]...)
 		out = base64.StdEncoding.AppendEncode(append(out, `","value":"`...), change.Value)
 		out = base64.StdEncoding.AppendEncode(append(out, `","previous_value":"`...), change.PreviousValue)
+		out = strconv.AppendUint(append(out, `","start_ts":"`...), change.StartTs, 10)
 		out = append(out, `"},`...)
 	}
 	return append(out[:len(out)-1], `]}}}`...), nil

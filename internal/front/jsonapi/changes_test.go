@@ -13,7 +13,7 @@ import (
 func TestChangesAreWrittenAsTheLibraryWould(t *testing.T) {
 	changes := []*fairfeedv1.Change{
 		{Key: []byte("\xff\xfe\x00\"<"), CommitTs: math.MaxUint64, Op: fairfeedv1.Change_PUT, Value: []byte("new"), PreviousValue: []byte("\xfb\xff")},
-		{Key: []byte("k"), CommitTs: 1, Op: fairfeedv1.Change_DELETE},
+		{Key: []byte("k"), StartTs: 1, CommitTs: 2, Op: fairfeedv1.Change_DELETE},
 		{Op: fairfeedv1.Change_SNAPSHOT},
 	}
 	for n := range len(changes) + 1 {
