@@ -11,7 +11,6 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -100,9 +99,9 @@ type Batch struct {
 	TableChanges []*fairfeedv1.TableChange
 
 	tables *row.Tables
-	// chunks is nil once the batch has expired.
-	chunks *[]*chunk
-	guard  *batchGuard
+	// held is nil once the batch has expired.
+	held  *held
+	guard *batchGuard
 	// ahead and former are the changes that consumers had stored before the stream opened.
 	ahead  keys.Timeline
 	former formerParts
@@ -127,7 +126,7 @@ func newBatches(next func(context.Context) (Event, error), options BatchOptions)
 	if options.Disk == nil {
 		options.Disk = NewDisk(filepath.Join(os.TempDir(), fmt.Sprint("fairfeed-", os.Getuid())), defaultBatchDiskBytes)
 	}
-	return &Batches{next: next, maySplit: options.Split, held: held{memoryLeft: cmp.Or(options.MemoryBytes, defaultBatchMemoryBytes), disk: options.Disk}}
+	return &Batches{next: next, maySplit: options.Split, held: newHeld(cmp.Or(options.MemoryBytes, defaultBatchMemoryBytes), options.Disk)}
 }
 
 // Next blocks until the stream's next checkpoint. An error other than ctx's is final.
@@ -137,7 +136,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		if b.split.shed {
 			b.held.dropAll()
 		}
-		b.handed.chunks, b.handed = nil, nil
+		b.handed.held, b.handed = nil, nil
 	}
 	for b.err == nil {
 		event, err := b.next(ctx)
@@ -234,7 +233,7 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 		b.position = checkpoint.Position
 	}
 	batch.Position, batch.TS, batch.Watermark, batch.Epoch = checkpoint.Position, checkpoint.TS, checkpoint.Watermark, checkpoint.Epoch
-	batch.chunks, batch.ahead, batch.former = &b.held.chunks, b.ahead, b.former
+	batch.held, batch.ahead, batch.former = &b.held, b.ahead, b.former
 	b.handed, b.preface = &batch, Batch{}
 	return b.handed, nil
 }
@@ -244,7 +243,7 @@ func (b *Batches) Close() {
 	b.held.dropAll()
 	b.err = errClosed
 	if b.handed != nil {
-		b.handed.chunks = nil
+		b.handed.held = nil
 	}
 }
 
@@ -255,22 +254,18 @@ func (b *Batches) Close() {
 // has only lapsed it waits, for a few seconds or for as long as the context given to Next lasts.
 func (b *Batch) Changes() iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
-		if b.chunks == nil {
+		if b.held == nil {
 			yield(Change{}, errExpired)
 			return
 		}
 		some := false
-		for _, chunk := range *b.chunks {
-			if !chunk.hasAnyThrough(b.TS) {
-				continue
-			}
-			encoded, err := chunk.read()
-			if err != nil {
-				yield(Change{}, err)
-				return
-			}
-			for c := range change.All(encoded) {
-				if !chunk.belongs(&c, b.TS) || b.wasStored(&c) {
+		for _, r := range b.held.runs {
+			for c, err := range r.through(b.TS) {
+				if err != nil {
+					yield(Change{}, err)
+					return
+				}
+				if b.wasStored(&c) {
 					continue
 				}
 				if err := b.guard.await(); err != nil {

@@ -11,140 +11,91 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// spillFileBytes is the unit in which the disk is given back.
-const spillFileBytes = 16 << 20
-
 var errExpired = errors.New("client: a batch was read after the next was asked for")
 
-// held is the rows that no batch has covered yet, in the order of their arrival.
-// They are never sorted or rewritten: each batch reads past those that are not its own.
+// held is the rows that no batch has covered yet. Those that wait for long, or go to the disk, are sorted
+// by time, so that a batch reads only its own. History comes in key order, and each part of it spans every batch.
 type held struct {
-	chunks     []*chunk
+	// runs is in the order of arrival, and so of falling level.
+	runs       []*run
 	memoryLeft int64
+	// chunkBytes is the least that is read from the disk.
+	chunkBytes int
 	disk       *scratch.Disk
-	// spilling takes the next chunk that does not fit in memory.
+	// spilling takes the next chunks that go there.
 	spilling *spillFile
 }
 
-type spillFile struct {
-	*scratch.File
-	chunks int
-}
-
-// chunk is one event's rows, in memory or in a file.
-type chunk struct {
-	encoded []byte
-	file    *spillFile
-	extent  scratch.Extent
-
-	// Its rows have timestamps from oldest to newest, and those up to handedTS are gone.
-	oldest, newest, handedTS uint64
-	rewinds                  []rewind
-}
-
-// rewind voids the changes above ts in ranges, which come again.
-type rewind struct {
-	ranges keys.Set
-	ts     uint64
+func newHeld(memoryBytes int64, disk *scratch.Disk) held {
+	return held{memoryLeft: memoryBytes, chunkBytes: int(min(max(memoryBytes/chunksInMemory, minChunkBytes), maxChunkBytes)), disk: disk}
 }
 
 // add keeps the rows even if it fails, in memory beyond the limit.
-func (h *held) add(event Event) (err error) {
-	c, rows := &chunk{oldest: math.MaxUint64}, 0
+func (h *held) add(event Event) error {
+	// The loop may end early, and then the rest comes as another event.
+	c, rows, sorted := chunk{oldest: math.MaxUint64}, 0, true
 	for row := range event.Changes() {
-		rows++
+		rows, sorted = rows+1, sorted && row.CommitTS >= c.newest
 		c.oldest, c.newest = min(c.oldest, row.CommitTS), max(c.newest, row.CommitTS)
 	}
-	// The loop may have ended early, and then the rest comes as another event.
-	encoded, _, _ := change.Cut(event.encoded, rows, math.MaxInt)
-	h.chunks = append(h.chunks, c)
-	if int64(len(encoded)) > h.memoryLeft {
-		if err = h.spill(c, encoded); err == nil {
-			return nil
-		}
-		err = fmt.Errorf("hold changes until their watermark: %w", err)
+	if rows == 0 {
+		return nil
 	}
-	c.encoded, c.file = encoded, nil
-	h.memoryLeft -= int64(len(encoded))
-	return err
+	c.encoded, _, _ = change.Cut(event.encoded, rows, math.MaxInt)
+	h.runs = append(h.runs, &run{chunks: []chunk{h.charge(c)}, sorted: sorted})
+	if h.memoryLeft >= 0 {
+		return nil
+	}
+	if err := h.spill(); err != nil && h.memoryLeft < 0 {
+		return fmt.Errorf("hold changes until their watermark: %w", err)
+	}
+	return nil
+}
+
+// charge counts a chunk that is only in memory.
+func (h *held) charge(c chunk) chunk {
+	c.memory = int64(len(c.encoded))
+	h.memoryLeft -= c.memory
+	return c
 }
 
 // newest returns the highest timestamp that is held.
 func (h *held) newest() (ts uint64) {
-	for _, c := range h.chunks {
-		ts = max(ts, c.newest)
+	for _, r := range h.runs {
+		ts = max(ts, r.newest())
 	}
 	return ts
 }
 
-func (h *held) spill(c *chunk, encoded []byte) (err error) {
-	if h.spilling == nil || h.spilling.Size() >= spillFileBytes {
-		file, err := h.disk.Create()
-		if err != nil {
-			return err
-		}
-		h.spilling = &spillFile{File: file}
-	}
-	c.file = h.spilling
-	c.file.chunks++
-	if c.extent, err = c.file.Append(encoded); err != nil {
-		h.free(c)
-	}
-	return err
-}
-
 func (h *held) rewind(ranges keys.Set, ts uint64) {
-	for _, c := range h.chunks {
-		if c.newest > ts {
-			c.rewinds = append(c.rewinds, rewind{ranges, ts})
+	for _, r := range h.runs {
+		if r.newest() > ts {
+			r.rewinds = append(r.rewinds, rewind{ranges, ts})
 		}
 	}
 }
 
 // dropThrough forgets what a batch up to ts has covered.
 func (h *held) dropThrough(ts uint64) {
-	h.chunks = slices.DeleteFunc(h.chunks, func(c *chunk) bool {
-		c.handedTS = ts
-		if c.newest > ts {
-			return false
+	h.runs = slices.DeleteFunc(h.runs, func(r *run) bool {
+		for len(r.chunks) > 0 && r.chunks[0].newest <= ts {
+			h.dropChunk(r)
 		}
-		h.free(c)
-		return true
+		if len(r.chunks) > 0 {
+			r.dropThrough(ts)
+		}
+		return len(r.chunks) == 0
 	})
 }
 
 func (h *held) dropAll() { h.dropThrough(math.MaxUint64) }
 
-func (h *held) free(c *chunk) {
-	h.memoryLeft += int64(len(c.encoded))
-	if c.file == nil {
-		return
+// dropChunk frees r's first.
+func (h *held) dropChunk(r *run) {
+	h.memoryLeft += r.chunks[0].memory
+	if file := r.chunks[0].file; file != nil {
+		file.chunks--
+		h.removeIfEmpty(file)
 	}
-	c.file.chunks--
-	if c.file.chunks > 0 {
-		return
-	}
-	c.file.Remove()
-	if h.spilling == c.file {
-		h.spilling = nil
-	}
-}
-
-func (c *chunk) hasAnyThrough(ts uint64) bool { return c.oldest <= ts && c.handedTS < ts }
-
-func (c *chunk) read() ([]byte, error) {
-	if c.file == nil {
-		return c.encoded, nil
-	}
-	return c.file.Read(nil, c.extent)
-}
-
-// belongs reports whether one of c's rows is in the batch up to ts.
-func (c *chunk) belongs(row *Change, ts uint64) bool {
-	for _, r := range c.rewinds {
-		if row.Op != Snapshot && row.CommitTS > r.ts && r.ranges.Contains(string(row.Key)) {
-			return false
-		}
-	}
-	return c.handedTS < row.CommitTS && row.CommitTS <= ts
+	r.chunks[0], r.chunks = chunk{}, r.chunks[1:]
 }
