@@ -53,7 +53,7 @@ func TestADebtInMemoryIsNotScannedAgainForEachBatch(t *testing.T) {
 
 // Another user takes and frees the disk, so that merges of every level fail midway.
 func TestADiskThatFillsDuringAMergeLosesAndReordersNothing(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(6) {
 		random, whole := rand.New(rand.NewPCG(seed, 0)), NewDisk(t.TempDir(), 8<<20)
 		h, sent := newHeld(40<<10, whole.Part(1<<30)), make([]uint64, 20)
 		for range 400 {

@@ -12,6 +12,9 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/util/codec"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -28,6 +31,9 @@ const valuesPerGet = 8
 
 // recordsPerGlance is about one block of the store's files.
 const recordsPerGlance = 256
+
+// ErrVersionsHidden means that the store does not show its versions to raw reads, as under API v2.
+var ErrVersionsHidden = errors.New("the store refused a read of versions")
 
 var errBadRecord = errors.New("the store holds a version that cannot be decoded")
 
@@ -46,14 +52,23 @@ type versionReader struct {
 	unread map[string]*Row
 }
 
+func (s *Store) newVersionReader(ctx context.Context, request HistoryRequest) (*versionReader, error) {
+	conn, err := s.readConn(ctx, request.Route.Node)
+	if err != nil {
+		return nil, err
+	}
+	r := &versionReader{HistoryRequest: request, client: tikvpb.NewTikvClient(conn), header: s.header(request.Route), unread: map[string]*Row{}}
+	s.giveWayToTransactions(r.header)
+	return r, nil
+}
+
 // readVersions is History for the request's keys from start on.
 func (s *Store) readVersions(ctx context.Context, request HistoryRequest, start string, visit func(*Row) bool) error {
-	conn, err := s.readConn(ctx, request.Route.Node)
+	r, err := s.newVersionReader(ctx, request)
 	if err != nil {
 		return err
 	}
-	r := versionReader{HistoryRequest: request, client: tikvpb.NewTikvClient(conn), header: s.header(request.Route), visit: visit, unread: map[string]*Row{}}
-	s.giveWayToTransactions(r.header)
+	r.visit = visit
 	scan := &kvrpcpb.RawScanRequest{Context: r.header, Cf: recordsFamily, Limit: recordsPerScan}
 	scan.StartKey, scan.EndKey = encodeRange(keys.Range{Start: start, End: request.Span.End})
 	for !r.ended {
@@ -103,49 +118,76 @@ func (s *Store) Unchanged(ctx context.Context, route Route, from, to uint64) boo
 func (r *versionReader) check(err error, refusal *errorpb.Error, pairs []*kvrpcpb.KvPair) error {
 	failed := slices.IndexFunc(pairs, func(pair *kvrpcpb.KvPair) bool { return pair.Error != nil })
 	switch {
+	case status.Code(err) == codes.Unimplemented:
+		return fmt.Errorf("%w: %w", ErrVersionsHidden, err)
 	case err != nil:
 		return err
 	case refusal != nil:
 		return regionError(refusal)
 	case failed >= 0:
-		return fmt.Errorf("the store refused a read of versions: %v", pairs[failed].Error)
+		return fmt.Errorf("%w: %v", ErrVersionsHidden, pairs[failed].Error)
 	}
 	r.Heard()
 	return nil
 }
 
-// take keeps the next record if it is wanted.
-func (r *versionReader) take(pair *kvrpcpb.KvPair) error {
+// record is a stored version. Its Kind is Committed if it is a put or a delete. A long value is still to be read.
+type record struct {
+	*Row
+	long bool
+}
+
+func decodeRecord(pair *kvrpcpb.KvPair) (record, error) {
 	key, ts, err := splitVersionKey(pair.Key)
 	if err != nil || len(pair.Value) == 0 {
-		return errBadRecord
+		return record{}, errBadRecord
 	}
-	kind, last := pair.Value[0], len(r.wanted)-1
-	replaced := last >= 0 && r.wanted[last].CommitTS > r.From && bytes.Equal(r.wanted[last].Key, key)
-	if ts > r.To || ts <= r.From && !replaced || kind != putRecord && kind != deleteRecord {
-		return nil
+	kind, v := pair.Value[0], record{Row: &Row{Key: key, CommitTS: ts}}
+	if kind != putRecord && kind != deleteRecord {
+		return v, nil
 	}
 	startTS, n := binary.Uvarint(pair.Value[1:])
 	if n <= 0 {
-		return errBadRecord
+		return record{}, errBadRecord
 	}
-	row, rest := &Row{Kind: Committed, Delete: kind == deleteRecord, StartTS: startTS, CommitTS: ts, Key: key}, pair.Value[1+n:]
-	switch {
-	case row.Delete:
+	v.Kind, v.Delete, v.StartTS = Committed, kind == deleteRecord, startTS
+	switch rest := pair.Value[1+n:]; {
+	case v.Delete:
 	case len(rest) == 0 || rest[0] != shortValueIs:
-		r.unread[string(versionKey(key, startTS))] = row
+		v.long = true
 	case len(rest) < 2 || len(rest) < 2+int(rest[1]):
-		return errBadRecord
+		return record{}, errBadRecord
 	default:
-		row.Value = rest[2 : 2+int(rest[1])]
+		v.Value = rest[2 : 2+int(rest[1])]
 	}
-	r.wanted = append(r.wanted, row)
+	return v, nil
+}
+
+// await has the next readValues bring v's value, if that is long.
+func (r *versionReader) await(v record) {
+	if v.long {
+		r.unread[string(versionKey(v.Key, v.StartTS))] = v.Row
+	}
+}
+
+// take keeps the next record if it is wanted.
+func (r *versionReader) take(pair *kvrpcpb.KvPair) error {
+	v, err := decodeRecord(pair)
+	if err != nil {
+		return err
+	}
+	last := len(r.wanted) - 1
+	replaced := last >= 0 && r.wanted[last].CommitTS > r.From && bytes.Equal(r.wanted[last].Key, v.Key)
+	if v.Kind == Committed && v.CommitTS <= r.To && (v.CommitTS > r.From || replaced) {
+		r.await(v)
+		r.wanted = append(r.wanted, v.Row)
+	}
 	return nil
 }
 
 // flush visits all that is wanted but the last, whose previous value may be still to come.
 func (r *versionReader) flush(ctx context.Context) error {
-	if err := r.readValues(ctx); err != nil {
+	if _, err := r.readValues(ctx, maxMessageBytes); err != nil {
 		return err
 	}
 	for ; len(r.wanted) > 1 && !r.ended; r.wanted = r.wanted[1:] {
@@ -158,17 +200,18 @@ func (r *versionReader) flush(ctx context.Context) error {
 	return nil
 }
 
-func (r *versionReader) readValues(ctx context.Context) error {
+// readValues refuses a reply of over maxBytes, and returns its size.
+func (r *versionReader) readValues(ctx context.Context, maxBytes int) (int, error) {
 	if len(r.unread) == 0 {
-		return nil
+		return 0, nil
 	}
 	request := &kvrpcpb.RawBatchGetRequest{Context: r.header, Cf: valuesFamily}
 	for at := range r.unread {
 		request.Keys = append(request.Keys, []byte(at))
 	}
-	response, err := r.client.RawBatchGet(ctx, request)
+	response, err := r.client.RawBatchGet(ctx, request, grpc.MaxCallRecvMsgSize(maxBytes))
 	if err := r.check(err, response.GetRegionError(), response.GetPairs()); err != nil {
-		return err
+		return 0, err
 	}
 	for _, pair := range response.Pairs {
 		if row := r.unread[string(pair.Key)]; row != nil {
@@ -177,9 +220,9 @@ func (r *versionReader) readValues(ctx context.Context) error {
 		}
 	}
 	if len(r.unread) > 0 {
-		return fmt.Errorf("the store lacks the values of %d commits", len(r.unread))
+		return 0, fmt.Errorf("the store lacks the values of %d commits", len(r.unread))
 	}
-	return nil
+	return response.Size(), nil
 }
 
 func versionKey(key []byte, ts uint64) []byte {

@@ -1,16 +1,14 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -30,8 +28,8 @@ const (
 	messageParts = 4
 )
 
-// errOutgrown ends a read that has met a larger message than it had memory for. Its task asks for more.
-var errOutgrown = errors.New("it needs more memory")
+// errPlanAgain ends a read that its task must ask for in another way, such as with more memory.
+var errPlanAgain = errors.New("the read must be planned again")
 
 // History is the Source of the changes above From, or above Ahead where that is later. It serves one job.
 type History struct {
@@ -41,10 +39,12 @@ type History struct {
 	// Resolved says how far the store has resolved the job's ranges by now, which is as far as a shard is read:
 	// the store sends those changes anyway, and the log may have lost them when the job ends.
 	Resolved func() uint64
+	// End, unless 0, is where it stops if the store has resolved more.
+	End uint64
 	// Ceiling, if set, may fall while the job runs. Pages need not have the changes above it, whatever they claim.
 	Ceiling *atomic.Uint64
 
-	newest   uint64
+	resolved uint64
 	extended time.Time
 	// messageBytes would hold the messages of its recent reads.
 	messageBytes atomic.Int64
@@ -52,9 +52,15 @@ type History struct {
 
 // historyState is how far a task is to be read, and has been.
 type historyState struct {
-	newest uint64
+	// The store's history is final up to resolved, and the task wants it up to newest.
+	resolved, newest uint64
 	// partial is how far one of its keys is delivered, if that takes several pages.
 	partial keys.Step
+	cursor  *tikv.KeyCursor
+	// versionsHidden says that such a key can be read only by a catch-up.
+	versionsHidden bool
+	// pause is where its last read left a catch-up, or nil.
+	pause *pause
 	// messageBytes would hold those of its last read.
 	messageBytes int
 }
@@ -62,6 +68,12 @@ type historyState struct {
 // longKey returns the progress of t's first key, if a read has ended in its midst.
 func (t *task) longKey() (_ keys.Step, ok bool) {
 	return t.history.partial, t.history.partial.Contains(t.span.Start)
+}
+
+// byVersions reports whether t's next read is of a long key as the store keeps it, and no catch-up.
+func (t *task) byVersions() bool {
+	_, long := t.longKey()
+	return long && !t.history.versionsHidden
 }
 
 func (*History) maxPiledUp() int { return 4 * maxTasks }
@@ -72,15 +84,21 @@ func (*History) firstPatience() time.Duration { return historyPatience }
 
 func (h *History) adopt(t *task) {
 	if time.Since(h.extended) > extendAfter {
-		h.newest, h.extended = max(h.newest, h.Resolved()), time.Now()
+		h.resolved, h.extended = max(h.resolved, h.Resolved()), time.Now()
 	}
-	t.history.newest = h.newest
+	t.history.resolved, t.history.newest = h.resolved, min(h.resolved, cmp.Or(h.End, h.resolved))
 }
 
 func (h *History) plan(r *read, mostBytes int) {
 	r.oldest = max(h.From, h.Ahead.Clip(r.task.span).Min(r.wanted))
 	r.maxBytes = min(max(4*int(r.job.meanBytes), minPageBytes), mostBytes, maxPageBytes)
+	if !r.task.history.partial.Empty() { // Each key that outgrows a page ends a catch-up, and this shard may have more.
+		r.maxBytes = max(r.maxBytes, int(min(r.job.pool.Gate.Memory()/pagesPerShare, maxPageBytes)))
+	}
 	r.messageBytes = max(r.task.history.messageBytes, int(h.messageBytes.Load()), smallMessageBytes)
+	if r.task.byVersions() { // Its page has room for its replies.
+		r.messageBytes = 0
+	}
 }
 
 // messageMemory returns what r asks of the gate beside its pages.
@@ -98,7 +116,15 @@ func (h *History) learn(t *task, largestBytes int) {
 func (h *History) owes(r *read, key []byte, ts uint64) bool {
 	state := &r.task.history
 	delivered := ts <= max(r.oldest, h.Ahead.At(key)) || ts <= state.partial.TS && string(key) == state.partial.Start
-	return !delivered && ts <= state.newest && (h.Ceiling == nil || ts <= h.Ceiling.Load()) && r.wanted.Contains(string(key))
+	return !delivered && ts <= h.upTo(r.task) && r.wanted.Contains(string(key))
+}
+
+// upTo returns the latest change that t still wants.
+func (h *History) upTo(t *task) uint64 {
+	if h.Ceiling == nil {
+		return t.history.newest
+	}
+	return min(t.history.newest, h.Ceiling.Load())
 }
 
 func (h *History) advance(r *read, page Page) Page {
@@ -113,16 +139,22 @@ func (h *History) advance(r *read, page Page) Page {
 	switch partial, long := t.longKey(); {
 	case page.TS == t.history.newest:
 		t.span.Start = page.End
-	case !long || page.TS > partial.TS:
+	case !long:
+		t.history.partial, t.history.cursor = page.Step, new(tikv.KeyCursor)
+	case page.TS > partial.TS:
 		t.history.partial = page.Step
 	}
 	return page
 }
 
-// read waits for a slot, or for another job's read of the same shard to take it along.
+// read goes on with its task's paused catch-up. Otherwise it waits for a slot, or for another job's read of the same shard to take it along.
 func (h *History) read(_ context.Context, r *read) error {
 	sharing := &r.job.pool.sharing
 	own := &historyReader{read: r, source: h, served: make(chan error, 1)}
+	paused := r.task.history.pause
+	if r.task.history.pause = nil; paused.awaits(r.task) {
+		return paused.resume(own)
+	}
 	r.inLine, own.stopWaiting = context.WithCancel(r.inLine)
 	defer own.stopWaiting()
 	sharing.add(own)
@@ -134,7 +166,8 @@ func (h *History) read(_ context.Context, r *read) error {
 	case err != nil:
 		return err
 	default:
-		readTogether(ticket, append([]*historyReader{own}, sharing.takeAlong(own)...))
+		call := newHistoryCall(append([]*historyReader{own}, sharing.takeAlong(own)...))
+		r.job.readers.Go(func() { call.run(ticket) }) // it may outlast this read
 	}
 	return <-own.served
 }
@@ -154,62 +187,4 @@ func (r *historyReader) span() (_ keys.Range, long bool) {
 		return partial.Range, true
 	}
 	return r.task.span, false
-}
-
-// readTogether makes one result for all readers from one catch-up, which the store does not
-// page: a result stops at the first key after its limit, and the next registers again from there.
-func readTogether(ticket *slots.Ticket, readers []*historyReader) {
-	first := readers[0]
-	request, maxBytes := historyRequest(readers)
-	pages := newHistoryPages(first.job.pool, request, maxBytes)
-	pool, full := first.job.pool, false
-	request.Anchored = pool.Registered != nil && !pool.Registered(request.Route)
-	bounded := pool.unbounded.Add(1) > unboundedReads
-	if bounded {
-		pool.unbounded.Add(-1)
-	} else {
-		defer pool.unbounded.Add(-1)
-		request.Messages.MaxBytes = tikv.MaxHistoryMessageBytes
-	}
-	err := first.inSlot(ticket, func(ctx context.Context, heard func()) error {
-		request.Heard = heard
-		return pool.Store.History(ctx, request, func(row *tikv.Row) bool {
-			first.linkBytes += int64(len(row.Key) + len(row.Value) + len(row.OldValue) + 2*changeOverheadBytes)
-			if !slices.ContainsFunc(readers, func(r *historyReader) bool { return r.source.owes(r.read, row.Key, row.CommitTS) }) {
-				return true
-			}
-			c := row.Change(first.source.PreviousValues)
-			full = !pages.add(&c)
-			return !full
-		})
-	})
-	result := pages.finish(readers)
-	for _, r := range readers {
-		r.result = result
-		if bounded || request.Messages.LargestBytes <= r.messageBytes {
-			r.source.learn(r.task, request.Messages.LargestBytes)
-		}
-		switch outgrown := errors.Is(err, tikv.ErrMessageTooLarge); {
-		case err == nil || outgrown && full:
-			r.served <- nil
-		case outgrown:
-			r.served <- errOutgrown
-		default:
-			r.served <- r.task.setback(err)
-		}
-	}
-}
-
-// historyRequest covers what the readers are owed in the first one's span. Their result may take the memory of them all.
-func historyRequest(readers []*historyReader) (request tikv.HistoryRequest, maxBytes int) {
-	request = tikv.HistoryRequest{Route: readers[0].task.route, From: math.MaxUint64, Messages: &tikv.MessageLimit{MaxBytes: readers[0].messageBytes}}
-	request.Span, request.Long = readers[0].span()
-	for _, r := range readers {
-		from := r.oldest
-		if partial, long := r.task.longKey(); long && request.Long {
-			from = max(from, partial.TS)
-		}
-		request.From, request.To, maxBytes = min(request.From, from), max(request.To, r.task.history.newest), maxBytes+r.maxBytes
-	}
-	return request, maxBytes
 }

@@ -28,40 +28,86 @@ type historyPages struct {
 
 	// bytes counts the changes so far, and grownBytes the memory that it has added to maxBytes.
 	bytes, maxBytes, grownBytes, largestRow int
+	// keyBytes is the key's part of bytes, and skippedBytes counts its changes that nobody wants.
+	keyBytes, skippedBytes int
+	// upTo is as far as any reader wants a key. whole says that the catch-up was stopped, and its later errors spoil nothing.
+	upTo  uint64
+	whole bool
 }
 
-func newHistoryPages(pool *Pool, request tikv.HistoryRequest, maxBytes int) *historyPages {
-	return &historyPages{pool: pool, request: request, left: request.Span, maxBytes: maxBytes}
-}
-
-// add reports false if c is left for another read.
-func (p *historyPages) add(c *change.Change) bool {
-	if !bytes.Equal(c.Key, p.key) {
-		p.endKey()
-		if p.left.Empty() || p.full() {
-			p.left.End = min(p.left.End, string(c.Key))
-			return false
-		}
-		p.key = append(p.key[:0], c.Key...)
+// newHistoryPages may take the memory of all readers.
+func newHistoryPages(request tikv.HistoryRequest, readers []*historyReader) *historyPages {
+	p := &historyPages{request: request, left: request.Span}
+	for _, r := range readers {
+		p.pool, p.maxBytes, p.upTo = r.job.pool, p.maxBytes+r.maxBytes, max(p.upTo, r.task.history.newest)
 	}
-	size := len(c.Key) + len(c.Value) + len(c.PreviousValue) + changeOverheadBytes
+	return p
+}
+
+// turnTo comes before each change of a catch-up. It reports false if the pages end before its key.
+func (p *historyPages) turnTo(key []byte) bool {
+	if bytes.Equal(key, p.key) {
+		return true
+	}
+	p.endKey()
+	if p.left.Empty() || p.full() {
+		p.left.End = min(p.left.End, string(key))
+		return false
+	}
+	p.key, p.keyBytes, p.skippedBytes = append(p.key[:0], key...), 0, 0
+	return true
+}
+
+// add reports false if the key has too many changes, and is left for reads of its own.
+func (p *historyPages) add(c *change.Change) bool {
+	size := change.Size(c)
+	p.keyBytes, p.largestRow = p.keyBytes+size, max(p.largestRow, size)
 	if len(p.oldest) > 0 && len(p.oldest)+size > minPageBytes {
-		if !p.request.Long && len(p.newer.pages) >= maxPageBytes/minPageBytes {
+		// A large value comes again as the next change's previous one, so there is room for two such rows.
+		full := p.full()
+		room := p.maxBytes + 2*p.largestRow
+		if full && p.keyBytes > room && !p.request.Long {
 			p.postponeKey()
 			return false
 		}
 		p.newer.pages = append(p.newer.pages, keyPage(p.turn(nil)))
-		if p.full() { // a large value comes again as the next change's previous one, and each reader would load its own from the disk
-			p.bytes -= p.newer.moveToDisk(p.pool.Disk, p.bytes-p.maxBytes-2*p.largestRow)
+		if full && p.request.Long {
+			p.bytes -= p.newer.moveToDisk(p.pool.Disk, p.bytes-room)
 		}
 	}
-	p.bytes, p.largestRow = p.bytes+size, max(p.largestRow, size)
+	p.bytes += size
 	p.starts = append(p.starts, len(p.oldest))
 	p.oldest = change.Append(bufpool.Grow(p.oldest, size), c)
 	return true
 }
 
-// full reports whether the read must stop. It first doubles its limit if memory is plentiful, since stopping wastes what the store has already sent.
+// skip is add for a change of so many bytes that no reader wants.
+func (p *historyPages) skip(bytes int) bool {
+	if p.skippedBytes > maxPageBytes && !p.request.Long {
+		p.postponeKey()
+		return false
+	}
+	p.skippedBytes += bytes
+	return true
+}
+
+// addInOrder takes the changes of a long key that come oldest first. endInOrder must follow.
+func (p *historyPages) addInOrder(c *change.Change) {
+	size := change.Size(c)
+	if len(p.ordered) > 0 && len(p.ordered)+size > minPageBytes {
+		p.pages, p.ordered = append(p.pages, keyPage(p.ordered)), nil
+	}
+	p.ordered = change.Append(bufpool.Grow(p.ordered, size), c)
+}
+
+// endInOrder says that those were all of its changes up to ts.
+func (p *historyPages) endInOrder(ts uint64) {
+	if ts < p.request.To {
+		p.upTo = ts
+	}
+}
+
+// full reports whether the pages must end. It first doubles its limit if memory is plentiful, since the catch-up may end with them.
 func (p *historyPages) full() bool {
 	for p.bytes >= p.maxBytes && 2*p.maxBytes <= maxPageBytes && p.pool.Gate.TryTakeMemory(int64(p.maxBytes)) {
 		p.grownBytes, p.maxBytes = p.grownBytes+p.maxBytes, 2*p.maxBytes
@@ -107,7 +153,6 @@ func (p *historyPages) endKey() {
 
 // postponeKey ends the read before a key with a long history. It adds an empty page of that key, which makes the task read the key alone next.
 func (p *historyPages) postponeKey() {
-	removeFiles(p.newer.pages)
 	p.newer, p.oldest, p.starts = pageStack{}, p.oldest[:0], nil
 	p.endPage(string(p.key))
 	p.left.End = p.left.Start
@@ -117,7 +162,7 @@ func (p *historyPages) postponeKey() {
 // endPage makes a page of ordered, which has the keys before end.
 func (p *historyPages) endPage(end string) {
 	if p.left.Start < end {
-		done := keys.Step{Range: keys.Range{Start: p.left.Start, End: end}, TS: p.request.To}
+		done := keys.Step{Range: keys.Range{Start: p.left.Start, End: end}, TS: p.upTo}
 		p.pages = append(p.pages, storedPage{Page: Page{Step: done, Changes: p.ordered}})
 		p.left.Start, p.ordered = end, nil
 	}

@@ -2,12 +2,17 @@ package backfill
 
 import (
 	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -20,8 +25,8 @@ func TestHistoryPageGrowsOnlyIntoPlentyOfMemory(t *testing.T) {
 		run(t, store, func(f *fixture) {
 			f.Gate = newGate(memory)
 			f.read(history(keys.Everything))
-			if once != (store.historyReads == 1) {
-				t.Errorf("with %d bytes of memory, one shard took %d reads", memory, store.historyReads)
+			if once != (store.safepointChecks == 1) {
+				t.Errorf("with %d bytes of memory, one shard took %d reads", memory, store.safepointChecks)
 			}
 		})
 	}
@@ -79,6 +84,7 @@ func TestHistoryGoesOnPastAFrozenNode(t *testing.T) {
 func TestKeyThatOutgrowsTheDiskIsReadAgainOnlyInPart(t *testing.T) {
 	const versions, valueBytes = 2000, 16 << 10
 	store := newHotStore()
+	store.hidesVersions = true
 	store.versions = func(k int) int { return map[bool]int{true: versions, false: 1}[k == hotKey] }
 	run(t, store, func(f *fixture) {
 		f.Disk = scratch.Open(f.dir, versions*valueBytes*2/3)
@@ -95,4 +101,110 @@ func TestALargeRowThatEndsAReadIsInItsPagesRange(t *testing.T) {
 	store := newFakeStore(1, 1)
 	store.valueBytes = func(int) int { return maxPageBytes }
 	run(t, store, func(f *fixture) { f.read(history(keyRange(0, 3))) })
+}
+
+func TestHotKeysAreReadOnceWithNoDisk(t *testing.T) {
+	const hotKeys, versions = 3, 2000
+	for _, end := range []uint64{versions, versions / 20} {
+		store := newHotStore()
+		store.valueBytes = func(int) int { return 16 << 10 }
+		store.versions = func(k int) int { return map[bool]int{true: versions, false: 1}[k%2 == 0] }
+		run(t, store, func(f *fixture) {
+			f.Disk = scratch.Open(f.dir, 0)
+			request := history(keyRange(hotKey, hotKey+2*hotKeys))
+			request.TS, request.history.End = snapshotTS+end, snapshotTS+end
+			request.history.Resolved = func() uint64 { return snapshotTS + versions }
+			f.read(request)
+			if sent := store.rowsSent[true] + store.rowsSent[false]; sent > hotKeys*(int(end)+versions/10) {
+				t.Errorf("the store sent %d versions, for the first %d of %d keys", sent, end, hotKeys)
+			}
+		})
+	}
+}
+
+func newLargeTransaction(shards int) *fakeStore {
+	store := newFakeStore(1, shards)
+	store.valueBytes = func(k int) int { return map[bool]int{true: 700_000, false: 20_000}[k%50 == 0] }
+	store.versions = func(int) int { return 2 }
+	return store
+}
+
+// Each shard takes dozens of pages.
+func TestACatchUpGoesOnWhileItsPagesAreTaken(t *testing.T) {
+	const shards = 4
+	for _, jobs := range []int{1, 3} {
+		store := newLargeTransaction(shards)
+		run(t, store, func(f *fixture) {
+			f.Gate = newGate(4 << 20)
+			var readers sync.WaitGroup
+			for range jobs {
+				readers.Go(func() { f.read(history(keys.Everything)) })
+			}
+			readers.Wait()
+		})
+		if store.historyReads > jobs*shards {
+			t.Errorf("%d jobs registered %d shards %d times", jobs, shards, store.historyReads)
+		}
+	}
+}
+
+// timedStore notes the longest that a catch-up has kept its slot.
+type timedStore struct {
+	*fakeStore
+	longest time.Duration
+}
+
+func (s *timedStore) History(ctx context.Context, r tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
+	began := time.Now()
+	defer s.locked(func() { s.longest = max(s.longest, time.Since(began)) })
+	return s.fakeStore.History(ctx, r, visit)
+}
+
+func TestNoConsumerKeepsACatchUpOpenForLong(t *testing.T) {
+	for perPage, most := range map[time.Duration]time.Duration{maxPause / 20: maxFlow + 2*maxPause, 3 * maxPause: 3 * maxPause} {
+		store := &timedStore{fakeStore: newLargeTransaction(1)}
+		run(t, store.fakeStore, func(f *fixture) {
+			f.Store, f.Gate, f.pause = store, newGate(4<<20), perPage
+			f.read(history(keys.Everything))
+		})
+		if store.longest > most {
+			t.Errorf("at %v a page, a catch-up kept its slot for %v", perPage, store.longest)
+		}
+	}
+}
+
+func TestPausedCatchUpsLoseNothingDespiteTrouble(t *testing.T) {
+	for seed := range uint64(6) {
+		store := newLargeTransaction(3)
+		store.troubleEvery, store.random = 6, rand.New(rand.NewPCG(seed, 1))
+		run(t, store, func(f *fixture) {
+			f.Gate = newGate(2 << 20)
+			_, stop := f.start(history(keys.Everything))
+			var readers sync.WaitGroup
+			for i, ranges := range []keys.Set{{keys.Everything}, scattered, {keyRange(90, 310)}} {
+				own := *f
+				own.pause = time.Duration(i*i) * maxPause / 8
+				readers.Go(func() { own.read(history(ranges...)) })
+			}
+			time.Sleep(time.Duration(store.roll(2000)) * time.Millisecond)
+			stop()
+			readers.Wait()
+		})
+	}
+}
+
+func TestAHotKeyIsReadOnceFromAStoreThatHidesItsVersions(t *testing.T) {
+	const versions = 500
+	store := newHotStore()
+	store.hidesVersions = true
+	run(t, store, func(f *fixture) {
+		f.Disk = scratch.Open(f.dir, 1<<20)
+		f.Gate = newGate(4 << 20)
+		f.read(history(keyRange(hotKey, hotKey+1)))
+	})
+	var wrong error
+	if sent := store.rowsSent[true]; sent > 2*versions {
+		wrong = fmt.Errorf("the store sent %d versions for %d", sent, versions)
+	}
+	testtool.KnownIssue(t, "hot-key-outgrows-the-disk", wrong)
 }

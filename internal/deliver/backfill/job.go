@@ -1,7 +1,7 @@
 // Package backfill reads from the store what the log cannot give: the rows of a
 // snapshot, or old changes. Both go shard by shard, a page at a time. A page gets
 // its memory and its share of the link first, and a scan slot last. So a slow
-// consumer holds no slot, and every page is progress that is never lost.
+// consumer keeps no slot, and every page is progress that is never lost.
 //
 // A Job's router finds the shards, and keeps a task for each on the node that leads it. The job
 // starts a read of its Source, a Snapshot or a History, for one task after another. The
@@ -33,6 +33,7 @@ type Store interface {
 	ReadPage(ctx context.Context, request tikv.PageRequest) (tikv.Page, error)
 	ResolveForRead(ctx context.Context, ts uint64, locks []*tikv.Lock, known tikv.Bypass) (_ tikv.Bypass, blocked bool, _ error)
 	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
+	KeyHistory(ctx context.Context, request tikv.HistoryRequest, cursor *tikv.KeyCursor, maxBytes int, visit func(*tikv.Row)) (upTo uint64, _ error)
 	Safepoint(ctx context.Context) (uint64, error)
 }
 
@@ -168,10 +169,14 @@ func (j *Job) run(ctx context.Context) error {
 }
 
 // dispatch starts reads while the job is within its share of memory, which the last may pass.
+// A paused catch-up has its memory already. While one waits for the receiver, another would only make it wait longer.
 func (j *Job) dispatch(ctx context.Context) {
 	share := j.pool.share()
-	for j.reservedBytes+j.outbox.bytes < share && j.outbox.hasRoom() {
-		t := j.routes.next()
+	for j.outbox.hasRoom() {
+		t := j.routes.nextPaused()
+		if t == nil && j.reservedBytes+j.outbox.bytes < share && !j.outbox.delaysCatchUp() {
+			t = j.routes.next()
+		}
 		if t == nil {
 			return
 		}
@@ -208,7 +213,7 @@ func (j *Job) collect(r *read) error {
 		return nil
 	}
 	r.discard()
-	if errors.Is(r.err, errRecalled) || errors.Is(r.err, errOutgrown) {
+	if errors.Is(r.err, errRecalled) || errors.Is(r.err, errPlanAgain) {
 		j.routes.enqueue(r.task)
 		return nil
 	}

@@ -92,7 +92,7 @@ func (f *fixture) start(request order) (_ *Job, stop func()) {
 	}
 	if request.history != nil {
 		given := request.history
-		h := History{From: given.From, Ahead: given.Ahead, PreviousValues: given.PreviousValues, Resolved: given.Resolved, Ceiling: given.Ceiling}
+		h := History{From: given.From, Ahead: given.Ahead, PreviousValues: given.PreviousValues, Resolved: given.Resolved, End: given.End, Ceiling: given.Ceiling}
 		if h.Resolved == nil {
 			h.Resolved = func() uint64 { return request.TS }
 		}
@@ -360,13 +360,14 @@ func newHotStore() *fakeStore {
 
 func TestHotKeyIsTurnedInBoundedMemory(t *testing.T) {
 	for name, disk := range map[string]func(dir string) *scratch.Disk{
-		"good disk":    func(dir string) *scratch.Disk { return scratch.Open(dir, plenty) },
-		"small disk":   func(dir string) *scratch.Disk { return scratch.Open(dir, 2500<<10) },
-		"missing disk": func(string) *scratch.Disk { return scratch.Open(filepath.Join(os.DevNull, "data"), plenty) },
+		"no need of a disk": func(string) *scratch.Disk { return nil },
+		"good disk":         func(dir string) *scratch.Disk { return scratch.Open(dir, plenty) },
+		"small disk":        func(dir string) *scratch.Disk { return scratch.Open(dir, 2500<<10) },
+		"missing disk":      func(string) *scratch.Disk { return scratch.Open(filepath.Join(os.DevNull, "data"), plenty) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, newHotStore(), func(f *fixture) {
-				f.Disk = disk(f.dir)
+				f.Disk, f.store.hidesVersions = disk(f.dir), name != "no need of a disk"
 				if largest, whole := f.read(history(keyRange(hotKey-3, hotKey+1))), len(f.want(history(keys.Everything), hotKey)); largest > whole/4 {
 					t.Errorf("one page held %d of the key's %d bytes", largest, whole)
 				}
@@ -379,6 +380,7 @@ func TestHotKeyIsTurnedInBoundedMemory(t *testing.T) {
 
 func TestAKeyOnDiskIsWholeWhenOtherPagesAreReadyBehindIt(t *testing.T) {
 	store := newHotStore()
+	store.hidesVersions = true
 	store.split(hotKey + 1)
 	store.split(hotKey + 2)
 	store.split(hotKey + 3)
@@ -391,6 +393,7 @@ func TestAKeyOnDiskIsWholeWhenOtherPagesAreReadyBehindIt(t *testing.T) {
 func TestDamagedPagesOnDiskAreReadAgain(t *testing.T) {
 	run(t, newHotStore(), func(f *fixture) {
 		var damaged int
+		f.store.hidesVersions = true
 		job, stop := f.start(history(keyRange(hotKey, hotKey+1)))
 		defer stop()
 		var got []byte

@@ -44,6 +44,10 @@ func (o *outbox) maxBytes() int64 { return min(o.pool.share()/4, maxUnsentBytes)
 
 func (o *outbox) hasRoom() bool { return o.bytes < o.maxBytes() && !o.stalled() }
 
+func (o *outbox) delaysCatchUp() bool {
+	return slices.ContainsFunc(o.reads, func(r *read) bool { return r.task.history.pause.lasts() })
+}
+
 func (o *outbox) add(r *read) {
 	o.reads, o.bytes = append(o.reads, r), o.bytes+r.result.memory
 }

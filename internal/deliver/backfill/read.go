@@ -114,17 +114,23 @@ func (r *read) discard() {
 	r.job.status.forget(r)
 }
 
-// acquire waits for the puller's gate, and then for a slot on the task's node, for as long as r.inLine lasts.
+// pay waits for the puller's gate, for as long as r.inLine lasts.
+func (r *read) pay(cost queue.Cost) error {
+	j, t, asked := r.job, r.task, time.Now()
+	defer j.status.count(atGate)()
+	err := j.pool.Gate.Wait(r.inLine, headroom.Request{Lane: j.request.Lane, Rank: r.rank, Due: t.due, Cost: cost})
+	if err == nil {
+		r.paid, t.since = cost, t.since.Add(time.Since(asked)) // that wait is announced apart
+	}
+	return err
+}
+
+// acquire pays, and then waits for a slot on the task's node.
 func (r *read) acquire() (*slots.Ticket, error) {
-	j, t := r.job, r.task
-	asked, leave := time.Now(), j.status.count(atGate)
-	err := j.pool.Gate.Wait(r.inLine, headroom.Request{Lane: j.request.Lane, Rank: r.rank, Due: t.due, Cost: r.cost})
-	leave()
-	if err != nil {
+	if err := r.pay(r.cost); err != nil {
 		return nil, err
 	}
-	r.paid, t.since = r.cost, t.since.Add(time.Since(asked)) // that wait is announced apart
-
+	j, t := r.job, r.task
 	defer j.status.count(atNode)()
 	j.pool.slotWaits.Add(1)
 	defer j.pool.slotWaits.Add(-1)

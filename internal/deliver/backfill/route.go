@@ -87,6 +87,8 @@ type router struct {
 	fresh   keys.Set
 	nodes   []*node
 	retries []*task
+	// paused is tasks that were made ready while their catch-ups waited for them.
+	paused []*task
 	// inHand counts the unfinished tasks, and numbered all there have been.
 	inHand, numbered int
 }
@@ -114,7 +116,24 @@ func (r *router) next() *task {
 	}
 	t := idlest.ready[0]
 	idlest.ready = idlest.ready[1:]
-	idlest.reads[t] = struct{}{}
+	return r.lend(t)
+}
+
+// nextPaused is next for a task whose catch-up is waiting for it.
+func (r *router) nextPaused() *task {
+	for len(r.paused) > 0 {
+		t := r.paused[0]
+		r.paused = r.paused[1:]
+		if i := slices.Index(t.node.ready, t); i >= 0 && t.history.pause.awaits(t) {
+			t.node.ready = slices.Delete(t.node.ready, i, i+1)
+			return r.lend(t)
+		}
+	}
+	return nil
+}
+
+func (r *router) lend(t *task) *task {
+	t.node.reads[t] = struct{}{}
 	if t.due.IsZero() {
 		t.since, t.due = r.request.Clock(t.number)
 	}
@@ -141,6 +160,9 @@ func (r *router) advance(t *task) {
 	r.cut(t)
 	r.status.track(t, t.span)
 	r.enqueue(t)
+	if t.history.pause.awaits(t) {
+		r.paused = append(r.paused, t)
+	}
 }
 
 // add takes a new task in hand.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -45,8 +46,12 @@ type fakeStore struct {
 	busyUntil    time.Time
 	refusals     int
 	historyReads int
+	// safepointChecks counts the reads that have brought pages.
+	safepointChecks int
 	// rowsSent counts those of history, by whether the read was long.
 	rowsSent map[bool]int
+	// hidesVersions refuses KeyHistory, as a store under API v2 does.
+	hidesVersions bool
 	// frozen, unless 0, is a node that answers nothing.
 	frozen uint64
 	// hung, unless 0, is a node that answers probes and no reads.
@@ -105,7 +110,7 @@ func (s *fakeStore) Safepoint(context.Context) (safepoint uint64, _ error) {
 	if s.troubled() {
 		return 0, errInjected
 	}
-	s.locked(func() { safepoint = s.safepoint })
+	s.locked(func() { safepoint, s.safepointChecks = s.safepoint, s.safepointChecks+1 })
 	return safepoint, nil
 }
 
@@ -243,4 +248,26 @@ func (s *fakeStore) History(ctx context.Context, request tikv.HistoryRequest, vi
 		}
 	}
 	return nil
+}
+
+func (s *fakeStore) KeyHistory(ctx context.Context, request tikv.HistoryRequest, _ *tikv.KeyCursor, maxBytes int, visit func(*tikv.Row)) (uint64, error) {
+	if s.hidesVersions {
+		return 0, tikv.ErrVersionsHidden
+	}
+	if err := s.serve(ctx, request.Route, request.Span); err != nil {
+		return 0, err
+	}
+	k, _ := strconv.Atoi(request.Span.Start[1:])
+	for ts := max(request.From, snapshotTS); ts < min(request.To, snapshotTS+uint64(s.versions(k))); ts++ {
+		if maxBytes <= 0 && s.troubled() {
+			return 0, errInjected
+		} else if maxBytes <= 0 {
+			return ts, nil
+		}
+		row := s.version(k, ts+1)
+		maxBytes -= row.Size()
+		s.locked(func() { s.rowsSent[true]++ })
+		visit(row)
+	}
+	return request.To, nil
 }

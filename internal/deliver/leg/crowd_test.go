@@ -73,6 +73,16 @@ func (s largeStore) History(ctx context.Context, request tikv.HistoryRequest, vi
 	})
 }
 
+func (s largeStore) KeyHistory(ctx context.Context, request tikv.HistoryRequest, cursor *tikv.KeyCursor, maxBytes int, visit func(*tikv.Row)) (uint64, error) {
+	if request.Span.Start != "a" {
+		return s.storeOf.KeyHistory(ctx, request, cursor, maxBytes, visit)
+	}
+	return s.storeOf.KeyHistory(ctx, request, cursor, maxBytes*200/(8<<10), func(row *tikv.Row) {
+		row.Value = make([]byte, 8<<10)
+		visit(row)
+	})
+}
+
 // crowd runs many checked streams on one service.
 type crowd struct {
 	t       *testing.T

@@ -275,9 +275,22 @@ func (s storeOf) History(_ context.Context, request tikv.HistoryRequest, visit f
 	})
 	time.Sleep(200 * time.Millisecond)
 	for _, ts := range slices.Backward(s.m.between(span.Start, from, to)) {
-		visit(&tikv.Row{Key: []byte(span.Start), Value: make([]byte, 200), CommitTS: ts})
+		if !visit(&tikv.Row{Key: []byte(span.Start), Value: make([]byte, 200), CommitTS: ts}) {
+			break
+		}
 	}
 	return nil
+}
+
+func (s storeOf) KeyHistory(_ context.Context, request tikv.HistoryRequest, _ *tikv.KeyCursor, maxBytes int, visit func(*tikv.Row)) (uint64, error) {
+	time.Sleep(200 * time.Millisecond)
+	for _, ts := range s.m.between(request.Span.Start, request.From, request.To) {
+		visit(&tikv.Row{Key: []byte(request.Span.Start), Value: make([]byte, 200), CommitTS: ts})
+		if maxBytes -= 200; maxBytes <= 0 {
+			return ts, nil
+		}
+	}
+	return request.To, nil
 }
 
 func (feedOf) Now() uint64 { return now() }

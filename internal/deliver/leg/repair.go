@@ -198,8 +198,7 @@ func (r *repair) request() backfill.Request {
 // sendInKeyOrder sends what the store has resolved, up to end.
 func (r *repair) sendInKeyOrder(ctx context.Context, end uint64) error {
 	request, progress := r.request(), r.progress()
-	resolved := func() uint64 { return min(r.resolved(), end) }
-	request.Source = &backfill.History{From: progress.TS, Ahead: progress.Ahead, PreviousValues: r.sub.Load().PreviousValues, Resolved: resolved}
+	request.Source = &backfill.History{From: progress.TS, Ahead: progress.Ahead, PreviousValues: r.sub.Load().PreviousValues, Resolved: r.resolved, End: end}
 	// Each shard's page is taken to cover an equal share of the debt.
 	unsent := tso.Sub(min(r.highestResolved, end), r.from())
 	perPage := unsent / time.Duration(max(r.service.config.Feed.Count(r.ranges).Total, 1))

@@ -74,6 +74,19 @@ func (s *store) History(_ context.Context, request tikv.HistoryRequest, visit fu
 	return nil
 }
 
+func (s *store) KeyHistory(_ context.Context, request tikv.HistoryRequest, _ *tikv.KeyCursor, maxBytes int, visit func(*tikv.Row)) (uint64, error) {
+	time.Sleep(10 * time.Millisecond)
+	for _, ts := range s.commits[request.Span.Start] {
+		if ts > request.From && ts <= request.To {
+			visit(&tikv.Row{Key: []byte(request.Span.Start), Value: make([]byte, valueBytes), CommitTS: ts})
+			if maxBytes -= valueBytes; maxBytes <= 0 {
+				return ts, nil
+			}
+		}
+	}
+	return request.To, nil
+}
+
 type fixture struct {
 	*Shelf
 	t     *testing.T

@@ -1,0 +1,216 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+const (
+	// A catch-up waits up to maxPause for its readers to ask for their next page, and ends with the
+	// first page after maxFlow. Others may want its slot. See journal/reading-history-once.md.
+	maxPause, maxFlow = 100 * time.Millisecond, time.Second
+)
+
+// historyCall is the use of one slot for history. It makes one result at a time for all of its readers.
+type historyCall struct {
+	pool *Pool
+	// opener is a copy of the read that got the slot, which may be over before the call is.
+	opener     read
+	request    tikv.HistoryRequest
+	byVersions bool
+	// readers wait for pages. There are none once a pause has run out.
+	readers []*historyReader
+	pages   *historyPages
+	// flowing is when the first row came, and keptBytes the gate's memory that it has taken over from its opener.
+	flowing   time.Time
+	keptBytes int64
+}
+
+// newHistoryCall covers what the readers are owed in the first one's span.
+func newHistoryCall(readers []*historyReader) *historyCall {
+	first := readers[0]
+	span, long := first.span()
+	c := &historyCall{pool: first.job.pool, opener: *first.read, readers: readers, byVersions: first.task.byVersions()}
+	c.opener.task = new(*first.task)
+	c.request = tikv.HistoryRequest{
+		Route: first.task.route, Span: span, Long: long, From: math.MaxUint64, Messages: &tikv.MessageLimit{MaxBytes: first.messageBytes},
+	}
+	for _, r := range readers {
+		// A catch-up brings the changes above what is wanted anyway, and those too show that a key is long.
+		from, to := r.oldest, r.task.history.resolved
+		if partial, alsoLong := r.task.longKey(); long && alsoLong {
+			from = max(from, partial.TS, r.source.Ahead.At([]byte(span.Start)))
+		}
+		if c.byVersions {
+			to = r.source.upTo(r.task)
+		}
+		c.request.From, c.request.To = min(c.request.From, from), max(c.request.To, to)
+	}
+	c.pages = newHistoryPages(c.request, readers)
+	return c
+}
+
+func (c *historyCall) run(ticket *slots.Ticket) {
+	err := c.opener.inSlot(ticket, func(ctx context.Context, heard func()) error {
+		c.request.Heard = heard
+		if c.byVersions {
+			return c.readVersions(ctx)
+		}
+		return c.catchUp(ctx)
+	})
+	if c.keptBytes > 0 {
+		c.pool.Gate.Settle(c.opener.job.request.memory(-c.keptBytes))
+	}
+	if len(c.readers) > 0 {
+		c.serve(err)
+	}
+}
+
+func (c *historyCall) readVersions(ctx context.Context) error {
+	first := c.readers[0]
+	upTo, err := c.pool.Store.KeyHistory(ctx, c.request, first.task.history.cursor, min(c.pages.maxBytes, maxPageBytes), func(row *tikv.Row) {
+		first.linkBytes += int64(2*len(row.Key) + len(row.Value) + 2*changeOverheadBytes)
+		if c.owes(row) {
+			c.pages.addInOrder(new(row.Change(first.source.PreviousValues)))
+		}
+	})
+	c.pages.endInOrder(upTo)
+	return err
+}
+
+func (c *historyCall) catchUp(ctx context.Context) error {
+	if c.pool.unbounded.Add(1) > unboundedReads {
+		c.pool.unbounded.Add(-1)
+	} else {
+		defer c.pool.unbounded.Add(-1)
+		c.request.Messages.MaxBytes = tikv.MaxHistoryMessageBytes
+	}
+	c.request.Anchored = c.pool.Registered != nil && !c.pool.Registered(c.request.Route)
+	stopped, previousValues := false, c.readers[0].source.PreviousValues
+	err := c.pool.Store.History(ctx, c.request, func(row *tikv.Row) bool {
+		if c.flowing.IsZero() {
+			c.flowing = time.Now()
+		}
+		bytes := row.Size() + 2*changeOverheadBytes
+		c.readers[0].linkBytes += int64(bytes)
+		switch {
+		case !c.pages.turnTo(row.Key) && !c.pauseAt(string(row.Key)):
+			stopped = true
+		case c.owes(row):
+			change := row.Change(previousValues)
+			stopped = !c.pages.add(&change)
+		default:
+			stopped = !c.pages.skip(bytes)
+		}
+		return !stopped
+	})
+	c.pages.whole = stopped
+	return err
+}
+
+func (c *historyCall) owes(row *tikv.Row) bool {
+	return slices.ContainsFunc(c.readers, func(r *historyReader) bool { return r.source.owes(r.read, row.Key, row.CommitTS) })
+}
+
+// serve gives the readers their result, or the error. It must not touch them afterwards.
+func (c *historyCall) serve(err error) {
+	result, messages := c.pages.finish(c.readers), c.request.Messages
+	outgrown, expectedBytes := errors.Is(err, tikv.ErrMessageTooLarge), messages.LargestBytes
+	if outgrown { // The first large message is seldom the largest.
+		expectedBytes *= 2
+	}
+	for _, r := range c.readers {
+		r.result, r.task.deserted = result, c.opener.task.deserted
+		if bounded := messages.MaxBytes == c.opener.messageBytes; !c.byVersions && (bounded || messages.LargestBytes <= r.messageBytes) {
+			r.source.learn(r.task, expectedBytes)
+		}
+		switch {
+		case err == nil || outgrown && c.pages.whole:
+			r.served <- nil
+		case outgrown:
+			r.served <- errPlanAgain
+		case c.byVersions && errors.Is(err, tikv.ErrVersionsHidden):
+			r.task.history.versionsHidden = true
+			r.served <- errPlanAgain
+		default:
+			r.served <- r.task.setback(err)
+		}
+	}
+	c.readers = nil
+}
+
+// pauseAt serves the keys before key, and reports whether any reader has then come back for more. The store
+// does not page a catch-up, so one that ends wastes the megabytes on their way, and the next must be set up again.
+func (c *historyCall) pauseAt(key string) bool {
+	if time.Since(c.flowing) > maxFlow {
+		return false
+	}
+	p, expected := &pause{key: key, back: make(chan *historyReader), over: make(chan struct{})}, 0
+	defer close(p.over)
+	rest := keys.Range{Start: key, End: c.request.Span.End}
+	for _, r := range c.readers {
+		if r.wanted.Overlaps(rest) {
+			r.task.history.pause, expected = p, expected+1
+		}
+	}
+	if c.keptBytes == 0 {
+		c.keptBytes = c.opener.paid.Memory
+		c.pool.Gate.Settle(c.opener.job.request.memory(c.keptBytes))
+	}
+	c.serve(nil)
+	for timeout := time.After(maxPause); len(c.readers) < expected; {
+		select {
+		case r := <-p.back:
+			c.readers = append(c.readers, r)
+		case <-timeout:
+			expected = 0
+		}
+	}
+	request := c.request
+	request.Span = rest
+	c.pages = newHistoryPages(request, c.readers)
+	return len(c.readers) > 0 && c.pages.turnTo([]byte(key))
+}
+
+// pause is a catch-up that waits at key until over is closed. Its methods take nil for none.
+type pause struct {
+	key  string
+	back chan *historyReader
+	over chan struct{}
+}
+
+func (p *pause) lasts() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.over:
+		return false
+	default:
+		return true
+	}
+}
+
+// awaits reports whether the catch-up can go on with t. It cannot if some of t's pages were dropped.
+func (p *pause) awaits(t *task) bool { return p.lasts() && t.span.Start >= p.key }
+
+// resume pays only for r's share of the link, since the catch-up has kept its memory.
+func (p *pause) resume(r *historyReader) error {
+	if err := r.pay(queue.Cost{Bytes: r.cost.Bytes, Repair: r.cost.Repair}); err != nil {
+		return err
+	}
+	select {
+	case p.back <- r:
+		return <-r.served
+	case <-p.over:
+		return errPlanAgain
+	}
+}
