@@ -24,7 +24,7 @@ func (d *Disk) Stopwatch() func() time.Duration {
 	return func() time.Duration { return min(time.Since(began), time.Duration(d.device.waited.Load()-before)) }
 }
 
-// Pace judges a reader of old changes, which must wait for under half of the time that they cover.
+// Pace judges a reader of old changes, which must wait for under a third of the time that they cover.
 type Pace struct {
 	lost   time.Duration
 	gaveUp time.Time
@@ -32,7 +32,7 @@ type Pace struct {
 
 // Note gives up once the reader has fallen short of that by Slack, and returns Err.
 func (p *Pace) Note(waited, covered time.Duration) error {
-	if p.lost = min(max(p.lost+waited-covered/2, 0), Slack); p.lost == Slack {
+	if p.lost = min(max(p.lost+waited-covered/3, 0), Slack); p.lost == Slack {
 		p.gaveUp = time.Now()
 	}
 	return p.Err()

@@ -36,6 +36,7 @@ type Cursor struct {
 	highTS    uint64
 	turnBytes int
 	// These are work space.
+	turn     diskTurn
 	span     scratch.Span
 	chunk    rows
 	runs     [][]byte
@@ -128,9 +129,8 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, err error) {
 	batch.LowTS = math.MaxUint64
 	var space [blocksPerLock]block
 	var ahead []block
-	var turn diskTurn
-	defer func(fromTS uint64) { err = cmp.Or(err, c.finish(turn, fromTS)) }(c.highTS)
-	for blocks := 0; c.runBytes+len(c.fromDisk) < BatchBytes && blocks < batchBlocks && turn.bytes < maxTurnBytes; blocks++ {
+	defer func() { err = cmp.Or(err, c.finishTurn()) }()
+	for blocks := 0; c.runBytes+len(c.fromDisk) < BatchBytes && blocks < batchBlocks && c.turn.bytes < maxTurnBytes; blocks++ {
 		if c.next.Load() >= end {
 			return batch, nil
 		}
@@ -150,7 +150,7 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, err error) {
 			return batch, nil
 		}
 		if b.file != nil {
-			if err := c.readInTurn(&turn, b); err != nil {
+			if err := c.readInTurn(b); err != nil {
 				return batch, err
 			}
 		} else {

@@ -31,16 +31,16 @@ func newDiskTurns() *headroom.Gate {
 
 // diskTurn is one batch's use of the disk.
 type diskTurn struct {
-	// waited is nil until it begins.
+	// bytes is the size of the blocks that it has passed.
+	bytes int
+	// waited and fromTS count from when the cursor's pace was last judged. waited is nil until the turn begins.
 	waited func() time.Duration
-	// The blocks that it has passed take so many bytes, and reach highTS.
-	bytes  int
-	highTS uint64
+	fromTS uint64
 }
 
 // readInTurn begins the turn if need be, and reads b.
-func (c *Cursor) readInTurn(turn *diskTurn, b *block) error {
-	if turn.waited == nil {
+func (c *Cursor) readInTurn(b *block) error {
+	if c.turn.waited == nil {
 		if err := c.Pace.Err(); err != nil {
 			return err
 		}
@@ -48,25 +48,34 @@ func (c *Cursor) readInTurn(turn *diskTurn, b *block) error {
 		if err := c.takeTurn(); err != nil {
 			return err
 		}
-		turn.waited = waited
+		c.turn = diskTurn{waited: waited, fromTS: c.highTS}
 	}
-	aheadBytes := c.turnBytes + 2*chunkBytes - turn.bytes
+	aheadBytes := c.turnBytes + 2*chunkBytes - c.turn.bytes
 	if aheadBytes < chunkBytes { // This batch is sparser than the last.
-		aheadBytes = turn.bytes
+		aheadBytes = c.turn.bytes
 	}
-	turn.bytes, turn.highTS = turn.bytes+b.size, b.highTS
+	c.turn.bytes += b.size
 	return c.readChunks(b, max(aheadBytes, b.size))
 }
 
-// finish ends a turn, and returns scratch.ErrSlow if the cursor is not catching up.
-func (c *Cursor) finish(turn diskTurn, fromTS uint64) error {
-	if turn.waited == nil {
+// judge returns scratch.ErrSlow if the cursor is not catching up. It comes before
+// every call to the disk, so that those who stood in line for a very slow one need not each try it.
+func (c *Cursor) judge() error {
+	waited, covered := c.turn.waited(), max(tso.Sub(c.highTS, c.turn.fromTS), 0)
+	c.turn.waited, c.turn.fromTS = c.log.config.Disk.Stopwatch(), c.highTS
+	return c.Pace.Note(waited, covered)
+}
+
+// finishTurn does nothing if none has begun.
+func (c *Cursor) finishTurn() error {
+	if c.turn.waited == nil {
 		return nil
 	}
 	c.span.Recycle()
 	c.log.endTurn()
-	c.turnBytes = turn.bytes
-	return c.Pace.Note(turn.waited(), tso.Sub(max(turn.highTS, fromTS), fromTS))
+	err := c.judge()
+	c.turnBytes, c.turn = c.turn.bytes, diskTurn{}
+	return err
 }
 
 // takeTurn returns when c may read the disk, or with the error of AwaitDisk. The cursor that is furthest behind goes
@@ -158,6 +167,9 @@ func (c *Cursor) readChunks(b *block, aheadBytes int) error {
 
 // readSpan reads a chunk of the cursor's next block, and with it those that the cursor wants within aheadBytes.
 func (c *Cursor) readSpan(file *scratch.File, first scratch.Extent, aheadBytes int) error {
+	if err := c.judge(); err != nil {
+		return err
+	}
 	c.span.Recycle()
 	var (
 		span scratch.Span

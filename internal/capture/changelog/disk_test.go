@@ -7,9 +7,12 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
@@ -143,6 +146,33 @@ func TestSmallBlocksAreReadManyToACall(t *testing.T) {
 			if err := f.finish(f.seek(ranges, 0)); err != nil || calls > blocks/40 || read > f.Stats().DiskBytes*4/3 {
 				t.Errorf("%v took %d calls for %d bytes, of the %d on disk: %v", ranges, calls, read, f.Stats().DiskBytes, err)
 			}
+		}
+	})
+}
+
+func TestCursorsInLineForAVerySlowDiskDoNotEachTryIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, calls := newSpilledFixture(t), 0
+		f.turns = headroom.NewGate(1, maxTurnBytes)
+		f.config.Disk.Intercept(func(int) {
+			calls++
+			time.Sleep(scratch.Slack * 2 / 5)
+		})
+		var readers sync.WaitGroup
+		for range 8 {
+			readers.Go(func() {
+				r := f.seek(everything, 0)
+				var err error
+				for more := true; more; {
+					more, err = f.step(r)
+				}
+				if !errors.Is(err, scratch.ErrSlow) {
+					t.Errorf("a cursor ended with %v", err)
+				}
+			})
+		}
+		if readers.Wait(); calls > 3 || f.turnsTaken() > 0 {
+			t.Errorf("they made %d calls, and kept %d turns", calls, f.turnsTaken())
 		}
 	})
 }
