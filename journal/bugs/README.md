@@ -27,6 +27,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Streams that hold up others
 
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
+- [Under API v2, a consumer that owes far more of one key than the disk holds never catches up](hot-key-outgrows-the-disk.md)
 - [A stream waited over two minutes for a small puller's memory](stream-waited-for-memory.md)
 
 ### Memory

@@ -30,6 +30,8 @@ Two things remain the puller's doing, and neither was tried. It uses a read for 
 
 Seed 4056 shows the second on a busy machine: in one run the busiest slice ran 80 s ahead and spent each life of 4,500 rows, so the watermark gained 0.6 s in 200 lives.
 
+A hot key, as in seed 7222, is now [read only as far as it is wanted](../reading-history-once.md#a-hot-key), so the arithmetic is left for debts that are spread over many keys. The code calls a stride's length the consumer's *reach*.
+
 The remedies are a larger `--disk-limit`, a consumer that stays up, or a seek with a rolling snapshot.
 
 **Cost.** A consumer that restarted several times and then stays up has its debt read up to six times, where it was read once.
