@@ -63,7 +63,7 @@ func (p *pool) suspended() bool { return p.disputed && p.disputeTicks <= patienc
 func (p *pool) tally(sessions map[string]*session, slots int) {
 	// present and dissenting count the prompt borrowers that do and do not name this puller as the home. kept is the
 	// slots of those that lapsed lately, cutOff of those that the node does not answer, and answered the others' work.
-	var present, dissenting, answered, kept, cutOff int
+	var present, dissenting, answered, kept, cutOff, registering int
 	for _, s := range sessions {
 		switch a := p.accounts[s]; {
 		case a == nil:
@@ -75,6 +75,7 @@ func (p *pool) tally(sessions map[string]*session, slots int) {
 		case s.lapsed:
 		case a.unanswered:
 			present, cutOff = present+1, cutOff+a.holder.Held()
+			registering += a.registrations()
 		default:
 			present, answered = present+1, answered+a.holder.Held()+len(a.claims)
 		}
@@ -87,6 +88,8 @@ func (p *pool) tally(sessions map[string]*session, slots int) {
 		p.cutTicks = 0
 	} else if p.cutTicks >= absenceTicks { // until then its requests may only be slow, and still arrive
 		cutOff = 0
+	} else if p.cutTicks >= leaseTicks { // registrations may queue at a node, as they do in a window
+		cutOff -= registering
 	}
 	share := max(1, slots*present/max(1, len(sessions)))
 	lent := min(slots-kept, share) - cutOff
@@ -153,6 +156,15 @@ func (a *account) update(usage *peerv1.NodeUsage, now time.Duration) {
 		c.queued.Rank, c.queued.Ranks, c.queued.Due = d.Rank, int(d.Ranks), now+time.Duration(d.DueInNanos)
 	}
 	a.requeue()
+}
+
+func (a *account) registrations() (count int) {
+	for class, running := range a.running {
+		if queue.Class(class).Registers() {
+			count += int(running)
+		}
+	}
+	return count
 }
 
 // away reports whether the borrower's tasks are stuck: it is not prompt, or the node does not answer it.

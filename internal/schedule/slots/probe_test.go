@@ -39,6 +39,19 @@ func TestABorrowerCutOffFromTheNodeForfeitsItsSlots(t *testing.T) {
 	s.expect(0, 3, 0)
 }
 
+func TestACutOffBorrowersRegistrationsSoonGiveUpTheirSlots(t *testing.T) {
+	s := newStage(t, 3)
+	for range 4 { // one goes in its window
+		s.b.wantRecovery()
+	}
+	s.talk(s.b)
+	s.c.wantPages(3)
+	s.passProbing(quietTicks, false, true)
+	s.expect(0, 4, 0)
+	s.passProbing(1+leaseTicks, false, true)
+	s.expect(0, 4, 3)
+}
+
 func TestNothingPilesUpInFrontOfAFrozenNode(t *testing.T) {
 	s := contend(t)
 	s.passProbing(absenceTicks, false, false)
