@@ -343,3 +343,17 @@ func TestShardsThatAreQueuedForALostNodeTakeTheirNewLeaders(t *testing.T) {
 		r.wantRegistrations(2, "1 from 100")
 	})
 }
+
+func TestReadsAreEndedOnceWhenANodeLeavesAPingUnanswered(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		store, stream := &disconnections{Store: r.store}, new(pingedStream)
+		r.store, r.nodes[1].conn = store, stream
+		for ; stream.unanswered < 2*time.Second; stream.unanswered += tickInterval {
+			r.nodes[1].check(true, false)
+		}
+		if store.count != 1 {
+			r.t.Fatalf("they were ended %d times", store.count)
+		}
+	})
+}

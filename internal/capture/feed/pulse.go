@@ -14,6 +14,8 @@ type pulse struct {
 	highRound, timedRound uint16
 	// timed says that the node's transit time was measured recently enough to use.
 	timed bool
+	// disconnected says that the node's reads have been ended in its present silence.
+	disconnected bool
 	// roundTicks is the longest recent round; ticksInRound is the current one so far.
 	roundTicks, ticksInRound int
 	// lateTicks is Feed.medianDelay in ticks.

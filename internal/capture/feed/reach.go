@@ -12,6 +12,8 @@ const (
 	// A node that leaves a ping unanswered for mutedAfter counts as lost. That is no evidence
 	// against the node, but it is against the way here if another puller still hears it.
 	mutedAfter = 300 * time.Millisecond
+	// Its reads are ended at disconnectAfter, since they hold slots that other pullers could use.
+	disconnectAfter = 700 * time.Millisecond
 	// sampledLeaves bounds the search for a leg's shard on a lost node. One that it misses is the least resolved within a round.
 	sampledLeaves = 4
 )
@@ -24,6 +26,11 @@ func (n *node) checkReachLocked() {
 	needed := n.shards.count() > 0
 	n.late.Store(unanswered > 0 || needed && n.pulse.missedRound())
 	n.muted.Store(needed && unanswered >= mutedAfter)
+	disconnect := unanswered >= disconnectAfter
+	if disconnect && !n.pulse.disconnected {
+		n.feed.store.Disconnect(n.id)
+	}
+	n.pulse.disconnected = disconnect
 }
 
 // unheardLocked needs the feed's mutex.
