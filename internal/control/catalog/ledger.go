@@ -66,6 +66,7 @@ type ledger struct {
 	// revision and writes are the revision and the version of latestKey. now is the store's time just before they were read.
 	revision, writes int64
 	now              uint64
+	readAt           time.Time
 	// claimsRevision is that of the last write which can change who owns what.
 	claimsRevision int64
 	// watch is read only when it is needed, and keeps its events until then. It is nil after an error.
@@ -75,15 +76,27 @@ type ledger struct {
 	pulse     pulse
 }
 
-// withLedger calls do with a mirror that has every earlier write.
-func (c *Catalog) withLedger(ctx context.Context, do func(*ledger) error) (err error) {
-	l := c.ledger
+// withLedger calls do with a mirror that has every earlier write. Callers that wait together share one read.
+func (c *Catalog) withLedger(ctx context.Context, do func(*ledger) error) error {
+	l, came := c.ledger, time.Now()
 	select {
 	case l.turn <- struct{}{}:
 		defer func() { <-l.turn }()
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()
 	}
+	if began := time.Now(); l.watch == nil || !l.readAt.After(came) {
+		l.readAt = time.Time{}
+		if err := c.readLedger(ctx); err != nil {
+			return err
+		}
+		l.readAt = began
+	}
+	return do(l)
+}
+
+func (c *Catalog) readLedger(ctx context.Context) (err error) {
+	l := c.ledger
 	if l.now, err = c.Now(ctx); err != nil {
 		return err
 	}
@@ -97,10 +110,7 @@ func (c *Catalog) withLedger(ctx context.Context, do func(*ledger) error) (err e
 	case l.watch == nil || latest < l.revision || l.catchUp(ctx, latest) != nil:
 		err = l.reload(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	return do(l)
+	return err
 }
 
 // firstKV returns what a transaction's read of one key found, or an empty record.

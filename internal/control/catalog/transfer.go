@@ -260,7 +260,7 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 		}
 		if err == nil && export.FormatVersion >= 3 && in.epoch == 0 {
 			err = invalid("it has no epoch, so the program that saved it has dropped fields; " +
-				"to import what is left, set format_version to 2, and then seek each subscription with a snapshot")
+				"to import what is left, set format_version to 2, and then seek each subscription with a snapshot and move each Kafka sink to a new topic")
 		}
 		if err != nil {
 			return nil, about(exported.GetSpec().GetName(), err)

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
@@ -110,13 +111,18 @@ func (c *Catalog) tellWitness(ctx context.Context) error {
 		return Unreachable(ctx, ledgerName, errLedgerMoved)
 	}
 	w.count, w.news = firstKV(resp, 1).Version, false
-	for i := 0; i < witnessNotes && c.witness != nil && err == nil; i++ {
-		if w.unsaved[i] {
-			note := &catalogv1.Sighting{ClusterId: c.store.ClusterID(), WitnessId: w.id, Count: w.count, Claims: w.seen[i]}
-			err = c.witness.PutNote(ctx, fmt.Sprintf("ledger-%02x", i), marshal(&catalogv1.Testimony{Ledger: note}))
-			w.unsaved[i] = err != nil
+	var saving errgroup.Group // Side by side, they share the disk's syncs.
+	for i, unsaved := range w.unsaved {
+		if unsaved && c.witness != nil {
+			saving.Go(func() error {
+				note := &catalogv1.Sighting{ClusterId: c.store.ClusterID(), WitnessId: w.id, Count: w.count, Claims: w.seen[i]}
+				err := c.witness.PutNote(ctx, fmt.Sprintf("ledger-%02x", i), marshal(&catalogv1.Testimony{Ledger: note}))
+				w.unsaved[i] = err != nil
+				return err
+			})
 		}
 	}
+	err = saving.Wait()
 	if err != nil && !w.failing {
 		c.logger.Warn("cannot write to the data directory, so a restore of PD may go unnoticed here", "error", err)
 	}
