@@ -38,9 +38,60 @@ None of the rejected ones was built.
 ## Wrong guesses
 
 - **That a counter would do for the data directory.** It shows a rollback, but a subscription that takes only changes also needs the lost replays, and a file sink the lost marker numbers. The directory has the claims, in 64 files.
-- **That a first `Clear` disturbs nobody.** Three reproductions of earlier bugs read `consume`'s first snapshot as rows only. So the command prints that line only with `--watermarks`, or if the name was used before. Streams always have it.
+- **That a first `Clear` disturbs nobody.** Three reproductions of earlier bugs read `consume`'s first snapshot as rows only. So the command prints those lines only with `--watermarks`, or if the name was used before. Streams always have it.
 - **That at the upgrade either of two overlapping webhooks may go on.** The test of what `9638e84` stored showed the one with the earlier epoch going on, whose changes lose to the other's rows for good. The later epoch now wins.
 - **That every seek is a replay.** Thirty-two forward seeks filled the claim's list, and its merged end sent a copy back to its creation. Only a seek that goes back is listed.
+- **That `Clear` is enough once everything is lost.** [The model](editions-model.md) left a part's own copy with a key that had become another part's. A snapshot now begins with `Reassigned` too.
+- **That a rollback need not restore the list of running processes.** In the model a claim just after one waited for nobody, while the former owner still streamed.
+- **That the heartbeat shows every restore to a running puller.** After a backup younger than the last, the cache was ahead for good and `Ack` never returned. A read that is behind the cache now ends the puller.
+- **That the catalog would fall below 7,000 lines.** Nine files of 1,494 lines went, and much of five more. But the mirror, the verdicts, places, heartbeats and the upgrade take about 1,100. It has about 8,300, with other additions of the same time.
+
+## What it costs
+
+One puller with an etcd of its own and the stand-in, on three cores of a machine with a load of about 200. Three alternating runs each, in seconds:
+
+| | `9638e84` | With the ledger |
+|---|---|---|
+| 200 creates, one at a time | 2.8, 3.2, 2.4 | 4.4, 3.3, 3.3 |
+| 3,000 creates, 16 at a time | 9.8, 10.5, 7.0 | 11.0, 9.1, 11.3 |
+| An import of those 3,200 into a new etcd | 4.2, 2.8, 3.5 | 3.5, 2.3, 3.3 |
+
+At first the 3,000 took 2.4 to 3.7 times as long as before. Letting callers share a read of the ledger gained nothing that showed by itself (4.0 times). Syncing the data directory's files side by side brought it to 1.3.
+
+## Two reproductions that were replaced
+
+The first expected a table to be whole, or its sink stopped, 12 s after a wrong `import --current`. The import now refills, and the table has no watermark meanwhile.
+
+```diff
+@@ -15,0 +16,5 @@
++# The import now refills, which takes 50 s at that rate. A table that has no watermark meanwhile must then become whole.
++if [[ $got == *'|f' && $state != FAILED ]]; then
++  sub update s --scan-rate 0; within 60 fresh s
++  state=$(show s .state); got=$(sql 'SELECT count(*), (SELECT bool_and(watermark IS NOT NULL) FROM t_fairfeed) FROM t')
++fi
+```
+
+The second imported an export that the command of `c298870` had saved. Fields are no longer packed for such a program, so the import refuses it, and the script follows the remedy.
+
+```diff
+@@ -13 +13,9 @@
+-sub delete s --force && sub import backup.json && settled s || exit 2
++sub delete s --force || exit 2
++topic=t
++if ! fairfeed subscription import backup.json >/dev/null 2>refusal; then # Its remedy must leave a right copy.
++  cat refusal; grep -q 'set format_version to 2.*new topic' refusal || exit 2
++  topic=new; jq '.format_version = 2' backup.json >edited.json
++  sub import edited.json && sub update s --sink "$kafka/$topic?protocol=debezium&key-format=text&value-format=text" && settled s || exit 2
++  check "the new topic has the 100 rows" test "$(records $topic | copy order | jq length)" = 100
++fi
++settled s || exit 2
+@@ -16 +24 @@
+-moved=$(records t | jq -s 'group_by(.key) | map(select(map(.partition) | unique | length > 1)) | length')
++moved=$(records $topic | jq -s 'group_by(.key) | map(select(map(.partition) | unique | length > 1)) | length')
+@@ -18 +26 @@
+-left=$(records t | copy order | jq length)
++left=$(records $topic | copy order | jq length)
+```
 
 ## What it does not cover
 
