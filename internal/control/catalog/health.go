@@ -16,6 +16,8 @@ const (
 	probeInterval = 2 * time.Second
 	// silentAfter allows for an election, and for one probe that a lost member swallows.
 	silentAfter = 2 * callTimeout
+
+	emptiedMessage = "etcd has lost the subscriptions: restore it, or restart the pullers and import an export"
 )
 
 // etcdHealth is what this puller has lately seen of etcd.
@@ -53,7 +55,7 @@ func (c *Catalog) EtcdError() string {
 	case c.health.silent.Load():
 		return "etcd does not answer"
 	case c.health.emptied.Load():
-		return "etcd has lost the subscriptions: restore it, or restart the pullers and import an export"
+		return emptiedMessage
 	case c.health.ledgerSilent.Load() && c.CheckLedger() != nil:
 		return ledgerName + " does not answer"
 	case c.budget.checkRoom(0) != nil:

@@ -47,7 +47,7 @@ func (c *Catalog) sightUnrestored(ctx context.Context) (sighting, error) {
 	switch {
 	case err != nil:
 	case found.meta == nil:
-		err = status.Error(codes.Unavailable, restoredMessage)
+		err = status.Error(codes.Unavailable, emptiedMessage)
 	case found.isBehind(c.ledger) || c.ledger.pulse.heads > found.headRevision:
 		err = c.stopForRestore()
 	}
@@ -145,10 +145,12 @@ func (c *Catalog) getCurrent(ctx context.Context, key string, opts ...clientv3.O
 		return nil, status.Errorf(codes.FailedPrecondition,
 			"etcd went back from revision %d to %d: if it was wiped or restored, restart the pullers", seen, resp.Header.Revision)
 	}
-	for _, meta := range resp.Responses[1].GetResponseRange().Kvs {
-		if err := c.recheckMeta(meta.Value); err != nil {
-			return nil, err
-		}
+	meta := firstKV(resp, 1)
+	if meta.ModRevision == 0 { // Run goes on, since a restart would make an empty catalog, and so end the alert.
+		return nil, status.Error(codes.Unavailable, emptiedMessage)
+	}
+	if err := c.recheckMeta(meta.Value); err != nil {
+		return nil, err
 	}
 	records := (*clientv3.GetResponse)(resp.Responses[0].GetResponseRange())
 	records.Header = resp.Header

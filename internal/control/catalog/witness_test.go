@@ -147,6 +147,8 @@ func TestAnEtcdThatHasLostTheCatalogIsReportedAndGivesUpNoName(t *testing.T) {
 			t.Fatal("the status blames nothing on etcd")
 		}
 	}
-	_, err := w.withNewEtcd().Create(w.ctx, spec("orders", 1, span("a", "z")), admission.Census{})
+	_, err := w.Create(w.ctx, spec("other", 1, span("a", "z")), admission.Census{})
+	wantError(t, err, codes.Unavailable, "has lost the subscriptions")
+	_, err = w.withNewEtcd().Create(w.ctx, spec("orders", 1, span("a", "z")), admission.Census{})
 	wantError(t, err, codes.FailedPrecondition, "--claim")
 }
