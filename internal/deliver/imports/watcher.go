@@ -81,6 +81,9 @@ func (w *Watcher) publish(records []*Record, knownTo uint64) {
 // Latest returns the records as they were last read.
 func (w *Watcher) Latest() []*Record { return w.view.Load().records }
 
+// Knows reports whether Await would return at once.
+func (w *Watcher) Knows(ts uint64) bool { return w.view.Load().knownTo >= ts }
+
 // Await returns the records once no other can end at or below ts.
 func (w *Watcher) Await(ctx context.Context, ts uint64) ([]*Record, error) {
 	for {

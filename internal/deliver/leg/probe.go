@@ -39,6 +39,9 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 		missing, _ := s.missing(ranges, sub, progress)
 		answer.Abreast, answer.Covers = true, len(missing) == 0
 	}
+	if request.GetSelection().GetSchemas() {
+		s.config.Selector.ProbeSchemas(request, answer)
+	}
 	return answer, nil
 }
 

@@ -21,6 +21,8 @@ type Selector interface {
 	Compare(ctx context.Context, former [][]string, rules []string, ts uint64) (added, removed keys.Set, _ error)
 	// SendSchemas makes the messages of a leg of schemas, until it fails.
 	SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error
+	// ProbeSchemas corrects what the feed has answered for such a leg.
+	ProbeSchemas(leg *pullerv1.Leg, answer *pullerv1.ProbeResponse)
 	// TableKeys returns where DDLs and imports may change the keys of set, if anywhere.
 	TableKeys(ctx context.Context, set keys.Set) keys.Set
 	// WithoutTables returns a context that ends once they may.

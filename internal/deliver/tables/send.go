@@ -3,6 +3,7 @@ package tables
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,9 +11,11 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -70,6 +73,20 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		sent = resolved
 	}
 	return w.err
+}
+
+// ProbeSchemas implements leg.Selector. A puller that has restarted has the definitions' shards long before it has read a large schema.
+func (s *Service) ProbeSchemas(leg *pullerv1.Leg, answer *pullerv1.ProbeResponse) {
+	if s.hasTiDB() && !s.config.Imports.Knows(s.config.Now()) {
+		answer.Unheard++
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from := max(leg.ProgressTs, leg.Selection.GetFromTs())
+	answer.Abreast = slices.ContainsFunc(s.followers, func(f *follower) bool {
+		return f.loaded && f.history.From <= from && from <= tso.Add(f.history.To, feed.ResolvedSpread)
+	})
+	answer.Covers = answer.Abreast
 }
 
 // stepWriter makes the messages of a leg of schemas. It does nothing after its first error.
