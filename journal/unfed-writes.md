@@ -13,7 +13,7 @@ Changes run ahead of the watermark, so some arrive before it is known that a DDL
 A later version for the clear does not help, since nobody knows what a session that crashed had delivered. Opening again also reads a late consumer's whole debt once for each drop.
 
 So raw keys within `t\x80` wait as rows by name do, in the same code, and the stream leaves out what SQL cannot see. That also covers cancelled indexes and reorganizations, and temporary indexes, with no rule for any of them.
-The price is that a row waits for the next resolved timestamp of the definitions.
+The price is that a row waits for the definitions' next resolved timestamp: 0.77 s at the median and 1.0 s at p99, in the run below.
 
 A store with no table's definition gets no leg of schemas. If one appears, its legs end and the streams take new plans.
 
@@ -49,7 +49,13 @@ So Lightning's key holds nothing. BR's holds the tables that are created while i
 When either key goes, the tables that were empty and now have rows are scanned, unless a label, job or mode has seen to that. Finding them reads one key of each table at the start, and of each empty one at the end. History that etcd has dropped while no puller ran counts as such a key.
 A restore to a point in time ingests definitions too, so those are read again at a restore's end.
 
-## What the tests found
+## A five-minute import
+
+One run of `go test ./test/tables -run - -bench ImportElsewhere -benchtime 1x`, on three cores and at TiKV's interval. The import has a job, a label and a key.
+The worst lag of another table's subscriptions, by name and by keys, was 1.03 s. The imported table's copy was whole 6.4 s after the end.
+
+## What tests and reading found
 
 - **The leg of schemas was filtered by each part's hash,** like any other. With two parts, each heard of half of the tables and DDLs.
-- Reading the code showed that snapshot rows could lie between a schema change and the checkpoint before it. A batch puts its clears and schema changes first, so the stream now repeats that checkpoint.
+- A probe of the leg of schemas was answered from the feed, so that leg could go back to a puller that had yet to load the definitions.
+- Snapshot rows could lie between a schema change and the checkpoint before it. A batch puts its clears and schema changes first, so the stream now repeats that checkpoint.
