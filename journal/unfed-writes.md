@@ -57,5 +57,6 @@ The worst lag of another table's subscriptions, by name and by keys, was 1.03 s.
 ## What tests and reading found
 
 - **The leg of schemas was filtered by each part's hash,** like any other. With two parts, each heard of half of the tables and DDLs.
+- **`consume` hid every clear of a new subscription,** having been told to hide the first. Only a trial with real SQL showed it, since the tests used the Go client.
 - A probe of the leg of schemas was answered from the feed, so that leg could go back to a puller that had yet to load the definitions.
 - Snapshot rows could lie between a schema change and the checkpoint before it. A batch puts its clears and schema changes first, so the stream now repeats that checkpoint.

@@ -77,6 +77,7 @@ func (c *cache) apply(event client.Event) {
 	case event.Kind == client.Opened && event.Snapshot:
 		c.watermark = 0
 	case event.Kind == client.Clear:
+		c.watermark = 0 // Their rows may be about to come again.
 		maps.DeleteFunc(c.rows, func(key string, _ row) bool { return event.Keys.Contains([]byte(key)) })
 	case event.Kind == client.Rows:
 		for change := range event.Changes() {

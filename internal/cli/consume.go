@@ -240,7 +240,7 @@ func (c *consumer) printOldest(event client.Event) (client.Event, error) {
 }
 
 func (c *consumer) handle(event client.Event) {
-	if c.isNew && !c.watermarks && (event.Kind == client.Clear || event.Kind == client.Reassigned) {
+	if c.isNew && !c.watermarks && (event.Kind == client.Clear && event.TS == 0 || event.Kind == client.Reassigned) {
 		return // A pipeline that wants only rows would trip over them.
 	}
 	if c.kept != nil && event.Kind != client.Reassigned {
@@ -262,7 +262,7 @@ func (c *consumer) handle(event client.Event) {
 	case client.Rewind:
 		c.printer.Rewind(event.Ranges, event.TS)
 	case client.Clear:
-		c.printer.Keys("clear", event.Keys, c.openedTS)
+		c.printer.Keys("clear", event.Keys, max(c.openedTS, event.TS))
 		c.printer.ClearedIDs(event.ClearedIDs, c.openedTS)
 	case client.ClearOwn:
 		c.printer.Keys("clear_own", event.Keys, c.openedTS)

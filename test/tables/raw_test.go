@@ -16,6 +16,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/lab/store/control"
 )
 
@@ -132,4 +133,13 @@ func TestCopiesOfRawKeysAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestConsumeAndHTTPShowTheClearOfADrop(t *testing.T) {
+	testtool.Find(t, "curl")
+	im := startTiDB(t)
+	im.expect(t, `fairfeed subscription create keys --prefix t`)
+	ts := fmt.Sprint(im.define(busy, "busy", `,"state":2`))
+	im.expect(t, `fairfeed consume keys --until now --json`, `"type":"snapshot"`, `"type":"clear","ts":"`+ts)
+	im.expect(t, `curl -sN "$FAIRFEED_SERVER/v1/subscriptions/keys/events?peek=true" | sed '/before_ts": *"[1-9]/q' | tr -d ' '`, `"before_ts":"`+ts)
 }
