@@ -31,11 +31,11 @@ func TestAckMergesAndSkipsWhatItKnows(t *testing.T) {
 
 	now := w.fake.Advance(time.Second)
 	check(t, w.Ack(w.ctx, "orders", token(sub, 0, now)))
-	before := w.revision()
+	before := w.writeCount()
 	check(t, w.Ack(w.ctx, "orders", token(sub, 0, now)))
 	check(t, stale.Ack(w.ctx, "orders", token(sub, 0, now-1)))
 	check(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS, span("a", "z"))))
-	if w.revision() != before {
+	if w.writeCount() != before {
 		t.Error("an old position was written")
 	}
 	wantPosition(t, w.deaf().Acked(sub, 0), now)
@@ -47,7 +47,7 @@ func TestAckRefusesBadTokens(t *testing.T) {
 	sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
 	wrongPart := reader(sub, 0)
 	wrongPart.Part = 4
-	before := w.revision()
+	before := w.writeCount()
 	for cause, bad := range map[string][]byte{
 		"damaged":                         []byte("hello, world"),
 		"peek":                            token(peek, 0, sub.StartTS),
@@ -57,7 +57,7 @@ func TestAckRefusesBadTokens(t *testing.T) {
 	} {
 		wantError(t, w.Ack(w.ctx, "orders", bad), codes.InvalidArgument, cause)
 	}
-	if w.revision() != before {
+	if w.writeCount() != before {
 		t.Error("a refused position was written")
 	}
 }
@@ -78,10 +78,10 @@ func TestStalePullerCannotAckPastAChange(t *testing.T) {
 		sub := w.consume(name)
 		writing, skipping := w.deaf(), w.deaf()
 		test.change(sub)
-		before := w.revision()
+		before := w.writeCount()
 		wantError(t, writing.Ack(w.ctx, name, token(sub, 0, w.fake.Advance(time.Second))), test.code, test.cause)
 		wantError(t, skipping.Ack(w.ctx, name, token(sub, 0, sub.StartTS, sub.Ranges...)), test.code, test.cause)
-		if w.revision() != before {
+		if w.writeCount() != before {
 			t.Errorf("after a %s, a position was written", name)
 		}
 	}
@@ -122,10 +122,10 @@ func TestQueuedWritesShareOneTransaction(t *testing.T) {
 		progress.TS++
 		queued = append(queued, c.writes.put(progressWrite(sub, part, progress)))
 	}
-	before := w.revision()
+	before := w.writeCount()
 	check(t, c.commitBatch(w.ctx, c.writes.takeBatch()))
-	if w.revision() != before+1 || w.count(partsPrefix("orders")) != MaxParts/2 {
-		t.Fatalf("%d writes took %d revisions", w.count(partsPrefix("orders")), w.revision()-before)
+	if w.writeCount() != before+1 || w.count(partsPrefix("orders")) != MaxParts/2 {
+		t.Fatalf("%d writes took %d revisions", w.count(partsPrefix("orders")), w.writeCount()-before)
 	}
 	for part, progress := range w.deaf().Progress(sub) {
 		if want := part%2 == 0; !closed(queued[part].done) || queued[part].stored != want || (progress.TS > sub.StartTS) != want {

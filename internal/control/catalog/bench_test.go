@@ -47,7 +47,7 @@ func BenchmarkSmall(b *testing.B) {
 func benchmarkAcks(b *testing.B, w *world, subs []*Subscription, consumers int) {
 	var next atomic.Int64
 	var group sync.WaitGroup
-	before := w.revision()
+	before := w.writeCount()
 	for range consumers {
 		group.Go(func() {
 			for i := int(next.Add(1)); i <= b.N; i = int(next.Add(1)) {
@@ -59,7 +59,7 @@ func benchmarkAcks(b *testing.B, w *world, subs []*Subscription, consumers int) 
 		})
 	}
 	group.Wait()
-	b.ReportMetric(float64(b.N)/float64(w.revision()-before), "acks/txn")
+	b.ReportMetric(float64(b.N)/float64(w.writeCount()-before), "acks/txn")
 }
 
 func BenchmarkManyRanges(b *testing.B) {

@@ -108,11 +108,11 @@ func TestAckOverBudgetIsNotReportedUntilItIsStored(t *testing.T) {
 		wantError(t, c.Ack(impatient, "orders", token(sub, 0, now)), codes.DeadlineExceeded, "not durable yet")
 		cancel()
 	}
-	before := w.revision()
+	before := w.writeCount()
 	catalogtest.Background(t, c.Run)
 	eventually(func() bool { return w.Acked(sub, 0).TS == now })
-	if w.revision() != before+1 {
-		t.Errorf("three waiting positions took %d writes", w.revision()-before)
+	if w.writeCount() != before+1 {
+		t.Errorf("three waiting positions took %d writes", w.writeCount()-before)
 	}
 }
 
@@ -136,11 +136,12 @@ func TestNearlyFullEtcdIsLeftToTheStore(t *testing.T) {
 		must(w.etcd.Put(w.ctx, fmt.Sprint("/other/", i), strings.Repeat("x", 7<<10)))
 	}
 	eventually(func() bool { return w.budget.checkRoom(0) != nil })
+	w.beat() // which ends any that was under way
 	before := w.revision()
 	wantError(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))), codes.ResourceExhausted, "quota")
 	_, err := w.TakeOver(w.ctx, "orders", 0, nil)
 	wantError(t, err, codes.ResourceExhausted, "quota")
-	if w.revision() != before {
+	if w.beat(); w.revision() != before {
 		t.Error("etcd was written to")
 	}
 	check(t, w.Delete(w.ctx, "orders"))

@@ -85,7 +85,7 @@ func TestBadChangeChangesNothing(t *testing.T) {
 	wire := func(start, end string) *fairfeedv1.Keys {
 		return &fairfeedv1.Keys{Ranges: []*fairfeedv1.KeyRange{span(start, end).Proto()}}
 	}
-	before := w.revision()
+	before := w.writeCount()
 	for cause, request := range map[string]*fairfeedv1.ChangeSubscriptionRequest{
 		"a change needs":    {},
 		"inverted":          {Add: wire("b", "a")},
@@ -100,12 +100,12 @@ func TestBadChangeChangesNothing(t *testing.T) {
 		}
 		wantError(t, err, codes.InvalidArgument, cause)
 	}
-	if w.revision() != before {
+	if w.writeCount() != before {
 		t.Error("etcd was written to")
 	}
 	want := proto.CloneOf(w.Cached("orders").head)
 	got := w.change(Change{Name: "orders", Add: keys.Set{span("b", "c")}, Remove: keys.Set{span("0", "9")}}).head
-	if want.EmptyChangeTs = got.EmptyChangeTs; !proto.Equal(got, want) || w.revision() != before+1 {
+	if want.EmptyChangeTs = got.EmptyChangeTs; !proto.Equal(got, want) || w.writeCount() != before+1 {
 		t.Errorf("a change with nothing to do has stored more than its time: %v", got)
 	}
 }

@@ -97,6 +97,12 @@ func (w *world) consume(name string) *Subscription {
 
 func (w *world) revision() int64 { return must(w.etcd.Get(w.ctx, metaKey)).Header.Revision }
 
+// writeCount is the revision less the heartbeats, which come at any time.
+func (w *world) writeCount() int64 {
+	resp := must(w.commit(w.ctx, nil, clientv3.OpGet(beatKey)))
+	return resp.Header.Revision - firstKV(resp, 0).Version
+}
+
 func (w *world) count(prefix string) int64 {
 	return must(w.etcd.Get(w.ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())).Count
 }

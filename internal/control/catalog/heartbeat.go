@@ -182,7 +182,7 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 			ops = append(ops, clientv3.OpTxn(conditions(r.unchanged()), []clientv3.Op{r.release(l.now)}, nil))
 		}
 	}
-	if found.beat < sortable(l.now) {
+	if found.beat < sortable(l.now) && c.budget.checkRoom(0) == nil {
 		// A catalog that is too full for this cannot change either.
 		if resp, err := c.commit(ctx, conditions(revisionIs(beatKey, found.beatRevision)), clientv3.OpPut(beatKey, sortable(l.now))); err == nil && resp.Succeeded {
 			own := l.catalog(c.ID())

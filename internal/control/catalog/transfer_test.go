@@ -53,9 +53,9 @@ func TestImportRestoresEverything(t *testing.T) {
 	w.wantHeld(export.Subscriptions[1].StartTs)
 
 	wantError(t, w.Ack(w.ctx, "running", token(running, 0, w.fake.Advance(time.Second))), codes.Aborted, "import")
-	before := w.revision()
-	if subs := must(w.Import(w.ctx, export, noCensus)); len(subs) != 2 || w.revision() != before {
-		t.Errorf("a second import returned %d subscriptions and made %d writes", len(subs), w.revision()-before)
+	before := w.writeCount()
+	if subs := must(w.Import(w.ctx, export, noCensus)); len(subs) != 2 || w.writeCount() != before {
+		t.Errorf("a second import returned %d subscriptions and made %d writes", len(subs), w.writeCount()-before)
 	}
 }
 
