@@ -141,11 +141,14 @@ func (c *Catalog) getCurrent(ctx context.Context, key string, opts ...clientv3.O
 	if err != nil {
 		return nil, err
 	}
+	meta := firstKV(resp, 1)
+	if resp.Header.Revision < seen && meta.ModRevision != 0 {
+		return nil, c.stopForRestore()
+	}
 	if resp.Header.Revision < seen {
 		return nil, status.Errorf(codes.FailedPrecondition,
 			"etcd went back from revision %d to %d: if it was wiped or restored, restart the pullers", seen, resp.Header.Revision)
 	}
-	meta := firstKV(resp, 1)
 	if meta.ModRevision == 0 { // Run goes on, since a restart would make an empty catalog, and so end the alert.
 		return nil, status.Error(codes.Unavailable, emptiedMessage)
 	}

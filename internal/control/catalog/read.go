@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -66,11 +65,17 @@ func (e entry) isAheadOf(records []*mvccpb.KeyValue) bool {
 	if e.sub == nil || len(records) == 0 {
 		return false
 	}
-	newest := e.sub.revision
-	for _, p := range e.progress {
-		newest = max(newest, p.revision)
+	head := records[0].ModRevision
+	read := map[string]int64{}
+	for _, kv := range records {
+		read[string(kv.Key)] = kv.ModRevision
 	}
-	return records[0].ModRevision < e.sub.revision || !slices.ContainsFunc(records, func(kv *mvccpb.KeyValue) bool { return kv.ModRevision >= newest })
+	for part, p := range e.progress {
+		if revision, found := read[partKey(e.sub.Name, part)]; revision < p.revision && (found || head == e.sub.revision) { // Only a later head deletes one.
+			return true
+		}
+	}
+	return head < e.sub.revision
 }
 
 // refreshEntry is Refresh, with the positions that belong to the result.
