@@ -1,0 +1,67 @@
+# A model of two clusters and real restores
+
+## The problem
+
+Five open bugs left a wrong copy after a restore of etcd, or a move between clusters. [The model of changes in place](editions-model.md) passed through all of them.
+It had one catalog and one subscription. Its "restore" wrote old records into a live etcd, and then told the catalog that it had been restored, which is the very thing that the catalog had to find out.
+The history check never lost etcd. So nothing could have judged [the design that replaced the witnesses](one-owner.md).
+
+## The model
+
+`TestTwoClustersLeaveNoWrongCopy` was written before that design, and apart from it. Three pullers in two clusters run the real catalog, administration and `Open`, on two or three real etcds.
+
+| | What happens |
+|---|---|
+| Etcds | A cluster's, PD's or all get an old volume or a blank one, so revisions go back too. The pullers are down meanwhile, or run on |
+| Pullers | Are killed or stopped, and start with a kept, old or empty data directory. One crashes just before or after any write of a request, or freezes there for up to 30 other steps |
+| The operator | Sends any command to either cluster, with or without `--claim`, and imports any export anywhere |
+| Readers | Consumers that do or do not keep positions, and are restored from backups. Or two sinks and two topics or receivers. Each cluster has its own, which write to the same copies |
+
+**It expects nothing of a command.** A model that predicted the outcome of each would have been a second catalog, with the same mistakes. It judges three things:
+
+1. At each watermark, the copies have the store's rows of the keys that the serving catalog says it follows. One copy applies events as they come, and one goes by versions.
+2. A request with no `--claim` stops nothing that another cluster is running.
+3. Every 40 steps an operator wants one subscription to run, and does what each refusal says. Ten remedies must bring a watermark.
+
+So any step can be left out of a history. `-reduce` does that, and took most failures from 400 steps to under 30 lines.
+A seed repeats its choices. A puller's own heartbeat comes in real time, so a failure may need a few tries.
+
+## On `9638e84`
+
+108 of the first 200 seeds failed, and 30 with the second cluster taken out. Both runs were stopped with some seeds unfinished, which is why a history now has a time limit.
+Thirteen failures among the first 24 seeds were reduced, and played again with 2.5 s between steps, so that the witnesses had heard everything. Eleven still failed.
+
+| Seeds | What is left of them | Bug |
+|---|---|---|
+| 0, 8, 12, 14, 16, 20 | Two clusters create one name, and both consumers read | [two-clusters-serve-one-copy](bugs/two-clusters-serve-one-copy.md) |
+| 9, 11, 21 | A sink is imported while the first cluster runs it. That one gives watermarks after the other's clear | The same |
+| 1 | The same, for a sink that takes only changes. Its rows lose to the other's epoch | [changes-only-rival-loses-changes](bugs/changes-only-rival-loses-changes.md) |
+| 4 | Every etcd is lost before a witness has heard, and a new first snapshot clears nothing | [etcd-lost-with-every-witness](bugs/etcd-lost-with-every-witness.md) |
+
+These seeds are of the model in `2bfdc723`.
+
+## On the ledger
+
+| Found | Kind |
+|---|---|
+| After everything was lost, a first snapshot had `Clear` and no `Reassigned`, so a part's own copy kept other parts' keys | Wrong copy |
+| After PD's etcd was lost, a claim was served at once while the former owner still streamed. The list of running pullers had gone too | Wrong copy |
+| Under a running puller, a restore younger than the last heartbeat went unnoticed, and acknowledgements then spun for ever. So did a loss, once the revision had caught up | Stop |
+| Two moves of one sink at once made the puller panic. `9638e84` has that too | Crash |
+
+Three failures were the model's. All asked for more than the [stated limit](../docs/backups.md#restoring-etcd) allows:
+
+- PD's etcd went back, every data directory was lost, and only a cluster's own etcd had seen more.
+- A backup of PD's etcd was restored after PD and every data directory had been lost together.
+- A puller started with an empty disk and served, in the second before its running peer looked at the restored ledger. The peer then has the copy refilled, but one watermark was wrong.
+
+## Each rule switched off
+
+`-mutants` compiles the catalog with one statement put at the start of one function, through `go test -overlay`, so the product has no switches.
+
+MUTANTS
+
+## What it leaves out
+
+Folders and tables, whose receipts the history check judges. Garbage collection, bulk writes, and partitions. Leases are instant, so it cannot show a consumer that outlives its lease.
+A subscription that takes only changes is not owed those that it had delivered before some clear.
