@@ -38,7 +38,7 @@ func (w *world) importLastExport() {
 		w.promised.shared.set(w.followed, absent)
 		w.promiseRefill()
 	default: // A refill is a change that the export does not know of.
-		w.exportIsStale = sub.Edition == sub.Epoch
+		w.exportIsStale = w.wasRefilled(sub)
 	}
 }
 
@@ -107,6 +107,11 @@ func (w *world) restoreEtcd() {
 	w.replaceEtcd(w.backup)
 	w.logf("import")
 	sub := must(w.catalog.Import(w.ctx, w.exported, w.census))[0]
-	w.exportIsStale = sub.Edition == sub.Epoch
+	w.exportIsStale = w.wasRefilled(sub)
 	w.dropBackups()
+}
+
+// wasRefilled allows for a backup so young that it passes for the original, and gets no epoch at all.
+func (w *world) wasRefilled(sub *catalog.Subscription) bool {
+	return sub.Edition > w.exported.Subscriptions[0].Epoch
 }

@@ -30,7 +30,7 @@ type etcdServer struct {
 	name string
 	// scratch holds its volumes.
 	scratch string
-	server  atomic.Pointer[embed.Etcd]
+	server  atomic.Pointer[etcdProcess]
 }
 
 func newEtcd(name, scratch string) *etcdServer {
@@ -51,7 +51,7 @@ var blankVolume = sync.OnceValue(func() volume {
 	return readVolume(server.Config().Dir, volume{}, "member/snap/db")
 })
 
-func (e *etcdServer) start(files volume, snapshotCount uint64) *embed.Etcd {
+func (e *etcdServer) start(files volume, snapshotCount uint64) *etcdProcess {
 	cfg := embed.NewConfig()
 	cfg.Dir, cfg.UnsafeNoFsync, cfg.SnapshotCount = copyOf("", e.scratch), true, snapshotCount
 	must(0, os.CopyFS(cfg.Dir, files))
@@ -61,7 +61,8 @@ func (e *etcdServer) start(files volume, snapshotCount uint64) *embed.Etcd {
 	cfg.ListenClientUrls, cfg.ListenPeerUrls = anyPort, nil
 	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = anyPort, anyPort
 	cfg.InitialCluster, cfg.EnableGRPCGateway = cfg.InitialClusterFromName(cfg.Name), false
-	server := must(embed.StartEtcd(cfg))
+	server := &etcdProcess{Etcd: must(embed.StartEtcd(cfg))}
+	server.reachable, server.hangUp = context.WithCancel(context.Background())
 	<-server.Server.ReadyNotify()
 	return server
 }
@@ -72,7 +73,7 @@ func (e *etcdServer) restore(backup volume) {
 		backup = blankVolume()
 	}
 	if former := e.server.Swap(e.start(backup, math.MaxUint32)); former != nil {
-		halt(former)
+		former.halt()
 	}
 }
 
@@ -95,13 +96,20 @@ func readVolume(dir string, files volume, others ...string) volume {
 	return files
 }
 
-func (e *etcdServer) close() { halt(e.server.Load()) }
+func (e *etcdServer) close() { e.server.Load().halt() }
 
-// halt does not wait for watches to end, as Close by itself would.
-func halt(server *embed.Etcd) {
-	server.Server.HardStop()
-	server.Close()
-	os.RemoveAll(server.Config().Dir)
+// etcdProcess is one start of a server. Its clients' connections end with reachable.
+type etcdProcess struct {
+	*embed.Etcd
+	reachable context.Context
+	hangUp    context.CancelFunc
+}
+
+// halt hangs up first, since Close waits for watches to end.
+func (p *etcdProcess) halt() {
+	p.hangUp()
+	p.Close()
+	os.RemoveAll(p.Config().Dir)
 }
 
 func (e *etcdServer) connect(intercept grpc.UnaryClientInterceptor) *clientv3.Client {
@@ -109,10 +117,7 @@ func (e *etcdServer) connect(intercept grpc.UnaryClientInterceptor) *clientv3.Cl
 		server := e.server.Load()
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", server.Clients[0].Addr().String())
 		if err == nil {
-			go func() {
-				<-server.Server.StoppingNotify()
-				conn.Close()
-			}()
+			context.AfterFunc(server.reachable, func() { conn.Close() })
 		}
 		return conn, err
 	}

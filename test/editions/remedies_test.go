@@ -44,7 +44,9 @@ func (d *deployment) remedy(m *machine, name, obstacle string, remedies *int) er
 	case obstacle == errPaused.Error():
 		return d.update(m, &fairfeedv1.UpdateSubscriptionRequest{Name: name, Paused: new(false)})
 	case strings.Contains(obstacle, "restart the pullers"):
-		d.restartCluster(m.cluster)
+		for _, cluster := range d.etcds { // Another cluster may have said it.
+			d.restartCluster(cluster)
+		}
 	case strings.Contains(obstacle, "--claim"):
 		return d.claim(m, name)
 	case overlaps.MatchString(obstacle):

@@ -69,7 +69,7 @@ func (w *world) importSink() {
 		w.promiseRefill()
 	}
 	// A refill is a change that the export does not know of.
-	w.exportIsStale = w.exportIsStale || sub.Edition == sub.Epoch
+	w.exportIsStale = w.exportIsStale || w.wasRefilled(sub)
 	if w.oneIn(4) {
 		w.export()
 	}
