@@ -3,6 +3,7 @@ package slots
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -29,6 +30,8 @@ type lender struct {
 	lending  bool                // from the first setMembers until stop
 	sessions map[string]*session // by borrower, this puller included
 	pools    map[uint64]*pool
+	// lapses counts the leases that ran out, but for those of borrowers that were leaving anyway.
+	lapses atomic.Int64
 }
 
 func newLender(self string) *lender {
@@ -217,6 +220,9 @@ func (l *lender) noteLapsesLocked(now time.Duration) (changed bool) {
 	for _, s := range l.sessions {
 		if lapsed := now >= s.leaseEnd && s.addr != l.self; lapsed != s.lapsed {
 			s.lapsed, s.lapsedTicks, changed = lapsed, 0, true
+			if leaving := s.ticksLeft > 0 && s.ticksLeft <= partingTicks; lapsed && !leaving {
+				l.lapses.Add(1)
+			}
 			l.requeueLocked(s)
 		}
 	}

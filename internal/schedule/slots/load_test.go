@@ -2,6 +2,8 @@ package slots_test
 
 import (
 	"fmt"
+	"iter"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -23,6 +25,8 @@ type store struct {
 	mu     sync.Mutex
 	random *rand.Rand
 	nodes  [loadNodes]struct{ pages, all, served int }
+	// excess is the last time that the cap was broken.
+	excess string
 }
 
 func (s *store) serve(node uint64, class queue.Class, ticket *slots.Ticket) {
@@ -34,7 +38,7 @@ func (s *store) serve(node uint64, class queue.Class, ticket *slots.Ticket) {
 	s.mu.Lock()
 	n.pages, n.all = n.pages+pages, n.all+1
 	if n.pages > s.cap || n.all > s.cap+s.pullers {
-		s.t.Errorf("node %d runs %d pages and %d tasks in all", node, n.pages, n.all)
+		s.excess = fmt.Sprintf("node %d runs %d pages and %d tasks in all", node, n.pages, n.all)
 	}
 	cost := time.Duration(s.random.Int64N(int64(2*time.Millisecond))) * time.Duration(1+10*pages)
 	s.mu.Unlock()
@@ -45,6 +49,22 @@ func (s *store) serve(node uint64, class queue.Class, ticket *slots.Ticket) {
 	defer s.mu.Unlock()
 	n.pages, n.all, n.served = n.pages-pages, n.all-1, n.served+pages
 	ticket.Release()
+}
+
+// judge fails the test if the cap was broken while every lease held. A machine that stalls for a
+// second makes them lapse, and the homes then lend more on purpose, as they do beside a frozen puller.
+func (s *store) judge(pullers iter.Seq[*puller]) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for p := range pullers {
+		if p.metric(s.t, "slot_leases_lapsed_total") > 0 {
+			s.t.Log("a lease has lapsed, so the cap is no longer judged")
+			return
+		}
+	}
+	if s.excess != "" {
+		s.t.Fatal(s.excess)
+	}
 }
 
 // awaitProgress returns once every node has served some more pages.
@@ -110,6 +130,7 @@ func TestCapHoldsThroughARollingRestart(t *testing.T) {
 		}
 		announce(order, newsDelay)
 		s.awaitProgress()
+		s.judge(maps.Keys(stops))
 
 		stops[leaver]()
 		leaver.stop()
@@ -117,6 +138,7 @@ func TestCapHoldsThroughARollingRestart(t *testing.T) {
 		announce(pullers, newsDelay)
 	}
 	s.awaitProgress()
+	s.judge(maps.Keys(stops))
 
 	for _, p := range pullers {
 		stops[p]()

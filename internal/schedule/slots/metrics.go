@@ -29,6 +29,10 @@ func newMetrics(b *Broker, registry prometheus.Registerer) *metrics {
 		Name: "fairfeed_scheduler_invariant_violations_total",
 		Help: "Idle, leaked or overdrawn slots and waits over ten minutes, counted per storage node every second.",
 	})}
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "fairfeed_slot_leases_lapsed_total",
+		Help: "Times that another puller was over a second late in reporting its slots. The scan cap may be exceeded meanwhile.",
+	}, func() float64 { return float64(b.lender.lapses.Load()) })
 	wait := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "fairfeed_task_wait_seconds",
 		Help:    "How long tasks waited for a slot.",
