@@ -46,6 +46,7 @@ Each puller that may grant has an entry in etcd, on a lease of a minute, and gra
 
 - The entry names the puller's witnesses, each by the id of its own entry. A witness that tells anyone that it has lost etcd takes a new id afterwards, and so does one that restarts.
   So if a witness answers the successor under the id that the silent puller names, that puller cannot be granting behind its back, and 5 s are enough. That is every single crash, pause or partition.
+  [Two later rules](zones.md#a-new-consumer-waited-a-minute) extend that to the loss of a zone.
 - The entry also has the revision whose takeovers the puller has known of for 5 s. Without it, a consumer that only reconnects after a restart would wait for a dead puller.
 - A puller that finds another's entry at its address has crashed. It counts its former leases as in use for 5 s.
 
