@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -120,6 +121,28 @@ func TestRowsOfTwoPartsSwapAUniqueValue(t *testing.T) {
 			sinktest.Stops(t, db.commitUntil(never, outOfPatience(), first, second), `key "y"`)
 		})
 	}
+}
+
+func TestAPartThatCatchesUpAtOneGoHasNoValidRowRefused(t *testing.T) {
+	db := newDatabase(t)
+	first := db.retrying(func(session uint64) destination.Part { return half(0, session) })
+	second := db.retrying(func(session uint64) destination.Part { return half(1, session) })
+	db.exec("ALTER TABLE orders ADD UNIQUE (value)")
+	sinktest.Must(t, first.commit(1, "a=1"), second.commit(1, "x=2"), first.commit(2, "a=2"), second.commit(outOfPatience(), "x=1"))
+	sinktest.Must(t, db.commitUntil(isWhole, outOfPatience(), first, second))
+	db.expectRows("a=2", "x=1")
+}
+
+// Side by side, each would wait for values that the other's transaction has touched.
+func TestPartsWhoseChangesWaitTakeTurns(t *testing.T) {
+	db := newDatabase(t)
+	first, second := db.open(asText, half(0, 1)), db.open(asText, half(1, 1))
+	db.exec("ALTER TABLE orders ADD UNIQUE (value)")
+	sinktest.Must(t, commit(first, 1, "a=1"), commit(second, 1, "x=2"), commit(first, 2, "a=2"), commit(second, 2, "x=1"))
+	sinktest.Must(t, first.Clear(keys.Share{}, 0)) // which leaves its transaction open
+	done := inBackground(func() error { return commit(second, 3) })
+	db.await("SELECT '' FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'")
+	sinktest.Must(t, commit(first, 3), awaitError(t, done))
 }
 
 func TestAWaitingChangeNeverReplacesALaterOne(t *testing.T) {

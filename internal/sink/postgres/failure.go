@@ -28,6 +28,7 @@ const (
 	codeForeignKey        = "23503"
 	codeUnique            = "23505"
 	codeExclusion         = "23P01"
+	codeDeadlock          = "40P01"
 	codeNoPrivilege       = "42501"
 	codeLockTimeout       = "55P03"
 )
@@ -48,6 +49,11 @@ var meanings = []struct{ code, meaning string }{
 
 func hasCode(failure *pgconn.PgError, codes ...string) bool {
 	return slices.ContainsFunc(codes, func(code string) bool { return strings.HasPrefix(failure.Code, code) })
+}
+
+func isDeadlock(err error) bool {
+	failure, fromServer := errors.AsType[*pgconn.PgError](err)
+	return fromServer && failure.Code == codeDeadlock
 }
 
 // fault says why the server has refused a statement.

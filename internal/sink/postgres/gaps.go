@@ -32,6 +32,8 @@ type gaps struct {
 	// unswept says that some of its rows may be stale. marks is how many marks it has added, less those that it has removed.
 	unswept bool
 	marks   int64
+	// shown is the last watermark that it stored, whole or partial.
+	shown uint64
 	// unstored says that a list has changed since the last commit.
 	unstored bool
 }
@@ -136,6 +138,12 @@ func (w *writer) loadGaps(scope destination.Scope) error {
 // storeGaps is part of a commit. It returns the watermark that the part may show.
 func (w *writer) storeGaps(checkpoint destination.Checkpoint, scope destination.Scope) (uint64, error) {
 	g, watermark := w.gaps, checkpoint.Watermark
+	for _, waiter := range g.waiting {
+		if !waiter.vacated {
+			watermark = min(watermark, waiter.heldAt)
+		}
+	}
+	g.shown = watermark
 	var partial uint64
 	if scope.Skipped || len(g.leftOut)+len(g.waiting) > 0 || g.unlisted || watermark < g.aheadTS {
 		watermark, partial = 0, watermark

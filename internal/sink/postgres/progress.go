@@ -125,11 +125,15 @@ func (t table) divide(ctx context.Context, conn *pgx.Conn, part destination.Part
 var errDisplaced = errors.New("the part has another owner, or the table was truncated, replaced or restored")
 
 // begin starts a writer's transaction. The lock on the part's row keeps a successor's claim from coming in the middle of it.
-func (t table) begin(ctx context.Context, conn *pgx.Conn, part destination.Part, last destination.Checkpoint) (*shape, error) {
+// Of the transactions that are inTurn, one runs at a time.
+func (t table) begin(ctx context.Context, conn *pgx.Conn, part destination.Part, last destination.Checkpoint, inTurn bool) (*shape, error) {
 	if _, err := conn.Exec(ctx, "BEGIN"); err != nil {
 		return nil, err
 	}
 	found, err := t.lock(ctx, conn)
+	if err == nil && inTurn {
+		_, err = conn.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", t.progress())
+	}
 	if err != nil {
 		return nil, err
 	}

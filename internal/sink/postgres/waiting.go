@@ -30,6 +30,9 @@ const (
 type waiter struct {
 	*change.Change
 	since time.Time
+	// heldAt is the watermark that the part last showed. It shows no later one until vacated, since the others go by it.
+	heldAt  uint64
+	vacated bool
 	// refusal is from its last try.
 	refusal *refusal
 }
@@ -40,8 +43,18 @@ func (w *waiter) size() int { return len(w.Key) + len(w.Value) }
 type constraintTrouble struct {
 	// traced says that a deferred constraint has failed, which names no row. They are checked at once for a while.
 	traced bool
+	// deadlocked says that parts have waited for each other's rows. They take turns for a while.
+	deadlocked bool
 	// since is when a constraint first ended a transaction, and latest when one last was in the way.
 	since, latest time.Time
+}
+
+// noteDeadlock returns err.
+func (c *constraintTrouble) noteDeadlock(err error) error {
+	if isDeadlock(err) {
+		c.deadlocked, c.latest = true, time.Now()
+	}
+	return err
 }
 
 // lasts notes that a constraint has ended a transaction, and reports whether that has gone on for too long.
@@ -82,6 +95,7 @@ func (w *writer) hold(c *change.Change, refused *refusal) (held bool, _ error) {
 	}
 	g.stopWaiting(string(c.Key))
 	next := &waiter{Change: &change.Change{Key: bytes.Clone(c.Key), Value: bytes.Clone(c.Value), CommitTS: c.CommitTS, Op: c.Op}, since: time.Now(), refusal: refused}
+	next.heldAt = g.shown
 	switch {
 	case len(g.waiting) < maxWaitingRows && g.waitingBytes < maxWaitingBytes:
 		g.wait(next)
@@ -153,8 +167,9 @@ func (w *writer) vacate() error {
 	var doomed [][]byte
 	for _, waiter := range w.gaps.waiting {
 		if waiter.refusal.fault == inRival && (w.part.Count == 1 || time.Since(waiter.since) > swapPatience) {
-			doomed = append(doomed, waiter.Key)
+			doomed, waiter.vacated = append(doomed, waiter.Key), true
 		}
+		waiter.vacated = waiter.vacated || waiter.refusal.fault != inRival
 	}
 	if refused, err := w.try(deletesOf(doomed), nil); len(doomed) == 0 || refused != nil || err != nil {
 		return err

@@ -95,7 +95,7 @@ func (w *writer) start(work func() error) error {
 	w.sending.Go(func() error {
 		return w.watch(func() (err error) {
 			if !w.inTransaction {
-				if w.shape, err = w.table.begin(w.ctx, w.conn, w.part, w.committed); err != nil {
+				if w.shape, err = w.table.begin(w.ctx, w.conn, w.part, w.committed, w.trouble.deadlocked || len(w.gaps.waiting) > 0); err != nil {
 					return err
 				}
 				if w.inTransaction = true; w.trouble.traced {
@@ -105,7 +105,7 @@ func (w *writer) start(work func() error) error {
 			if err != nil {
 				return err
 			}
-			return withholdValues(work())
+			return withholdValues(w.trouble.noteDeadlock(work()))
 		})
 	})
 	return nil
