@@ -194,7 +194,7 @@ func (c *Cursor) lastOfSpan(file *scratch.File, first scratch.Extent, aheadBytes
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	turns := l.turns.Memory() / maxTurnBytes
-	last, mostBytes := first, min(aheadBytes, maxSpanBytes, int(l.config.MemoryBytes/4/turns))
+	last, mostBytes := first, min(aheadBytes, maxSpanBytes, max(int(l.config.MemoryBytes/4/turns), BatchBytes+2*chunkBytes))
 	ahead := l.mu.blocks[max(c.next.Load(), l.mu.first)-l.mu.first:]
 	for _, b := range ahead[:min(len(ahead), batchBlocks)] {
 		if b.file != file {
