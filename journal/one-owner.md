@@ -38,7 +38,7 @@ None of the rejected ones was built.
 ## Wrong guesses
 
 - **That a counter would do for the data directory.** It shows a rollback, but a subscription that takes only changes also needs the lost replays, and a file sink the lost marker numbers. The directory has the claims, in 64 files.
-- **That a first `Clear` disturbs nobody.** Three reproductions of earlier bugs read `consume`'s first snapshot as rows only. So the command prints those lines only with `--watermarks`, or if the name was used before. Streams always have it.
+- **That a first `Clear` disturbs nobody.** Three reproductions of earlier bugs read `consume`'s first snapshot as rows only. So the command prints those lines only with `--watermarks`, if the subscription has a `--copy`, or if the name was used before. Streams always have it.
 - **That at the upgrade either of two overlapping webhooks may go on.** The test of what `9638e84` stored showed the one with the earlier epoch going on, whose changes lose to the other's rows for good. The later epoch now wins.
 - **That every seek is a replay.** Thirty-two forward seeks filled the claim's list, and its merged end sent a copy back to its creation. Only a seek that goes back is listed.
 - **That `Clear` is enough once everything is lost.** [The model](editions-model.md) left a part's own copy with a key that had become another part's. A snapshot now begins with `Reassigned` too.

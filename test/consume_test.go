@@ -27,6 +27,18 @@ func TestChangesHaveTheirStartTimestamps(t *testing.T) {
 		"snapshot false", "put true", "delete true")
 }
 
+// A name that is new to every etcd may still have a copy.
+func TestAFirstClearIsPrintedWhereACopyIsKept(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`put copied/a 1; fairfeed subscription create copied --prefix copied/`)
+	const read = `fairfeed consume copied --until now | cut -f3 | uniq`
+	sh.equals(read, "snapshot")
+	sh.ok(`fairfeed subscription update copied --copy shared`)
+	sh.equals(read, "reassigned", "clear", "snapshot")
+	sh.ok(`fairfeed subscription create owned --prefix copied/ --copy own`)
+	sh.equals(`fairfeed consume owned --until now | cut -f3- | tr '\t' , | grep -v reassigned`, "clear,,", "snapshot,copied/a,1")
+}
+
 func TestOnlyWrittenRowsAreAcknowledged(t *testing.T) {
 	sh := newShell(t)
 	sh.ok(`put acks/1 a; put acks/2 b; fairfeed subscription create acks --prefix acks/`)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
 	"github.com/fairfeed/fairfeed/internal/cli/printer"
@@ -36,8 +37,8 @@ type consumer struct {
 	openedTS uint64
 	// typed says that the subscription follows tables.
 	typed bool
-	// isNew says that the subscription is the first of its name, and was never changed or sought.
-	isNew bool
+	// isNew says that the subscription is the first of its name, and was never changed or sought. hasCopy says that it was given a --copy.
+	isNew, hasCopy bool
 	// kept is what the Reassigned events so far leave the part. Its lines are printed as one list.
 	kept *client.Keys
 	// oldest is set if only some rows are wanted and they are to be acknowledged.
@@ -112,6 +113,7 @@ func (c *consumer) open(in *invocation, name string) error {
 	}
 	c.printer = printer.New(c.cmd.OutOrStdout(), format)
 	c.printer.StopWith(c.cmd.Context())
+	c.hasCopy = sub.GetSpec().GetCopy() != fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED
 	c.options.Peek = !c.ack
 	// A sink cannot be displaced, and the puller's refusal says so better than "a consumer is connected".
 	c.options.UnlessConnected = c.ack && !c.takeOver && sub.GetSpec().GetSink() == ""
@@ -240,7 +242,7 @@ func (c *consumer) printOldest(event client.Event) (client.Event, error) {
 }
 
 func (c *consumer) handle(event client.Event) {
-	if c.isNew && !c.watermarks && (event.Kind == client.Clear && event.TS == 0 || event.Kind == client.Reassigned) {
+	if c.isNew && !c.hasCopy && !c.watermarks && (event.Kind == client.Clear && event.TS == 0 || event.Kind == client.Reassigned) {
 		return // A pipeline that wants only rows would trip over them.
 	}
 	if c.kept != nil && event.Kind != client.Reassigned {

@@ -58,6 +58,28 @@ func TestAfterPDIsRestoredNoStampProvesAnything(t *testing.T) {
 	}
 }
 
+// `consume` prints a first snapshot's clear if the edition is not 0.
+func TestANameThatWasLostWithAnEtcdIsNotTakenForANewOne(t *testing.T) {
+	for name, lose := range map[string]func(w *world, backup *clientv3.Client) *world{
+		"another etcd":   func(w *world, _ *clientv3.Client) *world { return w.withNewEtcd() },
+		"PD is restored": func(w *world, backup *clientv3.Client) *world { return w.restorePD(backup, w.witness) },
+		"PD is lost":     func(w *world, _ *clientv3.Client) *world { return w.restorePD(catalogtest.Etcd(w.t), w.witness) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, request := newWitnessedWorld(t), spec("orders", 1, span("a", "z"))
+			backup := w.backUpEtcd()
+			if must(w.Create(w.ctx, request, admission.Census{})).Edition != 0 {
+				t.Error("a new name has an edition")
+			}
+			w.settle("orders")
+			stopped := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())})
+			if request.Claim = true; must(lose(stopped, backup).Create(w.ctx, request, admission.Census{})).Edition == 0 {
+				t.Error("it passes for new")
+			}
+		})
+	}
+}
+
 func TestTheWitnessKeepsReplaysAndMarkerNumbers(t *testing.T) {
 	w := newWitnessedWorld(t)
 	start := w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "z")).StartTS
