@@ -174,6 +174,7 @@ func (noPeers) View() *cluster.View { return &cluster.View{Layout: new(pullerv1.
 type anySink struct{}
 
 func (anySink) Validate(string) error                                  { return nil }
+func (anySink) CheckClear(context.Context, string) error               { return nil }
 func (anySink) CheckRoom(context.Context, *catalog.Subscription) error { return nil }
 func (anySink) WhyWaiting(*catalog.Subscription, int) string           { return "" }
 func (anySink) FlushInterval(string) time.Duration                     { return 0 }

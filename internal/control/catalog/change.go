@@ -32,6 +32,8 @@ type Change struct {
 	// ChangesOnly scans no key for being added or changing parts. Failing that, Snapshot scans them all.
 	// With neither, only Subscription.ChangesOnlyKeys go without a scan.
 	ChangesOnly, Snapshot bool
+	// CheckClear, unless nil, may refuse a change that clears keys. It is given the sink's URI, if there is one.
+	CheckClear func(uri string) error
 }
 
 // ParseChange checks everything that can be checked without the subscription.
@@ -86,6 +88,11 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 			return same, err
 		}
 		return c.Change(ctx, change, count)
+	}
+	if change.CheckClear != nil && len(edit.scan)+len(edit.clear) > 0 {
+		if err := change.CheckClear(e.sub.head.Spec.Sink); err != nil {
+			return nil, err
+		}
 	}
 	if err := c.checkRoom(0, shape.keyBytes-e.sub.shape.keyBytes); err != nil {
 		return nil, err

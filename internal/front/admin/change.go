@@ -26,6 +26,7 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 	if err != nil {
 		return nil, s.refuse(err)
 	}
+	change.CheckClear = func(uri string) error { return s.checkClear(ctx, uri, true) }
 	sub, err := afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.Change(ctx, change, s.takeCensus) })
 	if err != nil {
 		return nil, s.refuse(err)

@@ -22,6 +22,8 @@ type Sinks interface {
 	Validate(uri string) error
 	// Check tries spec's sink. The subscription's id is 0 if it does not exist yet.
 	Check(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) (*peerv1.CheckSinkResponse, error)
+	// CheckClear fails if a clear would stop the sink at uri.
+	CheckClear(ctx context.Context, uri string) error
 	// CheckRoom fails if sub's sink would not fit beside those that are running.
 	CheckRoom(ctx context.Context, sub *catalog.Subscription) error
 	// WhyWaiting says why no process is running a part.
@@ -39,6 +41,14 @@ func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSp
 	}
 	found, err := s.cfg.Sinks.Check(ctx, spec, id)
 	return found.GetPlace(), err
+}
+
+// checkClear refuses a request that clears keys, as every snapshot does, if the sink would stop at that.
+func (s *Service) checkClear(ctx context.Context, uri string, clears bool) error {
+	if uri == "" || !clears {
+		return nil
+	}
+	return s.cfg.Sinks.CheckClear(ctx, uri)
 }
 
 // afterClears repeats a request for a while, if another sink has yet to clear its keys. It ends before the command line gives up.
@@ -143,6 +153,9 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri, place string, changesOnly bool) (err error) {
 	snapshot := !changesOnly && sub.WantsRows()
 	rolling := snapshot && sub.Options().Start != fairfeedv1.SubscriptionSpec_SNAPSHOT
+	if err := s.checkClear(ctx, uri, snapshot); err != nil {
+		return err
+	}
 	var census admission.Census
 	if snapshot {
 		census, err = s.admit(ctx, snapshotRequest{sub.Ranges, rolling, sub.ScanRowsPerSecond})

@@ -38,6 +38,9 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if spec.SinkPlace, err = s.checkSink(ctx, req.Spec, 0); err != nil {
 		return nil, s.refuse(err)
 	}
+	if err := s.checkClear(ctx, spec.Options.Sink, spec.Snapshot()); err != nil {
+		return nil, s.refuse(err)
+	}
 	var census admission.Census
 	followed, err := s.followedKeys(ctx, spec.Options.Tables, spec.Ranges)
 	switch {
@@ -69,6 +72,9 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	// A seek lets the sink of a failed subscription run again.
 	if err == nil && sub.Options().Sink != "" && sub.Failure != "" && !sub.Paused {
 		err = s.cfg.Sinks.CheckRoom(ctx, sub)
+	}
+	if err == nil {
+		err = s.checkClear(ctx, sub.Options().Sink, req.Snapshot || req.Rolling || len(s.cfg.Catalog.OwedAt(sub, req.Ts)) > 0)
 	}
 	var followed keys.Set
 	if err == nil {

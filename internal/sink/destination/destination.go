@@ -30,6 +30,13 @@ type Destination interface {
 	FlushInterval() time.Duration
 }
 
+// Expiring is a Destination that may have dropped what a clear needs.
+type Expiring interface {
+	Destination
+	// CheckClear returns a permanent error if a clear would stop the sink. It changes nothing.
+	CheckClear(ctx context.Context, env Environment) error
+}
+
 // Writer belongs to one goroutine. After an error it can only be closed, and the
 // next one is given again whatever came after the last Flush that succeeded.
 type Writer interface {

@@ -3,9 +3,11 @@ package kafka
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -14,8 +16,36 @@ import (
 )
 
 var errRetention = destination.Permanentf("retention has dropped records from it, so a clear could not delete the keys that only those had, and readers would keep them. " +
-	"Move the sink to a new topic with cleanup.policy=compact, and rebuild their copies from that. " +
+	"Give the sink a new topic with cleanup.policy=compact, and build their copies from that. " +
 	"Or add readers=events to the URI if no reader keeps a copy, or watermarks=true if they all take notices")
+
+// isSilent reports whether a clear has no notice. Debezium's readers fail on notices, unless they asked for them.
+func (k *kafka) isSilent() bool { return k.encoding.Debezium && !k.watermarks }
+
+func (k *kafka) needsEveryKey() bool { return k.isSilent() && !k.eventsOnly }
+
+// CheckClear finds beforehand what a sweep would.
+func (k *kafka) CheckClear(ctx context.Context, env destination.Environment) error {
+	if !k.needsEveryKey() {
+		return nil
+	}
+	_, options, err := k.connection(env)
+	if err != nil {
+		return err
+	}
+	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(k.brokers...))...)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	starts, err := kadm.NewClient(client).ListStartOffsets(ctx, k.topic)
+	for _, start := range starts[k.topic] {
+		if start.Offset > 0 {
+			return errRetention
+		}
+	}
+	return err
+}
 
 // sweep carries out one clear. It reads the topic back, since only the topic knows the keys: the store has forgotten those
 // that were deleted unseen. It deletes nothing in a partition before it has read to its end, where a key may have changed hands.
@@ -64,11 +94,10 @@ func without(share keys.Share, set keys.Set) keys.Share {
 
 func (s *sweep) run() error {
 	expired := slices.Max(s.reader.starts) > 0
-	silent := s.encoding.Debezium && !s.watermarks // Debezium's readers fail on notices, unless they asked for them.
-	if expired && silent && !s.eventsOnly {
+	if expired && s.needsEveryKey() {
 		return errRetention
 	}
-	if err := s.finish(s.reader, s); err != nil || silent || s.ownOnly && !expired {
+	if err := s.finish(s.reader, s); err != nil || s.isSilent() || s.ownOnly && !expired {
 		return err
 	}
 	return s.announce()

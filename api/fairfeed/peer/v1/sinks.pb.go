@@ -23,6 +23,95 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CheckClearRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uri           string                 `protobuf:"bytes,1,opt,name=uri,proto3" json:"uri,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckClearRequest) Reset() {
+	*x = CheckClearRequest{}
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckClearRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckClearRequest) ProtoMessage() {}
+
+func (x *CheckClearRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckClearRequest.ProtoReflect.Descriptor instead.
+func (*CheckClearRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CheckClearRequest) GetUri() string {
+	if x != nil {
+		return x.Uri
+	}
+	return ""
+}
+
+type CheckClearResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if it would not.
+	Problem       string `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckClearResponse) Reset() {
+	*x = CheckClearResponse{}
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckClearResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckClearResponse) ProtoMessage() {}
+
+func (x *CheckClearResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckClearResponse.ProtoReflect.Descriptor instead.
+func (*CheckClearResponse) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CheckClearResponse) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type CheckSinkRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Uri          string                 `protobuf:"bytes,1,opt,name=uri,proto3" json:"uri,omitempty"`
@@ -35,7 +124,7 @@ type CheckSinkRequest struct {
 
 func (x *CheckSinkRequest) Reset() {
 	*x = CheckSinkRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +136,7 @@ func (x *CheckSinkRequest) String() string {
 func (*CheckSinkRequest) ProtoMessage() {}
 
 func (x *CheckSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +149,7 @@ func (x *CheckSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSinkRequest.ProtoReflect.Descriptor instead.
 func (*CheckSinkRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{0}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckSinkRequest) GetUri() string {
@@ -103,7 +192,7 @@ type CheckSinkResponse struct {
 
 func (x *CheckSinkResponse) Reset() {
 	*x = CheckSinkResponse{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +204,7 @@ func (x *CheckSinkResponse) String() string {
 func (*CheckSinkResponse) ProtoMessage() {}
 
 func (x *CheckSinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +217,7 @@ func (x *CheckSinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSinkResponse.ProtoReflect.Descriptor instead.
 func (*CheckSinkResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckSinkResponse) GetProblem() string {
@@ -177,7 +266,11 @@ var File_fairfeed_peer_v1_sinks_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\"q\n" +
+	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\"%\n" +
+	"\x11CheckClearRequest\x12\x10\n" +
+	"\x03uri\x18\x01 \x01(\tR\x03uri\".\n" +
+	"\x12CheckClearResponse\x12\x18\n" +
+	"\aproblem\x18\x01 \x01(\tR\aproblem\"q\n" +
 	"\x10CheckSinkRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\tR\fsubscription\x12'\n" +
@@ -188,9 +281,11 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x05shape\x18\x03 \x01(\tR\x05shape\x12\x1c\n" +
 	"\tdelivered\x18\x04 \x01(\bR\tdelivered\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04mark\x18\x10 \x01(\tR\x04mark2]\n" +
+	"\x04mark\x18\x10 \x01(\tR\x04mark2\xb6\x01\n" +
 	"\x05Sinks\x12T\n" +
-	"\tCheckSink\x12\".fairfeed.peer.v1.CheckSinkRequest\x1a#.fairfeed.peer.v1.CheckSinkResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
+	"\tCheckSink\x12\".fairfeed.peer.v1.CheckSinkRequest\x1a#.fairfeed.peer.v1.CheckSinkResponse\x12W\n" +
+	"\n" +
+	"CheckClear\x12#.fairfeed.peer.v1.CheckClearRequest\x1a$.fairfeed.peer.v1.CheckClearResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
 
 var (
 	file_fairfeed_peer_v1_sinks_proto_rawDescOnce sync.Once
@@ -204,16 +299,20 @@ func file_fairfeed_peer_v1_sinks_proto_rawDescGZIP() []byte {
 	return file_fairfeed_peer_v1_sinks_proto_rawDescData
 }
 
-var file_fairfeed_peer_v1_sinks_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_fairfeed_peer_v1_sinks_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fairfeed_peer_v1_sinks_proto_goTypes = []any{
-	(*CheckSinkRequest)(nil),  // 0: fairfeed.peer.v1.CheckSinkRequest
-	(*CheckSinkResponse)(nil), // 1: fairfeed.peer.v1.CheckSinkResponse
+	(*CheckClearRequest)(nil),  // 0: fairfeed.peer.v1.CheckClearRequest
+	(*CheckClearResponse)(nil), // 1: fairfeed.peer.v1.CheckClearResponse
+	(*CheckSinkRequest)(nil),   // 2: fairfeed.peer.v1.CheckSinkRequest
+	(*CheckSinkResponse)(nil),  // 3: fairfeed.peer.v1.CheckSinkResponse
 }
 var file_fairfeed_peer_v1_sinks_proto_depIdxs = []int32{
-	0, // 0: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
-	1, // 1: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 0: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
+	0, // 1: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
+	3, // 2: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
+	1, // 3: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -230,7 +329,7 @@ func file_fairfeed_peer_v1_sinks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_sinks_proto_rawDesc), len(file_fairfeed_peer_v1_sinks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

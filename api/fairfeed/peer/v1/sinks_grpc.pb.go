@@ -21,7 +21,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Sinks_CheckSink_FullMethodName = "/fairfeed.peer.v1.Sinks/CheckSink"
+	Sinks_CheckSink_FullMethodName  = "/fairfeed.peer.v1.Sinks/CheckSink"
+	Sinks_CheckClear_FullMethodName = "/fairfeed.peer.v1.Sinks/CheckClear"
 )
 
 // SinksClient is the client API for Sinks service.
@@ -30,6 +31,8 @@ const (
 type SinksClient interface {
 	// Tries a destination with this process's own secrets, directory and network.
 	CheckSink(ctx context.Context, in *CheckSinkRequest, opts ...grpc.CallOption) (*CheckSinkResponse, error)
+	// Asks whether a clear would stop a sink. It changes nothing at the destination.
+	CheckClear(ctx context.Context, in *CheckClearRequest, opts ...grpc.CallOption) (*CheckClearResponse, error)
 }
 
 type sinksClient struct {
@@ -50,12 +53,24 @@ func (c *sinksClient) CheckSink(ctx context.Context, in *CheckSinkRequest, opts 
 	return out, nil
 }
 
+func (c *sinksClient) CheckClear(ctx context.Context, in *CheckClearRequest, opts ...grpc.CallOption) (*CheckClearResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckClearResponse)
+	err := c.cc.Invoke(ctx, Sinks_CheckClear_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SinksServer is the server API for Sinks service.
 // All implementations must embed UnimplementedSinksServer
 // for forward compatibility.
 type SinksServer interface {
 	// Tries a destination with this process's own secrets, directory and network.
 	CheckSink(context.Context, *CheckSinkRequest) (*CheckSinkResponse, error)
+	// Asks whether a clear would stop a sink. It changes nothing at the destination.
+	CheckClear(context.Context, *CheckClearRequest) (*CheckClearResponse, error)
 	mustEmbedUnimplementedSinksServer()
 }
 
@@ -68,6 +83,9 @@ type UnimplementedSinksServer struct{}
 
 func (UnimplementedSinksServer) CheckSink(context.Context, *CheckSinkRequest) (*CheckSinkResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckSink not implemented")
+}
+func (UnimplementedSinksServer) CheckClear(context.Context, *CheckClearRequest) (*CheckClearResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckClear not implemented")
 }
 func (UnimplementedSinksServer) mustEmbedUnimplementedSinksServer() {}
 func (UnimplementedSinksServer) testEmbeddedByValue()               {}
@@ -108,6 +126,24 @@ func _Sinks_CheckSink_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sinks_CheckClear_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckClearRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SinksServer).CheckClear(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sinks_CheckClear_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SinksServer).CheckClear(ctx, req.(*CheckClearRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Sinks_ServiceDesc is the grpc.ServiceDesc for Sinks service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +154,10 @@ var Sinks_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckSink",
 			Handler:    _Sinks_CheckSink_Handler,
+		},
+		{
+			MethodName: "CheckClear",
+			Handler:    _Sinks_CheckClear_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

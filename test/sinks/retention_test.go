@@ -1,0 +1,46 @@
+package sinks
+
+import (
+	"testing"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+func TestARequestIsRefusedIfItsClearWouldStopTheSink(t *testing.T) {
+	r, kafka := startTopics(t)
+	const remedy = "readers=events"
+	uri := kafka.uri("aged", "protocol=debezium")
+	r.put("aged/1", "v")
+	r.create("aged", uri)
+	r.create("other", kafka.uri("other", "protocol=debezium"))
+	r.awaitDelivery("aged", "other")
+	must(kafka.admin.DeleteRecords(r.Context(), must(kafka.admin.ListEndOffsets(r.Context(), "aged")).Offsets()))
+
+	r.fails(remedy, "subscription", "create", "new", "--prefix", "new/", "--sink", uri)
+	r.fails(remedy, "subscription", "update", "other", "--sink", uri)
+	r.fails(remedy, "subscription", "change", "aged", "--add-prefix", "added/")
+	r.fails(remedy, "subscription", "change", "aged", "--rescan-prefix", "aged/", "--force")
+	r.fails(remedy, "subscription", "change", "aged", "--remove-prefix", "aged/1", "--force")
+	r.fails(remedy, "subscription", "change", "aged", "--parts", "2", "--force")
+	r.fails(remedy, "subscription", "seek", "aged", "--to", "now", "--snapshot", "--force")
+
+	// These clear nothing.
+	r.create("new", uri, "--snapshot=no")
+	r.run("subscription", "update", "other", "--sink", uri, "--changes-only")
+	r.run("subscription", "change", "aged", "--add-prefix", "added/", "--changes-only")
+	r.awaitDelivery("aged")
+	r.run("subscription", "change", "aged", "--parts", "2", "--changes-only", "--force")
+	r.awaitDelivery("aged")
+	r.run("subscription", "seek", "aged", "--to", "now", "--force")
+	r.awaitDelivery("aged", "new", "other")
+
+	// While the brokers are down, only the sink can tell.
+	restart := kafka.fail()
+	r.run("subscription", "change", "aged", "--add-prefix", "unchecked/")
+	restart()
+	r.awaitReason("aged", fairfeedv1.Subscription_FAILED, remedy)
+
+	r.run("subscription", "update", "aged", "--sink", uri+"&"+remedy)
+	r.run("subscription", "change", "aged", "--add-prefix", "scanned/")
+	r.awaitDelivery("aged")
+}
