@@ -91,6 +91,27 @@ func TestAnImportMovesASubscriptionAndHoldsItWhereItWas(t *testing.T) {
 	second.wantGoesOn("orders", first.Cached("orders").Epoch, false)
 }
 
+func TestAFileSinkThatIsClaimedAndSoughtOnItsReturnGoesOn(t *testing.T) {
+	for name, historyIsGone := range map[string]bool{"soon": false, "once its history is gone": true} {
+		t.Run(name, func(t *testing.T) {
+			first, request := newWorld(t), spec("orders", 1, span("a", "z"))
+			request.Options.Sink = "file:orders"
+			must(first.Create(first.ctx, request, admission.Census{}))
+			w := first.withNewEtcd()
+			must(w.SeekRolling(w.ctx, w.importFrom(first)[0], 0, admission.Census{}))
+			elsewhere := w.settle("orders")
+			stored := token(elsewhere, 0, w.fake.Advance(time.Second))
+			if historyIsGone {
+				w.fake.Collect(w.fake.Advance(time.Hour))
+			}
+			sub := must(first.SeekRolling(w.ctx, first.claim("orders"), 0, admission.Census{}))
+			if sub.ImportUndid(stored) || sub.Parts[0].Session <= elsewhere.Parts[0].Session {
+				t.Errorf("it was %v, and is now %v", reader(elsewhere, 0), reader(sub, 0))
+			}
+		})
+	}
+}
+
 func TestANameOfAnotherClusterIsTakenOnlyOnRequest(t *testing.T) {
 	first := newWorld(t)
 	first.create("orders", 1, span("a", "z"))

@@ -108,7 +108,7 @@ func TestALaterExportReplaysTheKeysThatAnEarlierOnesImportCleared(t *testing.T) 
 	for name, historyIsGone := range map[string]bool{"from its start": false, "or sends rows": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+			start := w.createSink("events", fairfeedv1.SubscriptionSpec_NOW, span("a", "z")).StartTS
 			earlier, added := must(w.Export(w.ctx)), w.addUnscanned()
 			w.settle("events")
 			later := must(w.Export(w.ctx))
@@ -120,7 +120,7 @@ func TestALaterExportReplaysTheKeysThatAnEarlierOnesImportCleared(t *testing.T) 
 				w.fake.Collect(added + 1)
 			}
 			sub := must(w.Import(w.ctx, later, noCensus))[0]
-			if at := w.Acked(sub, 0); historyIsGone != at.Unscanned.Contains("5") || !historyIsGone && at.TS > added {
+			if at := w.Acked(sub, 0); historyIsGone != at.Unscanned.Contains("5") || !historyIsGone && at.TS != start {
 				t.Errorf("the keys were added at %d, and it goes on from %v", added, at)
 			}
 		})

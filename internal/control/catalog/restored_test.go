@@ -105,6 +105,53 @@ func TestASeekOrARescanAfterAnImportDoesNotHideALaterExport(t *testing.T) {
 	}
 }
 
+func TestAClaimAndASeekAfterARestoreDoNotHideALaterExport(t *testing.T) {
+	for name, historyIsGone := range map[string]bool{"with its history": false, "without": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.consume("orders")
+			earlier, etcd := must(w.Export(w.ctx)), w.backUpEtcd()
+			w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}})
+			latest := w.settle("orders")
+			later := must(w.Export(w.ctx))
+			if historyIsGone {
+				w.fake.Collect(w.Progress(latest)[0].TS)
+			}
+			restored := w.start(etcd, Config{})
+			own := must(restored.Export(w.ctx))
+			sought := must(restored.Seek(w.ctx, restored.claim("orders"), 0, true, admission.Census{}))
+			for _, export := range []*fairfeedv1.Export{earlier, own} {
+				if must(restored.Import(w.ctx, export, noCensus))[0].Epoch != sought.Epoch {
+					t.Error("an export with nothing new has undone the seek")
+				}
+			}
+			if sub := must(restored.Import(w.ctx, later, noCensus))[0]; !slices.Equal(sub.Ranges, latest.Ranges) {
+				t.Errorf("it follows %v", sub.Ranges)
+			}
+		})
+	}
+}
+
+func TestAnImportEndsTheHoldsOfTwoRestores(t *testing.T) {
+	w := newWorld(t)
+	w.consume("orders")
+	first, second := w.backUpEtcd(), w.backUpEtcd()
+	w.lead(newUpkeep(w.Catalog), 0)
+	w.beat()
+	once := w.start(first, Config{})
+	once.beat()
+	restored := w.start(second, Config{})
+	export := must(restored.Export(w.ctx))
+	export.OldClusterGone = new(true)
+	must(restored.Import(w.ctx, export, noCensus))
+	restored.beat()
+	for _, hold := range append(termsOf(must(w.sight(w.ctx)).hold), once.meta.RestoredTs) {
+		if !slices.Contains(termsOf(must(restored.sight(w.ctx)).hold), hold) {
+			t.Errorf("hold %d stays", hold)
+		}
+	}
+}
+
 func TestABackupOfEtcdThatHasOutlivedItsHistoryWaitsForAnExport(t *testing.T) {
 	w := newWorld(t)
 	w.consume("orders")
