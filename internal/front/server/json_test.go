@@ -74,7 +74,7 @@ func TestJSONStreamDecodesChangesAsTheyCome(t *testing.T) {
 	_, body := f.open("POST /v1/subscriptions/orders/events", "")
 	line, err := bufio.NewReader(body).ReadString('\n')
 	check(t, err)
-	want := `{"result":{"changes":{"changes":[{"key":"aw==","commit_ts":"7","op":"PUT","value":"","previous_value":""}]}}}` + "\n"
+	want := `{"result":{"changes":{"changes":[{"key":"aw==","commit_ts":"7","op":"PUT","value":"","previous_value":"","start_ts":"0"}]}}}` + "\n"
 	if strings.ReplaceAll(line, " ", "") != want {
 		t.Errorf("got %s", line)
 	}
