@@ -50,6 +50,7 @@ Jobs still see one read and one result at a time, so the safepoint's check, the 
 
 Rows now flow at a slot's 21 MiB/s. What is still wasted is locks: a repair that runs while the transaction is open is sent all of them.
 In `laggard.yaml`, pauses and raw reads together took the history from 1,013 to 470 MB.
+`huge-transaction.yaml` was fresh by 45 s instead of 50. On these four cores it fails `retry_rate` before and after, with 37 and 76 reads repeated behind the open transaction. We suspect reads that refuse a large message.
 
 ## A slow disk
 
