@@ -21,6 +21,7 @@ const backgroundKeys = "--range k0000..k0060 --range k7940..k8000"
 // focusedWrites replace the demo's, which take a whole core. The background keys change more often under these.
 const focusedWrites = `--set=writes=[
 	{id: shop, range: [0, 8000], changes_per_s: 100, zipf_s: 0.9, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01},
+	{id: sales, range: [8001, 8031], changes_per_s: 10, delete_share: 0.1, txn_ms: 20},
 	{id: low, range: [0, 60], changes_per_s: 40, zipf_s: 0.9, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01},
 	{id: high, range: [7940, 8000], changes_per_s: 40, zipf_s: 0.9, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01}]`
 

@@ -13,7 +13,7 @@ import (
 // quickScenarios have small stores and take under a minute each.
 var quickScenarios = []string{
 	"abandoned-transaction", "changing-replica", "crash-in-scan", "history-gone", "idle-leader-change", "large-rows",
-	"metadata-outage", "newcomers", "out-of-order", "over-capacity", "silent-shards",
+	"metadata-outage", "newcomers", "out-of-order", "over-capacity", "silent-shards", "small-tables",
 	"store/empty", "store/imports", "store/odd-routes", "store/pipelined", "store/r-keys", "store/r-keys-without-pause",
 }
 

@@ -46,7 +46,7 @@ three standing subscriptions stay fresh while a large new one scans.`,
 		}
 		fmt.Printf("Starting %d storage nodes with %d shards, and %d pullers...\n", s.Store.Nodes, s.Store.Shards, s.Pullers.Count)
 		options.Progress, options.ProgressEvery = os.Stdout, 2*time.Second
-		options.Ready = func(pd string, pullers []string) { suggest(options, pd, pullers) }
+		options.Ready = func(pd string, pullers []string) { suggest(s, options, pd, pullers) }
 		_, err = run.Run(cmd.Context(), s, *options)
 		if errors.Is(err, syscall.EADDRINUSE) {
 			return fmt.Errorf("%w; stop what is using it, or add --free-ports", err)
@@ -67,14 +67,22 @@ func loadOr(builtIn []byte, args, sets []string) (*scenario.Scenario, error) {
 	return scenario.Load(args[0], sets...)
 }
 
-func suggest(options *run.Options, pd string, pullers []string) {
-	var server, store string
+func suggest(s *scenario.Scenario, options *run.Options, pd string, pullers []string) {
+	var server, store, tables string
 	if pd != demoPD {
 		server, store = " --server "+pullers[0], " --pd "+pd
 	}
+	if len(s.Tables) > 0 {
+		tables = fmt.Sprintf(`Watch a table's rows change, in another terminal:
+
+  %[1]s subscription create sales --table %[2]s --start now%[3]s
+  %[1]s consume sales%[3]s
+
+`, shellWord(options.PullerBin), s.EachTable()[0].Name, server)
+	}
 	fmt.Printf(`%[1]s
 
-Write a row and watch it arrive, in another terminal:
+%[7]sWrite a row and watch it arrive, in another terminal:
 
   %[2]s subscription create orders --prefix order/%[4]s
   %[3]s put order/1 paid%[5]s
@@ -82,7 +90,7 @@ Write a row and watch it arrive, in another terminal:
 
 The status page is at http://%[6]s/. Ctrl-C stops everything.
 
-`, addressLine(pd, pullers), shellWord(options.PullerBin), shellWord(options.LabBin), server, store, pullers[0])
+`, addressLine(pd, pullers), shellWord(options.PullerBin), shellWord(options.LabBin), server, store, pullers[0], tables)
 }
 
 // shellWord returns a program's path as one would type it here.

@@ -21,7 +21,9 @@ import (
 type Config struct {
 	Workload *workload.Workload
 	Keys     Keys
-	StartTS  uint64
+	// Tables is set if it follows them by name. Keys then has all that they ever have, and each value is Cells.
+	Tables  []*workload.Table
+	StartTS uint64
 	// Snapshot is whether one was asked for, and Rolling whether its rows may be as of any time since the start.
 	Snapshot, Rolling bool
 	// FirstReceipt is told of each change when it first arrives.
@@ -44,8 +46,9 @@ type Tally struct {
 	// SnapshotSize is the true number of rows. Finish sets it.
 	SnapshotSize int64
 	// Rewinds includes reopened streams.
-	Rewinds    int64
-	Violations int64
+	Rewinds       int64
+	SchemaChanges int64
+	Violations    int64
 	// Examples describes the first few violations.
 	Examples []string
 }
@@ -81,6 +84,7 @@ type Checker struct {
 	config  Config
 	rows    *backgroundRows
 	ledger  *ledger
+	schemaPlace
 	// diary holds the events that concern other keys, whose truth is known only at the end.
 	diary     diary
 	watermark uint64
@@ -98,7 +102,10 @@ func New(config Config) *Checker {
 }
 
 func (owner *consumer) newChecker(config Config, edition int) *Checker {
-	c := &Checker{consumer: owner, edition: edition, config: config, rows: newBackgroundRows(config.Workload, config.Keys)}
+	c := &Checker{consumer: owner, edition: edition, config: config, rows: newBackgroundRows(config.Workload, config.Keys), schemaPlace: newSchemaPlace(config)}
+	if config.Rolling {
+		c.rows.wholeTS = workload.Never
+	}
 	c.ledger = newLedger(c.rows, &c.config, &c.Tally)
 	if !config.Snapshot {
 		// Scattered changes would otherwise fault in every page during the first measured seconds.
@@ -118,18 +125,28 @@ type Batch struct {
 	pageTimestamps             []uint64
 	logged                     []loggedRow
 	faults                     []string
+	// shapes is of the rows of tables that have DDL, and truth is space for one row.
+	shapes []shape
+	truth  Cells
+}
+
+func (b *Batch) countBytes(snapshot bool, n int) {
+	if snapshot {
+		b.snapshotBytes += n
+	} else {
+		b.changeBytes += n
+	}
 }
 
 // Verify checks all that can be said of each row alone. SizeHint is a guess at their number.
 func (c *Checker) Verify(changes iter.Seq[client.Change], receivedTS uint64, sizeHint int) *Batch {
 	b := &Batch{receivedTS: receivedTS, background: make([]delivery, 0, sizeHint)}
+	if c.config.Tables != nil {
+		b.truth = NewCells()
+	}
 	for change := range changes {
 		b.Rows++
-		if change.Op == client.Snapshot {
-			b.snapshotBytes += len(change.Key) + len(change.Value)
-		} else {
-			b.changeBytes += len(change.Key) + len(change.Value)
-		}
+		b.countBytes(change.Op == client.Snapshot, len(change.Key)+len(change.Value))
 		if c.config.Editions != nil {
 			b.logged = append(b.logged, loggedRow{string(change.Key), change.CommitTS, change.Op})
 		}
@@ -185,13 +202,19 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	if !ok {
 		return neverCommitted
 	}
+	if !snapshot && change.CommitTS >= droppedTS(c.config.Workload, &history) {
+		return "written to a table that had been truncated"
+	}
 	b.background = append(b.background, newDelivery(slot, uint32(version.N-base), change.CommitTS, snapshot))
-	if version.Delete != (change.Op == client.Delete) || !version.HasValue(change.Value) {
+	if version.Delete != (change.Op == client.Delete) || c.config.Tables == nil && !version.HasValue(change.Value) {
 		return wrongValue
 	}
 	// Release 9638e84, with which runs are compared, sends no start timestamps.
 	if change.StartTS != 0 && (snapshot || change.StartTS != history.StartTS(version)) {
 		return "not its transaction's start timestamp"
+	}
+	if c.config.Tables != nil {
+		return c.verifyCells(b, change.Value, &history, version, snapshot)
 	}
 	return ""
 }
@@ -228,6 +251,7 @@ func (c *Checker) Receive(b *Batch) {
 	for _, ts := range b.pageTimestamps {
 		c.PageTimestamps[ts] = true
 	}
+	c.placeRows(b)
 	c.ledger.receive(b.background, b.receivedTS)
 	c.diary.addRows(b.written, b.receivedTS)
 	c.log(logged{kind: client.Rows, rows: b.logged})
@@ -245,6 +269,7 @@ func (c *Checker) Open() {
 		}
 	}
 	c.opened, c.finished, c.sawRows = true, false, false
+	c.schemaTS, c.listed = c.savedTS, false
 	c.log(logged{kind: client.Opened, ts: c.ledger.floor})
 	c.enter(false, (*ledger).reopen)
 }
@@ -270,6 +295,7 @@ func (c *Checker) Checkpoint(resumeTS, watermark uint64) {
 	if watermark != 0 && watermark < c.highestWatermark {
 		c.Violate("the watermark went back from %d to %d", c.highestWatermark, watermark)
 	}
+	c.placeCheckpoint(resumeTS, watermark)
 	c.watermark, c.highestWatermark, c.saved = max(c.watermark, watermark), max(c.highestWatermark, watermark), true
 	c.savedRows = c.savedRows || resumeTS > c.config.StartTS || c.sawRows && !c.config.Rolling
 	floor, wholeSnapshot := max(resumeTS, c.watermark), c.finished || c.watermark != 0

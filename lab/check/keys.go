@@ -30,6 +30,25 @@ func (k Keys) Contains(key []byte) bool {
 	return inRanges(k.Ranges, key) || inRanges(k.Hashed, key) && crc32.ChecksumIEEE(key)%max(k.Parts, 1) == k.Part
 }
 
+// Within returns those of k that are in some sorted ranges, which all have an end.
+func (k Keys) Within(ranges []*fairfeedv1.KeyRange) Keys {
+	clip := func(own []*fairfeedv1.KeyRange) (both []*fairfeedv1.KeyRange) {
+		for _, a := range own {
+			for _, b := range ranges {
+				r := &fairfeedv1.KeyRange{Start: slices.MaxFunc([][]byte{a.Start, b.Start}, bytes.Compare), End: b.End}
+				if len(a.End) > 0 && bytes.Compare(a.End, b.End) < 0 {
+					r.End = a.End
+				}
+				if bytes.Compare(r.Start, r.End) < 0 {
+					both = append(both, r)
+				}
+			}
+		}
+		return both
+	}
+	return Keys{clip(k.Ranges), clip(k.Hashed), k.Part, k.Parts}
+}
+
 // Cover returns the ranges in which k has keys, in order.
 func (k Keys) Cover() []*fairfeedv1.KeyRange { return sorted(slices.Concat(k.Ranges, k.Hashed)) }
 

@@ -18,6 +18,8 @@ type backgroundRows struct {
 	hashed slotSet
 	// firstSlots has one entry for each span, and then the total.
 	firstSlots []uint32
+	// wholeTS is when a snapshot had to be whole. It owes no rows of a table that was truncated by then.
+	wholeTS uint64
 }
 
 func newBackgroundRows(w *workload.Workload, keys Keys) *backgroundRows {
@@ -68,7 +70,18 @@ func (r *backgroundRows) between(slot uint32, from, to uint64) (bool, uint32) {
 	}
 	history := r.workload.History(r.row(slot))
 	base := history.At(from)
+	if dropped := droppedTS(r.workload, &history); dropped != workload.Never {
+		return !history.Deleted(base) && dropped > max(from, r.wholeTS), uint32(max(history.At(min(to, dropped-1))-base, 0))
+	}
 	return !history.Deleted(base), uint32(history.At(to) - base)
+}
+
+// droppedTS returns when a row's table is truncated, or Never. What is written from then on is no change of the table.
+func droppedTS(w *workload.Workload, h *workload.History) uint64 {
+	if h.Physical == nil {
+		return workload.Never
+	}
+	return w.SchemaTS(h.Physical.DroppedBy)
 }
 
 func (r *backgroundRows) commitTS(slot uint32, from uint64, number uint32) uint64 {

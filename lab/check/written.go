@@ -30,6 +30,9 @@ type Record struct{ keys writtenKeys }
 // NewRecord joins the workload's transactions to the clients' writes, which may repeat.
 func NewRecord(w *workload.Workload, clients []Write) *Record {
 	writes := slices.Clone(clients)
+	if key, value, ok := w.StoredLastID(); ok {
+		writes = append(writes, NewWrite(key, value, false, w.BaseTS()))
+	}
 	var key, value []byte
 	for _, run := range w.Runs() {
 		for i := int64(0); run.Commits() && i < run.Keys; i++ {

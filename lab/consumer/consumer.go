@@ -241,6 +241,10 @@ func (c *Consumer) process(ctx context.Context, s source, a arrival) {
 		checker.FinishSnapshot()
 	case client.Rewind:
 		checker.Rewind(a.Ranges, a.TS)
+	case client.Tables:
+		checker.ListTables(a.Tables)
+	case client.SchemaChange:
+		checker.ChangeSchema(a.TS, a.TableChanges)
 	case client.Heartbeat:
 	}
 	c.update(func(p *Progress) {

@@ -73,7 +73,7 @@ func currentSession(err error) *uint64 {
 
 func (g *gateway) next() (event, error) {
 	for {
-		response, err := g.receive()
+		response, err := g.receiveWhole()
 		if err == nil {
 			if opened := response.GetOpened(); opened != nil {
 				g.request.Session, g.request.ReplacesSession = opened.Session, nil
@@ -92,6 +92,16 @@ func (g *gateway) next() (event, error) {
 			return event{}, err
 		}
 	}
+}
+
+// receiveWhole joins a list of tables that comes in several messages. The lab's schema changes have one table each.
+func (g *gateway) receiveWhole() (*fairfeedv1.SubscribeResponse, error) {
+	first, err := g.receive()
+	for last := first; err == nil && last.GetTables().GetMore(); {
+		last, err = g.receive()
+		first.GetTables().Tables = append(first.GetTables().Tables, last.GetTables().GetTables()...)
+	}
+	return first, err
 }
 
 func (g *gateway) receive() (*fairfeedv1.SubscribeResponse, error) {

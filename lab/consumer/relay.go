@@ -23,6 +23,9 @@ import (
 
 const pipeBytes = 1 << 20
 
+// A schema change holds an added column's value in an interface.
+func init() { gob.Register(new(fairfeedv1.Value_Int)) }
+
 // relay reads through a process of its own, so that killing the consumer is a
 // real SIGKILL while its checker lives on.
 //

@@ -54,6 +54,8 @@ type direct struct {
 	ctx    context.Context
 	client *client.Client
 	stream *client.Stream
+	// typed is whether the stream has listed tables.
+	typed bool
 }
 
 func openDirect(ctx context.Context, t target, transport grpc.DialOption) (source, error) {
@@ -66,12 +68,15 @@ func openDirect(ctx context.Context, t target, transport grpc.DialOption) (sourc
 		_ = c.Close()
 		return nil, err
 	}
-	return &direct{ctx, c, stream}, nil
+	return &direct{ctx: ctx, client: c, stream: stream}, nil
 }
 
 func (d *direct) next() (event, error) {
 	e, err := d.stream.Next(d.ctx)
 	next := event{Event: e, changes: e.Changes()}
+	if d.typed = d.typed || e.Kind == client.Tables; d.typed {
+		next.changes = decodedRows(e.Rows())
+	}
 	if e.Keys != nil {
 		next.keys = e.Keys.Proto()
 	}
@@ -102,6 +107,12 @@ func eventOf(response *fairfeedv1.SubscribeResponse) (e event) {
 				}
 			}
 		}
+	case *fairfeedv1.SubscribeResponse_Rows:
+		e.Kind, e.changes = client.Rows, sentRows(r.Rows.GetRows())
+	case *fairfeedv1.SubscribeResponse_Tables:
+		e.Kind, e.Tables = client.Tables, r.Tables.GetTables()
+	case *fairfeedv1.SubscribeResponse_SchemaChange:
+		e.Kind, e.TS, e.TableChanges = client.SchemaChange, r.SchemaChange.GetTs(), r.SchemaChange.GetTables()
 	case *fairfeedv1.SubscribeResponse_Checkpoint:
 		e.Kind, e.Position, e.TS, e.Watermark = client.Checkpoint, r.Checkpoint.GetPosition(), r.Checkpoint.GetResumeTs(), r.Checkpoint.GetWatermark()
 	case *fairfeedv1.SubscribeResponse_SnapshotFinished:

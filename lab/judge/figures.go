@@ -44,6 +44,9 @@ func (j *judge) figures() map[string]float64 {
 	for _, t := range j.accepted(scenario.Selector{"all"}) {
 		rows, duplicates, rewinds = rows+t.Tally.Rows, duplicates+t.Tally.Duplicates, rewinds+t.Tally.Rewinds
 		repeats += t.Tally.SnapshotRepeats
+		if t.ByName {
+			f["schema_changes"] += float64(t.Tally.SchemaChanges)
+		}
 		if took := t.goLive(t.Requested, 1).value; !t.Standing && took > f["go_live_s"] {
 			f["go_live_s"], f["scan_floor_s"], slowest = took, t.ScanFloorS, t
 		}

@@ -21,12 +21,17 @@ func (m *machine) changesOf(member scenario.Member, standing bool) []scenario.Ev
 	})
 }
 
-// spansKept returns the rows of some keys that no change removes.
+// spansKept returns the rows of some keys that no change removes, and no DDL brings or takes.
 func (m *machine) spansKept(keys check.Keys, changes []scenario.Event) (kept []workload.Span) {
 	spans := check.Spans(m.workload.Layout, keys.Cover())
 	ranges := []scenario.Range{{0, float64(m.scenario.Store.Shards)}}
 	for _, e := range changes {
 		ranges = scenario.Without(ranges, e.Remove...)
+	}
+	for _, p := range m.workload.Physicals {
+		if !p.Lasts() {
+			ranges = scenario.Without(ranges, p.Range)
+		}
 	}
 	for _, span := range spans {
 		for _, r := range ranges {

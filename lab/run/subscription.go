@@ -72,8 +72,14 @@ func (r *consumerRole) deal(member scenario.Member, creation *scenario.Event) *s
 }
 
 // spec depends on the scenario alone, so the machines that share a subscription may all create it.
-func (r *consumerRole) spec(s *subscription) *fairfeedv1.SubscriptionSpec {
-	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Ranges: r.keyRanges(s.Ranges), Start: fairfeedv1.SubscriptionSpec_NOW}
+func (r *consumerRole) spec(s *subscription, selected selection) *fairfeedv1.SubscriptionSpec {
+	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Start: fairfeedv1.SubscriptionSpec_NOW}
+	for _, t := range selected.tables {
+		spec.Tables = append(spec.Tables, t.String())
+	}
+	if !s.ByName {
+		spec.Ranges = selected.keys
+	}
 	switch {
 	case s.rolling():
 		spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
@@ -114,7 +120,8 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 	if len(s.readers) == 0 {
 		return nil
 	}
-	request := &fairfeedv1.CreateSubscriptionRequest{Spec: r.spec(s)}
+	selected := r.selectionOf(s.Member)
+	request := &fairfeedv1.CreateSubscriptionRequest{Spec: r.spec(s, selected)}
 	var created *fairfeedv1.Subscription
 	s.requestTS = r.clock.Now()
 	s.refusal = call(ctx, func(ctx context.Context) (err error) {
@@ -129,7 +136,7 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 		r.printf("%6.1fs  %s was not accepted: %v", r.now(), s.ID, s.refusal)
 		return nil
 	}
-	parts, violation := vet(s, request.Spec, created)
+	parts, violation := vet(s, request.Spec, selected.keys, created)
 	if violation != "" {
 		s.wrongAnswers = append(s.wrongAnswers, violation)
 	}
@@ -137,7 +144,7 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 	if len(changes) > 0 {
 		s.editions = check.NewEditions(parts)
 	}
-	s.checking = check.Config{Workload: r.workload, StartTS: created.StartTs, Snapshot: s.snapshot(), Rolling: s.rolling(), Editions: s.editions}
+	s.checking = check.Config{Workload: r.workload, Tables: selected.tables, StartTS: created.StartTs, Snapshot: s.snapshot(), Rolling: s.rolling(), Editions: s.editions}
 	for _, c := range s.readers[:min(len(s.readers), s.Parts)] {
 		config := s.checking
 		config.Keys = parts[c.trace.Part]
@@ -147,7 +154,7 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 	}
 	if s.snapshot() {
 		err = call(ctx, func(ctx context.Context) (err error) {
-			s.scanFloor, err = r.store.ScanFloor(ctx, s.Ranges)
+			s.scanFloor, err = r.store.ScanFloor(ctx, r.scannedRanges(s))
 			return err
 		})
 	}
@@ -156,15 +163,20 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 
 // vet holds the answer to a create to what was asked, since the checkers take
 // their keys and start from it. It returns each part's keys, and any violation.
-func vet(s *subscription, asked *fairfeedv1.SubscriptionSpec, created *fairfeedv1.Subscription) ([]check.Keys, string) {
+func vet(s *subscription, asked *fairfeedv1.SubscriptionSpec, keys []*fairfeedv1.KeyRange, created *fairfeedv1.Subscription) ([]check.Keys, string) {
 	// Clocks on different machines agree only so well.
 	const toleranceS = 0.1
 	parts := make([]check.Keys, s.Parts)
 	copy(parts, check.PartsOf(created))
+	if s.ByName { // Its parts divide the keys of every table that there could be.
+		for i := range parts {
+			parts[i] = parts[i].Within(keys)
+		}
+	}
 	// Another machine that shares the subscription may have asked earlier.
 	early := s.Parts == 1 && clock.Seconds(created.StartTs, s.requestTS) > toleranceS
 	switch {
-	case len(created.Parts) != s.Parts || !check.Divides(parts, asked.Ranges):
+	case len(created.Parts) != s.Parts || !check.Divides(parts, keys):
 		return parts, "its parts do not divide the ranges that were asked for"
 	case asked.StartTs != 0 && created.StartTs != asked.StartTs,
 		asked.StartTs == 0 && (early || clock.Seconds(s.answerTS, created.StartTs) > toleranceS):

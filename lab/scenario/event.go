@@ -24,6 +24,8 @@ type Event struct {
 	Subs         Selector `yaml:"subs"`
 	Change       `yaml:",inline"`
 
+	Table string `yaml:"table"`
+
 	Stream      string  `yaml:"stream"`
 	ChangesPerS float64 `yaml:"changes_per_s"`
 	Rows        int     `yaml:"rows"`
@@ -91,11 +93,14 @@ const (
 
 // eventFields lists what each event takes beside at_s, do, over_s, every_s and times.
 var eventFields = map[string]fields{
-	CreateSubscription: {"id range", "count stride max_rows_per_s pieces cover parts via start ago_s for_s"},
+	CreateSubscription: {"id range", "by_name count stride max_rows_per_s pieces cover parts via start ago_s for_s"},
 	ChangeSubscription: {"subs", "add remove rescan parts"},
 	DeleteSubscription: {"subs", ""},
 	SetWriteRate:       {"stream changes_per_s", "for_s"},
 	Transaction:        {"range rows", "open_s outcome delete_share"},
+	AddColumn:          {"table", ""},
+	TruncateTable:      {"table range", ""},
+	AddPartition:       {"table range", ""},
 	ChangeLeaders:      {"range shards", ""},
 	Move:               {"range shards", ""},
 	Split:              {"range shards", "parts"},

@@ -15,6 +15,7 @@ type Scenario struct {
 	Store         Store          `yaml:"store"`
 	Pullers       Pullers        `yaml:"pullers"`
 	Machines      []Machine      `yaml:"machines"`
+	Tables        []Table        `yaml:"tables"`
 	Writes        []Write        `yaml:"writes"`
 	Subscriptions []Subscription `yaml:"subscriptions"`
 	Timeline      []Event        `yaml:"timeline"`

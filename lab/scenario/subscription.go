@@ -12,6 +12,7 @@ import (
 type Subscription struct {
 	ID          string  `yaml:"id"`
 	Range       Range   `yaml:"range"`
+	ByName      bool    `yaml:"by_name"`
 	Count       int     `yaml:"count"`
 	Stride      float64 `yaml:"stride"`
 	MaxRowsPerS float64 `yaml:"max_rows_per_s"`
@@ -40,13 +41,15 @@ type Member struct {
 	MaxRowsPerS      float64
 	Parts            int
 	Gateway, Sidecar bool
+	// ByName is whether it follows, in place of those keys, the tables that begin in Ranges.
+	ByName bool
 }
 
 // Members expands groups and pieces.
 func (s Subscription) Members() []Member {
 	members := make([]Member, max(s.Count, 1))
 	for i := range members {
-		m := Member{ID: s.ID, Group: s.ID, MaxRowsPerS: s.MaxRowsPerS, Parts: max(s.Parts, 1), Gateway: s.Via == ViaGateway, Sidecar: s.Via == ViaSidecar}
+		m := Member{ID: s.ID, Group: s.ID, MaxRowsPerS: s.MaxRowsPerS, Parts: max(s.Parts, 1), Gateway: s.Via == ViaGateway, Sidecar: s.Via == ViaSidecar, ByName: s.ByName}
 		if s.Count > 0 {
 			m.ID = fmt.Sprintf("%s-%d", s.ID, i)
 		}

@@ -85,6 +85,9 @@ func (s *Scenario) validate() error {
 		v.require(c.Window[0] < c.Window[1], "window_s %v is empty or inverted", c.Window)
 		v.selector(c.Subs)
 	}
+	if len(v.problems) == 0 {
+		v.tables()
+	}
 	return errors.Join(v.problems...)
 }
 

@@ -34,7 +34,8 @@ type bridge struct {
 }
 
 func newBridge(s *store, r *replica, source *sql.DB, formats []tidbenc.Format) *bridge {
-	return &bridge{store: s, replica: r, source: source, formats: formats, databases: map[string]*tidbenc.Database{}, tables: map[name]*table{}}
+	return &bridge{store: s, replica: r, source: source, formats: formats, lastID: s.firstID() - 1,
+		databases: map[string]*tidbenc.Database{}, tables: map[name]*table{}}
 }
 
 func (b *bridge) nextFormat() tidbenc.Format {

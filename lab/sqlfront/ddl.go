@@ -39,7 +39,7 @@ func (b *bridge) define(s *binlog.Statement) error {
 		return d.rename(pairs...)
 	case verb != "CREATE" && verb != "ALTER" && verb != "DROP":
 	case w.take("DATABASE") || w.take("SCHEMA"):
-		d.defineDatabase(verb)
+		return d.defineDatabase(verb)
 	case verb == "DROP" && (w.take("TABLE") || w.take("VIEW")):
 		w.take("IF", "EXISTS")
 		for _, item := range w.split() {
@@ -65,13 +65,15 @@ func (b *bridge) define(s *binlog.Statement) error {
 // nextTable returns nil for one of MySQL's own.
 func (d *ddl) nextTable() *table { return d.tables[d.words.table(d.database)] }
 
-func (d *ddl) defineDatabase(verb string) {
+func (d *ddl) defineDatabase(verb string) error {
 	d.words.skipPast("EXISTS")
 	database := d.database
 	if !slices.ContainsFunc([]string{"DEFAULT", "CHARACTER", "CHARSET", "COLLATE"}, func(option string) bool { return verb == "ALTER" && d.words.startsWith(option) }) {
 		database = d.words.next()
 	}
 	switch db := d.databases[database]; {
+	case verb == "CREATE" && slices.Contains(d.store.found.Databases, strings.ToLower(database)):
+		return fmt.Errorf("the store's scenario has a database %s already; choose another name", database)
 	case db == nil && verb == "CREATE" && !isMySQLs(database):
 		db = new(d.replica.describeDatabase(database))
 		db.ID, d.databases[database] = d.newID(), db
@@ -93,6 +95,7 @@ func (d *ddl) defineDatabase(verb string) {
 		delete(d.databases, database)
 		j.finish()
 	}
+	return nil
 }
 
 // fade takes a table or a database through all but the last step of being dropped.

@@ -26,6 +26,8 @@ type store struct {
 	fail    context.CancelCauseFunc
 	client  *txnkv.Client
 	control *control.Client
+	// found is the store's status at the start, which tells of the scenario's own tables.
+	found control.Status
 
 	places   chan struct{}
 	inFlight sync.WaitGroup
@@ -65,8 +67,11 @@ func (s *store) checkUnused(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("it does not answer as the lab's stand-in: %w", err)
 	}
-	_, err = s.client.GetSnapshot(status.Now).Get(ctx, tidbenc.NextGlobalIDKey())
+	s.found = status
+	_, err = s.client.GetSnapshot(status.Now).Get(ctx, tidbenc.DatabaseKey(s.firstID()))
 	switch {
+	case status.HasDDL:
+		return errors.New("its scenario has DDL of its own; start a store with one that has none")
 	case err == nil:
 		return errors.New("it has tables already, which a new MySQL would lack; start a new store")
 	case tikverr.IsErrNotFound(err):
@@ -74,6 +79,9 @@ func (s *store) checkUnused(ctx context.Context) error {
 	}
 	return err
 }
+
+// firstID is that of the front's first database.
+func (s *store) firstID() int64 { return max(s.found.FreeID, 1) }
 
 func (s *store) close() {
 	s.inFlight.Wait()

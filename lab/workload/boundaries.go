@@ -10,13 +10,13 @@ import (
 )
 
 // A shard can begin at any background row, or at the start of any of TiDB's tables.
-// So the numbers of rows go on past the last: one for the keys before the tables, then one for each table's id.
+// So the numbers of rows go on past the last: one for the keys before the tables that clients write, then one for each id that is free for those.
 
 // MaxTableID is the highest id that TiDB gives.
 const MaxTableID = 1<<48 - 1
 
-// TableStart returns where the table or partition with that id begins.
-func (l *Layout) TableStart(id int64) Row { return l.rows + 1 + Row(id) }
+// TableStart returns where the table or partition with a free id begins.
+func (l *Layout) TableStart(id int64) Row { return l.rows + 1 + Row(id-l.freeID) }
 
 // End returns where the last shard ends.
 func (l *Layout) End() Row { return l.TableStart(MaxTableID + 1) }
@@ -25,6 +25,9 @@ func (l *Layout) End() Row { return l.TableStart(MaxTableID + 1) }
 func (l *Layout) Background(s Span) Span { return Span{min(s.Lo, l.rows), min(s.Hi, l.rows)} }
 
 func (l *Layout) appendStart(dst []byte, row Row) []byte {
+	if p := l.PhysicalOf(row); p != nil && p.Lo == row {
+		return tidbenc.AppendTablePrefix(dst, p.ID)
+	}
 	if row <= l.rows {
 		return l.AppendKey(dst, row)
 	}
@@ -55,10 +58,13 @@ func (l *Layout) AppendBoundary(dst []byte, row Row) []byte {
 
 // StartsBelow returns how many of the places where a shard can begin are below key.
 func (l *Layout) StartsBelow(key []byte) Row {
+	var buf [48]byte
 	if row := l.Ceil(key); row < l.rows {
+		if row >= l.defining.Hi && bytes.Compare(l.appendStart(buf[:0], row), key) < 0 {
+			row++ // A table starts before its first row.
+		}
 		return row
 	}
-	var buf [48]byte
 	return l.rows + Row(sort.Search(int(l.End()-l.rows), func(i int) bool { return bytes.Compare(l.appendStart(buf[:0], l.rows+Row(i)), key) >= 0 }))
 }
 
@@ -68,7 +74,7 @@ func (l *Layout) Home(key []byte) Row {
 		return row
 	}
 	if len(key) > 0 && key[0] == 't' {
-		if _, id, err := codec.DecodeInt(key[1:]); err == nil && 0 <= id && id <= MaxTableID {
+		if _, id, err := codec.DecodeInt(key[1:]); err == nil && l.freeID <= id && id <= MaxTableID {
 			return l.TableStart(id)
 		}
 	}

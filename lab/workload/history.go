@@ -11,6 +11,7 @@ type Version struct {
 	// Size is the length of the value.
 	Size int
 	seed uint64
+	form *form // nil unless the value is TiDB's
 }
 
 // History gives the versions of one computed key, each in constant time. Get a
@@ -25,6 +26,10 @@ type History struct {
 	seed   uint64
 	sizes  *sizes
 	absent bool
+
+	// Physical is nil unless the key is a table's row, and definition unless it defines one.
+	Physical   *Physical
+	definition *definition
 
 	stream *stream // nil unless a stream writes the row
 	clock  clock
@@ -47,15 +52,18 @@ func (w *Workload) History(row Row) (h History) {
 
 func (w *Workload) load(h *History, row Row) {
 	z := w.zoneOf(row)
-	*h = History{Row: row, w: w, seed: Hash(Hash(w.scenario.Seed, 0), uint64(row)), sizes: &z.segment.sizes, absent: z.segment.empty}
+	*h = History{Row: row, w: w, seed: Hash(Hash(w.scenario.Seed, 0), uint64(row)), sizes: &z.segment.sizes, absent: z.segment.empty, Physical: z.physical}
 	if z.stream == nil {
+		if w.defining.Contains(row) {
+			h.definition, h.absent = &w.definitions[row-w.defining.Lo], false
+		}
 		return
 	}
 	h.share = z.stream.share(z.first + uint64(row-z.Lo))
 	if h.share == 0 {
 		return
 	}
-	h.stream, h.clock, h.shift = z.stream, w.plan.Load().clocks[z.stream.number], -1-unit(h.seed)
+	h.stream, h.clock, h.shift = z.stream, w.plan.Load().clocks[z.clock], -1-unit(h.seed)
 	if h.periods(1) <= 0 {
 		h.skip = 1
 	}
@@ -89,6 +97,8 @@ func (h *History) CommitTS(n int64) uint64 {
 		return h.w.BaseTS()
 	case h.stream != nil:
 		return h.clock.when(h.periods(n) / h.share)
+	case h.definition != nil:
+		return h.w.SchemaTS(h.definition.version(n).schema)
 	}
 	if run, _ := h.writer(n); run != nil && run.Commits() {
 		return run.EndTS
@@ -99,7 +109,7 @@ func (h *History) CommitTS(n int64) uint64 {
 // At returns the number of the last version committed at or before ts, or 0.
 func (h *History) At(ts uint64) (n int64) {
 	if h.stream == nil {
-		for h.puts != nil && h.CommitTS(n+1) <= min(ts, Never-1) {
+		for (h.puts != nil || h.definition != nil) && h.CommitTS(n+1) <= min(ts, Never-1) {
 			n++
 		}
 		return n
@@ -116,6 +126,10 @@ func (h *History) Deleted(n int64) bool {
 	switch {
 	case h.puts != nil:
 		return n != 1
+	case h.definition != nil:
+		return h.definition.version(n).deleted
+	case h.Physical != nil && h.Physical.CreatedBy != nil && n <= 1:
+		return n == 0
 	case h.stream == nil || n == 0:
 		return h.absent
 	}
@@ -129,6 +143,12 @@ func (h *History) Value(n int64) Version {
 	if !v.Delete {
 		v.seed = Hash(^h.seed, uint64(n))
 		v.Size = h.sizes.pick(v.seed)
+		if h.Physical != nil {
+			h.asRow(&v)
+		} else if h.definition != nil {
+			v.form = &h.definition.version(n).form
+			v.Size = len(v.form.literal)
+		}
 	}
 	return v
 }
@@ -148,6 +168,9 @@ func (h *History) StartTS(v Version) uint64 {
 	}
 	if run, _ := h.writer(v.N); run != nil {
 		return run.StartTS
+	}
+	if h.definition != nil {
+		return v.CommitTS - ddlOpen
 	}
 	return v.CommitTS - 1
 }

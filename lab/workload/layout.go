@@ -30,7 +30,9 @@ func (s Span) Intersect(t Span) Span { return Span{max(s.Lo, t.Lo), min(s.Hi, t.
 // Layout maps scenario positions, rows and keys to each other. A row's key is
 // "k<initial shard>.<row in shard>", both zero-padded, as in "k0042.007". The
 // letter is r for the rows of store.r_keys, and s for those after them.
+// Tables and their definitions have TiDB's keys.
 type Layout struct {
+	tableLayout
 	raw         Span
 	unencoded   Row // or 0
 	segments    []segment
@@ -55,11 +57,19 @@ type segment struct {
 // NewLayout returns the layout of a valid scenario.
 func NewLayout(s *scenario.Scenario) *Layout {
 	l := &Layout{shards: int64(s.Store.Shards), shardDigits: len(strconv.Itoa(s.Store.Shards))}
+	l.planTables(s)
 	for _, d := range s.Store.Data {
 		perShard := int64(max(d.RowsPerShard, 1))
+		l.keyLen = max(l.keyLen, len("k.")+l.shardDigits+len(strconv.FormatInt(perShard-1, 10)))
+		if d.Range == s.DefinitionsShard() {
+			perShard = int64(len(l.definitions))
+		}
 		l.segments = append(l.segments, segment{int64(d.Range[0]), l.rows, perShard, d.RowsPerShard == 0, newSizes(d.ValueBytes)})
 		l.rows += Row(int64(d.Range.Width()) * perShard)
-		l.keyLen = max(l.keyLen, len("k.")+l.shardDigits+len(strconv.FormatInt(perShard-1, 10)))
+	}
+	l.defining = Span{math.MaxInt64, math.MaxInt64}
+	if len(l.Tables) > 0 {
+		l.placeTables(l.Span(s.DefinitionsShard()))
 	}
 	l.unencoded = l.RowAt(float64(s.Store.UnencodedBoundary))
 	l.raw = Span{math.MaxInt64, math.MaxInt64}
@@ -111,7 +121,7 @@ func (l *Layout) KeyAt(position float64) []byte {
 	if row == l.raw.Lo || row == l.raw.Hi {
 		return []byte{l.letter(row)}
 	}
-	return l.Key(row)
+	return l.appendStart(nil, row)
 }
 
 // Shard returns the initial shard that holds row.
@@ -125,6 +135,9 @@ func (l *Layout) Key(row Row) []byte { return l.AppendKey(make([]byte, 0, l.keyL
 
 // AppendKey appends the key of row to dst.
 func (l *Layout) AppendKey(dst []byte, row Row) []byte {
+	if row >= l.defining.Lo {
+		return l.appendTiDBKey(dst, row)
+	}
 	s := l.segmentOfRow(row)
 	n := int64(row - s.firstRow)
 	dst = appendDigits(append(dst, l.letter(row)), s.firstShard+n/s.perShard, l.shardDigits)
@@ -139,7 +152,7 @@ func (l *Layout) ClientKey(row Row, name string) []byte {
 // Ceil returns the first row whose key is at least key, or Rows.
 func (l *Layout) Ceil(key []byte) Row {
 	if row, ok := l.parse(key); ok {
-		if len(key) > l.keyLen {
+		if l.hasSuffix(row, key) {
 			row++
 		}
 		return row
@@ -199,8 +212,16 @@ func (l *Layout) Bytes(s Span) (total float64) {
 	return total
 }
 
-// parse returns the row whose key is a prefix of key.
+// hasSuffix reports whether a key that parses as row is longer than the row's own.
+func (l *Layout) hasSuffix(row Row, key []byte) bool {
+	return len(key) > l.keyLen && row < l.defining.Lo
+}
+
+// parse returns the row whose key is a prefix of key. One of TiDB's must be all of it.
 func (l *Layout) parse(key []byte) (Row, bool) {
+	if len(l.Tables) > 0 && len(key) > 0 && key[0] != 'k' {
+		return l.parseTiDBKey(key)
+	}
 	dot := 1 + l.shardDigits
 	if len(key) < l.keyLen || key[dot] != '.' {
 		return 0, false

@@ -32,7 +32,7 @@ const (
 // lock held in [from, to]. It may say false of a row that is quiet.
 func (h *History) Quiet(from, to uint64) bool {
 	if h.stream == nil {
-		return h.puts == nil
+		return h.puts == nil && h.definition == nil
 	}
 	const margin = maxApplyDelay + 8 // and rounding
 	first := h.clock.work(max(from, margin)-margin) * h.share
@@ -44,6 +44,9 @@ func (h *History) Quiet(from, to uint64) bool {
 
 // Next returns the first step of a background row after the given time.
 func (h *History) Next(after uint64) Step {
+	if h.definition != nil {
+		return h.nextOfDefinition(after)
+	}
 	if h.stream == nil {
 		return Step{At: Never}
 	}

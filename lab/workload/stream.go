@@ -23,12 +23,15 @@ type stream struct {
 	shares   []float64
 }
 
-// zone is a run of rows with one stream, or none, and one data segment.
+// zone is a run of rows with one stream, or none, one data segment and at most one table or partition.
 type zone struct {
 	Span
-	segment *segment
-	stream  *stream
-	first   uint64 // the stream's own number for the row Lo
+	segment  *segment
+	stream   *stream
+	first    uint64 // the stream's own number for the row Lo
+	physical *Physical
+	// clock is the number of its stream's, unless a DDL starts or stops its writes.
+	clock int
 }
 
 // divide cuts the rows into zones, giving each to the narrowest stream over it.
@@ -36,6 +39,9 @@ func (w *Workload) divide() {
 	cuts := []Row{w.rows}
 	for _, s := range w.segments {
 		cuts = append(cuts, s.firstRow)
+	}
+	for _, p := range w.Physicals {
+		cuts = append(cuts, p.Lo)
 	}
 	for _, write := range w.scenario.Writes {
 		if write.Clients == 0 {
@@ -47,14 +53,17 @@ func (w *Workload) divide() {
 	slices.Sort(cuts)
 	cuts = slices.Compact(cuts)
 	for i := range len(cuts) - 1 {
-		z := zone{Span: Span{cuts[i], cuts[i+1]}, segment: w.segmentOfRow(cuts[i])}
+		z := zone{Span: Span{cuts[i], cuts[i+1]}, segment: w.segmentOfRow(cuts[i]), physical: w.PhysicalOf(cuts[i])}
 		for _, s := range w.streams {
 			if !z.segment.empty && w.Span(s.Range).Contains(z.Lo) && (z.stream == nil || s.Range.Width() < z.stream.Range.Width()) {
 				z.stream = s
 			}
 		}
 		if z.stream != nil {
-			z.first = z.stream.rows
+			z.first, z.clock = z.stream.rows, z.stream.number
+			if z.physical != nil && !z.physical.Lasts() {
+				z.clock, w.switched = len(w.streams)+len(w.switched), append(w.switched, i)
+			}
 			z.stream.rows += uint64(z.Hi - z.Lo)
 		}
 		w.zones = append(w.zones, z)
@@ -68,9 +77,10 @@ func (w *Workload) zoneOf(row Row) *zone {
 	return &w.zones[sort.Search(len(w.zones)-1, func(i int) bool { return w.zones[i].Hi > row })]
 }
 
-// Written reports whether a background stream writes to any row of s.
+// Written reports whether a background stream or a DDL writes to any row of s.
 func (w *Workload) Written(s Span) bool {
-	return slices.ContainsFunc(w.zones, func(z zone) bool { return z.stream != nil && !z.Intersect(s).Empty() })
+	return len(w.DDL) > 0 && !w.defining.Intersect(s).Empty() ||
+		slices.ContainsFunc(w.zones, func(z zone) bool { return z.stream != nil && !z.Intersect(s).Empty() })
 }
 
 // Ranks that agree in their first bandBits bits form a band and have one
@@ -176,6 +186,24 @@ func newClock(w scenario.Write, origin, zero, end uint64, events []scenario.Even
 		c = append(c, l)
 	}
 	return c
+}
+
+// during returns a clock that runs as c does from one time until another, and otherwise stands still.
+func (c clock) during(from, until uint64) clock {
+	part := clock{{from: c[0].from}}
+	for i, l := range c {
+		begin, end := max(l.from, from), until
+		if i+1 < len(c) {
+			end = min(end, c[i+1].from)
+		}
+		if begin >= end {
+			continue
+		}
+		if part = append(part, leg{begin, part.work(begin), l.rate}); end != Never {
+			part = append(part, leg{from: end, work: part.work(end)})
+		}
+	}
+	return part
 }
 
 func (c clock) work(ts uint64) float64 {

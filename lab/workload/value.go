@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -28,6 +29,9 @@ func noise(seed uint64, i int) uint64 {
 
 // AppendValue appends the value of a version to dst; a delete has none.
 func (v Version) AppendValue(dst []byte) []byte {
+	if v.form != nil {
+		return v.appendTiDBValue(dst)
+	}
 	n := len(dst)
 	dst = slices.Grow(dst, v.Size)[:n+v.Size]
 	rest, i := dst[n:], 0
@@ -44,6 +48,9 @@ func (v Version) AppendValue(dst []byte) []byte {
 func (v Version) HasValue(value []byte) bool {
 	if len(value) != v.Size {
 		return false
+	}
+	if v.form != nil {
+		return bytes.Equal(value, v.appendTiDBValue(make([]byte, 0, v.Size)))
 	}
 	var diff uint64
 	i := 0

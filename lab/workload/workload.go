@@ -2,8 +2,8 @@
 // key and the time. Nothing is stored, so any node can lead any shard and the
 // checker can recompute the truth anywhere.
 //
-// It covers the background rows and the keys of transaction events. Keys that
-// store clients write are not computed; the placement process records those.
+// It covers the background rows, which may be TiDB's tables and their definitions, and the keys of transaction events.
+// Keys that store clients write are not computed; the placement process records those.
 package workload
 
 import (
@@ -52,13 +52,15 @@ type Workload struct {
 	origin   uint64
 	streams  []*stream
 	zones    []zone
+	// switched has the numbers of the zones with clocks of their own.
+	switched []int
 	plan     atomic.Pointer[plan]
 }
 
 // plan is the part of the workload that depends on time 0.
 type plan struct {
 	zero   uint64
-	clocks []clock // by stream
+	clocks []clock // by stream, and then by switched zone
 	runs   []*Run
 }
 
@@ -83,6 +85,10 @@ func (w *Workload) SetZero(ts uint64) {
 	p := &plan{zero: ts, runs: w.planRuns(events, ts)}
 	for _, s := range w.streams {
 		p.clocks = append(p.clocks, newClock(s.Write, w.origin, ts, end, events))
+	}
+	for _, i := range w.switched {
+		z := &w.zones[i]
+		p.clocks = append(p.clocks, p.clocks[z.stream.number].during(w.writtenDuring(z, ts)))
 	}
 	w.plan.Store(p)
 }
@@ -109,8 +115,17 @@ func (w *Workload) Lead() uint64 {
 // Planned returns how many background changes the streams' rates call for in (from, to].
 func (w *Workload) Planned(from, to uint64) float64 {
 	var n float64
-	for _, c := range w.plan.Load().clocks {
-		n += c.work(to) - c.work(from)
+	clocks := w.plan.Load().clocks
+	work := func(clock int) float64 { return clocks[clock].work(to) - clocks[clock].work(from) }
+	for _, s := range w.streams {
+		n += work(s.number)
+	}
+	for _, i := range w.switched {
+		z := &w.zones[i]
+		idle := work(z.stream.number) - work(z.clock)
+		for row := range uint64(z.Hi - z.Lo) {
+			n -= idle * z.stream.share(z.first+row)
+		}
 	}
 	return n
 }
@@ -121,7 +136,7 @@ func (w *Workload) Find(key []byte) (History, bool) {
 	if !ok {
 		return History{}, false
 	}
-	if len(key) > w.keyLen {
+	if w.hasSuffix(row, key) {
 		return w.findTransactionKey(key)
 	}
 	h := w.History(row)

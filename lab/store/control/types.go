@@ -13,6 +13,10 @@ import (
 // Status is the store at one moment.
 type Status struct {
 	ClusterID uint64
+	// Databases hold the scenario's tables, whose ids are all below FreeID. HasDDL is whether its timeline changes them.
+	Databases []string
+	FreeID    int64
+	HasDDL    bool
 	// Origin and Zero are for workload.New and SetZero. Zero is 0 until Start.
 	Origin, Zero uint64
 	Now          uint64

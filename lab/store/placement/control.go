@@ -45,7 +45,8 @@ func (s *server) status(rpc.None) (control.Status, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := control.Status{
-		ClusterID: s.clusterID(), Origin: s.workload.Origin(), Zero: s.workload.Zero(), Now: s.oracle.now(),
+		ClusterID: s.clusterID(), FreeID: s.workload.FreeID(), Databases: s.workload.Databases, HasDDL: len(s.workload.DDL) > 0,
+		Origin: s.workload.Origin(), Zero: s.workload.Zero(), Now: s.oracle.now(),
 		SafePoint: s.gc.safePoint.Load(), Shards: s.shards.Len(), Nodes: make([]string, len(s.members)), Ready: true,
 	}
 	for i, m := range s.members {
@@ -119,8 +120,8 @@ func (s *server) change(c control.Change) (int, error) {
 func (s *server) splitTables(ids []int64) (rpc.None, error) {
 	starts := []workload.Row{s.workload.Rows()}
 	for _, id := range ids {
-		if id < 0 || id > workload.MaxTableID {
-			return false, fmt.Errorf("no table can have the id %d", id)
+		if id < s.workload.FreeID() || id > workload.MaxTableID {
+			return false, fmt.Errorf("no new table can have the id %d", id)
 		}
 		starts = append(starts, s.workload.TableStart(id))
 	}

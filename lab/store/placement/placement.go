@@ -185,6 +185,9 @@ func (s *server) beginLocked(origin uint64) {
 	s.initial = topology.NewTable(s.config, s.workload.Layout)
 	s.shards = s.initial.Clone()
 	s.lastID = topology.FirstID + uint64(s.config.Shards) - 1
+	if key, value, ok := s.workload.StoredLastID(); ok {
+		s.data.Apply(ingested(key, value, s.workload.BaseTS()))
+	}
 	s.gc.holds = map[string]*hold{}
 	s.record = newRecord(origin, s.config.Nodes)
 	for i := range s.config.Nodes {

@@ -1,0 +1,192 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/workload"
+)
+
+// firstColumns is what the API should say of those that every table begins with.
+var firstColumns = []*fairfeedv1.Column{
+	{Name: "id", Type: fairfeedv1.Column_BIGINT},
+	{Name: "customer", Type: fairfeedv1.Column_INT, Unsigned: true},
+	{Name: "quantity", Type: fairfeedv1.Column_SMALLINT},
+	{Name: "price", Type: fairfeedv1.Column_DECIMAL, Scale: new(uint32(2))},
+	{Name: "state", Type: fairfeedv1.Column_ENUM, Members: workload.States},
+	{Name: "due", Type: fairfeedv1.Column_DATETIME},
+	{Name: "weight", Type: fairfeedv1.Column_DOUBLE, Nullable: true},
+	{Name: "note", Type: fairfeedv1.Column_TEXT},
+}
+
+// definitionOf has the fields that outline shows.
+func definitionOf(s *workload.Schema) *fairfeedv1.Table {
+	t := &fairfeedv1.Table{Id: s.ID, Database: s.Table.Database, Name: s.Table.Name, Handle: fairfeedv1.Table_INTEGER, Columns: slices.Clone(firstColumns)}
+	for i := range s.Added {
+		t.Columns = append(t.Columns, &fairfeedv1.Column{Name: workload.AddedName(i), Type: fairfeedv1.Column_INT, DefaultValue: new(fmt.Sprint(workload.AddedDefault(i)))})
+	}
+	if s.Table.Partitioned {
+		t.Partitioning = &fairfeedv1.Partitioning{Method: fairfeedv1.Partitioning_RANGE}
+		for i, p := range s.Physicals {
+			t.Partitioning.Partitions = append(t.Partitioning.Partitions, &fairfeedv1.Partitioning_Partition{Id: p.ID, Name: fmt.Sprint("p", i)})
+		}
+	}
+	return t
+}
+
+// changeTo returns the change that leads to a schema.
+func changeTo(s *workload.Schema) *fairfeedv1.TableChange {
+	change := &fairfeedv1.TableChange{Before: definitionOf(s.Before), After: definitionOf(s), Emptied: s.ID != s.Before.ID}
+	if i := s.Before.Added; s.Added > i {
+		change.After.Columns[len(firstColumns)+i].AddedValue = &fairfeedv1.Value{Value: &fairfeedv1.Value_Int{Int: workload.AddedDefault(i)}}
+	}
+	return proto.CloneOf(change)
+}
+
+// outline lists what is checked of a definition.
+func outline(label string, t *fairfeedv1.Table) []string {
+	label += t.GetDatabase() + "." + t.GetName()
+	lines := []string{fmt.Sprintf("%s, id %d, handle %v", label, t.GetId(), t.GetHandle())}
+	for _, c := range t.GetColumns() {
+		lines = append(lines, fmt.Sprintf("%s, column %s %v%v, scale %d, unsigned %t, nullable %t, default %q, added value %v",
+			label, c.Name, c.Type, c.Members, c.GetScale(), c.Unsigned, c.Nullable, c.GetDefaultValue(), c.AddedValue))
+	}
+	for _, p := range t.GetPartitioning().GetPartitions() {
+		lines = append(lines, fmt.Sprintf("%s, %v partition %s, id %d", label, t.Partitioning.Method, p.Name, p.Id))
+	}
+	return lines
+}
+
+func outlineChange(c *fairfeedv1.TableChange) []string {
+	effect := fmt.Sprintf("emptied %t, emptied partitions %v, snapshot %t", c.Emptied, c.EmptiedPartitions, c.Snapshot)
+	return slices.Concat(outline("before: ", c.Before), outline("after: ", c.After), []string{effect})
+}
+
+func (c *Checker) compareOutlines(event string, got, want []string) {
+	got, want = append(got, "no more"), append(want, "no more")
+	for i := range min(len(got), len(want)) {
+		if got[i] != want[i] {
+			c.Violate("%s has [%s], not [%s]", event, got[i], want[i])
+			return
+		}
+	}
+}
+
+// shape is what a row implies about its stream's schema.
+type shape struct {
+	physical *workload.Physical
+	added    int
+}
+
+// schemaPlace is how far a stream of tables has come among their DDL.
+type schemaPlace struct {
+	// ddl is that of the followed tables, in order.
+	ddl []*workload.Schema
+	// The stream has announced every schema up to schemaTS, and the next stream begins with those up to savedTS.
+	schemaTS, savedTS uint64
+	// listed is whether this stream has named its tables.
+	listed bool
+}
+
+func newSchemaPlace(config Config) schemaPlace {
+	ddl := slices.DeleteFunc(slices.Clone(config.Workload.DDL), func(s *workload.Schema) bool { return !slices.Contains(config.Tables, s.Table) })
+	return schemaPlace{ddl: ddl, schemaTS: config.StartTS, savedTS: config.StartTS}
+}
+
+// nextDDL returns the first that the stream has not announced, or nil and Never.
+func (c *Checker) nextDDL() (*workload.Schema, uint64) {
+	for _, s := range c.ddl {
+		if ts := c.config.Workload.SchemaTS(s); ts > c.schemaTS {
+			return s, ts
+		}
+	}
+	return nil, workload.Never
+}
+
+// ListTables takes the tables that a stream begins with.
+func (c *Checker) ListTables(tables []*fairfeedv1.Table) {
+	var truth []*fairfeedv1.Table
+	for _, t := range c.config.Tables {
+		truth = append(truth, definitionOf(c.config.Workload.SchemaAt(t, c.schemaTS)))
+	}
+	outlineAll := func(tables []*fairfeedv1.Table) (lines []string) {
+		byName := func(a, b *fairfeedv1.Table) int { return strings.Compare(a.Database+"."+a.Name, b.Database+"."+b.Name) }
+		for _, t := range slices.SortedFunc(slices.Values(tables), byName) {
+			lines = append(lines, outline("", t)...)
+		}
+		return lines
+	}
+	c.compareOutlines("the list of tables", outlineAll(tables), outlineAll(truth))
+	c.listed = true
+}
+
+// ChangeSchema takes a schema change. The checkpoint before it has the ledger demand every earlier change.
+func (c *Checker) ChangeSchema(ts uint64, changes []*fairfeedv1.TableChange) {
+	c.SchemaChanges++
+	next, nextTS := c.nextDDL()
+	if ts != nextTS || next == nil {
+		c.Violate("a schema change at %d, which is not when the next DDL commits", ts)
+		return
+	}
+	if c.savedTS != ts-1 {
+		c.Violate("the schema change at %d follows a checkpoint at %d, and none just below it", ts, c.savedTS)
+	}
+	var got []string
+	for _, change := range changes {
+		got = append(got, outlineChange(change)...)
+	}
+	c.compareOutlines(fmt.Sprint("the schema change at ", ts), got, outlineChange(changeTo(next)))
+	c.schemaTS = ts
+	for slot := range c.ledger.owed {
+		if c.config.Workload.PhysicalOf(c.rows.row(slot)).DroppedBy == next {
+			delete(c.ledger.owed, slot)
+		}
+	}
+}
+
+// placeRows checks that a batch lies between the right schema changes.
+func (c *Checker) placeRows(b *Batch) {
+	if c.config.Tables == nil {
+		return
+	}
+	if !c.listed {
+		c.Violate("rows came before the list of tables")
+	}
+	_, nextTS := c.nextDDL()
+	for _, d := range b.background {
+		switch {
+		case d.version&hasSnapshot != 0:
+		case d.ts >= nextTS:
+			c.ledger.violate(d.slot, d.ts, "came before the schema change at %d", nextTS)
+		case d.ts < c.schemaTS:
+			c.ledger.violate(d.slot, d.ts, "came after the schemas of %d", c.schemaTS)
+		}
+	}
+	for _, seen := range b.shapes {
+		if s := c.config.Workload.SchemaAt(seen.physical.Table, c.schemaTS); !slices.Contains(s.Physicals, seen.physical) {
+			c.Violate("a row of %s under the id %d, which its stream's schema does not have", s.Table, seen.physical.ID)
+		} else if seen.added != s.Added {
+			c.Violate("a row of %s with %d added columns, where its stream's schema has %d", s.Table, seen.added, s.Added)
+		}
+	}
+}
+
+// placeCheckpoint checks that a position covers just the schema changes that have come.
+func (c *Checker) placeCheckpoint(resumeTS, watermark uint64) {
+	if c.config.Tables == nil {
+		return
+	}
+	if next, ts := c.nextDDL(); ts <= max(resumeTS, watermark) {
+		c.Violate("the schema change of %s at %d is missing at the checkpoint %d", next.Table, ts, resumeTS)
+	} else if resumeTS < c.schemaTS {
+		c.Violate("the checkpoint %d does not cover the schemas of %d, which came before it", resumeTS, c.schemaTS)
+	}
+	c.savedTS = resumeTS
+	if watermark != 0 {
+		c.rows.wholeTS = min(c.rows.wholeTS, watermark)
+	}
+}
