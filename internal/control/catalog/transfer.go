@@ -16,6 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // Each format of an export only adds to the last.
@@ -394,7 +395,7 @@ func parsePosition(wire *fairfeedv1.ExportedPart, of *fairfeedv1.ExportedSubscri
 	case err != nil:
 	case wire.CheckpointTs < of.StartTs:
 		err = invalid("its checkpoint_ts is before start_ts")
-	case len(unscanned) > 0 && !of.Snapshot:
+	case !of.Snapshot && len(unscanned.Intersect(shape.ranges).Subtract(keys.Set{schema.TableKeys})) > 0: // A DDL brings rows with none.
 		err = invalid("it has unscanned ranges, but there is no snapshot")
 	case len(unscanned.Subtract(keys.Set{bounds.Span()})) > 0:
 		err = invalid("it has unscanned keys outside its ranges")

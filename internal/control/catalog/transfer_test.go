@@ -59,6 +59,26 @@ func TestImportRestoresEverything(t *testing.T) {
 	}
 }
 
+func TestImportKeepsTheRowsThatADDLHasBrought(t *testing.T) {
+	w := newWorld(t)
+	table := keys.Prefix([]byte("t\x80\x00\x00\x00\x00\x00\x00h_r"))
+	w.create("orders", 1, table)
+	sub := must(w.TakeOver(w.ctx, "orders", 0, nil))
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
+	must(w.Seek(w.ctx, sub, 0, false, admission.Census{})) // This generation has no snapshot.
+	sub = must(w.TakeOver(w.ctx, "orders", 0, nil))
+	altered := w.fake.Advance(time.Second)
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, altered, table)))
+	export := must(w.Export(w.ctx))
+	check(t, w.Delete(w.ctx, "orders"))
+
+	imported := must(w.Import(w.ctx, export, noCensus))[0]
+	start := must(w.Resume(imported, 0, nil, 0))
+	if wantPosition(t, start.At, altered, table); !start.Rolling {
+		t.Error("the rows do not come as a rolling snapshot")
+	}
+}
+
 func TestImportReusesNoGenerationOrSession(t *testing.T) {
 	w := newWorld(t)
 	w.consume("orders")
