@@ -99,6 +99,20 @@ func TestRowsOfOnePartSwapAUniqueValueInOneCommit(t *testing.T) {
 	}
 }
 
+// An outdated import replays changes, with no watermark, before it clears the keys.
+func TestAReplayedChangeWaitsForTheUniqueValueOfALaterRow(t *testing.T) {
+	db := newDatabase(t)
+	s := db.retrying(sinktest.Part)
+	db.exec("ALTER TABLE orders ADD UNIQUE (value)")
+	sinktest.Must(t, s.commit(10, "a=1"), s.commit(20, "a=2", "b=1"))
+	s.reopen()
+	sinktest.Must(t, s.Write(sinktest.Changes("a=1")), s.Flush(destination.Checkpoint{Position: []byte("replaying"), ResumeTS: 10}))
+	db.expectWatermarks("0")
+	sinktest.Must(t, s.Clear(everyKey, 0), scan(s, "a=2", "b=1"), s.commit(30))
+	db.expectRows("a=2", "b=1")
+	db.expectWatermarks("30")
+}
+
 func TestRowsOfTwoPartsSwapAUniqueValue(t *testing.T) {
 	for _, constraint := range exclusive {
 		t.Run(constraint, func(t *testing.T) {

@@ -122,7 +122,7 @@ func (w *writer) settle(watermark uint64) error {
 	}
 	for _, waiter := range w.gaps.waiters() {
 		// Nothing is left to come that could free a unique value.
-		final := w.part.Count == 1 && !w.gaps.unswept && watermark >= w.gaps.aheadTS && waiter.refusal.fault == inRival
+		final := w.part.Count == 1 && !w.gaps.unswept && watermark != 0 && watermark >= w.gaps.aheadTS && waiter.refusal.fault == inRival
 		switch {
 		case err != nil:
 		case final || tso.Time(reached).Sub(waiter.since) > constraintPatience:
