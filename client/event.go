@@ -34,7 +34,7 @@ const (
 	Reassigned
 	// ClearOwn is Clear for just the rows that this subscription wrote. It comes only if the spec says that the copy is shared.
 	ClearOwn
-	// Tables lists every table that is followed. It follows Opened. Drop any others from your copy.
+	// Tables lists every table that is followed. It follows Opened. Go by the ids, and drop any other tables and partitions from your copy.
 	Tables
 	// SchemaChange has the TableChanges that commit at TS. Apply them as a whole, since tables can swap names.
 	SchemaChange
