@@ -53,6 +53,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
+- [A clone of etcd that is started within seconds stops the pullers of its original](fresh-clone-stops-its-original.md)
 
 ### Statuses and alerts
 

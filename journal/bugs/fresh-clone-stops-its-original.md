@@ -1,0 +1,13 @@
+# A clone of etcd that is started within seconds stops the pullers of its original
+
+**Found by** an independent model-run test, which copied a real etcd's volume and started a puller on the copy at once.
+
+**How it shows.** The original's pullers exit with "etcd was restored from a backup, or replaced". The clone takes over the subscriptions a minute later, when the original's leases have lapsed.
+After a restart the original holds them all, until `fairfeed cluster claim`. The table and the folder of that test were right after the takeover, and after the claim.
+
+**Cause.** A catalog knows that it is a copy only because the ledger has a later heartbeat. The original beats every 5 s, and until it does the two are alike. Whichever beats first makes the other look restored.
+
+**Open.** The clone's puller looks like one that joins the original. To tell them apart, each puller that starts beside a listed one would have to wait for that one's next heartbeat, and for its listing to lapse if it was killed.
+That would slow restarts after a crash, for a window of seconds. It was not built.
+
+**Test.** `catalog.TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning` is expected to fail.
