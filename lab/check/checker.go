@@ -92,6 +92,8 @@ type Checker struct {
 	finished bool
 	// saved is whether there has been a checkpoint, and savedRows whether one has covered rows. sawRows is of this stream's snapshot.
 	saved, savedRows, sawRows bool
+	// rowsAtOpen is the count of Rows when this stream opened.
+	rowsAtOpen int64
 }
 
 // New returns a checker for a consumer that has received nothing.
@@ -209,8 +211,7 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	if version.Delete != (change.Op == client.Delete) || c.config.Tables == nil && !version.HasValue(change.Value) {
 		return wrongValue
 	}
-	// Release 9638e84, with which runs are compared, sends no start timestamps.
-	if change.StartTS != 0 && (snapshot || change.StartTS != history.StartTS(version)) {
+	if snapshot && change.StartTS != 0 || !snapshot && change.StartTS != history.StartTS(version) {
 		return "not its transaction's start timestamp"
 	}
 	if c.config.Tables != nil {
@@ -268,7 +269,7 @@ func (c *Checker) Open() {
 			c.Violate("a stream opened at an edition that nobody asked for, or that its position had passed")
 		}
 	}
-	c.opened, c.finished, c.sawRows = true, false, false
+	c.opened, c.finished, c.sawRows, c.rowsAtOpen = true, false, false, c.Rows
 	c.schemaTS, c.listed = c.savedTS, false
 	c.log(logged{kind: client.Opened, ts: c.ledger.floor})
 	c.enter(false, (*ledger).reopen)

@@ -48,7 +48,7 @@ timeline: [{at_s: 0, do: transaction, range: [0, 10], rows: 12, open_s: 0.2, del
 		w.ranges = append(w.ranges, &fairfeedv1.KeyRange{Start: w.workload.KeyAt(r[0]), End: w.workload.KeyAt(r[1])})
 		for h := range w.workload.Histories(w.workload.KeyAt(r[0]), w.workload.KeyAt(r[1])) {
 			for n := h.At(start); n <= h.At(start+steps*step); n++ {
-				w.add(h.AppendKey(nil), h.Value(n).AppendValue(nil), h.Deleted(n), h.CommitTS(n))
+				w.add(h.AppendKey(nil), h.Value(n).AppendValue(nil), h.Deleted(n), h.Version(n).StartTS, h.CommitTS(n))
 			}
 		}
 	}
@@ -56,20 +56,20 @@ timeline: [{at_s: 0, do: transaction, range: [0, 10], rows: 12, open_s: 0.2, del
 	for i := range uint64(3 * steps) {
 		value, ts := []byte{byte(i)}[:min(i%4, 1)], start-1+i*step/3
 		w.clients = append(w.clients, NewWrite(key, value, len(value) == 0, ts))
-		w.add(key, value, len(value) == 0, ts)
+		w.add(key, value, len(value) == 0, ts-1, ts)
 	}
 	slices.SortStableFunc(w.changes, func(a, b client.Change) int { return cmp.Compare(a.CommitTS, b.CommitTS) })
 	return w
 }
 
-func (w *world) add(key, value []byte, deleted bool, ts uint64) {
+func (w *world) add(key, value []byte, deleted bool, startTS, ts uint64) {
 	switch {
 	case ts <= start && !deleted:
 		w.snapshot = append(w.snapshot, client.Change{Key: key, Value: value, CommitTS: start, Op: client.Snapshot})
 	case ts > start && deleted:
-		w.changes = append(w.changes, client.Change{Key: key, CommitTS: ts, Op: client.Delete})
+		w.changes = append(w.changes, client.Change{Key: key, StartTS: startTS, CommitTS: ts, Op: client.Delete})
 	case ts > start:
-		w.changes = append(w.changes, client.Change{Key: key, Value: value, CommitTS: ts, Op: client.Put})
+		w.changes = append(w.changes, client.Change{Key: key, Value: value, StartTS: startTS, CommitTS: ts, Op: client.Put})
 	}
 }
 
@@ -193,6 +193,13 @@ func TestBrokenStreamsAreCaught(t *testing.T) {
 			s.Rewind(s.ranges[:1], start+2*step)
 			s.send(s.between(2, 6))
 		},
+		"not its transaction's start": func(s *session) {
+			rows := s.between(2, 4)
+			for i := range rows {
+				rows[i].StartTS = 0
+			}
+			s.send(rows)
+		},
 		"start timestamp": func(s *session) {
 			rows := s.between(2, 4)
 			for i := range rows {
@@ -210,6 +217,26 @@ func TestBrokenStreamsAreCaught(t *testing.T) {
 		play(s)
 		if got := s.verdict(); !strings.Contains(got, want) {
 			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+func TestAFirstClearMayComeOnlyBeforeTheRows(t *testing.T) {
+	w := newWorld(t)
+	for name, test := range map[string]struct {
+		afterRows func(*session)
+		allowed   bool
+	}{
+		"in mid-stream":         {func(*session) {}, false},
+		"in the next stream":    {(*session).Open, true},
+		"once they are covered": {func(s *session) { s.Checkpoint(start, 0); s.Open() }, false},
+	} {
+		s := w.open()
+		s.Drop(client.Clear, Keys{Ranges: w.ranges})
+		s.send(s.snapshot[:10])
+		test.afterRows(s)
+		if s.Drop(client.Clear, Keys{Ranges: w.ranges}); (s.Violations == 0) != test.allowed {
+			t.Errorf("a second clear %s gives %q", name, s.Examples)
 		}
 	}
 }

@@ -118,9 +118,9 @@ func (c *Checker) For(ctx context.Context, edition, resumeTS uint64) (*Checker, 
 	return c.newChecker(config, number), nil
 }
 
-// Drop records a Clear or a Reassigned. Until a change, only a snapshot that no checkpoint has rows of may bring one.
+// Drop records a Clear or a Reassigned. Until a change, only a snapshot that no checkpoint has rows of may bring one, as its stream opens.
 func (c *Checker) Drop(kind client.Kind, keys Keys) {
-	if c.edition == 0 && (!c.config.Snapshot || c.savedRows) {
+	if c.edition == 0 && (!c.config.Snapshot || c.savedRows || c.Rows > c.rowsAtOpen) {
 		c.Violate("told to drop keys, though the subscription had not changed")
 	}
 	c.log(logged{kind: kind, keys: keys})

@@ -50,7 +50,7 @@ writes: [{id: w, range: [0, 1], changes_per_s: 2000, zipf_s: 0.9}]`), sets...)
 	var changes []client.Change
 	for h := range w.Histories(nil, nil) {
 		for n := h.At(start) + 1; n <= h.At(end); n++ {
-			changes = append(changes, client.Change{Key: h.AppendKey(nil), Value: h.Value(n).AppendValue(nil), CommitTS: h.CommitTS(n), Op: client.Put})
+			changes = append(changes, client.Change{Key: h.AppendKey(nil), Value: h.Value(n).AppendValue(nil), StartTS: h.Version(n).StartTS, CommitTS: h.CommitTS(n), Op: client.Put})
 		}
 	}
 	slices.SortFunc(changes, func(a, b client.Change) int { return cmp.Compare(a.CommitTS, b.CommitTS) })

@@ -95,6 +95,7 @@ func TestChangesOfKeys(t *testing.T) {
 			p.g.OwnsCopy = true
 		}},
 		{"such a copy has followed keys cleared later", verify.Edits, func(p *play) { insert(p.first, 2, clearing(between("", ""))); p.g.OwnsCopy = true }},
+		{"or any keys", verify.Edits, func(p *play) { insert(p.first, 2, clearing(between("z", ""))); p.g.OwnsCopy = true }},
 		{"a clear after its first rows", verify.Edits, func(p *play) { insert(p.first, 2, clearing(between("x", "y"))) }},
 		{"a key changes parts", verify.Parts, func(p *play) { p.g.Edits[0].Parts = []record.Share{{}, p.g.Parts[0]}; p.g.Streams = p.g.Streams[:2] }},
 	})

@@ -252,10 +252,11 @@ func (s *stream) checkWatermark(e *record.Event) {
 	s.watermark = max(s.watermark, e.Watermark)
 }
 
-// clearsOnlyStrays reports whether e is the clear of unfollowed keys that a copy of its own gets, until it has acknowledged something.
+// clearsOnlyStrays reports whether e is the clear of unfollowed keys that a copy of its own gets as a stream opens. Batches hide that moment.
 func (s *stream) clearsOnlyStrays(e *record.Event) bool {
 	isFollowed := func(key string) bool { return e.Keys.Contains(key) && s.g.Keys.Contain(key) }
-	return e.Kind == record.Clear && s.g.OwnsCopy && s.g.Snapshot && !slices.ContainsFunc(s.g.truth.keys, isFollowed)
+	opens := len(s.last) == 0 || s.Via == record.Batched
+	return e.Kind == record.Clear && opens && s.g.OwnsCopy && s.g.Snapshot && !slices.ContainsFunc(s.g.truth.keys, isFollowed)
 }
 
 // reachesUnfollowed reports whether r has a key of the store's, or begins at one, that the generation does not follow.
