@@ -35,6 +35,7 @@ test-faults: build
 	bin/fairfeed-lab campaign --seeds 1-3 --set drain_s=120 --set wall_limit_s=240 \
 		--set 'pass=[{check: safety, basis: promise}, {check: drained, basis: derived}, {check: puller_limits, basis: derived}]'
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all
+	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-etcd
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 4
 
 lint:

@@ -62,18 +62,19 @@ func (s Set) String() string {
 	return strings.Join(names, ",")
 }
 
-// Set reads "all", "none", or names with commas between them.
+// Set reads a list with commas. Each item is "all", "none", a name, or -name to leave that out.
 func (s *Set) Set(text string) error {
 	*s = nil
-	switch text {
-	case "all":
-		*s = All()
-	case "none":
-	default:
-		for name := range strings.SplitSeq(text, ",") {
-			if !All().Has(Name(name)) {
-				return fmt.Errorf("%q is not all, none, or one of %s", name, All())
-			}
+	for item := range strings.SplitSeq(text, ",") {
+		switch name, without := strings.CutPrefix(item, "-"); {
+		case item == "all":
+			*s = All()
+		case item == "none":
+		case !All().Has(Name(name)):
+			return fmt.Errorf("%q is not all, none, or one of %s", name, All())
+		case without:
+			*s = slices.DeleteFunc(*s, Set{Name(name)}.Has)
+		default:
 			*s = append(*s, Name(name))
 		}
 	}
