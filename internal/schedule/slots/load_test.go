@@ -27,6 +27,8 @@ type store struct {
 	nodes  [loadNodes]struct{ pages, all, served int }
 	// excess is the last time that the cap was broken.
 	excess string
+	// stalled says that the machine has kept the test waiting.
+	stalled bool
 }
 
 func (s *store) serve(node uint64, class queue.Class, ticket *slots.Ticket) {
@@ -51,14 +53,23 @@ func (s *store) serve(node uint64, class queue.Class, ticket *slots.Ticket) {
 	ticket.Release()
 }
 
-// judge fails the test if the cap was broken while every lease held. A machine that stalls for a
-// second makes them lapse, and the homes then lend more on purpose, as they do beside a frozen puller.
+func (s *store) watchForStalls() {
+	for last := time.Now(); s.t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+		now := time.Now()
+		s.mu.Lock()
+		s.stalled, last = s.stalled || now.Sub(last) > 50*time.Millisecond, now
+		s.mu.Unlock()
+	}
+}
+
+// judge fails the test if the cap was broken, unless the machine is to blame. One that stalls for a
+// second makes leases lapse, and the homes then lend more on purpose, as they do beside a frozen puller.
 func (s *store) judge(pullers iter.Seq[*puller]) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for p := range pullers {
-		if p.metric(s.t, "slot_leases_lapsed_total") > 0 {
-			s.t.Log("a lease has lapsed, so the cap is no longer judged")
+		if s.stalled && p.metric(s.t, "slot_leases_lapsed_total") > 0 {
+			s.t.Log("a lease has lapsed in a stall, so the cap is no longer judged")
 			return
 		}
 	}
@@ -114,6 +125,7 @@ func (s *store) load(p *puller) (stop func()) {
 func TestCapHoldsThroughARollingRestart(t *testing.T) {
 	const size, slotsPerNode, newsDelay = 4, 2, 20 * time.Millisecond
 	s := &store{t: t, cap: slotsPerNode, pullers: size + 1, random: rand.New(rand.NewPCG(1, 0))}
+	go s.watchForStalls()
 	pullers := startCluster(t, size, slotsPerNode)
 	stops := make(map[*puller]func())
 	for _, p := range pullers {
