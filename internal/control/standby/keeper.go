@@ -16,8 +16,8 @@ const Tick = 100 * time.Millisecond
 const (
 	// Second copies are taken up while live changes then fill at most linkShare of the link. They are kept until it is full.
 	linkShare = 0.7
-	// While other work waits for the link, they may take contendedShare of what the first copy leaves. That slows it by a quarter.
-	contendedShare = 0.2
+	// While other work waits for the link, they may take contendedShare of what the first copy leaves.
+	contendedShare = 0.1
 
 	// What was given up is taken up again after firstRest of room. That doubles, up to lastRest, unless it is then kept for keptLong.
 	firstRest, lastRest, keptLong = 2 * time.Minute, time.Hour, 10 * time.Minute

@@ -125,8 +125,8 @@ func TestARecoveryOrAHiccupCostsNoCopy(t *testing.T) {
 	m.expectAfter(7*time.Second, 10)
 }
 
-func TestASnapshotKeepsFourFifthsOfWhatTheFirstCopyLeaves(t *testing.T) {
-	for link, kept := range map[float64]int{3100: 4, 7000: 10} {
+func TestASnapshotKeepsNineTenthsOfWhatTheFirstCopyLeaves(t *testing.T) {
+	for link, kept := range map[float64]int{3100: 2, 12000: 10} {
 		m := newModel(t, link)
 		m.expectAfter(time.Minute, 10)
 		m.trouble = func(r *Reading) { r.BulkWaitsForLink = true }
