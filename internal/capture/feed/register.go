@@ -73,7 +73,7 @@ func (n *node) registerLocked(g grant) {
 		n.startPollLocked(s, g.ticket)
 		return
 	}
-	if !s.attempt.long && n.feed.expectedCatchUpBytes(s) > longCatchUpBytes {
+	if !s.attempt.long && n.feed.looksLong(s, s.checkpoint(), s.checkpoint()) {
 		n.lockFeed()
 		defer n.feed.mu.Unlock()
 		g.ticket.Release()
@@ -90,13 +90,24 @@ func (n *node) registerLocked(g grant) {
 	n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Checkpoint: s.checkpoint()})
 }
 
-// expectedCatchUpBytes goes by the rate of s while it was last live. It is 0 if that is not known.
-func (f *Feed) expectedCatchUpBytes(s *shard) float64 {
-	wasLive := tso.Sub(s.checkpoint(), s.liveAt)
-	if s.liveBytes == 0 || wasLive < time.Second {
-		return 0
+// looksLong reports whether a catch-up of s from fromTS would be long, at its rate from when it went live until liveUntil.
+func (f *Feed) looksLong(s *shard, liveUntil, fromTS uint64) bool {
+	wasLive := tso.Sub(liveUntil, s.liveAt)
+	return wasLive >= time.Second && float64(s.liveBytes)/wasLive.Seconds()*tso.Sub(f.Now(), fromTS).Seconds() > liveOverCatchUp*longCatchUpBytes
+}
+
+// LongHistory reports whether the shard of key is so busy that reading its changes above ts would be long work for its node.
+func (f *Feed) LongHistory(key string, ts uint64) bool {
+	f.mu.Lock()
+	s := f.table.At(key)
+	n := f.nodes[s.route.Node]
+	f.mu.Unlock()
+	if n == nil {
+		return false
 	}
-	return float64(s.liveBytes) / wasLive.Seconds() * tso.Sub(f.Now(), s.checkpoint()).Seconds() / liveOverCatchUp
+	n.lock()
+	defer n.unlock()
+	return s.State() == live && s.route.Node == n.id && f.looksLong(s, f.Now(), ts)
 }
 
 // sendAloneLocked cancels a catch-up that has proved long, and has it sent again when its node has no queue.

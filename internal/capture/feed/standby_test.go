@@ -73,6 +73,9 @@ func TestAShardThatWasHotDoesNotRecoverInTheWindow(t *testing.T) {
 		r.pass(2 * time.Second)
 		r.send(left, prewrite(left.Range.Start, strings.Repeat("v", longCatchUpBytes/2), r.Now()-2), commit(left.Range.Start, r.Now()-2, r.Now()-1))
 		r.resolve(r.Now(), left)
+		if key := left.Range.Start; r.LongHistory(key, tso.Add(r.Now(), -time.Second)) || !r.LongHistory(key, tso.Add(r.Now(), -time.Minute)) {
+			r.t.Error("a second of its history must be short, and a minute long")
+		}
 		r.pass(20 * time.Second)
 		r.reject(left, tikv.ShardError{Reason: tikv.NotLeader})
 		r.reroute()

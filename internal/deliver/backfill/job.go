@@ -43,6 +43,8 @@ type Pool struct {
 	Gate  *headroom.Gate
 	Slots *slots.Broker
 	Disk  *scratch.Disk
+	// Long, if set, reports whether the changes above ts in the shard of key are likely to be many.
+	Long  func(key string, ts uint64) bool
 	Costs Costs
 	// Registered, if set, reports whether the feed has a live registration of a route's shard.
 	Registered func(tikv.Route) bool

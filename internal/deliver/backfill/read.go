@@ -134,8 +134,12 @@ func (r *read) acquire() (*slots.Ticket, error) {
 	defer j.status.count(atNode)()
 	j.pool.slotWaits.Add(1)
 	defer j.pool.slotWaits.Add(-1)
+	owner := j.request.Lane.Owner
+	if _, history := j.request.Source.(*History); history && j.pool.Long != nil && j.pool.Long(t.span.Start, r.oldest) {
+		owner = slots.LongOwner
+	}
 	return j.pool.Slots.Acquire(r.inLine, slots.Task{
-		Node: t.route.Node, Class: j.request.Lane.Class, Owner: j.request.Lane.Owner, Rank: r.rank, Since: t.since, Due: t.due,
+		Node: t.route.Node, Class: j.request.Lane.Class, Owner: owner, Rank: r.rank, Since: t.since, Due: t.due,
 	})
 }
 

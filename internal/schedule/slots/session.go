@@ -38,7 +38,7 @@ func newSession(addr string, wake wait.Signal, leaseEnd time.Duration) *session 
 func (s *session) grant(c *claim, now time.Duration) {
 	s.unseen = append(s.unseen, c)
 	a := c.account
-	if c.queued.Class.Registers() && c.queued.Owner == LongOwner {
+	if c.queued.Owner == LongOwner {
 		a.pool.narrowUntil = now + term
 	}
 	widens := c.queued.Class.Registers() && c.wanted() && now >= a.pool.narrowUntil && a.pool.mayWiden()

@@ -18,7 +18,7 @@ const (
 	longQueue   = 8
 )
 
-// LongOwner is the Owner of registrations that are known to bring a long catch-up.
+// LongOwner is the Owner of registrations and reads of history that are known to bring a long catch-up.
 // They start only on a slot, and only while no puller's window is wide.
 const LongOwner = math.MaxUint64
 

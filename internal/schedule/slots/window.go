@@ -79,7 +79,7 @@ func (n *backlog) registrations() int {
 // fits reports whether so many of the claim's tasks, waiting at the node together, are no more of its work
 // than all windows together. A page that has not been measured may be any amount.
 func (c *claim) fits(tasks int) bool {
-	if c.queued.Class.Registers() {
+	if c.queued.Class.Registers() || c.queued.Owner == LongOwner {
 		return c.queued.Owner != LongOwner
 	}
 	return c.took > 0 && time.Duration(tasks)*c.took <= time.Duration(c.account.pool.slots)*queue.StandingWork
