@@ -303,14 +303,6 @@ func (p *Puller) keepHolds(ctx context.Context) error {
 	})
 }
 
-// Drain hands the puller's slices over, and gives their streams time to follow. Run must be running.
-func (p *Puller) Drain(ctx context.Context) error {
-	p.draining.Store(true)
-	p.sinks.Leave()
-	defer p.consumers.leases.Drain(ctx)
-	return p.member.Drain(ctx)
-}
-
 // Ready says why the puller should get no new consumers, or nil.
 func (p *Puller) Ready() error {
 	switch {

@@ -236,6 +236,16 @@ func (s *Service) HeldBack() (names []string) {
 	return names
 }
 
+// Legs counts those that are open.
+func (s *Service) Legs() (count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, open := range s.open {
+		count += len(open.all)
+	}
+	return count
+}
+
 // Report describes the open streams of a subscription's consumers.
 func (s *Service) Report(name string) *peerv1.SubscriptionReport {
 	s.mu.Lock()
