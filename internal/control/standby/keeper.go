@@ -24,8 +24,8 @@ const (
 	// A link that has not been full for forgetLimit may have been made faster.
 	forgetLimit = time.Hour
 
-	// A snapshot waits for about five seconds after any hiccup, and for longer only if something is short.
-	bulkPatience = 8 * time.Second
+	// A snapshot waits for about five seconds after any hiccup, and for longer only if something is short. A wait at its very start counts beganWeight times.
+	bulkPatience, beganWeight = 8 * time.Second, 20
 	// Recoveries fill the processors for a while, and a second copy is most wanted when pullers are failing. Otherwise late changes count lateWeight times.
 	processorPatience, lateWeight = 10 * time.Second, 10
 )
@@ -105,14 +105,17 @@ func (k *Keeper) Consider(survey Survey) {
 // Step takes the next reading.
 func (k *Keeper) Step(r Reading) {
 	k.now += Tick
-	weight := 1
+	weight, bulkWeight := 1, 1
+	if r.ReadsBegan {
+		bulkWeight = beganWeight
+	}
 	if r.Late && !r.Recovering {
 		weight = lateWeight
 	}
-	linkFull := k.linkWait.reaches(bulkPatience, r.BulkWaitsForLink, 1) || r.LinkFull
+	linkFull := k.linkWait.reaches(bulkPatience, r.BulkWaitsForLink, bulkWeight) || r.LinkFull
 	pathFull := k.pathWait.reaches(bulkPatience, r.BulkWaitsForPath, 1) || r.PathFull
 	processorsFull := k.processorsFull.reaches(processorPatience, r.ProcessorsFull, weight)
-	outboundFull := k.outboundWait.reaches(bulkPatience, r.OutboundShare > linkShare, 1) || r.OutboundFull
+	outboundFull := k.outboundWait.reaches(bulkPatience, r.OutboundShare > linkShare, bulkWeight) || r.OutboundFull
 	k.measure(r, linkFull)
 
 	width := k.bytesPerTraffic(r)
@@ -126,9 +129,8 @@ func (k *Keeper) Step(r Reading) {
 	case outboundFull: // it could serve no more streams, and a copy that is ready would draw them
 		k.giveUp(capacity.OutboundLink, nil)
 	case linkFull:
-		if room.bytes = min(room.bytes, contendedShare*(k.limit()-first)); room.lacks(k.size) != "" || k.now < k.restsUntil {
-			k.giveUp(capacity.InboundLink, k.trimmed(room))
-		}
+		room.bytes = min(room.bytes, contendedShare*(k.limit()-first))
+		k.giveUp(capacity.InboundLink, k.trimmed(room))
 	case pathFull:
 		k.giveUp(pathFromStore, nil)
 	case k.size.Shards > max(room.shards, 0)+k.MaxShards/10: // splits alone must not make it come and go
@@ -183,8 +185,10 @@ func (k *Keeper) giveUp(short capacity.Kind, kept keys.Set) {
 	resting := k.now < k.restsUntil
 	switch {
 	case resting:
-	case slices.Equal(kept, k.held):
+	case len(k.held) == 0:
 		k.lacks = short
+		return
+	case slices.Equal(kept, k.held):
 		return
 	case k.rest == 0 || k.now-k.tookUpAt > keptLong:
 		k.rest = firstRest
@@ -209,8 +213,12 @@ func (k *Keeper) takeUp(room allowance) {
 	k.reordered, k.nextLook = false, k.now+time.Second
 }
 
-// trimmed returns as much of what it holds as fits.
+// trimmed returns as much of what it holds as fits. If it must cut, it cuts to half of the bytes, since figures from a full link are too low.
 func (k *Keeper) trimmed(room allowance) keys.Set {
+	if room.lacks(k.size) == "" {
+		return k.held
+	}
+	room.bytes /= 2
 	kept, _ := k.fill(room, Size{}, k.held.Intersect)
 	return kept
 }

@@ -99,7 +99,7 @@ func TestItGivesWayAtOnceAndReturnsAfterMinutesOfRoom(t *testing.T) {
 		capacity.Memory:       {func(r *Reading) { r.HeapFull = true }, Tick},
 		capacity.CPU:          {func(r *Reading) { r.ProcessorsFull, r.Late = true, true }, time.Second},
 		capacity.InboundLink:  {func(r *Reading) { r.LinkFull, r.LinkCapacity = true, 1200 }, Tick},
-		capacity.OutboundLink: {func(r *Reading) { r.OutboundShare = 0.8 }, bulkPatience},
+		capacity.OutboundLink: {func(r *Reading) { r.OutboundShare, r.ReadsBegan = 0.8, true }, time.Second / 2},
 		pathFromStore:         {func(r *Reading) { r.PathFull = true }, Tick},
 	} {
 		m := newModel(t, 1e6)

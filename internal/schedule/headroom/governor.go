@@ -61,6 +61,8 @@ type Governor struct {
 	alarmed   time.Time
 	// told is when it last told the other pullers of one.
 	told time.Time
+	// readsBegan and lastRead bound the latest run of reads.
+	readsBegan, lastRead time.Time
 }
 
 // resource is a controller with the figures that a status shows.
@@ -120,6 +122,12 @@ func (g *Governor) step() {
 	seconds := now.at.Sub(g.last.at).Seconds()
 	g.senseFeedsLocked(seconds)
 	read, sent := float64(max(now.readBytes-g.last.readBytes, 0))/seconds, float64(now.sentBytes-g.last.sentBytes)/seconds
+	if read > 0 {
+		if now.at.Sub(g.lastRead) > justBegun {
+			g.readsBegan = now.at
+		}
+		g.lastRead = now.at
+	}
 	// An echo cannot tell the directions apart, but the full one carries more.
 	trip := g.echoes.least()
 	g.config.LinkQueue(trip.delay)

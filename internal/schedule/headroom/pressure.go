@@ -12,6 +12,8 @@ const (
 	lateAfter = 100 * time.Millisecond
 	// A node's path is full once it has been short for fullPathSteps, in most of which newcomers have given way.
 	fullPathSteps = 15
+	// Reads count as just begun for justBegun, after a pause of as long.
+	justBegun = 3 * time.Second
 )
 
 // Pressure is how hard the resources are pressed that a second copy needs. Rates are bytes a second.
@@ -22,6 +24,8 @@ type Pressure struct {
 	LinkFull, PathFull, ProcessorsFull bool
 	// These say for what reads wait at their gate.
 	BulkWaitsForLink, BulkWaitsForPath bool
+	// ReadsBegan says that reads have only just begun, so that a queue is their doing and no hiccup.
+	ReadsBegan bool
 	// OutboundFull says that live streams alone do not fit the outbound link. OutboundShare is how much of it they take while sends wait for it, and otherwise 0.
 	OutboundFull  bool
 	OutboundShare float64
@@ -68,7 +72,7 @@ func (g *Governor) Pressure() Pressure {
 	defer g.mu.Unlock()
 	link, newcomers := &g.inbound, g.newcomers.rate()
 	p := Pressure{
-		Queued: max(link.queuedSteps, g.processors.queuedSteps) >= standingSteps, Late: g.feeds.late,
+		Queued: max(link.queuedSteps, g.processors.queuedSteps) >= standingSteps, Late: g.feeds.late, ReadsBegan: time.Since(g.readsBegan) < justBegun,
 		// Storage nodes that are short of CPU delay echoes too, so changes must be late as well.
 		LinkFull:         link.overloadedSteps >= standingSteps && g.feeds.late,
 		ProcessorsFull:   g.processors.overloaded(),
