@@ -6,7 +6,7 @@ func TestARollingRestartWaitsForSlicesAndSecondCopies(t *testing.T) {
 	l := newLab(t)
 	sh := l.shell(t)
 	sh.ok(`fairfeed subscription create orders --prefix k --start now --priority high`)
-	sh.ok(`until fairfeed subscription describe orders | grep -q 'Second copy: *none of 20 shards'; do sleep 0.1; done`)
+	sh.ok(`until fairfeed subscription describe orders | grep -q 'Second copy: *missing for 20 shards'; do sleep 0.1; done`)
 
 	serve := `fairfeed serve --pd ` + l.pd + ` --data-dir second --zone west`
 	second, address := startServer(sh, serve+` --listen 127.0.0.1:0`)

@@ -18,6 +18,8 @@ const (
 	linkShare = 0.7
 	// While other work waits for the link, they may take contendedShare of what the first copy leaves.
 	contendedShare = 0.1
+	// Shards' rates are known sampledAfter they go live. It waits for that unless its link carries ampleLink times what comes in.
+	sampledAfter, ampleLink = 15 * time.Second, 4
 
 	// What was given up is taken up again after firstRest of room. That doubles, up to lastRest, unless it is then kept for keptLong.
 	firstRest, lastRest, keptLong = 2 * time.Minute, time.Hour, 10 * time.Minute
@@ -65,7 +67,7 @@ type Keeper struct {
 	// reordered says that pieces which it lacks may now come before some that it holds.
 	reordered bool
 
-	now, tookUpAt, restsUntil, rest time.Duration
+	now, recoveredAt, tookUpAt, restsUntil, rest time.Duration
 	// nextLook is when it next weighs taking up more.
 	nextLook time.Duration
 	// measuredLimit is what passed when the link was last full, at fullAt.
@@ -135,7 +137,7 @@ func (k *Keeper) Step(r Reading) {
 		k.giveUp(pathFromStore, nil)
 	case k.size.Shards > max(room.shards, 0)+k.MaxShards/10: // splits alone must not make it come and go
 		k.giveUp(capacity.Memory, k.trimmed(room))
-	case k.now >= max(k.restsUntil, k.nextLook) && !r.Recovering && !r.Queued:
+	case k.now >= max(k.restsUntil, k.nextLook) && !r.Recovering && !r.Queued && (k.now-k.recoveredAt >= sampledAfter || k.limit() > ampleLink*r.LiveBytes):
 		k.takeUp(room)
 	}
 }
@@ -149,6 +151,9 @@ func (k *Keeper) measure(r Reading, linkFull bool) {
 		k.measuredLimit = 0
 	case k.measuredLimit > 0:
 		k.measuredLimit = max(k.measuredLimit, r.Bytes)
+	}
+	if r.Recovering {
+		k.recoveredAt = k.now
 	}
 	k.traffic += (k.survey.Own.traffic() + k.liveShare(r)*k.size.traffic() - k.traffic) * Tick.Seconds() / headroom.MeanOver.Seconds()
 	if !r.Recovering && !r.Queued && (len(k.held) == 0 || k.liveShare(r) > 0.99) { // catch-ups would count

@@ -126,7 +126,7 @@ func TestARecoveryOrAHiccupCostsNoCopy(t *testing.T) {
 }
 
 func TestASnapshotKeepsNineTenthsOfWhatTheFirstCopyLeaves(t *testing.T) {
-	for link, kept := range map[float64]int{3100: 2, 12000: 10} {
+	for link, kept := range map[float64]int{3100: 1, 12000: 10} {
 		m := newModel(t, link)
 		m.expectAfter(time.Minute, 10)
 		m.trouble = func(r *Reading) { r.BulkWaitsForLink = true }
@@ -177,5 +177,15 @@ func TestKeysGoByPriorityAndThenByTheSmallestSubscription(t *testing.T) {
 	}
 	if got := fmt.Sprint(order); got != "[5 6 7 8 3 1 2 4 0]" {
 		t.Errorf("the slices go in the order %s", got)
+	}
+}
+
+func TestOnANarrowLinkItWaitsUntilRatesAreSampled(t *testing.T) {
+	for speed, atOnce := range map[float64]int{2000: 0, 5000: 10} {
+		m := newModel(t, speed)
+		m.LinkSpeed, m.trouble = speed, func(r *Reading) { r.Recovering = true }
+		m.run(time.Minute)
+		m.trouble = nil
+		m.expectAfter(sampledAfter/2, atOnce)
 	}
 }

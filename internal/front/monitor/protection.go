@@ -18,7 +18,7 @@ func Protection(p *fairfeedv1.Protection) string {
 	case shards == 0:
 		return "of every shard"
 	}
-	return fmt.Sprintf("none of %s %s; taking them over from a lost puller would take about %.1f s",
+	return fmt.Sprintf("missing for %s %s; taking them over from a lost puller would take about %.1f s",
 		humanize.Comma(int64(shards)), english.PluralWord(shards, "shard", ""), p.TakeoverSeconds)
 }
 
