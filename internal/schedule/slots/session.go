@@ -41,7 +41,7 @@ func (s *session) grant(c *claim, now time.Duration) {
 	if c.queued.Owner == LongOwner {
 		a.pool.narrowUntil = now + term
 	}
-	widens := c.queued.Class.Registers() && c.wanted() && now >= a.pool.narrowUntil && a.pool.mayWiden()
+	widens := c.queued.Class.Registers() && c.wanted() && a.pool.mayWiden(c, now)
 	if widens {
 		a.wide, a.widenedBy = true, s.settled+uint64(len(s.unseen))
 	}

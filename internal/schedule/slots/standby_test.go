@@ -2,6 +2,7 @@ package slots
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
@@ -54,5 +55,14 @@ func TestNoWindowWidensRightBehindALongCatchUp(t *testing.T) {
 	s.talk(s.b)
 	if !s.b.nodes[s.node].wide {
 		t.Error("the window stays narrow")
+	}
+}
+
+func TestAStandbyGetsNoWideWindowBesideAnotherPullersPages(t *testing.T) {
+	s := besidePages(t, 6, time.Millisecond)
+	s.b.want(queue.Lane{Class: queue.Standby}, 100)
+	s.talk(s.b, s.c)
+	if s.b.nodes[s.node].wide {
+		t.Error("its window is wide")
 	}
 }

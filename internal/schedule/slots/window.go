@@ -85,16 +85,18 @@ func (c *claim) fits(tasks int) bool {
 	return c.took > 0 && time.Duration(tasks)*c.took <= time.Duration(c.account.pool.slots)*queue.StandingWork
 }
 
-// mayWiden reports whether a grant may bring leave for a wide window.
-func (p *pool) mayWiden() bool {
+// mayWiden reports whether a grant may bring leave for a wide window. That leaves reads only a few
+// slots, however little use the puller makes of it, so a standby gets none beside them until it is overdue.
+func (p *pool) mayWiden(granted *claim, now time.Duration) bool {
+	yields := granted.queued.Class == queue.Standby && granted.queued.Due > now
 	for _, a := range p.accounts {
 		for _, c := range a.claims {
-			if c.eligible() && !c.fits(max(1, p.queue.RunningIn(c.queued.Class))) {
+			if c.eligible() && (yields && !c.queued.Class.Registers() || !c.fits(max(1, p.queue.RunningIn(c.queued.Class)))) {
 				return false
 			}
 		}
 	}
-	return true
+	return now >= p.narrowUntil
 }
 
 // mayStart reports whether the claim may have another slot, given the windows.
