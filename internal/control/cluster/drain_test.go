@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -9,6 +10,12 @@ func TestADrainWaitsWhileItAdvances(t *testing.T) {
 	f := newFixture(t)
 	f.timing.drainStall = time.Nanosecond
 	all := f.startSettled(2)
+	// The first look must not come before the heir has begun, or the second would see no progress.
+	all[1].filling.Store(true)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_ = all[0].Drain(cancelled)
+	f.await("the heir has heard", func() bool { return len(all[1].View().Awaited(all[1].addr)) > 0 })
 	all[1].unregistered.Store(900)
 	drained := make(chan error, 1)
 	go func() { drained <- all[0].Drain(t.Context()) }()
