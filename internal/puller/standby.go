@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"os"
 	"runtime/metrics"
 	"slices"
 	"sync"
@@ -68,11 +67,7 @@ func (p *Puller) survey(ctx context.Context) {
 			s.ranks, s.rankedShards = standby.Ranks(p.tables.All(), load), shards
 			p.feed.SetRanks(s.ranks)
 		}
-		pieces := standby.Pieces(inherited, s.ranks)
-		if os.Getenv("FAIRFEED_TRIAL_QUIET_FIRST") != "" {
-			pieces = standby.QuietFirst(inherited, s.ranks, load)
-		}
-		p.surveyed.Store(&standby.Survey{Pieces: pieces, Load: load, Own: load.Of(p.firstCopies(view))})
+		p.surveyed.Store(&standby.Survey{Pieces: standby.Pieces(inherited, s.ranks, load), Load: load, Own: load.Of(p.firstCopies(view))})
 		pause = max(surveyInterval, restMultiple*time.Since(last))
 	}
 }

@@ -210,7 +210,7 @@ func (k *Keeper) takeUp(room allowance) {
 		from, room.bytes, room.shards = nil, max(room.bytes, room.bytesPerTraffic*k.size.traffic()+1), max(room.shards, k.size.Shards)
 	}
 	var added keys.Set
-	added, k.lacks = k.fill(room, k.survey.Load.Of(from), func(piece keys.Set) keys.Set { return piece.Subtract(from) })
+	added, k.lacks = k.fill(room, k.survey.Load.Of(from), func(piece keys.Set) keys.Set { return piece.Subtract(from.Meeting(piece.Span())) })
 	if next := from.Union(added); !slices.Equal(next, k.held) {
 		k.tookUpAt = k.now
 		k.hold(next)
@@ -224,7 +224,7 @@ func (k *Keeper) trimmed(room allowance) keys.Set {
 		return k.held
 	}
 	room.bytes /= 2
-	kept, _ := k.fill(room, Size{}, k.held.Intersect)
+	kept, _ := k.fill(room, Size{}, func(piece keys.Set) keys.Set { return piece.Intersect(k.held.Meeting(piece.Span())) })
 	return kept
 }
 
@@ -232,7 +232,7 @@ func (k *Keeper) trimmed(room allowance) keys.Set {
 func (k *Keeper) fill(room allowance, used Size, part func(keys.Set) keys.Set) (_ keys.Set, lacks capacity.Kind) {
 	var taken []keys.Range
 	for _, piece := range k.survey.Pieces {
-		set := part(piece.Keys)
+		set := part(piece.keys)
 		with := used.plus(k.survey.Load.Of(set))
 		if short := room.lacks(with); short == "" {
 			taken, used = append(taken, set...), with

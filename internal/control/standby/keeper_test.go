@@ -56,7 +56,7 @@ func newModel(t *testing.T, link float64, subs ...*catalog.Subscription) *model 
 
 func (m *model) subscribe(subs ...*catalog.Subscription) {
 	spans, load := tenSlices()
-	m.Consider(Survey{Pieces: Pieces(spans, Ranks(append(subs, subscription(low, 0, 10)), load)), Load: load, Own: load.Total()})
+	m.Consider(Survey{Pieces: Pieces(spans, Ranks(append(subs, subscription(low, 0, 10)), load), load), Load: load, Own: load.Total()})
 }
 
 func (m *model) run(d time.Duration) {
@@ -168,24 +168,31 @@ func TestAKnownLimitIsNeverTriedAndGoesByPriority(t *testing.T) {
 	}
 }
 
-func TestKeysGoByPriorityAndThenByTheSmallestSubscription(t *testing.T) {
-	spans, load := tenSlices()
-	subs := []*catalog.Subscription{subscription(low, 0, 1), subscription(normal, 1, 7), subscription(normal, 3, 4), subscription(high, 5, 9)}
-	var order []string
-	for _, piece := range Pieces(spans, Ranks(subs, load)) {
-		order = append(order, piece.Keys[0].Start[1:])
+func TestShardsAreRankedByPriorityAndThenByTheSmallestSubscription(t *testing.T) {
+	_, load := tenSlices()
+	ranks := Ranks([]*catalog.Subscription{subscription(low, 0, 1), subscription(normal, 1, 7), subscription(normal, 3, 4), subscription(high, 5, 9)}, load)
+	slices.SortStableFunc(ranks, func(a, b keys.Step) int { return int(a.TS) - int(b.TS) })
+	var order []keys.Range
+	for _, step := range ranks {
+		order = append(order, step.Range)
 	}
-	if got := fmt.Sprint(order); got != "[5 6 7 8 3 1 2 4 0]" {
-		t.Errorf("the slices go in the order %s", got)
+	if want := []keys.Range{span(5, 9), span(3, 4), span(1, 3), span(4, 5), span(0, 1)}; !slices.Equal(order, want) {
+		t.Errorf("the order is %v", order)
 	}
 }
 
-func TestOnANarrowLinkItWaitsUntilRatesAreSampled(t *testing.T) {
-	for speed, atOnce := range map[float64]int{2000: 0, 5000: 10} {
-		m := newModel(t, speed)
-		m.LinkSpeed, m.trouble = speed, func(r *Reading) { r.Recovering = true }
-		m.run(time.Minute)
-		m.trouble = nil
-		m.expectAfter(sampledAfter/2, atOnce)
+func TestSecondCopiesGoByPriorityAndThenToQuietShards(t *testing.T) {
+	load := new(Load)
+	for i, rate := range []float64{0, 30, 10, 20, 500} {
+		load.Add(span(i, i).Start, Size{sliceShards, rate})
+	}
+	ranks := Ranks([]*catalog.Subscription{subscription(low, 0, 5), subscription(normal, 1, 4), subscription(high, 4, 5)}, load)
+	pieces := Pieces([]keys.Range{span(0, 3), span(3, 9)}, ranks, load)
+	var order []string
+	for _, piece := range pieces {
+		order = append(order, piece.keys[0].Start)
+	}
+	if got := fmt.Sprint(order); got != "[04 02 03 01 00]" || !slices.Equal(union(pieces), keys.Set{span(0, 9)}) {
+		t.Errorf("the pieces are %v", pieces)
 	}
 }

@@ -5,6 +5,7 @@
 package standby
 
 import (
+	"iter"
 	"sort"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -56,4 +57,18 @@ func (l *Load) Of(set keys.Set) (size Size) {
 		size = size.plus(l.first(sort.SearchStrings(l.starts, r.End)).minus(l.first(sort.SearchStrings(l.starts, r.Start))))
 	}
 	return size
+}
+
+// runs cuts span where runs start.
+func (l *Load) runs(span keys.Range) iter.Seq[keys.Range] {
+	return func(yield func(keys.Range) bool) {
+		rest := span
+		for _, start := range l.starts[sort.SearchStrings(l.starts, span.Start):sort.SearchStrings(l.starts, span.End)] {
+			if start > rest.Start && !yield(keys.Range{Start: rest.Start, End: start}) {
+				return
+			}
+			rest.Start = start
+		}
+		yield(rest)
+	}
 }

@@ -38,38 +38,56 @@ func Ranks(subs []*catalog.Subscription, load *Load) (ranks keys.Timeline) {
 
 // Piece is keys that get a second copy together or not at all.
 type Piece struct {
-	Keys keys.Set
-	Rank uint64
+	keys keys.Set
+	// priority is 0 for the highest.
+	priority        uint64
+	changesPerShard float64
 }
 
-// Pieces divides slices by rank, and returns the pieces in the order in which they get a second copy.
-// Keys that nobody subscribes to go with their neighbours, so a whole slice is one range however scattered its subscriptions are.
-func Pieces(spans []keys.Range, ranks keys.Timeline) (pieces []Piece) {
+// Pieces divides slices by priority and into load's runs, and returns the pieces in the order in which they get a second copy.
+// Within a priority the quietest go first: they cost as much to register as busy ones, and few bytes.
+func Pieces(spans []keys.Range, ranks keys.Timeline, load *Load) (pieces []Piece) {
 	for _, span := range spans {
-		byRank := map[uint64][]keys.Range{}
-		steps := ranks.Clip(span)
-		for i, step := range steps {
-			r := span
-			if i > 0 {
-				r.Start = step.Start
+		priorities := divide(span, ranks)
+		for run := range load.runs(span) {
+			size := load.Of(keys.Set{run})
+			for priority, set := range priorities {
+				if within := set.Clip(run); len(within) > 0 {
+					pieces = append(pieces, Piece{within, uint64(priority), size.ChangesPerSecond / float64(max(size.Shards, 1))})
+				}
 			}
-			if i < len(steps)-1 {
-				r.End = steps[i+1].Start
-			}
-			byRank[step.TS] = append(byRank[step.TS], r)
-		}
-		for rank, ranges := range byRank {
-			pieces = append(pieces, Piece{keys.NewSet(ranges...), rank})
 		}
 	}
-	slices.SortStableFunc(pieces, func(a, b Piece) int { return cmp.Compare(a.Rank, b.Rank) })
+	slices.SortStableFunc(pieces, func(a, b Piece) int {
+		return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.changesPerShard, b.changesPerShard))
+	})
 	return pieces
+}
+
+// divide returns span's keys of each priority. Those that nobody subscribes to go with
+// their neighbours, so a whole slice is one range however scattered its subscriptions are.
+func divide(span keys.Range, ranks keys.Timeline) []keys.Set {
+	sets, steps := make([]keys.Set, len(firstRanks)), ranks.Clip(span)
+	for i, step := range steps {
+		r, priority := span, (step.TS-1)/ranksPerPriority
+		if i > 0 {
+			r.Start = step.Start
+		}
+		if i < len(steps)-1 {
+			r.End = steps[i+1].Start
+		}
+		sets[priority] = append(sets[priority], r)
+	}
+	for i := range sets {
+		sets[i] = keys.NewSet(sets[i]...)
+	}
+	return sets
 }
 
 func union(pieces []Piece) keys.Set {
 	var all []keys.Range
 	for _, piece := range pieces {
-		all = append(all, piece.Keys...)
+		all = append(all, piece.keys...)
 	}
 	return keys.NewSet(all...)
 }
@@ -78,7 +96,7 @@ func union(pieces []Piece) keys.Set {
 func byPriority(pieces []Piece) []keys.Set {
 	sets := make([]keys.Set, len(firstRanks))
 	for i := range sets {
-		sets[i] = union(slices.DeleteFunc(slices.Clone(pieces), func(p Piece) bool { return (p.Rank-1)/ranksPerPriority != uint64(i) }))
+		sets[i] = union(slices.DeleteFunc(slices.Clone(pieces), func(p Piece) bool { return p.priority != uint64(i) }))
 	}
 	return sets
 }
