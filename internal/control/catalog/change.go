@@ -332,7 +332,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 	}
 	head.SkippedRows = new(e.sub.SkippedRows() || len(edit.unscannedAdds) > 0)
 	if len(head.CreatedDigest) == 0 {
-		head.CreatedDigest = digest(e.sub.Ranges, len(e.sub.Parts))
+		head.CreatedDigest = digest(e.sub.Ranges, e.sub.Tables, len(e.sub.Parts))
 	}
 	if len(change.AddTables) > 0 {
 		head.Spec.Tables = filter.Append(head.Spec.Tables, change.AddTables)

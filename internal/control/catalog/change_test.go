@@ -256,6 +256,24 @@ func TestRepeatedCreateSucceedsOnlyWhileAllItsKeysAreFollowed(t *testing.T) {
 	}
 }
 
+func TestRepeatedCreateSucceedsUntilTablesAreRemoved(t *testing.T) {
+	w := newWorld(t)
+	of := func(rules ...string) Spec {
+		return must(ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: rules}))
+	}
+	first := of("shop.*", "!shop.tmp")
+	must(w.Create(w.ctx, first, admission.Census{}))
+	w.change(Change{Name: "orders", AddTables: []string{"blog.notes"}})
+	if found, err := w.Find(w.ctx, first); found == nil {
+		t.Errorf("after an add, repeating the create gave %v", err)
+	}
+	_, err := w.Find(w.ctx, of("shop.*", "!shop.tmp", "blog.users"))
+	wantError(t, err, codes.AlreadyExists, "tables")
+	w.change(Change{Name: "orders", AddTables: []string{"!shop.orders"}})
+	_, err = w.Find(w.ctx, first)
+	wantError(t, err, codes.AlreadyExists, "tables")
+}
+
 func TestAnAddIsRememberedUntilEveryPositionHasPassedIt(t *testing.T) {
 	w := newWorld(t)
 	behind, added := w.consume("orders").StartTS, keys.Set{span("0", "9")}

@@ -161,9 +161,9 @@ func keyBytes(set keys.Set) int {
 
 const digestBytes = 16
 
-// digest stands for a subscription's keys and number of parts.
-func digest(ranges keys.Set, parts int) []byte {
-	sum := sha256.Sum256(marshal(&fairfeedv1.SubscriptionSpec{Ranges: ranges.Proto(), Parts: uint32(parts)}))
+// digest stands for a subscription's keys, rules and number of parts.
+func digest(ranges keys.Set, tables []string, parts int) []byte {
+	sum := sha256.Sum256(marshal(&fairfeedv1.SubscriptionSpec{Ranges: ranges.Proto(), Tables: tables, Parts: uint32(parts)}))
 	return sum[:digestBytes]
 }
 
@@ -171,12 +171,13 @@ func digest(ranges keys.Set, parts int) []byte {
 func (s Spec) conflict(sub *Subscription) error {
 	ours, theirs := s.Options, sub.head.Spec
 	// A program that repeats its create at every start survives an operator's changes, as long as it still gets all its keys.
-	asCreated := bytes.Equal(digest(s.Ranges, int(ours.Parts)), sub.head.CreatedDigest) && len(s.Ranges.Subtract(sub.Ranges)) == 0
+	asCreated := bytes.Equal(digest(s.Ranges, ours.Tables, int(ours.Parts)), sub.head.CreatedDigest) &&
+		len(s.Ranges.Subtract(sub.Ranges)) == 0 && !hasRemovedTables(ours.Tables, theirs.Tables)
 	var setting string
 	switch {
 	case !asCreated && !slices.Equal(s.Ranges, sub.Ranges):
 		setting = "ranges"
-	case !slices.Equal(ours.Tables, theirs.Tables):
+	case !asCreated && !slices.Equal(ours.Tables, theirs.Tables):
 		setting = "tables"
 	case ours.Start != theirs.Start || ours.StartTs != theirs.StartTs:
 		setting = "start"

@@ -3,6 +3,7 @@ package catalog
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -29,6 +30,16 @@ func (change Change) reshapeTables(sub *Subscription) (*shape, edit, error) {
 	next := newShape(sub.Ranges, sub.shape.division, sub.Census)
 	next.editions = sub.shape.editions.with(edit)
 	return next, edit, nil
+}
+
+// hasRemovedTables reports whether the changes from the rules created to those present have appended any that leaves tables out.
+func hasRemovedTables(created, present []string) bool {
+	for _, rule := range created {
+		if len(present) > 0 && present[0] == rule {
+			present = present[1:]
+		}
+	}
+	return slices.ContainsFunc(present, func(rule string) bool { return strings.HasPrefix(rule, "!") })
 }
 
 // splitTables returns e without its changes of rules, and the rules that those after edition replaced.
