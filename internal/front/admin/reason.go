@@ -108,7 +108,7 @@ func (o *observation) changesReason() string {
 	switch watermark := o.watermark(); {
 	case watermark != 0 && tso.Sub(o.now, watermark) > monitor.PromisedLag:
 		return o.streamReason()
-	case o.sub.Rolling:
+	case o.isRolling():
 		return o.heldShardReason(monitor.PromisedLag)
 	}
 	return ""

@@ -60,6 +60,16 @@ func releasedSpan(leg *peerv1.LegReport) keys.Range {
 	return span
 }
 
+// isRolling is true too of a scan that began in mid-stream, as after a DDL.
+func (o *observation) isRolling() bool {
+	for _, part := range o.progress {
+		if len(part.Owed) > 0 && part.TS > o.sub.StartTS {
+			return true
+		}
+	}
+	return o.sub.Rolling
+}
+
 // scanStatus describes the snapshot and what it waits for. It returns nil once that is finished.
 func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	activity, census, acked := o.scanActivity(), o.sub.Census, o.progress.Snapshot()
@@ -79,7 +89,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 		consumerWait = elapsed
 	}
 	scan := &fairfeedv1.ScanStatus{
-		Rolling: o.sub.Rolling, ShareDone: progress.Share, Rows: acked.Rows, Bytes: acked.Bytes,
+		Rolling: o.isRolling(), ShareDone: progress.Share, Rows: acked.Rows, Bytes: acked.Bytes,
 		ShardsTotal: max(census.Shards, 1), ShardsDone: progress.ShardsDone, ShardsQueued: activity.queued, ShardsScanning: activity.scanning,
 		SecondsSinceAccepted: elapsed.Seconds(), SecondsWaitingForConsumer: consumerWait.Seconds(),
 	}
@@ -103,7 +113,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 		// The store has no known cost until a whole shard has been read.
 		scan.SecondsLeftEstimate = cmp.Or(max(forecast.Left, limit.left), byPast).Seconds()
 	}
-	if !o.sub.Rolling && progress.Share == 0 {
+	if !scan.Rolling && progress.Share == 0 {
 		scan.Advice = cmp.Or(o.crowdedLinkAdvice(), plan.RollingAdvice(max(forecast.Left, limit.left)))
 	}
 
