@@ -1,5 +1,7 @@
 # A hot standby, or none
 
+The default has since become [a second copy wherever there is room](second-copies.md). This page has the earlier choices.
+
 ## The problem
 
 When a puller dies, somebody must register its shards again before its streams can move on. A hot standby has done so

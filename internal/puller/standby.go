@@ -20,7 +20,7 @@ import (
 type StandbyMode int
 
 // StandbyAlways never gives way, so a link that is too small for two copies makes every stream late. It suits a cluster that
-// is sized for both. StandbyNever halves what the store sends, and a crash then pauses streams. See journal/standby.md.
+// is sized for both. StandbyNever halves what the store sends, and a crash then pauses streams. See journal/second-copies.md.
 const (
 	StandbyWithRoom StandbyMode = iota
 	StandbyAlways

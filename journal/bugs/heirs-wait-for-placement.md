@@ -22,7 +22,7 @@ We had guessed only the first. Two trial builds, which were not committed, told 
 **Open.** Remembered routes are no use alone, and the second wait guards against lost rows. A puller that is cut off cannot see whether the store has collected history meanwhile, as the store still reaches placement.
 
 Left to try: take the cluster's GC hold as proof for as long as its last renewal lasts. The heir would have to know that the hold is still below its checkpoint, though a keeper beyond the partition may have raised it, or an operator [removed it](lost-etcd-leaves-hold.md).
-We chose the wait over that risk. [Second copies](../standby.md), which are now the default, avoid it wherever there is room for them.
+We chose the wait over that risk. [Second copies](../second-copies.md), which are now the default, avoid it wherever there is room for them.
 
 **Test.** No test asserts a speed. The first fails its `lag` checks, and the second passes:
 

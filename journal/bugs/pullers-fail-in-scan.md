@@ -4,7 +4,7 @@
 
 **How it showed.** In the main job, one puller freezes, one is cut off and one is killed while the scan runs. On 32 cores, `9d9df55` had a standing lag p99 of **6.3 s** in one run. No row was wrong. The p99 allows about a second above 5 s in all.
 
-**Cause.** A shard has [one copy by default](../standby.md), so the heirs must notice the fault and then register a third of the store. Noticing took 1.5 s for a freeze, and 2 s for a partition.
+**Cause.** A shard then had [one copy by default](../standby.md), so the heirs must notice the fault and then register a third of the store. Noticing took 1.5 s for a freeze, and 2 s for a partition.
 Registering takes 2 to 2.5 s at a quarter of the size, where the nodes' slots bound it. At full size it takes about 3 s, and the heirs' four processors are full.
 
 **Partly fixed.** A cut-off puller was left only after a second of silence, and another in case the heir was about to lose that node too. Now a puller stops vouching for a node after one missed round, and names it after half of its patience.
@@ -54,7 +54,9 @@ It now asks for the next routes while it uses the last. These runs of the whole 
 
 Every other check held in all six, and lag was under 1.1 s between the faults.
 
-**Open.** The 5 s hold only while the heirs get all of their four processors. Left to try: a cheaper registration.
+**Second copies.** They are [now the default](../second-copies.md#the-main-job). At TiKV's timings the p99 is then 3.3 to 3.8 s on a quiet machine.
+
+**Open.** In two runs in which the host kept four to five processors waiting, it was 4.3 and **16.9 s**. The second was not traced.
 
 **Tests.** `feed.TestTheNextRoutesAreAskedForWhileTheLastAreUsed`, `feed.TestAQuietNodeIsListedAndThenNamedBeforeItIsDoubted`, `feed.TestAQuietNodeIsListedWhilePlacementIsAway` and `merge.TestALegLeavesACutOffPullerSoonerForOneThatHearsItsNode` hold the fix. No test asserts a speed. This fails its `lag` check on a machine that is short of CPU:
 

@@ -1,7 +1,7 @@
 // Package standby decides of which keys an heir keeps a second copy, and whose shards a puller registers first.
 //
 // It has no clock, goroutine or I/O. A second copy only saves time, so a wrong decision never costs a change.
-// See journal/standby.md.
+// See journal/second-copies.md.
 package standby
 
 import (

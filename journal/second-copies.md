@@ -1,0 +1,81 @@
+# A second copy wherever there is room
+
+## The problem
+
+A takeover is slot time: shards, times the cost of a catch-up, over the store's slots. With one copy, `pullers-fail.yaml` had a lag p99 of 7.8 s, and with catch-ups of 100 ms a crash cost 45 s.
+But [standbys had collapsed on full links](standby.md#one-copy-by-default), where they were shed and registered again under pressure. So each puller now gives its second copies up at once, and takes them up again only after minutes of room.
+[cluster.md](../docs/cluster.md#second-copies) has the rules.
+
+Runs at Larkspur's size had 32 cores to themselves. The others had six cores of a busy machine, often two or three at a time. Each figure is one run.
+
+## What to protect when not all fits
+
+[partial-standby.yaml](scenarios/partial-standby.yaml) leaves room for part of a second copy, and kills a puller. `4a047c17` has both orders. These are the longest lags after the kill, on seeds 1 to 3, and on loopback with the same stated link speed.
+
+| Order within a priority | The large subscription | On loopback | The small ones | On loopback | Bytes from the store, over those needed |
+|---|---|---|---|---|---|
+| No second copy | 9.8, 9.9, 9.7 s | 9.7 s | 2.4, 2.5, 2.4 s | 2.4 s | 0.96 to 0.97 |
+| Small subscriptions, then whole slices | 2.9, 5.0, 3.0 s | 3.1 s | **1.0, 1.1, 1.0 s** | **1.0 s** | 1.16 to 1.19 |
+| **Quiet shards first** | **2.0, 2.0, 2.1 s** | **2.0 s** | 1.0, 2.0, 2.0 s | 2.0 s | 1.16 to 1.17 |
+
+We expected whole slices to win, since rates are known only for runs of up to 256 shards. But even runs are skewed enough that the same bytes cover far more shards. The worst subscription is what counts, so quiet shards go first.
+The price is that no slice is whole, and streams leave a frozen puller more slowly for a copy that is not. That was not measured. `--priority high` makes a subscription whole first.
+
+The first row also shows the order of registration by itself: small subscriptions are back after 2.4 s of a takeover of 9.8 s. A rank is a later due time and no strict order, so a shard that has waited is not passed for ever.
+
+## The main job
+
+`pullers-fail.yaml`, on seeds 5301, 7411 and 9127. The last two columns were trial builds of the steps below, and alternated. Figures in brackets are of runs in which the host kept four to five of the 32 processors waiting.
+
+| | One copy, seed 5301 | `4a047c17` | Hot history kept apart, and a stop waits for legs | And no wide window for a new standby | Goal |
+|---|---|---|---|---|---|
+| Lag p99 in the scan | **7.8 s** | 3.7, 3.8, 3.3 s | (**16.9**), 3.5, 3.8 s | (4.3), 3.6, 3.3 s | 5 s |
+| That of Go consumers | **7.2 s** | **3.0**, 1.9, 2.1 s | (**14.5**), 2.4, 2.1 s | (**3.0**), 2.0, 2.0 s | 2.5 s |
+| Longest lag | **9.1 s** | 4.9, 4.8, 4.4 s | (**18.0**), 4.4, 4.95 s | (**5.5**), 4.7, 4.4 s | 5 s |
+| Go-live over the floor | **1.56** | **1.62, 1.61, 1.67** | **(2.08), 1.56, 1.68** | **(1.94), 1.56, 1.64** | 1.4 |
+| Work waiting at a node | 58 ms | **192**, 67, 60 ms | (83), 68, 53 ms | (62), 55, 52 ms | 100 ms |
+| Pullers' CPU | 1,176 s | 1,273 to 1,296 s | 1,276 to (1,385) s | 1,266 to 1,311 s | |
+| Store's CPU | 1,967 s | 2,091 to 2,118 s | 2,050 to (2,353) s | 2,042 to (2,277) s | |
+| Bytes of the feeds | 47 GB | 72 to 73 GB | 72 to (82) GB | 72 to (78) GB | |
+
+**Go-live misses its goal, and neither of the last two steps gained anything clear.** They stay because each removes a wait that we can name, not on this evidence.
+A tenth of the scenario went live at 1.28, which misled us. Three faults each register two thirds of a node's shards again, at 5.5 s of its slots. So the scan is still running when a puller stops at 135 s, and the logs' disks are full soon after.
+The last slices then read 90,000 to 210,000 shards' history from the store, which takes 10 to 25 s.
+Left to try: a second copy halves how far back the log reaches, so let the disk keep only the slices that some reader still needs.
+
+`slow-takeover.yaml` has a longest lag of 2.0 s, with a kill and with a stop.
+
+## The scan cap
+
+It breaks when long work waits at a node among a window of registrations. We found four ways, each of which has a unit test. Two were seen to break the cap, and their causes are inferred from when that happened.
+
+| Way | How we knew | Rule |
+|---|---|---|
+| A standby's first catch-up brought all that had happened while it was queued | 149 ms with `9638e84 --hot-standby`, in one of two runs of `cases/hot-shards-wake-in-scan.yaml` | It begins 2 s before it is registered |
+| A hot shard's history counted as short, since the last shard's had been | 192 ms above, just after a restart | The shard's live rate says beforehand what is long |
+| A hot shard's recovery was cancelled only after it had proved long | By reading | The same |
+| A window could widen right behind long work that had not begun | By reading | None widens for 250 ms |
+
+## Full links
+
+Our first rules were wrong three times:
+
+- **We took the outbound link for no concern of a standby's.** `overload/wide-fan-out.yaml` then fell 30 s behind, as legs moved between the copies. That was mostly a bug in how legs suspected a puller. But a puller that can send no more protects nothing, so it gives its copies up too.
+- **A fifth of the spare link was too much for them, and 8 s of patience too long.** In `overload/thin-links.yaml` the newcomer took 1.30 times what the link allows with a tenth, and 1.23 once a queue at a snapshot's start counted at once and a cut went deeper. With one copy it takes 1.18.
+- **Just after a start every shard looked quiet,** so the rule of 70% let too much in. A puller on a narrow link now waits for the rates.
+
+What the default still costs there:
+
+| Scenario | One copy | The default |
+|---|---|---|
+| `cases/faults-on-full-links.yaml`: longest lag. Its promises hold | 16.4 s | 16.2 and **21.7 s** |
+| `cases/tight-links.yaml`: live by 200 s | **216 s** | **202 s** |
+| `paths/storage-link.yaml`: go-live | 14 s on `9638e84` | 22 s |
+| `overload/inbound-bound.yaml`: go-live | 22 s on `9638e84` | 27 s |
+
+A puller that restarts has forgotten its rest, and tries again. In the first of these that happened seven times.
+
+## A planned stop
+
+SIGTERM gave up after 30 s, so a hand-over of 45 s paused streams. It now waits while the number of shards that no heir has reaches new lows. Counting any change as progress would let splits keep it for ever.
+With `--hot-standby=no` and that hand-over, the longest lag is 1.0 s.
