@@ -17,8 +17,8 @@ func newClusterWaitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "wait",
 		Short: "Wait until the next puller may be restarted",
-		Long: `Wait until the cluster has settled: every puller is there, has its slices, and has
-registered all the second copies that it has room for.`,
+		Long: `Wait until the cluster has settled: every puller reaches the store and etcd, has its
+slices, and has registered all the second copies that it has room for.`,
 		Example: "  systemctl restart fairfeed && fairfeed cluster wait --limit 30m",
 		Args:    takes(0),
 	}

@@ -38,7 +38,7 @@ func newServeCommand() *cobra.Command {
 		Long: `Run a puller. Pullers started with the same --pd form a cluster.
 
 One port serves gRPC, the JSON API, the status page and metrics. On SIGTERM or
-Ctrl-C the puller hands its work to the others, for up to 30 seconds, and exits.`,
+Ctrl-C the puller hands its work to the others, and exits when they have it.`,
 		Example: `  fairfeed serve --pd 127.0.0.1:2379
   fairfeed serve --pd pd1:2379,pd2:2379 --listen :7480 --advertise-addr feed1:7480 \
     --tls-cert feed1.pem --tls-key feed1.key --tls-ca ca.pem --access-file access.txt`,
