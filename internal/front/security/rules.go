@@ -45,11 +45,12 @@ var callers = map[string]Role{
 	pullerv1.Leases_Witness_FullMethodName:   Peer,
 	pullerv1.Leases_Hear_FullMethodName:      Peer,
 
-	peerv1.Peer_Inspect_FullMethodName:    Peer,
-	peerv1.Peer_GiveWay_FullMethodName:    Peer,
-	peerv1.Peer_Load_FullMethodName:       Peer,
-	peerv1.Slots_Borrow_FullMethodName:    Peer,
-	peerv1.Sinks_CheckSink_FullMethodName: Peer,
+	peerv1.Peer_Inspect_FullMethodName:     Peer,
+	peerv1.Peer_GiveWay_FullMethodName:     Peer,
+	peerv1.Peer_Load_FullMethodName:        Peer,
+	peerv1.Slots_Borrow_FullMethodName:     Peer,
+	peerv1.Sinks_CheckSink_FullMethodName:  Peer,
+	peerv1.Sinks_CheckClear_FullMethodName: Peer,
 
 	grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName:      AnyRole,
 	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: AnyRole,
