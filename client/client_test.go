@@ -171,7 +171,9 @@ func TestGatewayStreamResumesAsTheSameConsumer(t *testing.T) {
 	f := newFixture(t, 2)
 	stream := f.subscribe(client.Options{Gateway: true})
 	f.until(stream, reaches(5))
-	f.servers[0].Stop()
+	var stop func()
+	f.locked(func() { stop = f.gateway.Stop })
+	stop()
 	f.until(stream, func(event client.Event) bool { return event.Kind == client.Opened })
 	f.locked(func() {
 		if len(f.subscribes[0].Position) == 0 {

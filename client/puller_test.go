@@ -45,6 +45,8 @@ type fakeCluster struct {
 	subscribes []*fairfeedv1.SubscribeRequest
 	tokens     []string
 	reading    int
+	// gateway has served the last call of Subscribe.
+	gateway *grpc.Server
 
 	// stored, if set, holds up Ack until it is closed.
 	stored   chan struct{}
@@ -246,7 +248,10 @@ func (c *fakeCluster) AwaitTurn(ctx context.Context, _ *pullerv1.Reader) (*pulle
 }
 
 func (c *fakeCluster) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) error {
-	c.locked(func() { c.subscribes = append(c.subscribes, request) })
+	ends, _ := peer.FromContext(stream.Context())
+	c.locked(func() {
+		c.subscribes, c.gateway = append(c.subscribes, request), c.servers[slices.Index(c.addrs, ends.LocalAddr.String())]
+	})
 	plan, err := c.Open(stream.Context(), request)
 	if err != nil {
 		return err
