@@ -17,12 +17,13 @@ const ballastMiB = 14
 func (s *Store) Overfill(ctx context.Context, seed uint64, note func(kind string, args ...any)) {
 	w := &writer{Store: s, random: chance.New(seed, "ballast")}
 	value := w.text(1 << 20)
-	for chance.Sleep(ctx, chance.Between(w.random, 2*time.Second, 8*time.Second)) {
+	for chance.Sleep(ctx, chance.Between(w.random, time.Second, 6*time.Second)) {
 		txn, err := s.client.Begin()
 		if err != nil {
 			continue
 		}
-		hot, open := chance.Pick(w.random, s.hot...), chance.Between(w.random, 0, time.Second)
+		// The locks must outlast a registration, or a puller that is between two never meets them.
+		hot, open := chance.Pick(w.random, s.hot...), chance.Between(w.random, time.Second, 2*time.Second)
 		attempt := record.Transaction{Ending: rollback, StartTS: txn.StartTS(), Writes: map[string]record.Value{}}
 		for i := 0; i < ballastMiB && err == nil; i++ {
 			key := fmt.Sprint(hot, "/ballast", i)
