@@ -21,3 +21,21 @@ The stand-in writes a value's length before the value. So each column's values h
 
 I first left out TiDB's count of ids, so that a SQL front could write that key. The pullers then could not tell a new id from a recovered one, and scanned each truncated table and new partition. That was safe, and the checker refused it: 1,032 violations.
 The count now commits with each DDL that draws an id. With no such DDL it is a stored key, which a front takes over.
+
+## Typed rows against raw keys
+
+Three runs of each, alternately, with the store, pullers and consumers all on three cores of a busy machine. There were 500 tables, and one resolved timestamp a second.
+
+| Load | Rows | Pullers' CPU, s | Consumers' CPU, s | Lag p99, s |
+|---|---|---|---|---|
+| Larkspur's 30 subscriptions and scan: 10,000 shards, 8,000 changes a second for 25 s | Raw | 25.0 to 30.0 | 19.5 to 21.6 | 1.04 to 1.07 |
+| | Typed | 28.4 to 33.0 | 24.0 to 26.1 | 1.39 to 2.06 |
+| Five Go clients, one puller, 500 shards, 40,000 a second for 12 s | Raw | 5.0 to 5.4 | 5.5 to 6.0 | 1.02 |
+| | Typed | 5.9 to 6.5 | 11.9 to 13.9 | 1.42 to 1.67 |
+| The same, with one plain gRPC consumer | Raw | 3.6 to 4.3 | 1.9 to 2.2 | 1.02 to 1.03 |
+| | Typed | 7.2 to 9.0 | 4.1 to 5.4 | 1.36 to 1.45 |
+
+Fixed costs rule the first load, where typed rows take 1.2 times the CPU. Where rows rule, it is 1.9 and 2.3 times.
+The consumers' CPU includes the checker, which verified a typed row in 630 ns and a raw one in 340 ns (`go test -bench . ./lab/check`; the typed benchmark's store is smaller).
+A Go client of tables received 1.83 times the rows' bytes, against 1.06: its decoder takes each update's previous value to tell it from an insert.
+For plain gRPC, decoding was 9% of the puller's profile. Building the messages was 19%, sizing them 17% and marshalling 11%.

@@ -31,7 +31,7 @@ type era struct {
 	change                 *fairfeedv1.TableChange
 }
 
-func newTableStream(t *testing.T) *tableStream {
+func newTableStream(t testing.TB) *tableStream {
 	sc, err := scenario.Parse([]byte(`
 duration_s: 60
 store: {nodes: 1, shards: 7, data: [{range: [0, 1], rows_per_shard: 0}, {range: [1, 7], rows_per_shard: 5, value_bytes: [[70, 1]]}]}
@@ -80,11 +80,15 @@ func (s *tableStream) row(h *workload.History, n int64, snapshot bool) client.Ch
 	return change
 }
 
-func (s *tableStream) verdict() string {
-	c := New(Config{
+func (s *tableStream) newChecker() *Checker {
+	return New(Config{
 		Workload: s.Workload, Tables: s.Tables, Keys: Keys{Ranges: []*fairfeedv1.KeyRange{{Start: []byte("t")}}},
 		StartTS: start, Snapshot: true, Rolling: s.rolling, FirstReceipt: func(uint64, uint64) {},
 	})
+}
+
+func (s *tableStream) verdict() string {
+	c := s.newChecker()
 	if c.Open(); s.tables != nil {
 		c.ListTables(s.tables)
 	}
@@ -192,4 +196,14 @@ func TestBrokenStreamsOfTablesAreCaught(t *testing.T) {
 
 func (s *tableStream) inTruncated(c client.Change) bool {
 	return s.PhysicalOf(s.Floor(c.Key)).DroppedBy != nil
+}
+
+// BenchmarkTypedRows gives the checker's share of a consumer's CPU.
+func BenchmarkTypedRows(b *testing.B) {
+	s := newTableStream(b)
+	c, rows := s.newChecker(), s.eras[3].rows
+	for b.Loop() {
+		c.Verify(slices.Values(rows), start, len(rows))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(rows)), "ns/row")
 }
