@@ -33,9 +33,13 @@ type front struct {
 
 func startFront(t *testing.T, options ...string) *front {
 	testtool.Find(t, "mysqld")
+	return startLab(t).addFront(t, options...)
+}
+
+func (l *lab) addFront(t *testing.T, options ...string) *front {
 	address := proc.NewAddress()
 	// A socket's path is limited to 107 bytes, which the test's own directory can exceed.
-	f := &front{lab: startLab(t), dir: must(os.MkdirTemp("", "front")), log: filepath.Join(t.TempDir(), "front.log")}
+	f := &front{lab: l, dir: must(os.MkdirTemp("", "front")), log: filepath.Join(t.TempDir(), "front.log")}
 	f.host, f.port, _ = net.SplitHostPort(address)
 	cmd := exec.Command(filepath.Join(bin, "fairfeed-lab"), append([]string{"sql", "--pd", f.pd, "--listen", address}, options...)...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+f.dir)
