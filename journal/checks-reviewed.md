@@ -142,3 +142,40 @@ Three follow behaviour that changed: a change with nothing to do stores its time
 ## A late marker's two dropped cases
 
 `ece0da8` dropped two of three cases from `TestADeadWritersLateMarkerGoesThoughTheChainIsBehind`, as an independent model-run review noticed. They failed only because a successor now fills that number, so the late marker is refused. Both are back, and still demand each change once.
+
+## The tests that changed with the ledger
+
+An independent model read the changes to existing tests, checks and the stand-in from `9638e84` to `db4a7941`. About 100 tests went, mostly with the witnesses and heirs. Those were judged by their names, and seven that seemed to outlive their mechanism were read.
+The stand-in had not become kinder. The checks below had, and the product passes each as it is now.
+
+| Check | What it had lost | Now |
+|---|---|---|
+| The history check's `--extras all` | It gained `etcd`, which stops garbage collection in four seeds of five. So CI's sinks, edits and batches no longer depended on a hold | CI also runs `all,-etcd` |
+| The editions' simulation | 128 of its 192 seeds | 192 |
+| Both checkers' rule on `Clear` | A first snapshot's could come after rows, and that of a copy's other keys at any time | Only as a stream opens |
+| The lab's check of `start_ts` | 0 was excused, for a release that the lab can no longer read | It is required |
+| The cap in a rolling restart | Any lapsed lease ended the judging | Only if the test saw the machine stall |
+| A later export after a restore, the holds of two restores, a file sink's return, a name that was lost with etcd | Their tests went or lost cases, although the behaviour stayed | Each has a test again |
+| A replay of cleared keys | Any early position passed | It must be the start |
+
+| Change | Why it stands |
+|---|---|
+| Transactions may overlap on a key that was never locked | Only the new pessimistic writer lists such keys, and its changes are checked like any |
+| Paused webhooks no longer swap keys | That is refused now, and the refusal is tested |
+| Imports replay from the earliest point, and not from each part's | The manual says so. It repeats more, and loses nothing |
+| The disk's tests of a hot key use a store that hides its versions | Only then is the disk used. The other way has tests of its own |
+| `retry_rate` of 5 where a zone is lost | Every other scenario has that bound |
+| The history check holds its ballast longer, and more often | It only adds pressure |
+
+Three gaps remain. The history check gives a `--copy` to every subscription that has parts or changes, so only unit tests see the default. Its batches set `AllowRepeats`, and never `Positions`. The model accepts the refusal of a seek that would send old rows, without asking whether it would.
+
+Eight reproductions expected what has changed, or were wrong before. Each holds with the change below, in one run. None was played again on a build that has its bug.
+
+| Reproduction | Why it failed | Its change |
+|---|---|---|
+| [A change while an owner is lost](bugs/change-while-owner-is-lost.md), and [batches after a change of parts](bugs/batches-applied-twice-after-change-of-parts.md) | `change` no longer scans for a subscription that began with no snapshot | `--snapshot`, which asks for what the default did |
+| [Nodes that compress](bugs/snapshot-stuck-on-compressing-nodes.md) | It counted the first `clear` and `reassigned` of `--watermarks` as rows | It counts `snapshot` lines |
+| [A move with `pg_dump`](bugs/pg-dump-move-fails.md) | The progress is in other tables | `-t 'orders_ff_*'`, as in the manual |
+| [An import said to be current](bugs/current-import-loses-evidence.md) | The import refills, and it looked before the end | A table with no watermark must become whole |
+| [An earlier release's export](bugs/older-export-drops-sink-identity.md) | Its import is refused | It follows the refusal's remedy, and checks the new topic as it did the old |
+| [A rolling deploy](bugs/batches-applied-twice-after-takeover.md), and [retention](bugs/retention-hides-cleared-keys.md) | As their pages say | The lines on those pages |

@@ -6,6 +6,6 @@
 
 **Cause.** The command writes JSON from its own schema, and so leaves out the fields that it does not know.
 
-**Fix.** Refusing earlier programs was built first, and taken out. They send nothing with that call that tells them from any other Go program, and the first to be refused was the history check. Now a caller that does not name the present protocol gets the newer fields twice, the second time packed behind `created_digest`, which every program since `c298870` keeps. An import unpacks them. Exports have format 3, and one of that format that lacks its epoch all the same is refused.
+**Fix.** Refusing earlier programs was built first, and taken out. They send nothing with that call that tells them from any other Go program, and the first to be refused was the history check. In `9638e84` a caller that did not name the present protocol got the newer fields twice, the second time packed behind `created_digest`, which every program since `c298870` keeps. An import still unpacks them, but exports are no longer packed. One that lacks its epoch is refused, with a remedy.
 
-**Test.** `catalog.TestAnExportThatAnEarlierProgramSavesImportsWhole`, `admin.TestOnlyAnExportForAProgramOfAnotherReleaseIsPacked`.
+**Test.** `catalog.TestAnExportThatAnEarlierProgramSavesImportsWhole` and `TestBadImportChangesNothing`.
