@@ -303,15 +303,17 @@ The same benchmark also reads a backlog of 10 million changes of 100 bytes from 
 
 ## With one copy and progress by range
 
-The manual's figures on 32 cores are from `104a21e`. `larkspur.yaml` ran three times there, alternately with `c298870`:
+The manual's figures with second copies are from [a later build](second-copies.md#with-every-step-in), and its others on 32 cores from `104a21e`. `larkspur.yaml` ran three times there, alternately with `c298870`:
 
 | | `c298870` | `104a21e` |
 |---|---|---|
 | Pullers' CPU | 1,196, 1,159 and 1,178 s | 920, 926 and 934 s |
 | Cold start | 7.7 to 11.8 s | 4.2 to 4.3 s |
 | Live, over the floor | 1.08 to 1.10 | 1.06 to 1.08 |
+| Lag p99: median and worst | | 0.50 s; 0.59 s |
+| Commit to receipt, p99: median and worst | | 23 ms; **70 ms** |
 
 Those on separate machines and on 8 cores are from builds between `215a141` and `bbe58a0`. The three pullers on capped links ran on a build an hour older.
 
 One copy made a puller's faults dearer. In `larkspur-faults.yaml` a kill cost 0.64 to 1.4 s with standbys and now 4.7 s, and a freeze or partition 1.2 to 2.5 s and now 18.6 s.
-The second was more than registering the shards explains, and [was traced later](frozen-pullers.md).
+The second was more than registering the shards explains, and [was traced later](frozen-pullers.md). The worst of three runs was then 4.0 s for a kill, and 5.2 s for a freeze or partition.

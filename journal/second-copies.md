@@ -45,6 +45,23 @@ Left to try: a second copy halves how far back the log reaches, so let the disk 
 
 `slow-takeover.yaml` has a longest lag of 2.0 s, with a kill and with a stop.
 
+## With every step in
+
+These six runs had default flags, and followed each other in this order on a quiet machine of 32 cores. The host kept its processors waiting for at most 9 s in all in a run.
+The build was `e4025975` with the eight commits from `8576b9fc` to `7643f860`. The scan's floor is 100.8 s.
+
+| Scenario | Seed | Lag p99, 10 to 130 s | Longest lag | Go-live | Cold start | Pullers' CPU | Consumers' CPU | Feeds | Checks that failed |
+|---|---|---|---|---|---|---|---|---|---|
+| `pullers-fail` | 5301 | 3.89 s | **5.04 s** | **162.7 s** | 11.2 s | 1,340 s | 1,261 s | 73.2 GB | Three goals: those two, and Go consumers' p99 of **2.93 s** |
+| `larkspur` | 1 | 0.50 s | 0.52 s | 108.9 s | 4.5 s | 1,161 s | 884 s | 67.0 GB | None |
+| `pullers-fail` | 5311 | 3.90 s | **5.04 s** | **166.5 s** | 10.1 s | 1,282 s | 1,239 s | 73.2 GB | Two goals |
+| `zone-lost` | 5311 | | 37.9 s | **Over 260 s** | 10.4 s | 2,050 s | 1,769 s | 98.7 GB | [Three derived checks and a goal](bugs/slow-recovery-from-lost-zone.md) |
+| `pullers-fail` | 5312 | 3.05 s | 4.37 s | **162.4 s** | 10.0 s | 1,300 s | 1,280 s | 73.5 GB | One goal |
+| `larkspur` | 1 | 0.49 s | 0.56 s | 108.2 s | 4.6 s | 1,137 s | 867 s | 67.1 GB | None |
+
+Every promise held in all six. With no fault, the pullers use about a quarter more CPU than [the 920 to 934 s of one copy](measurements.md#with-one-copy-and-progress-by-range).
+This build was not run with one copy, so some of that may come from other changes.
+
 ## The scan cap
 
 It breaks when long work waits at a node among a window of registrations. We found four ways, each of which has a unit test. Two were seen to break the cap, and their causes are inferred from when that happened.

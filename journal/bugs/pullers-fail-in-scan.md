@@ -54,7 +54,8 @@ It now asks for the next routes while it uses the last. These runs of the whole 
 
 Every other check held in all six, and lag was under 1.1 s between the faults.
 
-**Second copies.** They are [now the default](../second-copies.md#the-main-job). At TiKV's timings the p99 is then 3.3 to 3.8 s on a quiet machine.
+**Second copies.** They are [now the default](../second-copies.md#the-main-job). At TiKV's timings the p99 of `pullers-fail.yaml` is then 3.1 to 3.9 s on a quiet machine.
+Those runs do not cover the scenario below, whose faults last longer and whose store resolves five times as often.
 
 **Open.** In two runs in which the host kept four to five processors waiting, it was 4.3 and **16.9 s**. The second was not traced.
 
