@@ -14,10 +14,26 @@ Six seeds of the history check were traced on seven cores, with a status every 8
 **Open.** No order of tasks does that work in 30 s, and the status says "waiting for scan slots". In [the latest campaigns](../campaigns.md#after-the-fixes), none of 50 plain seeds was late, and 8 of 50 overload seeds were.
 Left to try: up to 4.5 s pass before a late newcomer's pages begin, and those eight missed by 0.1 to 7.6 s.
 
+**With second copies by default.** [A tenth of `larkspur-chaos.yaml`](../scenarios/larkspur-chaos-tenth.yaml) ran for 290 s on four cores, which it fills. No row was wrong. The goal is a standing lag under 20 s.
+
+| Seed | Build | Beside it | Longest lag before the faults | Longest lag | Newcomer live after |
+|---|---|---|---|---|---|
+| 7411 | `65908855` | A second, small cluster, and at the end a build | 0.4 s | 17.1 s | 282 s, which is 6.6 s past its deadline |
+| 2893 | `238f3255` | Small clusters, then builds and tests | 2.2 s | **44.6 s** | 244 s |
+| 2893 | Just before `c5cac362` | Nothing | 0.5 s | 19.1 s | 256 s |
+
+The scan's floor was 101 s. The 17.1 s were two nodes isolated 8 s apart, and then a cut between the consumer and its gateway.
+In seed 2893 a node died, and placement a second later, for 6 s. Then one puller froze and was cut off, until 17 s after the first fault.
+
+In the worst run, recoveries then went at 100 to 250 a second for 25 s, where other bursts went at up to 4,000. The store had only five or six catch-ups at a time, and lost second copies took about two fifths of the turns.
+The likely cause is that a wait for CPU counts as a slow node: once answers take over 30 ms, [the window](../../docs/scheduler.md#registrations) shrinks to one. That is not proven.
+The same four faults alone gave 14.1 s, and 25.0 s beside six busy loops, but there the windows stayed wide and recoveries went at 900 a second.
+
 **Test.** No test asserts a speed. These show it. The first reports the time, and does not judge it:
 
 ```sh
 bin/history --puller-bin bin/fairfeed --extras all --seeds 77001-77100
 bin/fairfeed-lab campaign scenarios/overload/campaign.yaml --seeds 82001-82200
 bin/fairfeed-lab run scenarios/larkspur-chaos.yaml --set seed=2
+bin/fairfeed-lab run journal/scenarios/larkspur-chaos-tenth.yaml
 ```
