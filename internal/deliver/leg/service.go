@@ -241,7 +241,11 @@ func (s *Service) Legs() (count int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, open := range s.open {
-		count += len(open.all)
+		for stream := range open.all {
+			if _, isLeg := stream.(*leg); isLeg {
+				count++
+			}
+		}
 	}
 	return count
 }

@@ -178,3 +178,13 @@ func TestOnlyARollingSnapshotsRepairGoesBeforeItsPages(t *testing.T) {
 		}
 	}
 }
+
+// A puller that stops waits for its legs to leave, which a relay never does by itself.
+func TestARelayIsNotCountedAsALeg(t *testing.T) {
+	f := newFixture(t)
+	_, leave := f.Relay(t.Context(), f.open(new(fairfeedv1.SubscribeRequest)).Reader)
+	defer leave()
+	if legs := f.Legs(); legs != 0 {
+		t.Errorf("%d legs are open, want none", legs)
+	}
+}
