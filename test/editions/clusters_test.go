@@ -25,9 +25,12 @@ const (
 )
 
 func TestTwoClustersLeaveNoWrongCopy(t *testing.T) {
+	anyFailed := t.Failed
 	for seed := range uint64(*clusterSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); anyFailed() && flag.Lookup("test.failfast").Value.String() == "true" {
+				t.Skip("-failfast does not stop parallel tests by itself")
+			}
 			d, err := playClusters(t.Context(), seed)
 			d.report(t, err)
 		})
