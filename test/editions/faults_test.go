@@ -13,7 +13,7 @@ import (
 // faults is what may befall a deployment. One that is listed twice is twice as likely.
 var faults = []func(*deployment){
 	(*deployment).backUp, (*deployment).backUp, (*deployment).backUp, (*deployment).restoreEtcds, (*deployment).restoreEtcds, (*deployment).loseEtcds,
-	(*deployment).restartPuller, (*deployment).stopCluster, (*deployment).wait, (*deployment).wait, (*deployment).restoreCopy,
+	(*deployment).restartPuller, (*deployment).stopCluster, (*deployment).wait, (*deployment).wait, (*deployment).restoreCopy, (*deployment).tryBackupOut,
 }
 
 // backup has the volume of every etcd.
@@ -36,6 +36,24 @@ func (d *deployment) restoreEtcds() {
 	}
 }
 
+// tryBackupOut starts the second cluster on a backup of the first, which runs on.
+func (d *deployment) tryBackupOut() {
+	first, second := d.machines[0], d.machines[len(d.machines)-1]
+	if len(d.backups) == 0 || first.cluster == second.cluster || d.anyIsFrozen() {
+		return
+	}
+	d.startAll()
+	d.pass(5 * time.Second)
+	d.kill(second)
+	d.logf("%s gets the last backup of %s", second.cluster.name, first.cluster.name)
+	second.cluster.restore(d.backups[len(d.backups)-1][first.cluster])
+	d.start(second)
+}
+
+func (d *deployment) anyIsFrozen() bool {
+	return slices.ContainsFunc(d.machines, func(m *machine) bool { return m.frozen })
+}
+
 func (d *deployment) loseEtcds() {
 	d.logf("lose:")
 	d.replaceEtcds(nil)
@@ -51,12 +69,17 @@ func (d *deployment) replaceEtcds(volumes backup) {
 		replaced = d.etcds
 	}
 	rollsPDBack := volumes != nil && slices.Contains(replaced, d.pd)
-	if rollsPDBack && slices.ContainsFunc(d.machines, func(m *machine) bool { return m.frozen }) {
+	if rollsPDBack && d.anyIsFrozen() {
 		return
 	}
 	restarts := d.oneIn(2)
 	losesDisks := restarts && d.oneIn(2)
 	someCannotKnow := rollsPDBack && (losesDisks || slices.ContainsFunc(d.machines, func(m *machine) bool { return m.puller == nil }))
+	if !restarts && slices.Contains(replaced, d.pd) { // One that has yet to hear of the last claim cannot know either.
+		if someCannotKnow = someCannotKnow || d.oneIn(2); !someCannotKnow {
+			d.keepUp()
+		}
+	}
 	var witness *machine
 	if losesDisks && (rollsPDBack || d.pdIsUnmended) {
 		d.startAll()

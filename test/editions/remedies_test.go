@@ -50,11 +50,7 @@ func (d *deployment) remedy(m *machine, name, obstacle string, remedies *int) er
 	case strings.Contains(obstacle, "--claim"):
 		return d.claim(m, name)
 	case overlaps.MatchString(obstacle):
-		for _, some := range d.machines { // It may not say in which cluster.
-			if err := d.deleteAt(some, overlaps.FindStringSubmatch(obstacle)[1]); err != nil && status.Code(err) != codes.NotFound {
-				return err
-			}
-		}
+		return d.removeRival(m, name, overlaps.FindStringSubmatch(obstacle)[1])
 	case uncleared.MatchString(obstacle):
 		d.makeRun(m, uncleared.FindStringSubmatch(obstacle)[1], remedies)
 	case strings.Contains(obstacle, "with a snapshot"):
@@ -63,6 +59,16 @@ func (d *deployment) remedy(m *machine, name, obstacle string, remedies *int) er
 		d.pass(2 * time.Minute)
 	}
 	return nil
+}
+
+// removeRival deletes it wherever it is. If it is nowhere, its claim has outlived it, and only the manual names the remedy.
+func (d *deployment) removeRival(m *machine, name, rival string) error {
+	for _, some := range d.machines {
+		if err := d.deleteAt(some, rival); status.Code(err) != codes.NotFound {
+			return err
+		}
+	}
+	return d.claim(m, name)
 }
 
 func (d *deployment) restartCluster(cluster *etcdServer) {
