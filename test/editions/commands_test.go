@@ -16,7 +16,7 @@ import (
 // commands is what the operator of a deployment may ask for. None gives up a row or a change.
 var commands = []func(*deployment){
 	(*deployment).create, (*deployment).delete, (*deployment).change, (*deployment).change, (*deployment).seek, (*deployment).pause,
-	(*deployment).resume, (*deployment).resume, (*deployment).claimAll, (*deployment).moveSink,
+	(*deployment).resume, (*deployment).resume, (*deployment).claimAll, (*deployment).moveSink, (*deployment).detour,
 	(*deployment).export, (*deployment).export, (*deployment).export, (*deployment).importOne, (*deployment).importOne, (*deployment).importOne,
 }
 
@@ -181,4 +181,39 @@ func (d *deployment) importOne() {
 	export.Claim = d.oneIn(2)
 	defer d.watchOthers(m, export.Claim)()
 	_ = send(d, m, fmt.Sprintf("import export %d; claim: %t", number, export.Claim), (*admin.Service).ImportSubscriptions, export)
+}
+
+// detour exports a whole subscription, takes its copy back in one of three ways, and imports it before anything mends that.
+// Chance alone would seldom do all this in a row.
+func (d *deployment) detour() {
+	defer d.withoutInterrupts()()
+	m, sub := d.anySubscription()
+	if m == nil || d.catchUp(m, sub.Name) != nil {
+		return
+	}
+	export, err := m.catalog.Export(d.ctx)
+	if err != nil {
+		return
+	}
+	d.logf("%s: export", m.name)
+	meddler := sub.Name
+	switch {
+	case d.oneIn(3):
+		_ = d.seekTo(m, sub.Name, sub.StartTS, false)
+	case len(d.places) == 0:
+		d.restoreCopy()
+	default:
+		spec := sub.Options()
+		meddler = d.names[1-slices.Index(d.names, sub.Name)]
+		spec.Name, spec.Ranges, spec.Start = meddler, sub.Ranges.Proto(), fairfeedv1.SubscriptionSpec_ROLLING
+		_, _ = d.deleteAt(m, sub.Name), d.deleteAt(m, meddler)
+		_ = send(d, m, "create "+meddler+" in its place", (*admin.Service).CreateSubscription, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+	}
+	for part := range sub.Parts {
+		if r := d.reader(m, meddler, part); d.connect(r, m) == nil && d.read(r, d.stride(r.stream, true), nil) == nil {
+			_ = d.save(r, true)
+		}
+	}
+	_ = d.deleteAt(m, meddler)
+	_ = send(d, m, "import that export", (*admin.Service).ImportSubscriptions, export)
 }

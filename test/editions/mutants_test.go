@@ -69,7 +69,7 @@ func mutate(t *testing.T, function, statement string) string {
 		for _, declaration := range must(parser.ParseFile(token.NewFileSet(), path, source, 0)).Decls {
 			if f, isFunction := declaration.(*ast.FuncDecl); isFunction && f.Name.Name == function {
 				replaced[path] = filepath.Join(dir, filepath.Base(path))
-				must(0, os.WriteFile(replaced[path], slices.Insert(source, int(f.Body.Lbrace), []byte(statement)...), 0o600))
+				must(0, os.WriteFile(replaced[path], slices.Insert(source, int(f.Body.Lbrace), []byte(statement+";")...), 0o600))
 			}
 		}
 	}

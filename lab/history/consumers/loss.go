@@ -165,7 +165,13 @@ func (s *subscription) recover(ctx context.Context, loss rig.Loss, lostTS uint64
 		}
 	}
 	if inHand != nil {
-		switch err := s.importOver(ctx, inHand.export); status.Code(err) {
+		err := s.importClaiming(ctx, inHand.export)
+		if status.Code(err) == codes.AlreadyExists { // The backup has an earlier subscription of that name.
+			if state, err = nil, s.sendDelete(ctx); err == nil {
+				err = s.importClaiming(ctx, inHand.export)
+			}
+		}
+		switch status.Code(err) {
 		case codes.OK:
 			state = inHand
 		case codes.OutOfRange:
@@ -186,14 +192,9 @@ func (s *subscription) recover(ctx context.Context, loss rig.Loss, lostTS uint64
 	return state, found(state)
 }
 
-// importOver deletes another subscription of that name, or claims the name, if a refusal asks for that.
-func (s *subscription) importOver(ctx context.Context, export *fairfeedv1.Export) error {
+// importClaiming claims the name only if a refusal asks for that.
+func (s *subscription) importClaiming(ctx context.Context, export *fairfeedv1.Export) error {
 	_, _, err := s.sendImport(ctx, export)
-	if status.Code(err) == codes.AlreadyExists {
-		if err = s.sendDelete(ctx); err == nil {
-			_, _, err = s.sendImport(ctx, export)
-		}
-	}
 	if export.Claim = asksForClaim(err); export.Claim {
 		_, _, err = s.sendImport(ctx, export)
 	}
