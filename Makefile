@@ -30,13 +30,14 @@ test:
 test-release:
 	go test -count=1 -tags release -run RunsTheDemo ./test
 
-# A few seeds of the fault campaign and of the history check, judged on what holds at any speed.
+# A few seeds of the fault campaign and of the history check, and many of the models, judged on what holds at any speed.
 test-faults: build
 	bin/fairfeed-lab campaign --seeds 1-3 --set drain_s=120 --set wall_limit_s=240 \
 		--set 'pass=[{check: safety, basis: promise}, {check: drained, basis: derived}, {check: puller_limits, basis: derived}]'
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-etcd
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 4
+	go test -count=1 -timeout 60m -vet=off -parallel $$(($$(nproc) * 2)) ./test/editions -seeds 400 -cluster-seeds 1000
 
 lint:
 	go vet -tags release ./...

@@ -12,7 +12,7 @@ The history check never lost etcd. So nothing could have judged [the design that
 
 | | What happens |
 |---|---|
-| Etcds | A cluster's, PD's or all get an old volume or a blank one, so revisions go back too. The pullers are down meanwhile, or run on |
+| Etcds | A cluster's, PD's or all get an old volume or a blank one, so revisions go back too. The pullers are down meanwhile, or run on. One cluster may get the other's backup |
 | Pullers | Are killed or stopped, and start with a kept, old or empty data directory. One crashes just before or after any write of a request, or freezes there for up to 30 other steps |
 | The operator | Sends any command to either cluster, with or without `--claim`, and imports any export anywhere |
 | Readers | Consumers that do or do not keep positions, and are restored from backups. Or two sinks and two topics or receivers. Each cluster has its own, which write to the same copies |
@@ -47,19 +47,27 @@ These seeds are of the model in `2bfdc723`.
 | After everything was lost, a first snapshot had `Clear` and no `Reassigned`, so a part's own copy kept other parts' keys | Wrong copy |
 | After PD's etcd was lost, a claim was served at once while the former owner still streamed. The list of running pullers had gone too | Wrong copy |
 | Under a running puller, a restore younger than the last heartbeat went unnoticed, and acknowledgements then spun for ever. So did a loss, once the revision had caught up | Stop |
+| A sink can be held for the keys of one that a restored cluster has since deleted. Its status says to remove them from that one. `resume --claim` frees it, as the manual says, but the status does not | Open: a status |
 | Two moves of one sink at once made the puller panic. `9638e84` has that too | Crash |
 
-Three failures were the model's. All asked for more than the [stated limit](../docs/backups.md#restoring-etcd) allows:
+Four failures were the model's. All asked for more than the [stated limit](../docs/backups.md#restoring-etcd) allows:
 
 - PD's etcd went back, every data directory was lost, and only a cluster's own etcd had seen more.
 - A backup of PD's etcd was restored after PD and every data directory had been lost together.
 - A puller started with an empty disk and served, in the second before its running peer looked at the restored ledger. The peer then has the copy refilled, but one watermark was wrong.
+- The same, where the puller that served had its disk, and had yet to hear of the last claim.
 
 ## Each rule switched off
 
 `-mutants` compiles the catalog with one statement put at the start of one function, through `go test -overlay`, so the product has no switches.
 
-MUTANTS
+All thirteen make it fail, each within 300 seeds. The two rules that ask for `--claim` fail the second test above, and the others leave a wrong copy.
+
+Three needed more than chance gave at first:
+
+- **A restored catalog is another.** Stamps alone keep copies right through a plain restore. The rule shows only when a backup runs beside its original, so that became a fault.
+- **A backward acknowledgement gets a stamp,** and **changes are replayed from where later stamps began.** Each needs an export, a step back, a short read and an import, with no catching up in between. `detour` now does those in a row.
+  Both had seemed to be caught, by one seed that failed for a reason of its own. So read what a mutant fails of.
 
 ## What it leaves out
 
