@@ -94,3 +94,18 @@ The journal has [what the check has found](checks-reviewed.md#what-the-runs-foun
 Seed 96015 broke `edits` on `51877ea`: a peek "opened in an edition which nobody made". The check was wrong. The peek was cut off for 4 s, in which its subscription was sought, deleted, and imported from an older export.
 Its position was valid again, so the Go client went on, in the edition by which that import refilled the copies. The check allowed such a peek, but knew only the editions of the generation in which it began.
 It now judges that stream by the refill, and the same record passes. Any other edition, and any consumer that is no peek, still fails (`TestAPeekThatOutlivesAnOutdatedImportIsJudgedByItsRefill`).
+
+## Losing etcd
+
+The `etcd` extra was first run before the ledger. Seed 3 showed [a shared copy keeping unfollowed keys](bugs/shared-copy-keeps-unfollowed-keys.md) on real processes.
+
+With the ledger, runs had `--subscriptions 4 --writers 2 --shards 16 --duration 21s`, and the extras `etcd,sinks,postgres,edits,imports,batches,takeovers,backups,gateway,skips,rolling`.
+
+| Seeds | Passed | The others |
+|---|---|---|
+| 7001 to 7011, with one core each | 8 of 11 | In 7004 and 7009 the check's operator forgot that it had deleted a subscription. In 7008 small pullers did not catch up in time, which was not traced |
+| From 7015, with under two cores each | 40 of 40 | |
+| 601 to 608, upgrades from `9638e84` with other extras and no loss | 8 of 8 | |
+
+While the extra was written, the check raised four false alarms. It did not know that a second import of one export refills, that an outdated export which takes only changes replays, or that a copy of its own
+has all other keys cleared until it acknowledges. And it wanted a notice for a clear that the loss had cut short. It also once handed a consumer a position from before its copy's last clear.

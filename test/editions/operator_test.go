@@ -175,7 +175,7 @@ func (w *world) changeOften() {
 // awaitPullers lets streams read on for a while in ignorance of a change. Once every puller has heard of it, they get no further.
 func (w *world) awaitPullers() {
 	for _, c := range w.consumers {
-		if w.write(key(w.random.IntN(keyCount)), false); c.stream != nil {
+		if w.write(key(w.random.IntN(keyCount)), false); c.stream != nil && !c.stream.cutOff {
 			w.clock.Advance(time.Duration(w.random.IntN(5)) * time.Second)
 			w.read(c, w.stride(c.stream, c.slow), nil)
 		}
