@@ -21,6 +21,11 @@ func TestNothingIsReadFromAnotherStoresNode(t *testing.T) {
 	other.Nodes[0].Displace(r.lab.Nodes[route.Node-1])
 	own := must(tikv.Connect(r.ctx, tikv.Config{PD: []string{other.Placement.Address}}))
 	defer own.Close()
+	// A client that opens no feed keeps the first address that it is given.
+	r.until("its placement server has heard of the move", func() bool {
+		nodes, _ := own.Nodes(r.ctx)
+		return len(nodes) == 1 && nodes[0].Address == other.Nodes[0].Address
+	})
 	page := tikv.PageRequest{Route: route, Span: route.Range, TS: now, MaxRows: 10, MaxBytes: 1 << 20}
 	r.until("the node serves that very route to its own store's client", func() bool {
 		_, err := own.ReadPage(r.ctx, page)
