@@ -59,7 +59,7 @@ func (g *generation) addRecoveredEdition(edit record.Edit) {
 	}
 	g.addEdition(edit, saved)
 	for key, now := range g.lastEdition().keys {
-		if !refilled && !g.KeepsCopies || refilled && !g.exported().hadSnapshot() {
+		if !refilled && !g.KeepsCopies || refilled && !g.hadSnapshot() {
 			now.whole, now.since = false, 0
 			g.lastEdition().keys[key] = now
 		}
