@@ -1,12 +1,15 @@
 package catalog
 
 import (
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -131,6 +134,28 @@ func TestASinkThatFindsItsKeysTakenAtItsPlaceIsHeldUntilItMoves(t *testing.T) {
 	must(w.MoveSink(w.ctx, w.Cached("late"), hook, "there", true, true, admission.Census{}))
 	w.settle("late")
 	w.settle("first")
+}
+
+func TestASinkThatIsHeldForOneThatARestoredClusterDeletedIsToldToClaim(t *testing.T) {
+	second := newWorld(t)
+	first := second.start(catalogtest.Etcd(t), Config{})
+	second.createSink("late", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
+	must(first.Create(first.ctx, sinkHere("gone", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z")), admission.Census{}))
+	first.bindHere("gone")
+	backup := first.backUpEtcd()
+	first.change(Change{Name: "gone", Rescan: keys.Set{span("a", "z")}})
+	first.beat()
+	restored := first.start(backup, Config{})
+	check(t, restored.Delete(restored.ctx, "gone"))
+
+	_, err := second.BindSink(second.ctx, "late", &fairfeedv1.SinkIdentity{Place: "here"}, anyOwner)
+	wantError(t, err, codes.FailedPrecondition, "")
+	second.claim("late")
+	second.settle("late")
+	if strings.Contains(err.Error(), "--claim") {
+		err = nil
+	}
+	testtool.KnownIssue(t, "sink-held-for-a-deleted-one", err)
 }
 
 func TestAMoveThatAnotherUpdateHasOvertakenIsRefused(t *testing.T) {
