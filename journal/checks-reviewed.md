@@ -179,3 +179,26 @@ Eight reproductions expected what has changed, or were wrong before. Each holds 
 | [An import said to be current](bugs/current-import-loses-evidence.md) | The import refills, and it looked before the end | A table with no watermark must become whole |
 | [An earlier release's export](bugs/older-export-drops-sink-identity.md) | Its import is refused | It follows the refusal's remedy, and checks the new topic as it did the old |
 | [A rolling deploy](bugs/batches-applied-twice-after-takeover.md), and [retention](bugs/retention-hides-cleared-keys.md) | As their pages say | The lines on those pages |
+
+## The checks that changed after a failure
+
+An independent model read these changes, up to `0b6c6583`, against the manual. Three verdicts rest on a record with a planted fault, and the others on reading. Those in bold are kinder than the promise, and were not tightened in this review.
+
+| Change | Verdict |
+|---|---|
+| A second import refills | Stricter. A planted record with no refill fails |
+| An outdated export that takes only changes replays | The old rule was wrong. But **the replay is allowed, and not demanded**: a planted import that ignores a seek back passes |
+| A refill after a loss of etcd | **No rows are owed if the export had no snapshot,** even if it was given one since. A planted clear with no rows passes, and fails after a plain import |
+| `FAILED_PRECONDITION` around that loss | Sound, since only streams of generations from before the recovery are excused. But **nothing says which subscriptions must be held, or must go on with no refill** |
+| The clears of `--copy own`, and of strays | Sound. Copies are still compared, and a clear of strays may touch no followed key |
+| A Kafka clear that is cut short | The old rule was wrong. But **the excuse covers every earlier epoch,** even one that became whole. Copies are still compared at each watermark |
+| Upgrades leave out `pessimistic` | `9638e84` has [that bug](bugs/stale-previous-value.md). But **only its previous values needed an excuse** |
+| The case of a delivery with no epoch went | Stricter. Its excuse went too, and `9638e84` writes epochs |
+| Ballast is held longer | It adds pressure, under the same assertions |
+| The model's `wasRefilled`, its etcd, and streams that are cut off | Sound. Its ordinary steps already let no such stream read |
+| The model's "restart the pullers" | **It restarts every cluster,** so a refusal that sends the operator to the wrong one passes |
+| The model's 192 seeds became 64 | CI plays 400, in `make test-faults` |
+| A rolling snapshot owes no rows of a table that is truncated before its first watermark | Sound. Its changes and the schema change are still owed, and so are an exact snapshot's rows |
+| Ranges that DDL brings or takes are skipped | For the store's lag that is stricter, since less is subtracted. But **`task_wait` misses their first pages, and their waits that never end** |
+| The window before members are known, and `standbys.txt` | They follow the manual's new rules for standbys, and are as exact |
+| The client's displaced stream and gateway stream | Sound. The lease must still be held and then released, and the puller that stops is now the one that serves |
