@@ -47,10 +47,10 @@ These seeds are of the model in `2bfdc723`.
 | After everything was lost, a first snapshot had `Clear` and no `Reassigned`, so a part's own copy kept other parts' keys | Wrong copy |
 | After PD's etcd was lost, a claim was served at once while the former owner still streamed. The list of running pullers had gone too | Wrong copy |
 | Under a running puller, a restore younger than the last heartbeat went unnoticed, and acknowledgements then spun for ever. So did a loss, once the revision had caught up | Stop |
-| A sink can be held for the keys of one that a restored cluster has since deleted. Its status says to remove them from that one. `resume --claim` frees it, as the manual says, but the status does not | Open: a status |
+| A sink can be held for the keys of one that a restored cluster has since deleted. Its status says to remove them from that one. `resume --claim` frees it, as the manual says, but the status does not | [Open](bugs/sink-held-for-a-deleted-one.md): a status |
 | Two moves of one sink at once made the puller panic. `9638e84` has that too | Crash |
 
-Four failures were the model's. All asked for more than the [stated limit](../docs/backups.md#restoring-etcd) allows:
+The model leaves out four cases in which it failed. The first two are the [stated limit](../docs/backups.md#restoring-etcd). The others were at first put down to that too, but a puller's disk could have told, so they are [an open bug](bugs/puller-serves-before-its-witness.md):
 
 - PD's etcd went back, every data directory was lost, and only a cluster's own etcd had seen more.
 - A backup of PD's etcd was restored after PD and every data directory had been lost together.

@@ -40,6 +40,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
+- [After PD's etcd goes back, a puller can serve before the one that could tell has looked](puller-serves-before-its-witness.md)
+- [A sink that is held for a deleted one is given a remedy that nobody can follow](sink-held-for-a-deleted-one.md)
 
 ### Consumers, takeovers and gateways
 
