@@ -188,7 +188,7 @@ An independent model read these changes, up to `0b6c6583`, against the manual. T
 |---|---|
 | A second import refills | Stricter. A planted record with no refill fails |
 | An outdated export that takes only changes replays | The old rule was wrong. But **the replay is allowed, and not demanded**: a planted import that ignores a seek back passes |
-| A refill after a loss of etcd | **No rows are owed if the export had no snapshot,** even if it was given one since. A planted clear with no rows passes, and fails after a plain import |
+| A refill after a loss of etcd | No rows were owed if the export had no snapshot, even if it was given one since, so a planted clear with no rows passed. That has since been tightened, and the planted record is a test. The 51 seeds with a loss of etcd were played before |
 | `FAILED_PRECONDITION` around that loss | Sound, since only streams of generations from before the recovery are excused. But **nothing says which subscriptions must be held, or must go on with no refill** |
 | The clears of `--copy own`, and of strays | Sound. Copies are still compared, and a clear of strays may touch no followed key |
 | A Kafka clear that is cut short | The old rule was wrong. But **the excuse covers every earlier epoch,** even one that became whole. Copies are still compared at each watermark |
@@ -197,7 +197,7 @@ An independent model read these changes, up to `0b6c6583`, against the manual. T
 | Ballast is held longer | It adds pressure, under the same assertions |
 | The model's `wasRefilled`, its etcd, and streams that are cut off | Sound. Its ordinary steps already let no such stream read |
 | The model's "restart the pullers" | **It restarts every cluster,** so a refusal that sends the operator to the wrong one passes |
-| The model's 192 seeds became 64 | CI plays 400, in `make test-faults` |
+| The model's 192 seeds became 64 | They are 192 again, and `make test-faults` plays 400 |
 | A rolling snapshot owes no rows of a table that is truncated before its first watermark | Sound. Its changes and the schema change are still owed, and so are an exact snapshot's rows |
 | Ranges that DDL brings or takes are skipped | For the store's lag that is stricter, since less is subtracted. But **`task_wait` misses their first pages, and their waits that never end** |
 | The window before members are known, and `standbys.txt` | They follow the manual's new rules for standbys, and are as exact |
