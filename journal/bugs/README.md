@@ -42,6 +42,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 - [After PD's etcd goes back, a puller can serve before the one that could tell has looked](puller-serves-before-its-witness.md)
 - [A sink that is held for a deleted one is given a remedy that nobody can follow](sink-held-for-a-deleted-one.md)
+- [A puller keeps a subscription waiting without end](subscription-waits-for-ever.md)
 
 ### Consumers, takeovers and gateways
 

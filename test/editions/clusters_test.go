@@ -7,10 +7,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 var (
@@ -32,10 +34,17 @@ func TestTwoClustersLeaveNoWrongCopy(t *testing.T) {
 				t.Skip("-failfast does not stop parallel tests by itself")
 			}
 			d, err := playClusters(t.Context(), seed)
+			// Heartbeats come in real time, so these seeds do not always show it.
+			if wait, isKnown := endlessWaits[seed]; isKnown && err != nil && strings.HasPrefix(err.Error(), "no remedy works") && strings.Contains(err.Error(), wait) {
+				testtool.KnownIssue(t, "subscription-waits-for-ever", err)
+				return
+			}
 			d.report(t, err)
 		})
 	}
 }
+
+var endlessWaits = map[uint64]string{463: "waiting for a new epoch", 875: "waiting until puller"}
 
 func playClusters(ctx context.Context, seed uint64) (*deployment, error) {
 	try := func(steps []uint64) (*deployment, error) {
