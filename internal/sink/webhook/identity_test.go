@@ -20,7 +20,7 @@ func TestTwoNamesOfOneReceiverAreOneDestination(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return found.Identity.Place
+		return found.Place
 	}
 	var wrong error
 	if byAddress, byName := place(server.URL), place(strings.Replace(server.URL, "127.0.0.1", "localhost", 1)); byAddress != byName {
