@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/lab/proc"
@@ -22,16 +23,23 @@ func TestASubscriptionMovesBetweenRunningClustersAndBack(t *testing.T) {
 	consumer := sh.start(`exec fairfeed consume orders --ack --watermarks`)
 	consumer.await("watermark")
 	sh.ok(second + `fairfeed subscription import orders.json --claim`)
-	sh.ok(`put a/2 v`)
+	sh.ok(`put a/2 v`) // The first cluster serves until it hears of the claim, and the second waits for that.
 	sh.equals(second+read, "put\ta/2\tv")
-	if consumer.wait() == 0 {
-		t.Error("the first cluster's consumer ended with no error")
+	sh.ok(`put a/3 v`)
+	sh.equals(second+read, "put\ta/3\tv")
+	if consumer.wait() == 0 || strings.Contains(consumer.stdout.String(), "a/3") {
+		t.Errorf("the first cluster's consumer did not fail before the second's began: %s", consumer)
 	}
 	sh.prints(`fairfeed subscription describe orders`, "held", "resume orders --claim")
 	sh.fails(`fairfeed consume orders`, "is held")
 	sh.fails(`fairfeed subscription resume orders`, "is held")
 
 	sh.ok(`fairfeed subscription resume orders --claim`)
-	sh.equals(read, "put\ta/2\tv", "clear\ta/\ta0", "snapshot\ta/1\tv", "snapshot\ta/2\tv")
+	want := []string{"put\ta/2\tv", "put\ta/3\tv", "clear\ta/\ta0", "snapshot\ta/1\tv", "snapshot\ta/2\tv", "snapshot\ta/3\tv"}
+	if strings.Contains(consumer.stdout.String(), "a/2") { // It may have been acknowledged too.
+		sh.equals(read+` | grep -v '^put.a/2'`, want[1:]...)
+	} else {
+		sh.equals(read, want...)
+	}
 	sh.prints(second+`fairfeed cluster claim`, "claimed: 1")
 }
