@@ -150,6 +150,7 @@ func (t *tableStream) apply(next *schemaChange) {
 // listTables passes on the tables that the stream begins with.
 func (t *tableStream) listTables(first *schemaChange) error {
 	t.apply(first)
+	t.uncovered = true // So a checkpoint precedes even a schema change that is due at once.
 	var tables []*fairfeedv1.Table
 	for _, table := range first.tables {
 		tables = append(tables, table.After)

@@ -60,7 +60,7 @@ func (p *Puller) newClient(ctx context.Context) (*client.Client, error) {
 func sinkOf(sub *catalog.Subscription) sink.Sink {
 	uri, version := sub.Sink()
 	return sink.Sink{
-		Source: destination.Source{Name: sub.Name, ID: sub.ID, PreviousValues: sub.PreviousValues},
+		Source: destination.Source{Name: sub.Name, ID: sub.ID, PreviousValues: sub.AsksPreviousValues(), Tables: len(sub.Tables) > 0},
 		URI:    uri, Generation: sub.Generation, Version: version, Parts: len(sub.Parts), Imported: sub.ImportTS(),
 	}
 }
@@ -144,6 +144,21 @@ func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.S
 	return destination.Scope{Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows()}, nil
 }
 
+func (c sinkCatalog) Standing(s sink.Sink, part int, session uint64) (sink.Standing, error) {
+	sub := c.Cached(s.Name)
+	if err := stillOwns(sub, s, part, session); err != nil {
+		return sink.Standing{}, err
+	}
+	standing := sink.Standing{Epoch: sub.Epoch}
+	for _, p := range c.Progress(sub) {
+		if len(p.Owed) > 0 && !sub.Rolling && p.TS == sub.StartTS {
+			p.TS = 0
+		}
+		standing.Parts = append(standing.Parts, sink.PartStanding{TS: p.TS, Acknowledged: p.Acknowledged(), Current: p.Follows(sub)})
+	}
+	return standing, nil
+}
+
 func (c sinkCatalog) Followed(ctx context.Context, s sink.Sink) (own, others keys.Set, _ error) {
 	sub, err := c.Refresh(ctx, s.Name)
 	if err != nil {
@@ -191,7 +206,7 @@ func stillOwns(sub *catalog.Subscription, s sink.Sink, part int, session uint64)
 type adminSinks struct{ *sink.Host }
 
 func (a adminSinks) Check(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) (*peerv1.CheckSinkResponse, error) {
-	return a.Host.Check(ctx, sink.Sink{Source: destination.Source{Name: spec.Name, ID: id}, URI: spec.Sink, Parts: max(int(spec.Parts), 1)})
+	return a.Host.Check(ctx, sink.Sink{Source: destination.Source{Name: spec.Name, ID: id, Tables: len(spec.Tables) > 0}, URI: spec.Sink, Parts: max(int(spec.Parts), 1)})
 }
 
 func (a adminSinks) Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus {

@@ -37,7 +37,7 @@ type delivery struct {
 	logger *slog.Logger
 	// failures counts the attempts since a position was last acknowledged. It belongs to run.
 	failures int
-	// gone is a ledger's position whose history the store no longer has. It belongs to run too.
+	// gone is a committer's position whose history the store no longer has. It belongs to run too.
 	gone []byte
 	pace destination.Pace
 	// parse gives every attempt the same target.
@@ -92,11 +92,14 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	if err != nil {
 		return destination.Permanentf("%w", err)
 	}
+	if err := target.accepts(d.Source); err != nil {
+		return err
+	}
 	turn, err := d.host.Catalog.TakeOver(ctx, d.Sink, d.part)
 	if err != nil {
 		return err
 	}
-	p := newPump(target.FlushInterval(), tso.Time(turn.AckedTS), d.retrying)
+	p := newPump(target.Traits().FlushInterval, tso.Time(turn.AckedTS), d.retrying)
 	writer, err := target.Open(ctx, d.host.Environment, destination.Part{
 		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
 		Identity: turn.Identity, Pace: &d.pace, Report: d.retrying,
@@ -130,7 +133,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	}
 	p.writer, p.strays = writer, strays
 	p.empty = d.newEmptyValues(ctx, target)
-	err = d.subscribe(ctx, turn, from, p)
+	err = d.subscribe(ctx, target.Traits(), turn, from, p)
 	switch {
 	case status.Code(err) == codes.OutOfRange && from.Position != nil:
 		d.gone = from.Position
@@ -146,8 +149,8 @@ func (d *delivery) admit(ctx context.Context, turn Turn, writer destination.Writ
 	if err := checkIdentity(turn.Identity, found); err != nil {
 		return from, err
 	}
-	if ledger, ok := writer.(destination.Ledger); ok {
-		from, err = turn.ledgerStart(ledger, bytes.Equal(ledger.Last().Position, d.gone))
+	if committer, ok := writer.(destination.Committer); ok {
+		from, err = turn.committerStart(committer, bytes.Equal(committer.Last().Position, d.gone))
 	}
 	if err != nil || found == turn.Identity {
 		return from, err
@@ -157,7 +160,7 @@ func (d *delivery) admit(ctx context.Context, turn Turn, writer destination.Writ
 	return from, cmp.Or(err, checkIdentity(known, found))
 }
 
-func (d *delivery) subscribe(ctx context.Context, turn Turn, from destination.Checkpoint, p *pump) error {
+func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, turn Turn, from destination.Checkpoint, p *pump) error {
 	api, err := d.host.Connect(ctx)
 	if err != nil {
 		return err
@@ -182,6 +185,17 @@ func (d *delivery) subscribe(ctx context.Context, turn Turn, from destination.Ch
 			d.record(fairfeedv1.SinkStatus_DELIVERING, nil)
 		}
 	}
+	if d.Tables {
+		p.strays, p.reachedTS = client.Keys{}, cmp.Or(from.ResumeTS, turn.AckedTS)
+		p.tables = &tables{writer: p.writer.(destination.TableWriter), previousValues: d.PreviousValues || traits.PreviousRows}
+		if traits.SharedTables && d.Parts > 1 {
+			p.tables.barrier = &barrier{
+				ctx: ctx, part: d.part, epoch: turn.Epoch, explain: d.recordError,
+				standing:    func() (Standing, error) { return d.host.Catalog.Standing(d.Sink, d.part, turn.Session) },
+				acknowledge: func() error { return stream.Flush(ctx) },
+			}
+		}
+	}
 	if ordered, ok := p.writer.(destination.Ordered); ok && ordered.WritesWatermarks() {
 		acking, cancel := context.WithCancel(ctx)
 		announcer := &announcer{Ordered: ordered, ctx: acking, stream: stream}
@@ -189,13 +203,23 @@ func (d *delivery) subscribe(ctx context.Context, turn Turn, from destination.Ch
 		defer cancel()
 		p.writer = announcer
 	}
-	ledger, exact := p.writer.(destination.Ledger)
-	if !exact {
-		p.flushed = flushed
+	committer, exact := p.writer.(destination.Committer)
+	inCommitOrder := d.Tables && traits.Transactions || !d.Tables && traits.KeyTransactions
+	if p.flushed = flushed; exact {
+		stamp(ctx, turn, stream, committer, p)
+	} else if !inCommitOrder {
 		return p.run(ctx, p.events(stream))
 	}
-	stamper := newStamper(ledger)
-	if !turn.holdsOwn(ledger) {
+	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk, Split: exact, AllowRepeats: true})
+	defer batches.Close()
+	return p.run(ctx, p.batches(batches))
+}
+
+// stamp puts a stamper between a pump and its committer.
+func stamp(ctx context.Context, turn Turn, stream acker, committer destination.Committer, p *pump) {
+	flushed := p.flushed
+	stamper := newStamper(committer)
+	if !turn.holdsOwn(committer) {
 		stamper.retreat = func(token []byte) error {
 			stream.Ack(token)
 			return stream.Flush(ctx)
@@ -205,9 +229,9 @@ func (d *delivery) subscribe(ctx context.Context, turn Turn, from destination.Ch
 		checkpoint.Position = stamper.stamped
 		flushed(checkpoint, changes)
 	}
-	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk, Split: true, AllowRepeats: true})
-	defer batches.Close()
-	return p.run(ctx, p.batches(batches))
+	if p.tables != nil {
+		p.tables.altered = stamper.altered
+	}
 }
 
 func closeStream(ctx context.Context, stream *client.Stream) {

@@ -50,6 +50,8 @@ type Catalog interface {
 	Strays(sink Sink, part int, session uint64) (client.Keys, error)
 	// Scope returns, from a cache, what the part stands for.
 	Scope(sink Sink, part int, session uint64) (destination.Scope, error)
+	// Standing returns, from a cache, how far every part has come. It fails with ABORTED unless session owns the part.
+	Standing(sink Sink, part int, session uint64) (Standing, error)
 	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.
 	Followed(ctx context.Context, sink Sink) (own, others keys.Set, err error)
 	// HasNoEmptyValues asks etcd whether the sink has been given every row, and found none with a value of no bytes. NoteEmptyValue says that it has.

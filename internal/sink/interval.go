@@ -8,5 +8,5 @@ func (*Host) FlushInterval(uri string) time.Duration {
 	if err != nil {
 		return 0
 	}
-	return target.FlushInterval()
+	return target.Traits().FlushInterval
 }

@@ -35,7 +35,7 @@ type emptyValues struct {
 }
 
 func (d *delivery) newEmptyValues(ctx context.Context, target Target) *emptyValues {
-	if !d.PreviousValues || !target.writesPrevious {
+	if !d.PreviousValues || !target.Traits().PreviousValues || d.Tables { // No table's row is empty.
 		return nil
 	}
 	return &emptyValues{

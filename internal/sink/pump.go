@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -28,13 +29,16 @@ type pump struct {
 	empty *emptyValues
 	// strays is deleted before anything else is written.
 	strays client.Keys
+	// tables is nil unless the subscription follows some. reachedTS is then the stream's position.
+	tables    *tables
+	reachedTS uint64
 
 	// epoch is that of the rows being written. The writer's goroutines may read it.
 	epoch atomic.Uint64
 	// checkpoint is the latest, and so covers only what has been written.
 	checkpoint destination.Checkpoint
 	unflushed  int
-	// split says that a ledger has been written more than checkpoint covers, and so cannot be flushed.
+	// split says that a committer has been written more than checkpoint covers, and so cannot be flushed.
 	dirty, split bool
 }
 
@@ -124,20 +128,42 @@ func (p *pump) clearStrays() error {
 	return p.writer.Clear(strays, 0)
 }
 
-// clear flushes first, so that it cannot be taken to precede what was written before it.
-func (p *pump) clear(beforeTS uint64, all ...client.Keys) error {
-	if len(all) == 0 {
+// preface writes what comes before a batch's changes. It flushes first, so that this cannot be taken to precede the earlier ones.
+func (p *pump) preface(batch *client.Batch) error {
+	if batch.Tables == nil && len(batch.Clear)+len(batch.TableChanges) == 0 {
 		return nil
 	}
-	p.empty.scanMayBegin()
 	err := p.flush()
-	for _, cleared := range all {
+	if err == nil && batch.Tables != nil {
+		err = p.tables.list(p.epoch.Load(), p.reachedTS, batch.Tables)
+	}
+	for _, cleared := range batch.Clear {
 		if err == nil {
-			err = p.writer.Clear(cleared, beforeTS)
+			err = p.clear(cleared, batch.ClearedIDs, batch.ClearTS)
 		}
 	}
-	p.dirty, p.checkpoint.Watermark = true, 0 // After the clear it would say that the rows have come again.
+	if err == nil && len(batch.TableChanges) > 0 {
+		err = p.tables.change(p.reachedTS+1, batch.TableChanges) // A checkpoint comes just below each.
+	}
 	return err
+}
+
+func (p *pump) clear(cleared client.Keys, ids []int64, beforeTS uint64) error {
+	p.empty.scanMayBegin()
+	p.dirty, p.checkpoint.Watermark = true, 0 // After the clear it would say that the rows have come again.
+	if p.tables != nil {
+		return p.tables.clear(cleared, ids, beforeTS)
+	}
+	return p.writer.Clear(cleared, beforeTS)
+}
+
+// reach follows each new checkpoint.
+func (p *pump) reach() error {
+	if p.tables == nil || p.split {
+		return p.empty.reach(p.checkpoint.Watermark)
+	}
+	p.reachedTS = p.checkpoint.ResumeTS
+	return p.tables.barrier.release(p.flush)
 }
 
 // fill returns once the interval has passed and there is something to flush.
@@ -167,14 +193,19 @@ func (p *pump) events(stream interface {
 		case err != nil:
 			return waitError(ctx, err)
 		case event.Kind == client.Opened:
+			p.reachedTS = event.TS
 			return p.enter(event.Epoch)
+		case event.Kind == client.Tables:
+			return p.preface(&client.Batch{Tables: append([]*fairfeedv1.Table{}, event.Tables...)})
+		case event.Kind == client.SchemaChange:
+			return p.preface(&client.Batch{TableChanges: event.TableChanges})
 		case event.Kind == client.Checkpoint:
 			p.checkpoint, p.dirty = destination.Checkpoint{Position: event.Position, ResumeTS: event.TS, Watermark: event.Watermark}, true
-			return p.empty.reach(event.Watermark)
+			return p.reach()
 		case event.Kind == client.Rows:
 			return p.write(event.Changes())
 		case event.Kind == client.Clear:
-			return p.clear(event.TS, *event.Keys)
+			return p.preface(&client.Batch{Clear: []client.Keys{*event.Keys}, ClearedIDs: event.ClearedIDs, ClearTS: event.TS})
 		}
 		return nil
 	}
@@ -199,7 +230,7 @@ func (p *pump) batches(batches interface {
 		if err := p.enter(batch.Epoch); err != nil {
 			return err
 		}
-		if err := p.clear(batch.ClearTS, batch.Clear...); err != nil {
+		if err := p.preface(batch); err != nil {
 			return err
 		}
 		endsSplit := p.split && batch.Position != nil
@@ -214,7 +245,10 @@ func (p *pump) batches(batches interface {
 			}
 		})
 		p.checkpoint = destination.Checkpoint{Position: batch.Position, ResumeTS: batch.TS, Watermark: batch.Watermark}
-		if err = cmp.Or(err, readErr, p.empty.reach(batch.Watermark)); err != nil || !endsSplit {
+		if err = cmp.Or(err, readErr); err != nil {
+			return err
+		}
+		if err := p.reach(); err != nil || !endsSplit {
 			return err
 		}
 		return p.flush() // The stream may end here.

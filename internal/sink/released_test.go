@@ -17,25 +17,25 @@ func TestAReleasedChainProvesItselfWithoutReceipts(t *testing.T) {
 	env, part := sinktest.Environment(t, nil), sinktest.Part(session+1)
 	sinktest.Must(t, os.CopyFS(env.FileDir, os.DirFS("testdata/9d9df55")))
 	part.ID = id
-	open := func() destination.Ledger {
-		return sinktest.Open(t, sinktest.Parse(t, files.Parse, "file:parquet?format=parquet&key-format=text&value-format=text"), env, part).(destination.Ledger)
+	open := func() destination.Committer {
+		return sinktest.Open(t, sinktest.Parse(t, files.Parse, "file:parquet?format=parquet&key-format=text&value-format=text"), env, part).(destination.Committer)
 	}
 	same, sought := turnOfGeneration2(), turnOfGeneration2()
 	sought.Dues = []position.Due{{Receipt: position.Receipt{TS: ackedTS}, Generation: 1}}
 	same.Dues, same.Resumes = sought.Dues, func([]byte) bool { return true }
 
-	ledger := open()
-	from, err := same.ledgerStart(ledger, false)
+	committer := open()
+	from, err := same.committerStart(committer, false)
 	if err != nil || from.ResumeTS != markedTS {
 		t.Fatalf("it resumes from %+v: %v", from, err)
 	}
-	_, historyGone := same.ledgerStart(ledger, true)
-	_, afterSeek := sought.ledgerStart(ledger, false)
+	_, historyGone := same.committerStart(committer, true)
+	_, afterSeek := sought.committerStart(committer, false)
 	sinktest.Must(t, historyGone, afterSeek)
 
 	// Its first checkpoint is stored though it brings nothing, since the destination must have the receipt that is acknowledged.
-	s := newStamper(ledger)
-	ledger.Begin(id)
+	s := newStamper(committer)
+	committer.Begin(id)
 	sinktest.Must(t, s.Flush(from))
 	if _, stamped := position.ReceiptOf(open().Last().Position); !stamped {
 		t.Error("the chain has no receipt")
@@ -44,6 +44,6 @@ func TestAReleasedChainProvesItselfWithoutReceipts(t *testing.T) {
 	for _, name := range []string{"000000000004.json", "000000000005.json"} {
 		sinktest.Must(t, os.Remove(filepath.Join(env.FileDir, "parquet/part-0/000000000", name)))
 	}
-	_, err = sought.ledgerStart(open(), false)
+	_, err = sought.committerStart(open(), false)
 	sinktest.Stops(t, err, "lacks rows")
 }

@@ -45,18 +45,18 @@ var (
 	errUndone    = destination.Permanentf("the subscription was imported from an export that is older than its last change or seek, so the destination may lack rows; %s", refillRemedy)
 )
 
-// ledgerStart returns the checkpoint from which a ledger's stream begins, or a zero one for the acknowledged position.
+// committerStart returns the checkpoint from which a committer's stream begins, or a zero one for the acknowledged position.
 //
-// The ledger's own is right whether it is ahead of the acknowledged one, because its writer died in between, or behind,
+// The committer's own is right whether it is ahead of the acknowledged one, because its writer died in between, or behind,
 // because it was idle or restored from a backup. historyGone says that a stream has failed to begin there.
-// The acknowledged position is right only if the ledger holds what is due.
-func (t Turn) ledgerStart(ledger destination.Ledger, historyGone bool) (destination.Checkpoint, error) {
-	stored, acknowledged := ledger.Last(), destination.Checkpoint{}
+// The acknowledged position is right only if the committer holds what is due.
+func (t Turn) committerStart(committer destination.Committer, historyGone bool) (destination.Checkpoint, error) {
+	stored, acknowledged := committer.Last(), destination.Checkpoint{}
 	// A part that has stored a position of this epoch has been through that already.
 	if reader, _, _ := position.Decode(stored.Position); reader.GetEpoch() != t.Epoch {
-		held, err := ledger.Held()
+		held, err := committer.Held()
 		if err == nil {
-			err = t.examine(held, ledger.IdleInterval())
+			err = t.examine(held, committer.IdleInterval())
 		}
 		if err != nil {
 			return acknowledged, err
@@ -67,7 +67,7 @@ func (t Turn) ledgerStart(ledger destination.Ledger, historyGone bool) (destinat
 		return stored, nil
 	case !resumes && t.ImportUndid(stored.Position):
 		return acknowledged, errUndone
-	case t.holdsOwn(ledger):
+	case t.holdsOwn(committer):
 		return acknowledged, nil
 	case !resumes:
 		return acknowledged, errLacksRows
@@ -101,8 +101,8 @@ func (t Turn) examine(held destination.Holdings, idleInterval time.Duration) err
 	return nil
 }
 
-func (t Turn) holdsOwn(ledger destination.Ledger) bool {
-	return holds(ledger.Last().Position, t.Dues[t.Part], ledger.IdleInterval())
+func (t Turn) holdsOwn(committer destination.Committer) bool {
+	return holds(committer.Last().Position, t.Dues[t.Part], committer.IdleInterval())
 }
 
 // holds reports whether a part that has stored a position has had all that is due.
@@ -117,7 +117,7 @@ func holds(stored []byte, due position.Due, idleInterval time.Duration) bool {
 	case reader.Generation != due.Generation:
 		return reader.Generation > due.Generation
 	}
-	// An earlier release recorded only the position, which it acknowledged for an idle ledger without storing it.
+	// An earlier release recorded only the position, which it acknowledged for an idle committer without storing it.
 	reached := at.TS >= due.TS || tso.Sub(due.TS, at.TS) < idleInterval
 	return reader.Part == noPart || reader.Division > due.Base.Epoch || reader.Edition >= due.Base.Epoch && reached
 }

@@ -19,7 +19,7 @@ import (
 
 // storedLedger is part 0 of a destination.
 type storedLedger struct {
-	destination.Ledger
+	destination.Committer
 	held    destination.Holdings
 	flushed [][]byte
 }
@@ -103,9 +103,9 @@ func TestWhereALedgerResumes(t *testing.T) {
 		"an earlier release's part was restored, sought": {held: parts{{1, 0, 0, 9}}, dues: parts{{1, 0, 0, 900}}, want: stops},
 		"an earlier release's part has missed a seek":    {held: parts{{1, 0, 0, 9}}, dues: parts{{2, 0, 0, 5}}, want: stops},
 	} {
-		ledger := &storedLedger{held: destination.Holdings{Positions: map[int][]byte{}, Together: c.together}}
+		committer := &storedLedger{held: destination.Holdings{Positions: map[int][]byte{}, Together: c.together}}
 		for _, p := range c.held {
-			ledger.held.Positions[int(p.part)] = p.token()
+			committer.held.Positions[int(p.part)] = p.token()
 		}
 		turn := turnOfGeneration2()
 		turn.ImportedAfter = func(uint64) bool { return c.imported }
@@ -114,7 +114,7 @@ func TestWhereALedgerResumes(t *testing.T) {
 			turn.Dues = append(turn.Dues, p.due())
 		}
 		got := acknowledged
-		if from, err := turn.ledgerStart(ledger, c.gone); destination.IsPermanent(err) {
+		if from, err := turn.committerStart(committer, c.gone); destination.IsPermanent(err) {
 			got = stops
 		} else if from.Position != nil {
 			got = stored
@@ -148,22 +148,22 @@ func TestNoPartResumesFromAVoucherOrFromAnothersPosition(t *testing.T) {
 	voucher, err := turn.voucher(sinktest.Source, holding(point{1, 1, 0, 9}.token()))
 	sinktest.Must(t, err)
 	for _, token := range [][]byte{voucher, point{2, 1, 1, 9}.token()} {
-		if from, err := turn.ledgerStart(&storedLedger{held: holding(token)}, false); err != nil || from.Position != nil {
+		if from, err := turn.committerStart(&storedLedger{held: holding(token)}, false); err != nil || from.Position != nil {
 			t.Errorf("got %v and %v", from, err)
 		}
 	}
 	turn.Dues[0] = point{2, 1, 0, 0}.due()
-	_, err = turn.ledgerStart(&storedLedger{held: holding(voucher)}, false)
+	_, err = turn.committerStart(&storedLedger{held: holding(voucher)}, false)
 	sinktest.Stops(t, err, "lacks rows")
 }
 
 func TestAReceiptRisesOnlyWithWhatADestinationCouldLose(t *testing.T) {
-	ledger := &storedLedger{held: destination.Holdings{Positions: map[int][]byte{0: point{2, 1, 0, 1}.token()}}}
-	s := newStamper(ledger)
+	committer := &storedLedger{held: destination.Holdings{Positions: map[int][]byte{0: point{2, 1, 0, 1}.token()}}}
+	s := newStamper(committer)
 	expect := func(after string, err error, at, want point) {
 		t.Helper()
 		sinktest.Must(t, err, s.Flush(destination.Checkpoint{Position: at.token()}))
-		if got, _ := position.ReceiptOf(ledger.flushed[len(ledger.flushed)-1]); got != want.due().Receipt {
+		if got, _ := position.ReceiptOf(committer.flushed[len(committer.flushed)-1]); got != want.due().Receipt {
 			t.Errorf("after %s the receipt is %+v", after, got)
 		}
 	}
@@ -176,8 +176,8 @@ func TestAReceiptRisesOnlyWithWhatADestinationCouldLose(t *testing.T) {
 
 func TestARestoredLedgerStoresNothingUntilItsOwnPositionIsAcknowledged(t *testing.T) {
 	restored := point{2, 1, 0, 1}
-	ledger := &storedLedger{held: destination.Holdings{Positions: map[int][]byte{0: restored.token()}}}
-	s := newStamper(ledger)
+	committer := &storedLedger{held: destination.Holdings{Positions: map[int][]byte{0: restored.token()}}}
+	s := newStamper(committer)
 	s.retreat = func(token []byte) error {
 		receipt, _ := position.ReceiptOf(token)
 		if _, at, _ := position.Decode(token); at.TS != second(1) || receipt != restored.due().Receipt {
@@ -186,7 +186,7 @@ func TestARestoredLedgerStoresNothingUntilItsOwnPositionIsAcknowledged(t *testin
 		return errors.New("etcd is away")
 	}
 	sinktest.Fails(t, s.Flush(destination.Checkpoint{Position: point{epoch: 3, at: 2}.token()}), "etcd is away")
-	if len(ledger.flushed) > 0 {
+	if len(committer.flushed) > 0 {
 		t.Error("it has stored a position")
 	}
 }

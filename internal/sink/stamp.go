@@ -10,10 +10,10 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// stamper puts a receipt on each position that a ledger stores.
+// stamper puts a receipt on each position that a committer stores.
 type stamper struct {
-	destination.Ledger
-	// retreat, unless nil, durably acknowledges a position. It is set while the ledger is behind its due.
+	destination.Committer
+	// retreat, unless nil, durably acknowledges a position. It is set while the committer is behind its due.
 	retreat func(token []byte) error
 	// stamped is the position that was last flushed, as it is to be acknowledged.
 	stamped []byte
@@ -23,13 +23,13 @@ type stamper struct {
 	changed, rebased bool
 }
 
-func newStamper(ledger destination.Ledger) *stamper {
-	receipt, stamped := position.ReceiptOf(ledger.Last().Position)
-	return &stamper{Ledger: ledger, receipt: receipt, rebased: !stamped}
+func newStamper(committer destination.Committer) *stamper {
+	receipt, stamped := position.ReceiptOf(committer.Last().Position)
+	return &stamper{Committer: committer, receipt: receipt, rebased: !stamped}
 }
 
 func (s *stamper) Write(changes iter.Seq[change.Change]) error {
-	return s.Ledger.Write(func(yield func(change.Change) bool) {
+	return s.Committer.Write(func(yield func(change.Change) bool) {
 		for c := range changes {
 			s.changed, s.rebased = true, s.rebased || c.Op == fairfeedv1.Change_SNAPSHOT
 			if !yield(c) {
@@ -41,8 +41,11 @@ func (s *stamper) Write(changes iter.Seq[change.Change]) error {
 
 func (s *stamper) Clear(cleared keys.Share, beforeTS uint64) error {
 	s.rebased = true
-	return s.Ledger.Clear(cleared, beforeTS)
+	return s.Committer.Clear(cleared, beforeTS)
 }
+
+// altered notes a schema change, or a clear of tables.
+func (s *stamper) altered(cleared bool) { s.changed, s.rebased = true, s.rebased || cleared }
 
 func (s *stamper) Flush(checkpoint destination.Checkpoint) error {
 	if err := s.retreatToStored(checkpoint.Position); err != nil {
@@ -63,7 +66,7 @@ func (s *stamper) Flush(checkpoint destination.Checkpoint) error {
 		return err
 	}
 	s.changed, s.rebased = false, false
-	if err := s.Ledger.Flush(checkpoint); err != nil {
+	if err := s.Committer.Flush(checkpoint); err != nil {
 		return err
 	}
 	s.stamped, err = s.stampForAck(checkpoint.Position)
@@ -72,13 +75,13 @@ func (s *stamper) Flush(checkpoint destination.Checkpoint) error {
 
 func (s *stamper) stampForAck(token []byte) ([]byte, error) {
 	receipt := s.receipt
-	if chain, numbered := s.Ledger.(destination.Chain); numbered {
+	if chain, numbered := s.Committer.(destination.Chain); numbered {
 		receipt.Sequence = chain.Sequence()
 	}
 	return position.Stamp(token, receipt)
 }
 
-// retreatToStored takes the acknowledgement back to where a restored ledger is, before that stores anything.
+// retreatToStored takes the acknowledgement back to where a restored committer is, before that stores anything.
 // Its next receipt may have a later base, which would pass for all that was due if a seek came before its acknowledgement.
 func (s *stamper) retreatToStored(streams []byte) error {
 	if s.retreat == nil {

@@ -35,13 +35,26 @@ var kinds = map[string]func(*url.URL, *destination.Params) (destination.Destinat
 type Target struct {
 	destination.Destination
 	// deadLetters is nil unless the URI has a place for the rows that the destination refuses.
-	deadLetters *files.DeadLetters
-	// writesPrevious says that the destination has room for previous values.
-	writesPrevious, noEmptyValues bool
+	deadLetters   *files.DeadLetters
+	noEmptyValues bool
+}
+
+// accepts fails if the destination does not take source's kind of subscription.
+func (t Target) accepts(source destination.Source) error {
+	switch traits := t.Traits(); {
+	case source.Tables && !traits.Tables:
+		return destination.Permanentf("this sink takes only keys, and the subscription follows tables")
+	case !source.Tables && !traits.Keys:
+		return destination.Permanentf("this sink takes only tables; choose them with --table")
+	}
+	return nil
 }
 
 // Check says what would keep source from being delivered, or else what is there.
 func (t Target) Check(ctx context.Context, env destination.Environment, source destination.Source) (destination.Finding, error) {
+	if err := t.accepts(source); err != nil {
+		return destination.Finding{}, err
+	}
 	if t.deadLetters != nil {
 		if err := t.deadLetters.Check(ctx, env); err != nil {
 			return destination.Finding{}, fmt.Errorf("its dead-letter place: %w", err)
@@ -72,7 +85,7 @@ func parse(text string) (target Target, _ error) {
 	if target.Destination, err = kinds[uri.Scheme](uri, params); err != nil {
 		return target, err
 	}
-	if target.writesPrevious = !strings.HasPrefix(uri.Scheme, "postgres"); target.writesPrevious {
+	if target.Traits().PreviousValues {
 		// This spares the store a read for each insert, where a sink cannot know by itself. It is off because
 		// a put over an empty value is then called an insert. See journal/bugs/empty-previous-value.md.
 		target.noEmptyValues = params.Choice("empty-values", "possible", "possible", "never") == "never"

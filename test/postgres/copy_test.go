@@ -65,7 +65,7 @@ func TestARestoreThatBringsTheGuardButNoRowsIsNotTrusted(t *testing.T) {
 
 func TestARestoredTableThatWasRightlyEmptyIsTrusted(t *testing.T) {
 	db := newDatabase(t)
-	open := func(number int, session uint64) destination.Ledger {
+	open := func(number int, session uint64) destination.Committer {
 		part := partOf(number, 2, session)
 		part.Scope = func() (destination.Scope, error) {
 			own := keys.NewSet(keys.Prefix([]byte{'a' + byte(number)}))

@@ -99,9 +99,9 @@ func (db *database) parse(uri string) destination.Destination {
 	return parsed
 }
 
-func (db *database) open(params string, part destination.Part) destination.Ledger {
+func (db *database) open(params string, part destination.Part) destination.Committer {
 	db.Helper()
-	return sinktest.Open(db, db.sink(params), db.env, part).(destination.Ledger)
+	return sinktest.Open(db, db.sink(params), db.env, part).(destination.Committer)
 }
 
 // openError is for a writer that must not open.

@@ -27,9 +27,9 @@ func releasedFiles(t *testing.T, release string) directory {
 	return directory{dir}
 }
 
-func (d directory) open(t *testing.T, name, params string, part sinkdestination.Part) sinkdestination.Ledger {
+func (d directory) open(t *testing.T, name, params string, part sinkdestination.Part) sinkdestination.Committer {
 	sink := sinktest.Parse(t, files.Parse, d.uri(name, params))
-	return sinktest.Open(t, sink, sinkdestination.Environment{FileDir: d.path}, part).(sinkdestination.Ledger)
+	return sinktest.Open(t, sink, sinkdestination.Environment{FileDir: d.path}, part).(sinkdestination.Committer)
 }
 
 func TestASinkGoesOnWithAReleasedChain(t *testing.T) {

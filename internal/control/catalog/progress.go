@@ -155,3 +155,8 @@ func summarize(unscanned, before, part keys.Set, census admission.Census) keys.S
 
 // Acknowledged reports whether a consumer has acknowledged anything since the last seek, import or change of parts.
 func (p PartProgress) Acknowledged() bool { return p.session != 0 }
+
+// Follows reports whether the position was acknowledged after sub's last change in place.
+func (p PartProgress) Follows(sub *Subscription) bool {
+	return p.Acknowledged() && p.edition >= sub.Edition
+}

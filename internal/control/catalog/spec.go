@@ -34,9 +34,6 @@ const (
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
-// ErrTablesToSink refuses a subscription that has both.
-var ErrTablesToSink = invalid("sinks take only keys; read tables with a consumer")
-
 // Spec is a valid request for a subscription.
 type Spec struct {
 	Name   string
@@ -80,8 +77,6 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 	case len(spec.Tables) == 0:
 	case len(ranges) > 0:
 		return Spec{}, invalid("a subscription follows either tables or keys")
-	case spec.Sink != "":
-		return Spec{}, ErrTablesToSink
 	default:
 		if _, err := filter.Parse(spec.Tables); err != nil {
 			return Spec{}, invalid("%v", err)

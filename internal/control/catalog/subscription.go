@@ -93,6 +93,9 @@ func (s *Subscription) Options() *fairfeedv1.SubscriptionSpec {
 	return spec
 }
 
+// AsksPreviousValues is PreviousValues as the user set it. Tables have them read in any case.
+func (s *Subscription) AsksPreviousValues() bool { return s.head.Spec.PreviousValues }
+
 // SpecRanges returns the keys that Options leaves out. A subscription to tables has none.
 func (s *Subscription) SpecRanges() []*fairfeedv1.KeyRange {
 	if len(s.Tables) > 0 {

@@ -119,9 +119,6 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 	spec := sub.Options()
 	hadSink := spec.Sink != ""
 	spec.Sink = uri
-	if len(sub.Tables) > 0 {
-		return catalog.ErrTablesToSink
-	}
 	found, err := s.cfg.Sinks.Check(ctx, spec, sub.ID)
 	if err != nil {
 		return err

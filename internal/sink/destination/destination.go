@@ -26,8 +26,23 @@ type Destination interface {
 	Check(ctx context.Context, env Environment, source Source) (Finding, error)
 	// Open begins one part's delivery. The writer works until ctx ends.
 	Open(ctx context.Context, env Environment, part Part) (Writer, error)
+	Traits() Traits
+}
+
+// Traits says what a destination takes, and how.
+type Traits struct {
 	// FlushInterval is how long what was written may wait for a Flush.
-	FlushInterval() time.Duration
+	FlushInterval time.Duration
+	// Keys and Tables say which kinds of subscription it takes.
+	Keys, Tables bool
+	// SharedTables says that the parts write to one copy of each table, and so must pass each schema change together.
+	SharedTables bool
+	// Transactions has the changes of tables come in commit order, and each Flush between two transactions. KeyTransactions does so for keys.
+	Transactions, KeyTransactions bool
+	// PreviousRows has every update of a table decoded with its previous row, even if the subscription does not ask for that.
+	PreviousRows bool
+	// PreviousValues says that it has room for those of keys.
+	PreviousValues bool
 }
 
 // Expiring is a Destination that may have dropped what a clear needs.
@@ -37,7 +52,7 @@ type Expiring interface {
 	CheckClear(ctx context.Context, env Environment) error
 }
 
-// Writer belongs to one goroutine. After an error it can only be closed, and the
+// Writer appends rows at least once. It belongs to one goroutine. After an error it can only be closed, and the
 // next one is given again whatever came after the last Flush that succeeded.
 type Writer interface {
 	// Identity returns that of the destination that Open found.
@@ -48,16 +63,16 @@ type Writer interface {
 	// Write may buffer, and blocks to slow the stream. It keeps each key's order.
 	Write(changes iter.Seq[change.Change]) error
 	// Clear tells readers to drop the rows of some keys whose version is below the epoch and beforeTS.
-	// Nothing is unflushed before it, unless a Ledger's batch has been split.
+	// Nothing is unflushed before it, unless a Committer's batch has been split.
 	Clear(cleared keys.Share, beforeTS uint64) error
 	// Flush returns once all that was written is durable. That covers at least checkpoint.
 	Flush(checkpoint Checkpoint) error
 	Close()
 }
 
-// Ledger is a Writer that stores each checkpoint together with its rows. It is written exactly what
+// Committer is a Writer that stores each checkpoint together with its rows. It is written exactly what
 // each checkpoint covers, however much that is, so that resuming from its own repeats nothing.
-type Ledger interface {
+type Committer interface {
 	Writer
 	// Last returns the checkpoint that was stored before Open, if any.
 	Last() Checkpoint
@@ -67,14 +82,14 @@ type Ledger interface {
 	IdleInterval() time.Duration
 }
 
-// Chain is a Ledger that numbers what it stores. Its readers go by those numbers, so it must use none twice.
+// Chain is a Committer that numbers what it stores. Its readers go by those numbers, so it must use none twice.
 type Chain interface {
-	Ledger
+	Committer
 	// Sequence returns the highest number that the part has used, even if the destination has lost it.
 	Sequence() uint64
 }
 
-// Holdings is how far a Ledger's parts have come.
+// Holdings is how far a Committer's parts have come.
 type Holdings struct {
 	// Positions has the last of each part number that has left a trace, also if a change has ended that part.
 	Positions map[int][]byte
@@ -120,6 +135,8 @@ type Source struct {
 	// ID is 0 in the check of a subscription that does not exist yet.
 	ID             uint64
 	PreviousValues bool
+	// Tables says that it follows tables, and not keys.
+	Tables bool
 }
 
 // Part is one owner's turn at one part of a subscription.
@@ -141,7 +158,7 @@ type Part struct {
 	Scope func() (Scope, error)
 	// Disk takes what outgrows a writer's memory.
 	Disk *scratch.Disk
-	// Vouch must be asked before a Ledger replaces its parts' positions. It fails
+	// Vouch must be asked before a Committer replaces its parts' positions. It fails
 	// if they show that rows are missing, and otherwise returns the position to put in their place.
 	Vouch func(Holdings) ([]byte, error)
 	// AckedSequence is a Chain's Sequence as of the part's last acknowledgement, or 0.

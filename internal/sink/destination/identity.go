@@ -4,7 +4,7 @@ package destination
 // sink's writers find, and no writer goes on at a destination that has another.
 type Identity struct {
 	// Place differs for another destination, and for one that was deleted and made again.
-	// It is empty for a Ledger whose stored checkpoints are all that identifies it.
+	// It is empty for a Committer whose stored checkpoints are all that identifies it.
 	Place string
 	// Shape says how rows are written there. A reader could not tell two shapes apart, so a place never gets a second.
 	Shape string
@@ -26,7 +26,7 @@ type RecordKeys struct {
 // Finding is what a check learns of a destination.
 type Finding struct {
 	Identity
-	// Delivered says that it holds checkpoints of the subscription. Only a Ledger can tell.
+	// Delivered says that it holds checkpoints of the subscription. Only a Committer can tell.
 	Delivered bool
 	// Epoch is that of the newest of them.
 	Epoch uint64

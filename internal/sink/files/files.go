@@ -77,7 +77,9 @@ func parsePlace(uri *url.URL, params *destination.Params) (connector, error) {
 	return parseDirectory(uri)
 }
 
-func (f *files) FlushInterval() time.Duration { return f.flushInterval }
+func (f *files) Traits() destination.Traits {
+	return destination.Traits{FlushInterval: f.flushInterval, Keys: true, PreviousValues: true}
+}
 
 // Check tries each thing that a writer does. It leaves only the files that a new place gets with its name.
 func (f *files) Check(ctx context.Context, env destination.Environment, source destination.Source) (found destination.Finding, _ error) {

@@ -108,7 +108,9 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 	return k, nil
 }
 
-func (k *kafka) FlushInterval() time.Duration { return k.flushInterval }
+func (k *kafka) Traits() destination.Traits {
+	return destination.Traits{FlushInterval: k.flushInterval, Keys: true, PreviousValues: true}
+}
 
 // Check creates the topic if it may, and tries what a writer does, with a producer that fences no part's.
 // Kafka tests the right to write only when a record comes, so it produces one, and aborts it.

@@ -106,7 +106,9 @@ func parseSSLMode(params *destination.Params, host string, files destination.TLS
 	return mode
 }
 
-func (p *postgres) FlushInterval() time.Duration { return p.flushInterval }
+func (p *postgres) Traits() destination.Traits {
+	return destination.Traits{FlushInterval: p.flushInterval, Keys: true}
+}
 
 // Check does all that a writer would, with no rows, in a transaction that it never commits.
 func (p *postgres) Check(ctx context.Context, env destination.Environment, source destination.Source) (destination.Finding, error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// writer is a destination.Ledger. All that comes between two flushes goes into one transaction.
+// writer is a destination.Committer. All that comes between two flushes goes into one transaction.
 type writer struct {
 	*postgres
 	part destination.Part

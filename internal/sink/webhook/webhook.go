@@ -54,7 +54,9 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 	return w, nil
 }
 
-func (w *webhook) FlushInterval() time.Duration { return w.flushInterval }
+func (w *webhook) Traits() destination.Traits {
+	return destination.Traits{FlushInterval: w.flushInterval, Keys: true, PreviousValues: true}
+}
 
 // identity has the shape in its place, since a receiver stores nothing of ours: with another format it is another destination.
 func (w *webhook) identity() destination.Identity {

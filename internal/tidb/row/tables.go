@@ -99,7 +99,20 @@ func (t *Tracker) See(event *fairfeedv1.SubscribeResponse) {
 	for _, table := range event.GetTables().GetTables() {
 		t.add(table)
 	}
-	for _, change := range event.GetSchemaChange().GetTables() {
+	t.Change(event.GetSchemaChange().GetTables())
+}
+
+// List begins afresh with all of a stream's tables.
+func (t *Tracker) List(tables []*fairfeedv1.Table, previousValues bool) {
+	*t = Tracker{previousValues: previousValues}
+	for _, table := range tables {
+		t.add(table)
+	}
+}
+
+// Change takes a schema change.
+func (t *Tracker) Change(changes []*fairfeedv1.TableChange) {
+	for _, change := range changes {
 		// An id may have gone to a table that is listed earlier.
 		for _, id := range schema.PhysicalIDs(change.Before) {
 			if decoder, _ := t.decoders.Get(id); decoder.tableID == change.Before.Id {

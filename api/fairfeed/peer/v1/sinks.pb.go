@@ -118,8 +118,10 @@ type CheckSinkRequest struct {
 	Subscription string                 `protobuf:"bytes,2,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// 0 for a subscription that does not exist yet.
 	SubscriptionId uint64 `protobuf:"varint,3,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It follows tables, and not keys.
+	Tables        bool `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckSinkRequest) Reset() {
@@ -171,6 +173,13 @@ func (x *CheckSinkRequest) GetSubscriptionId() uint64 {
 		return x.SubscriptionId
 	}
 	return 0
+}
+
+func (x *CheckSinkRequest) GetTables() bool {
+	if x != nil {
+		return x.Tables
+	}
+	return false
 }
 
 type CheckSinkResponse struct {
@@ -270,11 +279,12 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x11CheckClearRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\".\n" +
 	"\x12CheckClearResponse\x12\x18\n" +
-	"\aproblem\x18\x01 \x01(\tR\aproblem\"q\n" +
+	"\aproblem\x18\x01 \x01(\tR\aproblem\"\x89\x01\n" +
 	"\x10CheckSinkRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\tR\fsubscription\x12'\n" +
-	"\x0fsubscription_id\x18\x03 \x01(\x04R\x0esubscriptionId\"\xa1\x01\n" +
+	"\x0fsubscription_id\x18\x03 \x01(\x04R\x0esubscriptionId\x12\x16\n" +
+	"\x06tables\x18\x04 \x01(\bR\x06tables\"\xa1\x01\n" +
 	"\x11CheckSinkResponse\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +

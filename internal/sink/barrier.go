@@ -1,0 +1,121 @@
+package sink
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+const (
+	// barrierPoll is short, since it reads only a cache.
+	barrierPoll = 10 * time.Millisecond
+	// barrierPatience is how long a part waits before its status says so.
+	barrierPatience = 10 * time.Second
+)
+
+// Standing is how far a sink's parts have acknowledged.
+type Standing struct {
+	Epoch uint64
+	Parts []PartStanding
+}
+
+// PartStanding is that of one part.
+type PartStanding struct {
+	// TS is 0 while rows of an exact snapshot are owed.
+	TS uint64
+	// Acknowledged says that the part has stored some position, and Current that this is of the subscription's epoch.
+	Acknowledged, Current bool
+}
+
+// barrier takes the parts that share tables through each schema change together. Part 0 leads: it gets a change once every
+// part has acknowledged all that precedes it, and the others go on once it has acknowledged the change. So no row is written
+// on the wrong side of one, and a change is repeated only with all that has followed it. A nil barrier holds nobody up.
+type barrier struct {
+	ctx  context.Context
+	part int
+	// epoch is the latest that this owner knows of.
+	epoch    uint64
+	standing func() (Standing, error)
+	// acknowledge makes the last flushed position durable.
+	acknowledge func() error
+	// explain is told what a long wait is for.
+	explain func(error)
+
+	// awaited says that the others wait for this part's next checkpoint.
+	awaited bool
+}
+
+func (b *barrier) leads() bool { return b == nil || b.part == 0 }
+
+// awaitListing lets the leader be the first to have the tables of an epoch.
+func (b *barrier) awaitListing(epoch uint64) error {
+	if b == nil {
+		return nil
+	}
+	b.epoch = max(b.epoch, epoch)
+	return b.await("at the start of the stream", func(s Standing, part int) bool {
+		return !b.leads() && part == 0 && (!s.Parts[0].Acknowledged || epoch > s.Epoch || epoch == s.Epoch && !s.Parts[0].Current)
+	})
+}
+
+func (b *barrier) awaitChange(ts uint64) error {
+	if b == nil {
+		return nil
+	}
+	return b.await(fmt.Sprint("at the schema change of ", ts), func(s Standing, part int) bool {
+		if b.leads() {
+			return s.Parts[part].TS < ts-1
+		}
+		return part == 0 && s.Parts[0].TS < ts
+	})
+}
+
+func (b *barrier) await(where string, behind func(s Standing, part int) bool) error {
+	if err := b.acknowledge(); err != nil {
+		return err
+	}
+	for explained := time.Now(); ; {
+		s, err := b.standing()
+		if err != nil {
+			return err
+		}
+		last := -1
+		for part := range slices.Backward(s.Parts) {
+			if behind(s, part) {
+				last = part
+			}
+		}
+		switch {
+		case last < 0:
+			b.awaited = b.leads()
+			return nil
+		case s.Epoch > b.epoch:
+			// The others may be waiting for this part to begin the new epoch.
+			return status.Error(codes.Aborted, "the subscription has changed")
+		case time.Since(explained) > barrierPatience:
+			explained = time.Now()
+			b.explain(fmt.Errorf("it waits for part %d %s", last, where))
+		}
+		if !wait.Sleep(b.ctx, barrierPoll) {
+			return b.ctx.Err()
+		}
+	}
+}
+
+// release comes at each checkpoint, and lets the others go on if they wait for it.
+func (b *barrier) release(flush func() error) error {
+	if b == nil || !b.awaited {
+		return nil
+	}
+	b.awaited = false
+	if err := flush(); err != nil {
+		return err
+	}
+	return b.acknowledge()
+}

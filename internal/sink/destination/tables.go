@@ -1,0 +1,30 @@
+package destination
+
+import (
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// TableWriter is what Open returns for a subscription to tables. It may be a Committer too.
+type TableWriter interface {
+	Writer
+	// Define gives the tables of the rows that follow. No row is unflushed before it.
+	// A Committer must store the next checkpoint, even if that brings no rows.
+	Define(Schema) error
+	// ClearTables takes the place of Clear. ids lists the partitions, and the tables
+	// that have none, of which it covers all of this part's rows.
+	ClearTables(cleared keys.Share, ids []int64, beforeTS uint64) error
+}
+
+// Schema is a stream's tables from one timestamp on.
+type Schema struct {
+	TS uint64
+	// Listed has every table, at the start of a stream or an epoch. It is nil for a schema change, which has Changes.
+	Listed  []*fairfeedv1.Table
+	Changes []*fairfeedv1.TableChange
+	// Decoder reads the changes until the next Schema. Any goroutine may use it.
+	Decoder *row.Tables
+	// Lead says that this part is the one to change or announce the tables. With Traits.SharedTables only part 0 is.
+	Lead bool
+}

@@ -1,0 +1,58 @@
+package sink
+
+import (
+	"slices"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// tables passes a stream's definitions on to its writer.
+type tables struct {
+	writer         destination.TableWriter
+	previousValues bool
+	// barrier is nil unless several parts share the tables.
+	barrier *barrier
+	// altered, unless nil, is told of each schema change and clear.
+	altered func(cleared bool)
+
+	tracker row.Tracker
+}
+
+// list gives the writer every table as of ts, where a stream of some epoch begins.
+func (t *tables) list(epoch, ts uint64, all []*fairfeedv1.Table) error {
+	t.tracker.List(all, t.previousValues)
+	if err := t.barrier.awaitListing(epoch); err != nil {
+		return err
+	}
+	return t.define(destination.Schema{TS: ts, Listed: append([]*fairfeedv1.Table{}, all...)})
+}
+
+// change gives the writer a schema change. All that precedes it must have been flushed.
+func (t *tables) change(ts uint64, changes []*fairfeedv1.TableChange) error {
+	t.tracker.Change(changes)
+	if err := t.barrier.awaitChange(ts); err != nil {
+		return err
+	}
+	if t.altered != nil {
+		t.altered(false)
+	}
+	return t.define(destination.Schema{TS: ts, Changes: changes})
+}
+
+func (t *tables) define(schema destination.Schema) error {
+	schema.Decoder, schema.Lead = t.tracker.Current(), t.barrier.leads()
+	return t.writer.Define(schema)
+}
+
+// clear takes the ids of a whole batch's clears, and passes on those of one.
+func (t *tables) clear(cleared client.Keys, ids []int64, beforeTS uint64) error {
+	if t.altered != nil {
+		t.altered(true)
+	}
+	bounds := cleared.Bounds()
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return !bounds.Overlaps(row.Range(id)) })
+	return t.writer.ClearTables(cleared, ids, beforeTS)
+}
