@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -21,7 +25,10 @@ const (
 	defaultBatchDiskBytes   = 10 << 30
 )
 
-var errSplitReplayed = errors.New("the stream went back over changes that were handed over early, for lack of disk")
+var (
+	errSplitReplayed = errors.New("the stream went back over changes that were handed over early, for lack of disk")
+	errExpired       = errors.New("client: a batch was read after the next was asked for")
+)
 
 // BatchOptions bounds the changes that wait for their watermark.
 type BatchOptions struct {
@@ -33,6 +40,8 @@ type BatchOptions struct {
 	// Apply that, but commit nothing until a later batch has one. If Next fails meanwhile, roll back.
 	// While the Disk keeps filling, Next may also fail just after such a later batch: commit that, and open a new stream.
 	Split bool
+	// InCommitOrder has Changes and Rows come in the order of Batch.Transactions.
+	InCommitOrder bool
 
 	// After keys have changed parts with no scan, changes come again that their former parts had stored.
 	// Next then fails with FAILED_PRECONDITION, unless one of these is set.
@@ -54,8 +63,9 @@ func NewDisk(dir string, limitBytes int64) *Disk { return scratch.Open(dir, limi
 type Batches struct {
 	next func(context.Context) (Event, error)
 	// stream is nil unless it has a lease.
-	stream *Stream
-	held   held
+	stream        *Stream
+	held          *sorter.Sorter
+	inCommitOrder bool
 	// position is that of the last batch to have one, or else the one that the stream was given.
 	position []byte
 	ahead    keys.Timeline
@@ -100,8 +110,9 @@ type Batch struct {
 
 	tables *row.Tables
 	// held is nil once the batch has expired.
-	held  *held
-	guard *batchGuard
+	held          *sorter.Sorter
+	inCommitOrder bool
+	guard         *batchGuard
 	// ahead and former are the changes that consumers had stored before the stream opened.
 	ahead  keys.Timeline
 	former formerParts
@@ -126,15 +137,16 @@ func newBatches(next func(context.Context) (Event, error), options BatchOptions)
 	if options.Disk == nil {
 		options.Disk = NewDisk(filepath.Join(os.TempDir(), fmt.Sprint("fairfeed-", os.Getuid())), defaultBatchDiskBytes)
 	}
-	return &Batches{next: next, maySplit: options.Split, held: newHeld(cmp.Or(options.MemoryBytes, defaultBatchMemoryBytes), options.Disk)}
+	held := sorter.New(budget.New(cmp.Or(options.MemoryBytes, defaultBatchMemoryBytes)), options.Disk)
+	return &Batches{next: next, maySplit: options.Split, held: held, inCommitOrder: options.InCommitOrder}
 }
 
 // Next blocks until the stream's next checkpoint. An error other than ctx's is final.
 func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 	if b.handed != nil {
-		b.held.dropThrough(b.handed.TS)
+		b.held.DropThrough(b.handed.TS)
 		if b.split.shed {
-			b.held.dropAll()
+			b.held.DropAll()
 		}
 		b.handed.held, b.handed = nil, nil
 	}
@@ -156,7 +168,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		}
 		switch event.Kind {
 		case Opened:
-			b.held.dropAll()
+			b.held.DropAll()
 			b.preface, b.replanTS = Batch{}, event.replanTS
 		case Tables:
 			b.preface.Tables = append([]*fairfeedv1.Table{}, event.Tables...)
@@ -175,15 +187,15 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 			}
 			b.preface.Reassigned = event.Keys
 		case Rows:
-			err := b.held.add(event)
+			err := b.hold(event)
 			if b.maySplit && err != nil {
-				b.split.overflow(b.held.newest(), b.replanTS)
+				b.split.overflow(b.held.Newest(), b.replanTS)
 				b.preface.SplitCause = err
 				return b.hand(ctx, Event{TS: b.split.endTS, Epoch: event.Epoch, tables: event.tables})
 			}
 			b.err = err
 		case Rewind:
-			b.held.rewind(keys.SetFromProto(event.Ranges), event.TS)
+			b.held.Rewind(keys.SetFromProto(event.Ranges), event.TS)
 		case Checkpoint:
 			if event.TS >= b.split.endTS {
 				return b.end(ctx, event)
@@ -192,6 +204,19 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		}
 	}
 	return nil, b.err
+}
+
+// hold keeps the event's changes even if it fails.
+func (b *Batches) hold(event Event) error {
+	count := 0
+	for range event.Changes() { // The loop may end early, and then the rest comes as another event.
+		count++
+	}
+	encoded, _, _ := change.Cut(event.encoded, count, math.MaxInt)
+	if err := b.held.Add(encoded); err != nil {
+		return fmt.Errorf("hold changes until their watermark: %w", err)
+	}
+	return nil
 }
 
 // end returns the batch that a checkpoint completes. If changes have been shed, it is the last.
@@ -233,14 +258,14 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 		b.position = checkpoint.Position
 	}
 	batch.Position, batch.TS, batch.Watermark, batch.Epoch = checkpoint.Position, checkpoint.TS, checkpoint.Watermark, checkpoint.Epoch
-	batch.held, batch.ahead, batch.former = &b.held, b.ahead, b.former
+	batch.held, batch.inCommitOrder, batch.ahead, batch.former = b.held, b.inCommitOrder, b.ahead, b.former
 	b.handed, b.preface = &batch, Batch{}
 	return b.handed, nil
 }
 
 // Close frees the changes that are waiting. It leaves the stream open.
 func (b *Batches) Close() {
-	b.held.dropAll()
+	b.held.DropAll()
 	b.err = errClosed
 	if b.handed != nil {
 		b.handed.held = nil
@@ -252,20 +277,26 @@ func (b *Batches) Close() {
 //
 // It ends with ABORTED once a successor has taken over: roll back then. While the stream's lease
 // has only lapsed it waits, for a few seconds or for as long as the context given to Next lasts.
-func (b *Batch) Changes() iter.Seq2[Change, error] {
+func (b *Batch) Changes() iter.Seq2[Change, error] { return b.changes(b.inCommitOrder) }
+
+func (b *Batch) changes(inCommitOrder bool) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
 		if b.held == nil {
 			yield(Change{}, errExpired)
 			return
 		}
-		some := false
-		for _, r := range b.held.runs {
-			for c, err := range r.through(b.TS) {
-				if err != nil {
-					yield(Change{}, err)
-					return
-				}
-				if b.wasStored(&c) {
+		some, through := false, b.held.Through
+		if inCommitOrder {
+			through = b.held.SortedThrough
+		}
+		var c Change
+		for encoded, err := range through(b.TS) {
+			if err != nil {
+				yield(Change{}, err)
+				return
+			}
+			for n := change.Next(encoded, &c); n > 0; n = change.Next(encoded, &c) {
+				if encoded = encoded[n:]; b.wasStored(&c) {
 					continue
 				}
 				if err := b.guard.await(); err != nil {

@@ -106,13 +106,13 @@ func TestEachBatchHoldsExactlyWhatItsPositionAdds(t *testing.T) {
 			batch, got := nextBatch(t, batches)
 			slices.SortStableFunc(got, func(a, b string) int { return int(a[0]) - int(b[0]) })
 			covered = event.TS
-			if batch.Watermark != event.Watermark || !slices.Equal(got, want) || batches.held.memoryLeft < 0 {
-				t.Fatalf("the batch up to %d holds %v, want %v; %d bytes of memory are left", batch.TS, got, want, batches.held.memoryLeft)
+			if batch.Watermark != event.Watermark || !slices.Equal(got, want) || batches.held.InMemory() > memory {
+				t.Fatalf("the batch up to %d holds %v, want %v; %d bytes of memory are taken", batch.TS, got, want, batches.held.InMemory())
 			}
 		}
 		batches.Close()
-		if left, _ := os.ReadDir(dir); len(left) > 0 || batches.held.memoryLeft != memory {
-			t.Fatalf("Close left %d files, and %d of %d bytes of memory", len(left), batches.held.memoryLeft, memory)
+		if left, _ := os.ReadDir(dir); len(left) > 0 || batches.held.InMemory() != 0 {
+			t.Fatalf("Close left %d files, and %d of %d bytes of memory", len(left), batches.held.InMemory(), memory)
 		}
 	})
 }

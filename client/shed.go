@@ -39,7 +39,7 @@ func (s *split) overflow(newest, replanTS uint64) {
 
 // handBefore hands over all that a split holds, since a batch's clears precede its changes. The clear begins the next.
 func (b *Batches) handBefore(ctx context.Context, cleared Event) (*Batch, error) {
-	b.split.overflow(b.held.newest(), b.replanTS)
+	b.split.overflow(b.held.Newest(), b.replanTS)
 	batch, err := b.hand(ctx, Event{TS: b.split.endTS, Epoch: cleared.Epoch})
 	b.preface.Clear, b.preface.ClearTS = []Keys{*cleared.Keys}, cleared.TS
 	return batch, err

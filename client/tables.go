@@ -25,17 +25,19 @@ var errNoTables = status.Error(codes.FailedPrecondition, "the subscription follo
 func (e Event) Rows() iter.Seq2[*Row, error] { return e.Decode(e.Changes()) }
 
 // Rows is Changes, decoded as by Event.Rows.
-func (b *Batch) Rows() iter.Seq2[*Row, error] {
+func (b *Batch) Rows() iter.Seq2[*Row, error] { return decodeAll(b.tables, b.Changes()) }
+
+func decodeAll(tables *row.Tables, all iter.Seq2[Change, error]) iter.Seq2[*Row, error] {
 	return func(yield func(*Row, error) bool) {
 		var failure error
 		changes := func(yield func(Change) bool) {
-			for c, err := range b.Changes() {
+			for c, err := range all {
 				if failure = err; err != nil || !yield(c) {
 					return
 				}
 			}
 		}
-		if (Event{tables: b.tables}).Decode(changes)(yield); failure != nil {
+		if (Event{tables: tables}).Decode(changes)(yield); failure != nil {
 			yield(nil, failure)
 		}
 	}

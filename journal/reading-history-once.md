@@ -97,4 +97,4 @@ But the code has grown, by the raw reads, the pauses and the sort. We weighed th
 | Hot keys | `backfill.TestHotKeysAreReadOnceWithNoDisk`, `tikv.TestAKeysHistoryComesOldestFirstInPartsOfAnySize` |
 | Large transactions | `backfill.TestACatchUpGoesOnWhileItsPagesAreTaken`, `TestNoConsumerKeepsACatchUpOpenForLong` |
 | Slow disks | `changelog.TestSmallBlocksAreReadManyToACall`, `leg.TestALateConsumerLeavesTheLogOnlyIfItsDiskLosesGround`, `TestALateConsumerGivesUpARefillOnASlowDisk` |
-| Batches | `client.TestADebtInKeyOrderIsNotReadAgainForEachBatch` |
+| Batches | `sorter.TestADebtInKeyOrderIsNotReadAgainForEachBatch` |

@@ -6,8 +6,12 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // sequencer finds each schema change its place among a merge's changes, for tables and for their raw keys alike.
@@ -18,7 +22,12 @@ import (
 type sequencer struct {
 	out     Output
 	schemas *schemaReader
-	held    heldRows
+	// held has the changes of tables above limit. Once they are many, gate stops the pieces that are past that. One that is behind must be read on, so
+	// they may overflow still. They are then dropped, as are those that follow, and read again. So it needs no disk.
+	held       *sorter.Sorter
+	memory     *budget.Bytes
+	gate       gate
+	overflowed bool
 	// part is where this part of the subscription may have keys.
 	part keys.Set
 	// filter drops the changes that are not the stream's as of schemaTS. begin takes what the stream starts with.
@@ -44,7 +53,7 @@ type sequencer struct {
 func newSequencer(config merge.Config) *sequencer {
 	ts := config.Plan.ResumeTs
 	return &sequencer{
-		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(), held: heldRows{memory: config.Memory},
+		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(), held: sorter.New(config.Memory, nil), memory: config.Memory,
 		part: keys.SetFromProto(config.Plan.Ranges), schemaTS: ts, limit: ts, imports: make([]awaitedImport, 1),
 	}
 }
@@ -55,17 +64,17 @@ func (s *sequencer) merge(ctx context.Context, config merge.Config, guide merge.
 	defer reading.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer s.held.drop()
+	defer s.held.DropAll()
 	rows := config
 	rows.Guide, rows.Ranges = guide, nil
-	rows.Changes = func(encoded []byte) error { return s.passChanges(s.held.sift(encoded, s.limit)) }
+	rows.Changes = func(encoded []byte) error { return s.passChanges(s.sift(encoded)) }
 	rows.Event = func(event *fairfeedv1.SubscribeResponse) error { return s.takeEvent(ctx, event) }
 	reading.Go(func() { s.schemas.run(ctx, config) })
 	return merge.Run(ctx, rows)
 }
 
 func (s *sequencer) News() <-chan struct{}                { return s.schemas.news }
-func (s *sequencer) Await(ctx context.Context, ts uint64) { s.held.await(ctx, ts) }
+func (s *sequencer) Await(ctx context.Context, ts uint64) { s.gate.await(ctx, ts) }
 
 // plot begins a guide's Next. It returns the schema change that is due, if any.
 func (s *sequencer) plot(ts uint64, inExactSnapshot bool) (_ merge.Course, due *schemaChange, _ error) {
@@ -79,7 +88,7 @@ func (s *sequencer) plot(ts uint64, inExactSnapshot bool) (_ merge.Course, due *
 			return merge.Course{Checkpoint: true}, nil, nil
 		}
 	}
-	return merge.Course{Restart: atLimit && s.held.overflowed}, due, nil
+	return merge.Course{Restart: atLimit && s.overflowed}, due, nil
 }
 
 // pop takes the next schema change as passed on.
@@ -92,19 +101,50 @@ func (s *sequencer) pop() *schemaChange {
 // follow ends a guide's Next. It passes on the changes that need wait no longer.
 func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
 	if course.Restart {
-		s.held.drop()
+		s.held.DropAll()
+		s.overflowed = false
 	}
 	limit := s.resolved
 	if len(s.pending) > 0 {
 		limit = s.pending[0].ts - 1
 	}
-	if limit > s.limit && !s.held.overflowed {
+	if limit > s.limit && !s.overflowed {
 		s.limit = limit
-		err = s.held.release(limit, s.passChanges)
+		err = s.release()
 	}
-	s.held.regulate(s.limit)
+	s.gate.set(s.overflowed || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit)
 	course.Limit, course.WaitingFor = s.limit, s.waitingFor
 	return course, err
+}
+
+// sift holds the changes of tables above the limit, and returns the others.
+func (s *sequencer) sift(encoded []byte) (ready []byte) {
+	waits := func(c *change.Change) bool { return c.CommitTS > s.limit && schema.IsTableKey(c.Key) }
+	ready = change.Filter(encoded, func(c *change.Change) bool { return !waits(c) })
+	if len(ready) == len(encoded) || s.overflowed {
+		return ready
+	}
+	if len(ready) > 0 {
+		encoded = change.Filter(encoded, waits)
+	}
+	if s.overflowed = s.held.Add(encoded) != nil; s.overflowed {
+		s.held.DropAll()
+	}
+	return ready
+}
+
+// release passes on the changes up to the limit.
+func (s *sequencer) release() error {
+	defer s.held.DropThrough(s.limit)
+	for encoded, err := range s.held.Through(s.limit) {
+		if err == nil {
+			err = s.passChanges(encoded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *sequencer) takeNews() error {
@@ -134,7 +174,7 @@ func (s *sequencer) takeEvent(ctx context.Context, event *fairfeedv1.SubscribeRe
 	case *fairfeedv1.SubscribeResponse_Checkpoint:
 		return s.passCheckpoint(event)
 	case *fairfeedv1.SubscribeResponse_Rewind:
-		s.held.rewind(keys.SetFromProto(e.Rewind.Ranges), e.Rewind.Ts)
+		s.held.Rewind(keys.SetFromProto(e.Rewind.Ranges), e.Rewind.Ts)
 	case *fairfeedv1.SubscribeResponse_Clear, *fairfeedv1.SubscribeResponse_ClearOwn:
 		s.uncovered = true
 	}

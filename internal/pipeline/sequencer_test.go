@@ -5,12 +5,14 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/merge"
 )
 
 func TestNoRowLiesBetweenASchemaChangeAndTheCheckpointBeforeIt(t *testing.T) {
 	s := newSequencer(merge.Config{
-		Plan: &pullerv1.Plan{ResumeTs: 4}, Changes: func([]byte) error { return nil }, Event: func(*fairfeedv1.SubscribeResponse) error { return nil },
+		Memory: budget.New(1 << 20),
+		Plan:   &pullerv1.Plan{ResumeTs: 4}, Changes: func([]byte) error { return nil }, Event: func(*fairfeedv1.SubscribeResponse) error { return nil },
 	})
 	s.started, s.pending, s.filter = true, []*schemaChange{{ts: 5}}, func(encoded []byte) []byte { return encoded }
 	_ = s.passChanges([]byte("a page of a rolling snapshot"))

@@ -29,3 +29,6 @@ func (b *Bytes) Used() int64 { return b.used.Load() }
 
 // Free returns the bytes left, which is negative past the limit.
 func (b *Bytes) Free() int64 { return b.limit - b.used.Load() }
+
+// Limit returns the bytes that it has in all.
+func (b *Bytes) Limit() int64 { return b.limit }

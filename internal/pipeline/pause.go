@@ -1,0 +1,37 @@
+package pipeline
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// pauseBytes is over a second of a very busy stream.
+const pauseBytes = 128 << 20
+
+// gate holds up the pieces that are past a timestamp. One goroutine sets it.
+type gate struct{ pause atomic.Pointer[pause] }
+
+type pause struct {
+	above uint64
+	over  chan struct{}
+}
+
+func (g *gate) set(closed bool, above uint64) {
+	if current := g.pause.Load(); current != nil && (!closed || current.above != above) {
+		g.pause.Store(nil)
+		defer close(current.over)
+	}
+	if closed && g.pause.Load() == nil {
+		g.pause.Store(&pause{above, make(chan struct{})})
+	}
+}
+
+func (g *gate) await(ctx context.Context, ts uint64) {
+	for p := g.pause.Load(); p != nil && ts > p.above; p = g.pause.Load() {
+		select {
+		case <-p.over:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
