@@ -359,7 +359,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Row_Op int32
@@ -415,7 +415,7 @@ func (x Row_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Row_Op.Descriptor instead.
 func (Row_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // What follows the table's or partition's id in a row's key.
@@ -468,7 +468,7 @@ func (x Table_Handle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Table_Handle.Descriptor instead.
 func (Table_Handle) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type Column_Type int32
@@ -602,7 +602,7 @@ func (x Column_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Column_Type.Descriptor instead.
 func (Column_Type) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51, 0}
 }
 
 type Partitioning_Method int32
@@ -657,7 +657,7 @@ func (x Partitioning_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partitioning_Method.Descriptor instead.
 func (Partitioning_Method) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type LossForecast_Verdict int32
@@ -707,7 +707,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -923,7 +923,11 @@ type SubscriptionSpec struct {
 	// Other consumers may then only peek. ROLLING is the start that suits a sink.
 	Sink string `protobuf:"bytes,9,opt,name=sink,proto3" json:"sink,omitempty"`
 	// In place of ranges and prefixes: rules that pick TiDB's tables by name, such as "shop.*" and "!shop.tmp".
-	Tables        []string                  `protobuf:"bytes,20,rep,name=tables,proto3" json:"tables,omitempty"`
+	Tables []string `protobuf:"bytes,20,rep,name=tables,proto3" json:"tables,omitempty"`
+	// Rules that pick those tables' columns, such as "shop.orders: id, total" and "!password". No others leave the pullers.
+	Columns []string `protobuf:"bytes,21,rep,name=columns,proto3" json:"columns,omitempty"`
+	// Conditions that pick their rows, such as "shop.orders: total > 100". A row that stops matching is deleted.
+	Where         []string                  `protobuf:"bytes,22,rep,name=where,proto3" json:"where,omitempty"`
 	Copy          SubscriptionSpec_Copy     `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
 	Priority      SubscriptionSpec_Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1026,6 +1030,20 @@ func (x *SubscriptionSpec) GetSink() string {
 func (x *SubscriptionSpec) GetTables() []string {
 	if x != nil {
 		return x.Tables
+	}
+	return nil
+}
+
+func (x *SubscriptionSpec) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *SubscriptionSpec) GetWhere() []string {
+	if x != nil {
+		return x.Where
 	}
 	return nil
 }
@@ -2338,6 +2356,9 @@ type ChangeSubscriptionRequest struct {
 	RescanTables []string `protobuf:"bytes,20,rep,name=rescan_tables,json=rescanTables,proto3" json:"rescan_tables,omitempty"`
 	// Rules to put after its own, so that they decide. The rows of the tables that they add come, and no other table's.
 	AddTables []string `protobuf:"bytes,21,rep,name=add_tables,json=addTables,proto3" json:"add_tables,omitempty"`
+	// If set, these replace the spec's. The tables for which that makes a difference count as added.
+	Columns *Rules `protobuf:"bytes,22,opt,name=columns,proto3" json:"columns,omitempty"`
+	Where   *Rules `protobuf:"bytes,23,opt,name=where,proto3" json:"where,omitempty"`
 	// If not 0, divides the keys anew among this many parts. Those that change parts are scanned again.
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	// Scans neither the keys that are added nor those that change parts. Once the call has
@@ -2423,6 +2444,20 @@ func (x *ChangeSubscriptionRequest) GetAddTables() []string {
 	return nil
 }
 
+func (x *ChangeSubscriptionRequest) GetColumns() *Rules {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *ChangeSubscriptionRequest) GetWhere() *Rules {
+	if x != nil {
+		return x.Where
+	}
+	return nil
+}
+
 func (x *ChangeSubscriptionRequest) GetParts() uint32 {
 	if x != nil {
 		return x.Parts
@@ -2451,6 +2486,50 @@ func (x *ChangeSubscriptionRequest) GetIfEpoch() uint64 {
 	return 0
 }
 
+type Rules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         []string               `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rules) Reset() {
+	*x = Rules{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rules) ProtoMessage() {}
+
+func (x *Rules) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rules.ProtoReflect.Descriptor instead.
+func (*Rules) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Rules) GetRules() []string {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
 type SeekSubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2470,7 +2549,7 @@ type SeekSubscriptionRequest struct {
 
 func (x *SeekSubscriptionRequest) Reset() {
 	*x = SeekSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2561,7 @@ func (x *SeekSubscriptionRequest) String() string {
 func (*SeekSubscriptionRequest) ProtoMessage() {}
 
 func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2574,7 @@ func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SeekSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SeekSubscriptionRequest) GetName() string {
@@ -2544,7 +2623,7 @@ type DeleteSubscriptionRequest struct {
 
 func (x *DeleteSubscriptionRequest) Reset() {
 	*x = DeleteSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2635,7 @@ func (x *DeleteSubscriptionRequest) String() string {
 func (*DeleteSubscriptionRequest) ProtoMessage() {}
 
 func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2648,7 @@ func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteSubscriptionRequest) GetName() string {
@@ -2594,7 +2673,7 @@ type DeleteSubscriptionResponse struct {
 
 func (x *DeleteSubscriptionResponse) Reset() {
 	*x = DeleteSubscriptionResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2685,7 @@ func (x *DeleteSubscriptionResponse) String() string {
 func (*DeleteSubscriptionResponse) ProtoMessage() {}
 
 func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2698,7 @@ func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
 }
 
 type ExportSubscriptionsRequest struct {
@@ -2633,7 +2712,7 @@ type ExportSubscriptionsRequest struct {
 
 func (x *ExportSubscriptionsRequest) Reset() {
 	*x = ExportSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2724,7 @@ func (x *ExportSubscriptionsRequest) String() string {
 func (*ExportSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2737,7 @@ func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportSubscriptionsRequest) GetAfter() string {
@@ -2693,7 +2772,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2784,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2797,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Export) GetFormatVersion() uint32 {
@@ -2853,7 +2932,7 @@ type ExportedSubscription struct {
 
 func (x *ExportedSubscription) Reset() {
 	*x = ExportedSubscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2944,7 @@ func (x *ExportedSubscription) String() string {
 func (*ExportedSubscription) ProtoMessage() {}
 
 func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2957,7 @@ func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedSubscription.ProtoReflect.Descriptor instead.
 func (*ExportedSubscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportedSubscription) GetSpec() *SubscriptionSpec {
@@ -3113,7 +3192,7 @@ type SinkReceipts struct {
 
 func (x *SinkReceipts) Reset() {
 	*x = SinkReceipts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3204,7 @@ func (x *SinkReceipts) String() string {
 func (*SinkReceipts) ProtoMessage() {}
 
 func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3217,7 @@ func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
 func (*SinkReceipts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SinkReceipts) GetParts() []*SinkReceipt {
@@ -3181,7 +3260,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3272,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3285,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SinkReceipt) GetEpoch() uint64 {
@@ -3270,7 +3349,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3361,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3374,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -3344,10 +3423,12 @@ func (x *SinkIdentity) GetSpacedKeys() bool {
 type Edit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Edition uint64                 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
-	// The rules for tables that it replaced, if it did.
-	FormerTables []string    `protobuf:"bytes,30,rep,name=former_tables,json=formerTables,proto3" json:"former_tables,omitempty"`
-	Scan         []*KeyRange `protobuf:"bytes,2,rep,name=scan,proto3" json:"scan,omitempty"`
-	Clear        []*KeyRange `protobuf:"bytes,3,rep,name=clear,proto3" json:"clear,omitempty"`
+	// The rules for tables, columns and rows, if it replaced any of them.
+	FormerTables  []string    `protobuf:"bytes,30,rep,name=former_tables,json=formerTables,proto3" json:"former_tables,omitempty"`
+	FormerColumns []string    `protobuf:"bytes,31,rep,name=former_columns,json=formerColumns,proto3" json:"former_columns,omitempty"`
+	FormerWhere   []string    `protobuf:"bytes,32,rep,name=former_where,json=formerWhere,proto3" json:"former_where,omitempty"`
+	Scan          []*KeyRange `protobuf:"bytes,2,rep,name=scan,proto3" json:"scan,omitempty"`
+	Clear         []*KeyRange `protobuf:"bytes,3,rep,name=clear,proto3" json:"clear,omitempty"`
 	// Whether the keys were divided anew.
 	Divided bool `protobuf:"varint,4,opt,name=divided,proto3" json:"divided,omitempty"`
 	// The keys of scan that are cleared once a stream has reached the edition.
@@ -3370,7 +3451,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3463,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3476,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -3408,6 +3489,20 @@ func (x *Edit) GetEdition() uint64 {
 func (x *Edit) GetFormerTables() []string {
 	if x != nil {
 		return x.FormerTables
+	}
+	return nil
+}
+
+func (x *Edit) GetFormerColumns() []string {
+	if x != nil {
+		return x.FormerColumns
+	}
+	return nil
+}
+
+func (x *Edit) GetFormerWhere() []string {
+	if x != nil {
+		return x.FormerWhere
 	}
 	return nil
 }
@@ -3497,7 +3592,7 @@ type FormerDivision struct {
 
 func (x *FormerDivision) Reset() {
 	*x = FormerDivision{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3604,7 @@ func (x *FormerDivision) String() string {
 func (*FormerDivision) ProtoMessage() {}
 
 func (x *FormerDivision) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3617,7 @@ func (x *FormerDivision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
 func (*FormerDivision) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FormerDivision) GetDivision() uint64 {
@@ -3566,7 +3661,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3673,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3686,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -3666,14 +3761,17 @@ type SubscribeRequest struct {
 	// Takes over only if no consumer is connected, and otherwise fails with ALREADY_EXISTS.
 	UnlessConnected bool `protobuf:"varint,8,opt,name=unless_connected,json=unlessConnected,proto3" json:"unless_connected,omitempty"`
 	// For the Go client alone: its version of fairfeed.puller.v1. It holds its own lease.
-	Protocol      uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Protocol uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// Has the changes come as whole transactions in commit order, just before the checkpoint that covers them.
+	// Snapshot rows come as ever, and no rewind does. RESOURCE_EXHAUSTED says that the server's disk cannot hold what waits.
+	Transactions  bool `protobuf:"varint,10,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3783,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3796,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -3764,6 +3862,13 @@ func (x *SubscribeRequest) GetProtocol() uint32 {
 	return 0
 }
 
+func (x *SubscribeRequest) GetTransactions() bool {
+	if x != nil {
+		return x.Transactions
+	}
+	return false
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Event:
@@ -3780,6 +3885,7 @@ type SubscribeResponse struct {
 	//	*SubscribeResponse_Rows
 	//	*SubscribeResponse_Tables
 	//	*SubscribeResponse_SchemaChange
+	//	*SubscribeResponse_Transactions
 	Event         isSubscribeResponse_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3787,7 +3893,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3905,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3918,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -3930,6 +4036,15 @@ func (x *SubscribeResponse) GetSchemaChange() *SchemaChange {
 	return nil
 }
 
+func (x *SubscribeResponse) GetTransactions() *Transactions {
+	if x != nil {
+		if x, ok := x.Event.(*SubscribeResponse_Transactions); ok {
+			return x.Transactions
+		}
+	}
+	return nil
+}
+
 type isSubscribeResponse_Event interface {
 	isSubscribeResponse_Event()
 }
@@ -3990,6 +4105,11 @@ type SubscribeResponse_SchemaChange struct {
 	SchemaChange *SchemaChange `protobuf:"bytes,11,opt,name=schema_change,json=schemaChange,proto3,oneof"`
 }
 
+type SubscribeResponse_Transactions struct {
+	// Only if the request asks for them.
+	Transactions *Transactions `protobuf:"bytes,12,opt,name=transactions,proto3,oneof"`
+}
+
 func (*SubscribeResponse_Opened) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_Changes) isSubscribeResponse_Event() {}
@@ -4014,6 +4134,8 @@ func (*SubscribeResponse_Tables) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_SchemaChange) isSubscribeResponse_Event() {}
 
+func (*SubscribeResponse_Transactions) isSubscribeResponse_Event() {}
+
 // The first event of every stream. It comes again after a change in place.
 type Opened struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -4037,7 +4159,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4171,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4184,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -4123,7 +4245,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4257,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4270,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -4174,7 +4296,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4186,7 +4308,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4199,7 +4321,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Change) GetKey() []byte {
@@ -4244,6 +4366,128 @@ func (x *Change) GetStartTs() uint64 {
 	return 0
 }
 
+type Transactions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transactions  []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transactions) Reset() {
+	*x = Transactions{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transactions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transactions) ProtoMessage() {}
+
+func (x *Transactions) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
+func (*Transactions) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Transactions) GetTransactions() []*Transaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+// What one commit wrote to the stream's part: rows if that follows tables, and otherwise changes.
+type Transaction struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Changes  []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Rows     []*Row                 `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	StartTs  uint64                 `protobuf:"fixed64,3,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
+	CommitTs uint64                 `protobuf:"fixed64,4,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	// It is too large for one event, and goes on as the first of the next.
+	More          bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transaction) Reset() {
+	*x = Transaction{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transaction) ProtoMessage() {}
+
+func (x *Transaction) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
+func (*Transaction) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Transaction) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Transaction) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Transaction) GetStartTs() uint64 {
+	if x != nil {
+		return x.StartTs
+	}
+	return 0
+}
+
+func (x *Transaction) GetCommitTs() uint64 {
+	if x != nil {
+		return x.CommitTs
+	}
+	return 0
+}
+
+func (x *Transaction) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 // Covers every event before it on the stream, up to resume_ts. A page of a rolling snapshot
 // counts once resume_ts has passed its rows, and every change that stands in for one.
 type Checkpoint struct {
@@ -4260,7 +4504,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4516,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4529,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -4318,7 +4562,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4330,7 +4574,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4587,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -4364,7 +4608,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4376,7 +4620,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4389,7 +4633,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -4416,7 +4660,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4672,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4685,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -4460,7 +4704,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4716,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4729,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Rows) GetRows() []*Row {
@@ -4517,7 +4761,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4529,7 +4773,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4542,7 +4786,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Row) GetTableId() int64 {
@@ -4619,7 +4863,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4875,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4888,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -4763,7 +5007,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4775,7 +5019,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4788,7 +5032,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Tables) GetTables() []*Table {
@@ -4819,7 +5063,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4831,7 +5075,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4844,7 +5088,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SchemaChange) GetTs() uint64 {
@@ -4885,7 +5129,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4897,7 +5141,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +5154,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TableChange) GetBefore() *Table {
@@ -4972,7 +5216,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4984,7 +5228,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +5241,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Table) GetId() int64 {
@@ -5115,7 +5359,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5127,7 +5371,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5140,7 +5384,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Column) GetId() int64 {
@@ -5303,7 +5547,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5315,7 +5559,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5328,7 +5572,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Index) GetName() string {
@@ -5379,7 +5623,7 @@ type Partitioning struct {
 
 func (x *Partitioning) Reset() {
 	*x = Partitioning{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5391,7 +5635,7 @@ func (x *Partitioning) String() string {
 func (*Partitioning) ProtoMessage() {}
 
 func (x *Partitioning) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5404,7 +5648,7 @@ func (x *Partitioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning.ProtoReflect.Descriptor instead.
 func (*Partitioning) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Partitioning) GetMethod() Partitioning_Method {
@@ -5445,7 +5689,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5457,7 +5701,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5470,7 +5714,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AckRequest) GetName() string {
@@ -5495,7 +5739,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5507,7 +5751,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5520,7 +5764,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
 }
 
 type GetClusterStatusRequest struct {
@@ -5534,7 +5778,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5546,7 +5790,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5559,7 +5803,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -5579,7 +5823,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5591,7 +5835,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5604,7 +5848,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -5636,7 +5880,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5892,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5905,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -5754,7 +5998,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5766,7 +6010,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5779,7 +6023,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -5833,7 +6077,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5845,7 +6089,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5858,7 +6102,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -5987,7 +6231,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5999,7 +6243,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6012,7 +6256,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -6047,7 +6291,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6059,7 +6303,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6072,7 +6316,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -6104,7 +6348,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6116,7 +6360,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6129,7 +6373,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -6186,7 +6430,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6198,7 +6442,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6211,7 +6455,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -6255,7 +6499,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6267,7 +6511,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6280,7 +6524,7 @@ func (x *Index_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index_Part.ProtoReflect.Descriptor instead.
 func (*Index_Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *Index_Part) GetColumn() string {
@@ -6316,7 +6560,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6328,7 +6572,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6341,7 +6585,7 @@ func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning_Partition.ProtoReflect.Descriptor instead.
 func (*Partitioning_Partition) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *Partitioning_Partition) GetId() int64 {
@@ -6389,7 +6633,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6401,7 +6645,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6414,7 +6658,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -6490,7 +6734,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
 	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\x12\x10\n" +
-	"\x03ids\x18\x06 \x03(\x03R\x03ids\"\xf9\x04\n" +
+	"\x03ids\x18\x06 \x03(\x03R\x03ids\"\xa9\x05\n" +
 	"\x10SubscriptionSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
@@ -6501,7 +6745,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05parts\x18\a \x01(\rR\x05parts\x12/\n" +
 	"\x14scan_rows_per_second\x18\b \x01(\x04R\x11scanRowsPerSecond\x12\x12\n" +
 	"\x04sink\x18\t \x01(\tR\x04sink\x12\x16\n" +
-	"\x06tables\x18\x14 \x03(\tR\x06tables\x126\n" +
+	"\x06tables\x18\x14 \x03(\tR\x06tables\x12\x18\n" +
+	"\acolumns\x18\x15 \x03(\tR\acolumns\x12\x14\n" +
+	"\x05where\x18\x16 \x03(\tR\x05where\x126\n" +
 	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12B\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\":\n" +
@@ -6667,7 +6913,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05_sinkB\v\n" +
 	"\t_if_epochB\x0e\n" +
 	"\f_if_revisionB\v\n" +
-	"\t_priority\"\xf0\x02\n" +
+	"\t_priority\"\xc8\x03\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
@@ -6675,12 +6921,16 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06rescan\x18\x04 \x01(\v2\x11.fairfeed.v1.KeysR\x06rescan\x12#\n" +
 	"\rrescan_tables\x18\x14 \x03(\tR\frescanTables\x12\x1d\n" +
 	"\n" +
-	"add_tables\x18\x15 \x03(\tR\taddTables\x12\x14\n" +
+	"add_tables\x18\x15 \x03(\tR\taddTables\x12,\n" +
+	"\acolumns\x18\x16 \x01(\v2\x12.fairfeed.v1.RulesR\acolumns\x12(\n" +
+	"\x05where\x18\x17 \x01(\v2\x12.fairfeed.v1.RulesR\x05where\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12!\n" +
 	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12\x1a\n" +
 	"\bsnapshot\x18\x1e \x01(\bR\bsnapshot\x12\x1e\n" +
 	"\bif_epoch\x18\a \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
-	"\t_if_epoch\"\xa0\x01\n" +
+	"\t_if_epoch\"\x1d\n" +
+	"\x05Rules\x12\x14\n" +
+	"\x05rules\x18\x01 \x03(\tR\x05rules\"\xa0\x01\n" +
 	"\x17SeekSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1a\n" +
@@ -6780,10 +7030,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\tR\x04mark\x12&\n" +
 	"\x0fkey_schema_name\x18\v \x01(\tR\rkeySchemaName\x12\x1f\n" +
 	"\vspaced_keys\x18\f \x01(\bR\n" +
-	"spacedKeys\"\xf0\x03\n" +
+	"spacedKeys\"\xba\x04\n" +
 	"\x04Edit\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12#\n" +
-	"\rformer_tables\x18\x1e \x03(\tR\fformerTables\x12)\n" +
+	"\rformer_tables\x18\x1e \x03(\tR\fformerTables\x12%\n" +
+	"\x0eformer_columns\x18\x1f \x03(\tR\rformerColumns\x12!\n" +
+	"\fformer_where\x18  \x03(\tR\vformerWhere\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +
 	"\x05clear\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05clear\x12\x18\n" +
 	"\adivided\x18\x04 \x01(\bR\adivided\x12-\n" +
@@ -6807,7 +7059,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12#\n" +
 	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
-	"\aedition\x18\a \x01(\x04R\aedition\"\xb7\x02\n" +
+	"\aedition\x18\a \x01(\x04R\aedition\"\xdb\x02\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1a\n" +
@@ -6817,8 +7069,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04peek\x18\x06 \x01(\bR\x04peek\x12.\n" +
 	"\x10replaces_session\x18\a \x01(\x04H\x00R\x0freplacesSession\x88\x01\x01\x12)\n" +
 	"\x10unless_connected\x18\b \x01(\bR\x0funlessConnected\x12\x1a\n" +
-	"\bprotocol\x18\t \x01(\rR\bprotocolB\x13\n" +
-	"\x11_replaces_session\"\xa5\x05\n" +
+	"\bprotocol\x18\t \x01(\rR\bprotocol\x12\"\n" +
+	"\ftransactions\x18\n" +
+	" \x01(\bR\ftransactionsB\x13\n" +
+	"\x11_replaces_session\"\xe6\x05\n" +
 	"\x11SubscribeResponse\x12-\n" +
 	"\x06opened\x18\x01 \x01(\v2\x13.fairfeed.v1.OpenedH\x00R\x06opened\x120\n" +
 	"\achanges\x18\x02 \x01(\v2\x14.fairfeed.v1.ChangesH\x00R\achanges\x129\n" +
@@ -6836,7 +7090,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04rows\x18\t \x01(\v2\x11.fairfeed.v1.RowsH\x00R\x04rows\x12-\n" +
 	"\x06tables\x18\n" +
 	" \x01(\v2\x13.fairfeed.v1.TablesH\x00R\x06tables\x12@\n" +
-	"\rschema_change\x18\v \x01(\v2\x19.fairfeed.v1.SchemaChangeH\x00R\fschemaChangeB\a\n" +
+	"\rschema_change\x18\v \x01(\v2\x19.fairfeed.v1.SchemaChangeH\x00R\fschemaChange\x12?\n" +
+	"\ftransactions\x18\f \x01(\v2\x19.fairfeed.v1.TransactionsH\x00R\ftransactionsB\a\n" +
 	"\x05event\"\xd4\x01\n" +
 	"\x06Opened\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1e\n" +
@@ -6863,7 +7118,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x03PUT\x10\x01\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x02\x12\f\n" +
-	"\bSNAPSHOT\x10\x03\"c\n" +
+	"\bSNAPSHOT\x10\x03\"L\n" +
+	"\fTransactions\x12<\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x18.fairfeed.v1.TransactionR\ftransactions\"\xae\x01\n" +
+	"\vTransaction\x12-\n" +
+	"\achanges\x18\x01 \x03(\v2\x13.fairfeed.v1.ChangeR\achanges\x12$\n" +
+	"\x04rows\x18\x02 \x03(\v2\x10.fairfeed.v1.RowR\x04rows\x12\x19\n" +
+	"\bstart_ts\x18\x03 \x01(\x06R\astartTs\x12\x1b\n" +
+	"\tcommit_ts\x18\x04 \x01(\x06R\bcommitTs\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\"c\n" +
 	"\n" +
 	"Checkpoint\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\fR\bposition\x12\x1b\n" +
@@ -7150,7 +7413,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(SubscriptionSpec_Priority)(0),      // 1: fairfeed.v1.SubscriptionSpec.Priority
@@ -7183,52 +7446,55 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*DescribeSubscriptionRequest)(nil), // 28: fairfeed.v1.DescribeSubscriptionRequest
 	(*UpdateSubscriptionRequest)(nil),   // 29: fairfeed.v1.UpdateSubscriptionRequest
 	(*ChangeSubscriptionRequest)(nil),   // 30: fairfeed.v1.ChangeSubscriptionRequest
-	(*SeekSubscriptionRequest)(nil),     // 31: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 32: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 33: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 34: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 35: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 36: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 37: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 38: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 39: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 40: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 41: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 42: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 43: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 44: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 45: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 46: fairfeed.v1.Changes
-	(*Change)(nil),                      // 47: fairfeed.v1.Change
-	(*Checkpoint)(nil),                  // 48: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 49: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 50: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 51: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 52: fairfeed.v1.Rows
-	(*Row)(nil),                         // 53: fairfeed.v1.Row
-	(*Value)(nil),                       // 54: fairfeed.v1.Value
-	(*Tables)(nil),                      // 55: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 56: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 57: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 58: fairfeed.v1.Table
-	(*Column)(nil),                      // 59: fairfeed.v1.Column
-	(*Index)(nil),                       // 60: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 61: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 62: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 63: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 64: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 65: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 66: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 67: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 68: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 69: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 70: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 71: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 72: fairfeed.v1.QueueStatus
-	(*Index_Part)(nil),                  // 73: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 74: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 75: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 76: google.protobuf.Timestamp
+	(*Rules)(nil),                       // 31: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 32: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 33: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 34: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 35: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 36: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 37: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 38: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 39: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 40: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 41: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 42: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 43: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 44: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 45: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 46: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 47: fairfeed.v1.Changes
+	(*Change)(nil),                      // 48: fairfeed.v1.Change
+	(*Transactions)(nil),                // 49: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 50: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 51: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 52: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 53: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 54: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 55: fairfeed.v1.Rows
+	(*Row)(nil),                         // 56: fairfeed.v1.Row
+	(*Value)(nil),                       // 57: fairfeed.v1.Value
+	(*Tables)(nil),                      // 58: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 59: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 60: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 61: fairfeed.v1.Table
+	(*Column)(nil),                      // 62: fairfeed.v1.Column
+	(*Index)(nil),                       // 63: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 64: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 65: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 66: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 67: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 68: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 69: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 70: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 71: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 72: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 73: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 74: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 75: fairfeed.v1.QueueStatus
+	(*Index_Part)(nil),                  // 76: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 77: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 78: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 79: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	11,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -7239,20 +7505,20 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	2,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	1,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
 	14,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	76,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	79,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	3,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
 	16,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
 	19,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
 	21,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
 	23,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	76,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	79,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
 	18,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
 	22,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
 	11,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
 	11,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
 	17,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	4,   // 20: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	76,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	79,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
 	20,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
 	11,  // 23: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
 	11,  // 24: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
@@ -7263,106 +7529,112 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	12,  // 29: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
 	12,  // 30: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
 	12,  // 31: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	36,  // 32: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	14,  // 33: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	76,  // 34: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	42,  // 35: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	40,  // 36: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	39,  // 37: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	18,  // 38: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	39,  // 39: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	11,  // 40: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	11,  // 41: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	1,   // 42: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	37,  // 43: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	38,  // 44: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	11,  // 45: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	11,  // 46: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	11,  // 47: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	11,  // 48: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	11,  // 49: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	41,  // 50: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	12,  // 51: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	11,  // 52: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	11,  // 53: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	45,  // 54: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	46,  // 55: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	48,  // 56: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	49,  // 57: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	50,  // 58: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	51,  // 59: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	13,  // 60: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	13,  // 61: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	13,  // 62: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	52,  // 63: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	55,  // 64: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	56,  // 65: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	47,  // 66: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	5,   // 67: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	11,  // 68: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	53,  // 69: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	6,   // 70: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	54,  // 71: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	54,  // 72: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	58,  // 73: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	57,  // 74: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	58,  // 75: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	58,  // 76: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	59,  // 77: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	59,  // 78: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	60,  // 79: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	7,   // 80: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	61,  // 81: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	8,   // 82: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	54,  // 83: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	73,  // 84: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	9,   // 85: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	74,  // 86: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	68,  // 87: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	70,  // 88: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	71,  // 89: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	72,  // 90: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	67,  // 91: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	10,  // 92: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	21,  // 93: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	69,  // 94: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	22,  // 95: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	21,  // 96: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	75,  // 97: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	11,  // 98: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	25,  // 99: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	26,  // 100: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	28,  // 101: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	29,  // 102: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	30,  // 103: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	31,  // 104: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	32,  // 105: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	34,  // 106: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	35,  // 107: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	24,  // 108: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	43,  // 109: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	62,  // 110: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	64,  // 111: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	65,  // 112: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	15,  // 113: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	27,  // 114: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	15,  // 115: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 116: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 117: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 118: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	33,  // 119: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	35,  // 120: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	27,  // 121: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	27,  // 122: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	44,  // 123: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	63,  // 124: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	66,  // 125: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	66,  // 126: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	113, // [113:127] is the sub-list for method output_type
-	99,  // [99:113] is the sub-list for method input_type
-	99,  // [99:99] is the sub-list for extension type_name
-	99,  // [99:99] is the sub-list for extension extendee
-	0,   // [0:99] is the sub-list for field type_name
+	31,  // 32: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	31,  // 33: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	37,  // 34: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	14,  // 35: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	79,  // 36: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	43,  // 37: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	41,  // 38: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	40,  // 39: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	18,  // 40: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	40,  // 41: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	11,  // 42: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	11,  // 43: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	1,   // 44: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	38,  // 45: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	39,  // 46: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	11,  // 47: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	11,  // 48: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	11,  // 49: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	11,  // 50: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	11,  // 51: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	42,  // 52: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	12,  // 53: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	11,  // 54: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	11,  // 55: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	46,  // 56: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	47,  // 57: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	51,  // 58: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	52,  // 59: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	53,  // 60: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	54,  // 61: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	13,  // 62: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	13,  // 63: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	13,  // 64: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	55,  // 65: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	58,  // 66: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	59,  // 67: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	49,  // 68: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	48,  // 69: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	5,   // 70: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	50,  // 71: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	48,  // 72: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	56,  // 73: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	11,  // 74: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	56,  // 75: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	6,   // 76: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	57,  // 77: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	57,  // 78: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	61,  // 79: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	60,  // 80: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	61,  // 81: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	61,  // 82: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	62,  // 83: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	62,  // 84: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	63,  // 85: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	7,   // 86: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	64,  // 87: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	8,   // 88: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	57,  // 89: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	76,  // 90: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	9,   // 91: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	77,  // 92: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	71,  // 93: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	73,  // 94: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	74,  // 95: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	75,  // 96: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	70,  // 97: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	10,  // 98: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	21,  // 99: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	72,  // 100: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	22,  // 101: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	21,  // 102: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	78,  // 103: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	11,  // 104: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	25,  // 105: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	26,  // 106: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	28,  // 107: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	29,  // 108: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	30,  // 109: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	32,  // 110: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	33,  // 111: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	35,  // 112: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	36,  // 113: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	24,  // 114: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	44,  // 115: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	65,  // 116: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	67,  // 117: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	68,  // 118: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	15,  // 119: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	27,  // 120: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	15,  // 121: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 122: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 123: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 124: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	34,  // 125: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	36,  // 126: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	27,  // 127: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	27,  // 128: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	45,  // 129: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	66,  // 130: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	69,  // 131: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	69,  // 132: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	119, // [119:133] is the sub-list for method output_type
+	105, // [105:119] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -7373,13 +7645,13 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	file_fairfeed_v1_fairfeed_proto_msgTypes[4].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[18].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[19].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[20].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[21].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[22].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[24].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[25].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[32].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[33].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[26].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[33].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[34].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -7392,8 +7664,9 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_Rows)(nil),
 		(*SubscribeResponse_Tables)(nil),
 		(*SubscribeResponse_SchemaChange)(nil),
+		(*SubscribeResponse_Transactions)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[43].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[46].OneofWrappers = []any{
 		(*Value_Int)(nil),
 		(*Value_Uint)(nil),
 		(*Value_Float)(nil),
@@ -7401,15 +7674,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*Value_Text)(nil),
 		(*Value_Binary)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[48].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[54].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[51].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   65,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
