@@ -5,6 +5,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/model/packing"
 )
 
 // Remote is the part of a Cluster that reads legs over gRPC.
@@ -12,7 +13,7 @@ type Remote struct{ Pool *peers.Pool }
 
 // Read implements Cluster.
 func (r Remote) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
-	stream, err := pullerv1.NewPullerClient(r.Pool.Conn(puller)).Read(ctx)
+	stream, err := pullerv1.NewPullerClient(r.Pool.Conn(puller)).Read(ctx, packing.Unpack())
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (c gatewayCluster) Read(ctx context.Context, puller string, request *puller
 	guard := c.sockets.Guard(ctx)
 	defer guard.Close()
 	return notTheConsumers(c.remote.Read(ctx, puller, request, func(message *pullerv1.ReadResponse) error {
-		guard.Sending(message)
+		guard.Sending(message, len(message.Changes))
 		return deliver(message)
 	}))
 }

@@ -47,6 +47,7 @@ type leg struct {
 	status    legStatus
 	// window is set for a rolling snapshot whose reader is at the other end of a connection.
 	window *window
+	wire   wire
 	guard  *headroom.Guard
 	port   *budget.Waits
 	// claim is the memory for the batch of the log that is being sent.

@@ -148,8 +148,8 @@ func (s *Service) Read(stream pullerv1.Puller_ReadServer) error {
 	if err != nil {
 		return err
 	}
-	return s.serve(stream.Context(), request, stream.Send, func(l *leg) {
-		l.out.copies = true
+	return s.serve(stream.Context(), request, nil, func(l *leg) {
+		l.out.send, l.out.copies = l.wire.sender(stream, l.sub.Load()), true
 		if !request.Rolling || len(request.Unscanned) == 0 {
 			return
 		}

@@ -47,7 +47,7 @@ func (l *leg) awaitTurn(ctx context.Context, t turn, due time.Time, bytes int, l
 	if bytes == 0 {
 		return nil
 	}
-	pass := l.service.config.Sends.Ask(t.request(due, bytes))
+	pass := l.service.config.Sends.Ask(t.request(due, l.wire.bytes(bytes)))
 	select {
 	case <-pass.Granted():
 		return nil

@@ -17,7 +17,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
-// legs sends each leg as many bytes as its min_page_ts says, and then keeps it open.
+// legs sends each leg as many bytes as its min_page_ts says, shortened if it remembers, and then keeps it open.
 type legs struct {
 	pullerv1.UnimplementedPullerServer
 }
@@ -28,8 +28,10 @@ func (legs) Open(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan,
 
 func (legs) Read(stream pullerv1.Puller_ReadServer) error {
 	request, err := stream.Recv()
-	if err == nil {
-		err = stream.Send(&pullerv1.ReadResponse{Changes: noise(request.MinPageTs)})
+	if message := (&pullerv1.ReadResponse{Changes: noise(request.GetMinPageTs())}); request.GetRemembers() {
+		err = stream.SendMsg(shortened{message})
+	} else if err == nil {
+		err = stream.Send(message)
 	}
 	if err == nil {
 		_, err = stream.Recv()

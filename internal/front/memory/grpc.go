@@ -272,13 +272,12 @@ func (c *call) prepare(message any) (any, error) {
 	return m, nil
 }
 
-// codec is protobuf's, but for outgoing.
+// codec is protobuf's, but for outgoing and for messages that encode themselves.
 type codec struct{ encoding.CodecV2 }
 
-func (c codec) Marshal(v any) (mem.BufferSlice, error) {
-	m, ours := v.(*outgoing)
-	if !ours {
-		return c.CodecV2.Marshal(v)
+func (codec) Marshal(v any) (mem.BufferSlice, error) {
+	if m, large := v.(*outgoing); large {
+		return m.encode()
 	}
-	return m.encode()
+	return encodeSmall(v.(proto.Message))
 }

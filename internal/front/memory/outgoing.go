@@ -2,6 +2,7 @@ package memory
 
 import (
 	"context"
+	"encoding"
 	"maps"
 	"sync/atomic"
 
@@ -35,12 +36,31 @@ func (m *outgoing) encode() (mem.BufferSlice, error) {
 }
 
 func (m *outgoing) marshal() ([]byte, error) {
-	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(bufpool.Get(m.size), m.message)
+	encoded, err := appendMessage(bufpool.Get(m.size), m.message)
 	m.message = nil
 	if err != nil {
 		m.call.moved(m.held)
 	}
 	return encoded, err
+}
+
+// appendMessage lets a message encode itself, if it has a shorter form. Its size must just have been taken.
+func appendMessage(dst []byte, message proto.Message) ([]byte, error) {
+	if own, ok := message.(encoding.BinaryAppender); ok {
+		return own.AppendBinary(dst)
+	}
+	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(dst, message)
+}
+
+// encodeSmall is for a message that needs none of the transit budget.
+func encodeSmall(message proto.Message) (mem.BufferSlice, error) {
+	size := proto.Size(message)
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		encoded, err := appendMessage(make([]byte, 0, size), message)
+		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+	}
+	encoded, err := appendMessage(bufpool.Get(size), message)
+	return mem.BufferSlice{mem.NewBuffer(&encoded, bufpool.Pool{})}, err
 }
 
 // cut takes over encoded, which is from bufpool.

@@ -15,7 +15,9 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
@@ -182,5 +184,27 @@ func TestAClosedConnectionLetsGoOfTheMessagesThatGRPCStillHas(t *testing.T) {
 	stream.queued.Free()
 	if !guard.transit.TryAcquire(guard.transitBytes) {
 		t.Error("some of the budget is lost")
+	}
+}
+
+// shortened encodes itself without its changes.
+type shortened struct{ *pullerv1.ReadResponse }
+
+func (m shortened) AppendBinary(dst []byte) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(dst, &pullerv1.ReadResponse{Rows: uint32(len(m.Changes))})
+}
+
+func TestAMessageOfAnySizeMayEncodeItself(t *testing.T) {
+	_, dial := startPort(t, heapBytes)
+	client := pullerv1.NewPullerClient(dial())
+	for _, bytes := range []uint64{10, smallBytes / 2, 10 * smallBytes} {
+		stream, err := client.Read(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = stream.Send(&pullerv1.ReadRequest{MinPageTs: bytes, Remembers: true}) // Recv has the reason for any failure
+		if got, err := stream.Recv(); len(got.GetChanges()) > 0 || uint64(got.GetRows()) != bytes {
+			t.Errorf("of %d bytes, %d came, as %d rows: %v", bytes, len(got.GetChanges()), got.GetRows(), err)
+		}
 	}
 }

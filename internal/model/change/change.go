@@ -18,7 +18,7 @@ type Change struct {
 	// StartTS is 0 in a snapshot row.
 	StartTS, CommitTS uint64
 	Op                fairfeedv1.Change_Op
-	// PreviousEmpty says that the previous value has no bytes, and is not missing. Only sinks find that out.
+	// PreviousEmpty says that the previous value has no bytes, and is not missing. Sinks find that out, and a leg of tables may omit the bytes.
 	PreviousEmpty bool
 }
 

@@ -48,15 +48,15 @@ func (s *Sockets) Guard(ctx context.Context) *Guard {
 	return &Guard{sockets: s, socket: s.accepted[caller.Addr.String()]}
 }
 
-// Sending takes each message of the stream, from one goroutine at a time.
-func (g *Guard) Sending(message *pullerv1.ReadResponse) {
+// Sending takes each message of the stream, and the bytes that its changes take of the path, from one goroutine at a time.
+func (g *Guard) Sending(message *pullerv1.ReadResponse, bytes int) {
 	if !message.Established {
 		g.set(newcomer)
 	} else if message.ResolvedTs != 0 {
 		g.set(g.judge(time.Since(tso.Time(message.ResolvedTs))))
 	}
 	if !message.Snapshot {
-		g.measure(len(message.Changes), message.ResolvedTs)
+		g.measure(bytes, message.ResolvedTs)
 	}
 }
 

@@ -51,8 +51,8 @@ func TestOnlyAnEstablishedStreamThatLosesGroundIsGuarded(t *testing.T) {
 			{lag: 2 * time.Second},
 			{lag: 2 * time.Second, established: true, late: true},
 		} {
-			g.Sending(&pullerv1.ReadResponse{ResolvedTs: tso.FromTime(time.Now().Add(-step.lag)), Established: step.established})
-			g.Sending(&pullerv1.ReadResponse{Established: step.established}) // a message with no watermark says nothing
+			g.Sending(&pullerv1.ReadResponse{ResolvedTs: tso.FromTime(time.Now().Add(-step.lag)), Established: step.established}, 0)
+			g.Sending(&pullerv1.ReadResponse{Established: step.established}, 0) // a message with no watermark says nothing
 			if isLate := g.socket.streams[late] == 1; isLate != step.late {
 				t.Errorf("step %d: it is late: %t", i, isLate)
 			}
@@ -65,8 +65,8 @@ func TestOnlyAnEstablishedStreamThatLosesGroundIsGuarded(t *testing.T) {
 
 func TestAnAlarmHoldsBackOnlyAPullerThatServesANewcomerOnThatHost(t *testing.T) {
 	sockets := &Sockets{open: []*socket{{remote: &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}}, {remote: &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2)}}}}
-	(&Guard{sockets: sockets, socket: sockets.open[0]}).Sending(new(pullerv1.ReadResponse))
-	(&Guard{sockets: sockets, socket: sockets.open[1]}).Sending(&pullerv1.ReadResponse{Established: true})
+	(&Guard{sockets: sockets, socket: sockets.open[0]}).Sending(new(pullerv1.ReadResponse), 0)
+	(&Guard{sockets: sockets, socket: sockets.open[1]}).Sending(&pullerv1.ReadResponse{Established: true}, 0)
 	for host, want := range map[string]bool{"192.0.2.1": true, "192.0.2.2": false, "192.0.2.3": false} {
 		g := New(Config{Sockets: sockets})
 		if g.GiveWay("a path", host); g.alarmed.IsZero() == want {
@@ -143,7 +143,7 @@ func TestAShortPathNeedsTheSumOfItsStreamsHoweverUnevenlyTheyAdvance(t *testing.
 	slow, fast := &Guard{sockets: new(Sockets), socket: shared}, &Guard{sockets: new(Sockets), socket: shared}
 	for g, seconds := range map[*Guard]int{slow: 2, fast: 20} {
 		for i := range seconds {
-			g.Sending(&pullerv1.ReadResponse{Changes: make([]byte, 250e3), ResolvedTs: tso.FromTime(time.Unix(int64(1e9+i), 0))})
+			g.Sending(&pullerv1.ReadResponse{ResolvedTs: tso.FromTime(time.Unix(int64(1e9+i), 0))}, 250e3)
 		}
 	}
 	for _, want := range []string{"gets 1.0 Mbit/s and needs 4.0", "gets 1.0 Mbit/s and needs 2.0"} {

@@ -70,7 +70,7 @@ func (t *Tables) Decode(r *Row, b *Buffer, c *change.Change) error {
 		r.Op = fairfeedv1.Row_SNAPSHOT
 	case c.Op == fairfeedv1.Change_DELETE:
 		r.Op, value = fairfeedv1.Row_DELETE, c.PreviousValue
-	case len(c.PreviousValue) == 0:
+	case !c.HasPrevious():
 		r.Op = fairfeedv1.Row_INSERT
 	default:
 		if r.Op = fairfeedv1.Row_UPDATE; t.previousValues {

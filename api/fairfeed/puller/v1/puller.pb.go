@@ -984,7 +984,7 @@ func (x *ReadRequest) GetRemembers() bool {
 
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded fairfeed.v1.Changes.
+	// An encoded fairfeed.v1.Changes. A puller sends them as field 11, which internal/model/packing writes and reads.
 	Changes []byte `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
 	// Set when the changes are pages from the store: the progress that they complete. That of
 	// a snapshot holds only for a stream which also has every change up to its timestamp.
