@@ -112,10 +112,14 @@ func (p *Puller) assignment(view *cluster.View) (first, inherited keys.Set) {
 	p.subscribed.Store(&all)
 	p.feed.LogPreviousValues(previousValues)
 	spans := make([]keys.Range, len(view.Layout.Slices))
+	var ownStarts []string
 	for i, slice := range view.Layout.Slices {
-		spans[i] = keys.FromProto(slice.Range)
+		if spans[i] = keys.FromProto(slice.Range); slices.Contains(slice.Pullers, p.config.Advertise) {
+			ownStarts = append(ownStarts, spans[i].Start)
+		}
 	}
 	p.feed.SetSlices(spans)
+	p.log.SetSlices(ownStarts)
 	first = p.firstCopies(view)
 	p.followCost = time.Since(began)
 	return first, view.Inherited(p.config.Advertise).Subtract(first)

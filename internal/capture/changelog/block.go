@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -25,7 +24,6 @@ type block struct {
 	lost bool
 
 	rows   rows // empty once on disk
-	file   *scratch.File
 	chunks []chunk
 }
 

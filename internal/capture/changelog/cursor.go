@@ -29,15 +29,19 @@ type Cursor struct {
 	// MayHold says whether a batch may grow to so many bytes. It is asked before they are copied.
 	MayHold func(bytes int) bool
 
-	log    *Log
-	ranges keys.Set
-	next   atomic.Uint64
+	log *Log
+	// all changes under Log.mu. The cursor has read the blocks before front for all but ranges, and reads only those until it is back there.
+	all, ranges keys.Set
+	front       uint64
+	next        atomic.Uint64
+	// pin says that it only keeps the log.
+	pin bool
 	// highTS is that of the last block read, and turnBytes how much of the disk its last turn passed.
 	highTS    uint64
 	turnBytes int
 	// These are work space.
 	turn     diskTurn
-	span     scratch.Span
+	spans    map[*segment]scratch.Span
 	chunk    rows
 	runs     [][]byte
 	runBytes int
@@ -56,7 +60,7 @@ type Batch struct {
 	LowTS uint64
 	// HasPrevious says that some changes may carry previous values.
 	HasPrevious bool
-	// Resolved is the highest stamp of these blocks.
+	// Resolved is the highest stamp of these blocks, for all of the cursor's keys.
 	Resolved uint64
 	// More says that the cursor has not reached the end.
 	More bool
@@ -77,31 +81,69 @@ func (b *Batch) Recycle() {
 	}
 }
 
-// Seek returns a cursor that will see every change of ranges above ts, and
-// some below. It fails with ErrTruncated if ts is below the floor.
-func (l *Log) Seek(ranges keys.Set, ts uint64) (*Cursor, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if ts < l.mu.floor {
-		return nil, ErrTruncated
-	}
-	return l.seekLocked(ranges, ts), nil
-}
-
-// Pin keeps the changes above ts, or as many of them as are left, until the cursor is closed.
-func (l *Log) Pin(ts uint64) *Cursor {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.seekLocked(nil, ts)
-}
-
-func (l *Log) seekLocked(ranges keys.Set, ts uint64) *Cursor {
-	c := &Cursor{log: l, ranges: ranges, highTS: ts, turnBytes: BatchBytes, Pace: new(scratch.Pace)}
+// NewCursor returns one with no keys.
+func (l *Log) NewCursor() *Cursor {
+	c := &Cursor{log: l, turnBytes: BatchBytes, Pace: new(scratch.Pace), spans: make(map[*segment]scratch.Span)}
 	c.AwaitDisk = func(done <-chan struct{}) error { <-done; return nil }
 	c.MayHold = func(int) bool { return true }
+	return c
+}
+
+// Pin keeps the changes of ranges above ts, or as many of them as are left, until the cursor is closed.
+func (l *Log) Pin(ranges keys.Set, ts uint64) *Cursor {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := &Cursor{log: l, all: ranges, pin: true}
 	c.next.Store(l.mu.first + uint64(l.searchLocked(ts)))
 	l.mu.cursors[c] = struct{}{}
 	return c
+}
+
+// Add makes the cursor see every change of some further keys above ts, and some below. It goes back for them if it must,
+// and repeats nothing of the others. It must not be Rereading. Add fails with ErrTruncated if ts is below their floor.
+func (c *Cursor) Add(ranges keys.Set, ts uint64) error {
+	l, all := c.log, ranges
+	if len(c.all) > 0 {
+		all = c.all.Union(ranges)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ts < l.floorOfLocked(ranges) {
+		return ErrTruncated
+	}
+	from := l.mu.first + uint64(l.searchLocked(ts))
+	if c.front = from; len(c.all) > 0 {
+		c.front = c.Passed()
+	}
+	if from <= c.front {
+		c.highTS = ts
+	}
+	c.all, c.ranges, l.mu.cursors[c] = all, ranges, struct{}{}
+	c.SkipTo(min(from, c.front))
+	return nil
+}
+
+// Remove makes it read some keys no more.
+func (c *Cursor) Remove(ranges keys.Set) {
+	all := c.all.Subtract(ranges)
+	c.log.mu.Lock()
+	c.all = all
+	c.log.mu.Unlock()
+	if c.ranges = c.ranges.Subtract(ranges); len(c.ranges) == 0 {
+		c.SkipTo(max(c.Passed(), c.front))
+	}
+}
+
+// Ranges returns the keys of the next batch.
+func (c *Cursor) Ranges() keys.Set { return c.ranges }
+
+// Rereading reports whether it has gone back for some keys, and has yet to return.
+func (c *Cursor) Rereading() bool { return c.Passed() < c.front }
+
+// wantsLocked returns the first block that the log should keep for c, if any. A pin that has fallen off still wants the rest.
+func (c *Cursor) wantsLocked() (from uint64, wants bool) {
+	next, first := c.Passed(), c.log.mu.first
+	return max(next, first), len(c.all) > 0 && (next >= first || c.pin)
 }
 
 // Close lets the log drop what the cursor has not read.
@@ -115,13 +157,19 @@ func (c *Cursor) Close() {
 func (c *Cursor) Passed() uint64 { return c.next.Load() }
 
 // SkipTo passes the first blocks unread. The caller knows that they have nothing more for the cursor.
-func (c *Cursor) SkipTo(blocks uint64) { c.next.Store(blocks) }
+func (c *Cursor) SkipTo(blocks uint64) {
+	if c.next.Store(blocks); blocks >= c.front {
+		c.ranges = c.all
+	}
+}
 
-// Read returns the next changes without waiting for any. After an error, which is ErrTruncated, scratch.ErrSlow or that of AwaitDisk, the cursor is of no use.
-func (c *Cursor) Read() (Batch, error) { return c.ReadTo(math.MaxUint64) }
-
-// ReadTo is Read for a log that ends after so many blocks.
-func (c *Cursor) ReadTo(end uint64) (batch Batch, err error) {
+// Read returns the next changes without waiting for any. After an error, which is ErrTruncated,
+// scratch.ErrSlow or that of AwaitDisk, it gets no further with the keys that it was reading.
+func (c *Cursor) Read() (batch Batch, err error) {
+	end := uint64(math.MaxUint64)
+	if c.Rereading() {
+		end = c.front
+	}
 	defer func() {
 		batch.Changes = c.join()
 		batch.buffers, batch.borrowed, c.buffers, c.borrowed = c.buffers, c.borrowed, nil, nil
@@ -131,8 +179,8 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, err error) {
 	var ahead []block
 	defer func() { err = cmp.Or(err, c.finishTurn()) }()
 	for blocks := 0; c.runBytes+len(c.fromDisk) < BatchBytes && blocks < batchBlocks && c.turn.bytes < maxTurnBytes; blocks++ {
-		if c.next.Load() >= end {
-			return batch, nil
+		if c.Passed() >= end {
+			break
 		}
 		if len(ahead) == 0 {
 			ahead, err = c.peek(space[:0])
@@ -149,7 +197,7 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, err error) {
 			batch.More, batch.Refused = true, bytes
 			return batch, nil
 		}
-		if b.file != nil {
+		if len(b.chunks) > 0 {
 			if err := c.readInTurn(b); err != nil {
 				return batch, err
 			}
@@ -159,7 +207,7 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, err error) {
 		c.highTS = b.highTS
 		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(b))
 		batch.HasPrevious = batch.HasPrevious || b.hasPrevious
-		c.next.Add(1)
+		c.SkipTo(c.Passed() + 1)
 	}
 	batch.More = true
 	return batch, nil
@@ -167,7 +215,7 @@ func (c *Cursor) ReadTo(end uint64) (batch Batch, err error) {
 
 // pickOrWeigh returns the most that the batch comes to with b. If that is allowed, and b is in memory, it takes b's runs.
 func (c *Cursor) pickOrWeigh(b *block) (bytes int, allowed bool) {
-	if b.file != nil {
+	if len(b.chunks) > 0 {
 		bytes = c.runBytes + len(c.fromDisk)
 		for i := range b.chunks {
 			if c.ranges.Overlaps(b.chunkSpan(i)) {
@@ -187,12 +235,9 @@ func (c *Cursor) pickOrWeigh(b *block) (bytes int, allowed bool) {
 }
 
 func (c *Cursor) stampOf(b *block) uint64 {
-	if len(c.ranges) == 0 {
-		return 0
-	}
 	ts := b.stamp.Max()
 	for _, step := range b.stamp {
-		if step.TS < ts && c.ranges.Overlaps(step.Range) {
+		if step.TS < ts && c.all.Overlaps(step.Range) {
 			ts = step.TS
 		}
 	}

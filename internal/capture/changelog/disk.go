@@ -71,7 +71,7 @@ func (c *Cursor) finishTurn() error {
 	if c.turn.waited == nil {
 		return nil
 	}
-	c.span.Recycle()
+	c.recycleSpans(func(*segment) bool { return true })
 	c.log.endTurn()
 	err := c.judge()
 	c.turnBytes, c.turn = c.turn.bytes, diskTurn{}
@@ -99,6 +99,7 @@ func (l *Log) endTurn() { l.turns.Settle(queue.Cost{Memory: -maxTurnBytes}) }
 // chunk is a run of a block's rows on disk.
 type chunk struct {
 	firstKey string
+	segment  *segment
 	extent   scratch.Extent
 	// shared is its rows, if a cursor read them while others were waiting. They last until the next garbage collection.
 	shared atomic.Pointer[weak.Pointer[rows]]
@@ -114,8 +115,8 @@ func (k *chunk) sharedRows() *rows {
 
 // chunkSpan includes the next chunk's first key, which may have earlier changes in this one.
 func (b *block) chunkSpan(i int) keys.Range {
-	span := keys.Range{Start: b.chunks[i].firstKey, End: keys.Infinity}
-	if i+1 < len(b.chunks) {
+	span := keys.Range{Start: b.chunks[i].firstKey, End: b.chunks[i].segment.span.End}
+	if i+1 < len(b.chunks) && b.chunks[i+1].segment == b.chunks[i].segment {
 		span.End = keys.Next(b.chunks[i+1].firstKey)
 	}
 	return span
@@ -137,14 +138,14 @@ func (c *Cursor) readChunks(b *block, aheadBytes int) error {
 			shared.pick(wanted, keep)
 			continue
 		}
-		if !c.span.Holds(b.file, chunk.extent) {
-			if err := c.readSpan(b.file, chunk.extent, aheadBytes); err != nil {
+		if !c.spans[chunk.segment].Holds(chunk.segment.file, chunk.extent) {
+			if err := c.readSpan(chunk.segment, chunk.extent, aheadBytes); err != nil {
 				return err
 			}
 		}
-		read, err := c.span.Piece(chunk.extent)
+		read, err := c.spans[chunk.segment].Piece(chunk.extent)
 		if err != nil {
-			return c.unreadable(err)
+			return c.unreadable(chunk.segment, err)
 		}
 		if wanted[0].Intersect(span) == span {
 			keep(read)
@@ -166,46 +167,63 @@ func (c *Cursor) readChunks(b *block, aheadBytes int) error {
 }
 
 // readSpan reads a chunk of the cursor's next block, and with it those that the cursor wants within aheadBytes.
-func (c *Cursor) readSpan(file *scratch.File, first scratch.Extent, aheadBytes int) error {
+func (c *Cursor) readSpan(seg *segment, first scratch.Extent, aheadBytes int) error {
+	if seg.evicted.Load() {
+		return ErrTruncated
+	}
 	if err := c.judge(); err != nil {
 		return err
 	}
-	c.span.Recycle()
+	c.recycleSpans(func(of *segment) bool { return of == seg || of.generation != seg.generation })
 	var (
 		span scratch.Span
 		err  error
 	)
-	last, read := c.lastOfSpan(file, first, aheadBytes), make(chan struct{})
+	last, read := c.lastOfSpan(seg, first, aheadBytes), make(chan struct{})
 	go func() {
 		defer close(read)
-		span, err = file.ReadSpan(first, last)
+		span, err = seg.file.ReadSpan(first, last)
 	}()
 	if err := c.AwaitDisk(read); err != nil {
 		return err
 	}
-	if c.span = span; err != nil {
-		return c.unreadable(err)
+	if err != nil {
+		return c.unreadable(seg, err)
 	}
+	c.spans[seg] = span
 	return nil
 }
 
-func (c *Cursor) lastOfSpan(file *scratch.File, first scratch.Extent, aheadBytes int) scratch.Extent {
+func (c *Cursor) recycleSpans(done func(*segment) bool) {
+	for seg, span := range c.spans {
+		if done(seg) {
+			span.Recycle()
+			delete(c.spans, seg)
+		}
+	}
+}
+
+// lastOfSpan counts the bytes of all the segments that the cursor may read, since it holds a span of each.
+func (c *Cursor) lastOfSpan(seg *segment, first scratch.Extent, aheadBytes int) scratch.Extent {
 	l := c.log
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	turns := l.turns.Memory() / maxTurnBytes
-	last, mostBytes := first, min(aheadBytes, maxSpanBytes, max(int(l.config.MemoryBytes/4/turns), BatchBytes+2*chunkBytes))
+	last, mostBytes := first, min(maxSpanBytes, max(int(l.config.MemoryBytes/4/turns), BatchBytes+2*chunkBytes))
 	ahead := l.mu.blocks[max(c.next.Load(), l.mu.first)-l.mu.first:]
 	for _, b := range ahead[:min(len(ahead), batchBlocks)] {
-		if b.file != file {
+		if aheadBytes -= b.size; aheadBytes < 0 || len(b.chunks) == 0 || b.chunks[0].segment.generation != seg.generation {
 			break
 		}
 		for i := range b.chunks {
-			switch extent := b.chunks[i].extent; {
-			case first.Through(extent) <= first.Size():
-			case first.Through(extent) > mostBytes || last.Through(extent)-last.Size()-extent.Size() > maxSkippedBytes:
+			of, extent := b.chunks[i].segment, b.chunks[i].extent
+			if of == seg && first.Through(extent) <= first.Size() || of != seg && !c.ranges.Overlaps(of.span) {
+				continue
+			}
+			switch mostBytes -= extent.Size(); {
+			case mostBytes < first.Size() || of == seg && last.Through(extent)-last.Size()-extent.Size() > maxSkippedBytes:
 				return last
-			case c.ranges.Overlaps(b.chunkSpan(i)) && b.chunks[i].sharedRows() == nil:
+			case of == seg && c.ranges.Overlaps(b.chunkSpan(i)) && b.chunks[i].sharedRows() == nil:
 				last = extent
 			}
 		}
@@ -214,8 +232,10 @@ func (c *Cursor) lastOfSpan(file *scratch.File, first scratch.Extent, aheadBytes
 }
 
 // unreadable gives up the cursor's next block, unless its file has just been freed.
-func (c *Cursor) unreadable(err error) error {
-	c.log.lose(c.next.Load(), "disk_error", err)
+func (c *Cursor) unreadable(seg *segment, err error) error {
+	if !seg.evicted.Load() {
+		c.log.lose(c.next.Load(), "disk_error", err)
+	}
 	return ErrTruncated
 }
 

@@ -23,7 +23,7 @@ func TestTheIndexOfWhatIsOnDiskStaysWithinTheMemory(t *testing.T) {
 	for keyBytes, blocks := range map[int]uint64{8: 40_000, 4 << 10: 2000} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, t.TempDir(), plenty)
-			away, _ := f.Seek(everything, 0)
+			away, _ := f.cursorAt(everything, 0)
 			before := liveHeapBytes()
 			for ts := range blocks {
 				f.Append(change.Append(nil, &change.Change{Key: []byte(strings.Repeat("k", keyBytes)), CommitTS: ts + 1}))

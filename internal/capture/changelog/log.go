@@ -4,7 +4,7 @@
 // key. Any one key's changes ascend through the log. A cursor finds its ranges in
 // a block by binary search and hands on the bytes as they are. Old blocks move to
 // disk while someone may still want them, and then fall off: the log is a cache
-// of the store, and Floor says what it has lost.
+// of the store, and FloorOf says what it has lost.
 package changelog
 
 import (
@@ -62,8 +62,12 @@ type Log struct {
 		indexBytes int64
 		// spares is oldest first. Its bytes fit in what the blocks leave of the memory.
 		spares []spare
-		// floor is the highest commit timestamp that has fallen off or been lost.
-		floor uint64
+		// floor is the highest commit timestamp that has fallen off or been lost. floors is higher for keys whose segments went sooner.
+		floor  uint64
+		floors keys.Timeline
+		// segments is oldest first. New ones have the keys up to one of sliceEnds.
+		segments  []*segment
+		sliceEnds []string
 		// keep is the timestamp above which changes are wanted even with no cursor on them.
 		keep    uint64
 		cursors map[*Cursor]struct{}
@@ -80,6 +84,7 @@ func New(config Config) *Log {
 		Name: "fairfeed_log_dropped_bytes_total", Help: "Changes that left the log while a consumer might still have read them.",
 	}, []string{"reason"})
 	l.mu.cursors = make(map[*Cursor]struct{})
+	l.SetSlices(nil)
 	return l
 }
 
@@ -142,7 +147,24 @@ func (l *Log) Keep(ts uint64) {
 	l.mu.keep = ts
 }
 
-// Floor returns the timestamp above which nothing has fallen off.
+// FloorOf returns the timestamp above which no change of set has fallen off.
+func (l *Log) FloorOf(set keys.Set) uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.floorOfLocked(set)
+}
+
+func (l *Log) floorOfLocked(set keys.Set) uint64 {
+	floor := l.mu.floor
+	for _, step := range l.mu.floors {
+		if set.Overlaps(step.Range) {
+			floor = max(floor, step.TS)
+		}
+	}
+	return floor
+}
+
+// Floor is at or below that of any keys.
 func (l *Log) Floor() uint64 {
 	l.mu.RLock()
 	defer l.mu.RUnlock()

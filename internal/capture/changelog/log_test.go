@@ -80,6 +80,11 @@ func (f *fixture) grow(blocks int) {
 	}
 }
 
+func (l *Log) cursorAt(ranges keys.Set, ts uint64) (*Cursor, error) {
+	c := l.NewCursor()
+	return c, c.Add(ranges, ts)
+}
+
 type reader struct {
 	*Cursor
 	from uint64
@@ -88,7 +93,7 @@ type reader struct {
 
 func (f *fixture) seek(ranges keys.Set, ts uint64) *reader {
 	f.t.Helper()
-	cursor, err := f.Seek(ranges, ts)
+	cursor, err := f.cursorAt(ranges, ts)
 	if err != nil {
 		f.t.Fatalf("seeking to %d with the floor at %d: %v", ts, f.Floor(), err)
 	}
@@ -101,7 +106,8 @@ func (f *fixture) seekAnywhere() *reader {
 		start := f.random.IntN(keyCount)
 		ranges[i] = keys.Range{Start: key(start), End: key(start + 1 + f.random.IntN(5))}
 	}
-	return f.seek(keys.NewSet(ranges...), f.Floor()+f.random.Uint64N(500))
+	set := keys.NewSet(ranges...)
+	return f.seek(set, f.FloorOf(set)+f.random.Uint64N(500))
 }
 
 // step reads one batch, and keeps its memory to show that nothing reuses it.
@@ -149,19 +155,24 @@ func encodeByKey(changes []change.Change) (encoded []byte) {
 
 func TestCursorsMatchModel(t *testing.T) {
 	for name, c := range map[string]struct {
-		dir          string
-		diskBytes    int64
-		loses, fails bool
+		dir                  string
+		diskBytes            int64
+		loses, fails, sliced bool
 	}{
-		"large disk":   {diskBytes: plenty},
-		"small disk":   {diskBytes: 1 << 20, loses: true},
-		"full disk":    {diskBytes: 300 << 10, loses: true},
-		"no disk":      {loses: true},
-		"missing disk": {dir: filepath.Join(os.DevNull, "data"), diskBytes: plenty, loses: true, fails: true},
+		"large disk":    {diskBytes: plenty},
+		"small disk":    {diskBytes: 1 << 20, loses: true},
+		"sliced":        {diskBytes: plenty, sliced: true},
+		"small, sliced": {diskBytes: 1 << 20, loses: true, sliced: true},
+		"full disk":     {diskBytes: 300 << 10, loses: true},
+		"no disk":       {loses: true},
+		"missing disk":  {dir: filepath.Join(os.DevNull, "data"), diskBytes: plenty, loses: true, fails: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(t, cmp.Or(c.dir, t.TempDir()), c.diskBytes)
+				if c.sliced {
+					f.SetSlices(quarters)
+				}
 				outcomes := f.churn()
 				if outcomes[nil] == 0 || c.loses != (outcomes[ErrTruncated] > 0) || c.fails != (f.Stats().DiskError != nil) {
 					t.Errorf("the cursors ended with %v, and the disk's error is %v", outcomes, f.Stats().DiskError)
@@ -212,7 +223,7 @@ func TestDamagedDiskRaisesTheFloor(t *testing.T) {
 				if f.finish(f.seek(everything, 0)) == nil {
 					t.Fatal("the damage went unnoticed")
 				}
-				if _, err := f.Seek(everything, 0); !errors.Is(err, ErrTruncated) {
+				if _, err := f.cursorAt(everything, 0); !errors.Is(err, ErrTruncated) {
 					t.Errorf("seeking below the damage: %v", err)
 				}
 				for floor := f.Floor(); f.finish(f.seek(everything, floor)) != nil; floor = f.Floor() {
@@ -332,7 +343,7 @@ func TestSparseCursorReadsInSteps(t *testing.T) {
 	for ts := range uint64(2 * batchBlocks) {
 		log.Append(change.Append(nil, &change.Change{Key: []byte("a"), CommitTS: ts + 1}))
 	}
-	cursor, _ := log.Seek(keys.Set{{Start: "x", End: "y"}}, 0)
+	cursor, _ := log.cursorAt(keys.Set{{Start: "x", End: "y"}}, 0)
 	if batch, err := cursor.Read(); err != nil || !batch.More || cursor.Passed() != batchBlocks {
 		t.Errorf("read %+v and %v from %d blocks", batch, err, cursor.Passed())
 	}
@@ -348,7 +359,7 @@ func TestStampsAreRetractedOnlyInTheSliceConcerned(t *testing.T) {
 		retract, want uint64
 	}{{own, 45, 40}, {other, 10, 40}, {own, 30, 30}} {
 		log.Retract(c.slice, c.retract)
-		cursor, _ := log.Seek(keys.Set{{Start: "x", End: "y"}}, 0)
+		cursor, _ := log.cursorAt(keys.Set{{Start: "x", End: "y"}}, 0)
 		if batch, err := cursor.Read(); err != nil || batch.Resolved != c.want || len(batch.Changes) > 0 || cursor.Passed() != 1 {
 			t.Errorf("retracted to %d: read %+v, %v", c.retract, batch, err)
 		}
@@ -401,7 +412,7 @@ func noSpare(int) rows { return rows{} }
 
 func TestBlockIsReusedOnlyOnceItsBatchesAreRecycled(t *testing.T) {
 	l := New(Config{MemoryBytes: 1 << 20})
-	cursor, _ := l.Seek(keys.Set{keys.Everything}, 0)
+	cursor, _ := l.cursorAt(keys.Set{keys.Everything}, 0)
 	l.Keep(math.MaxUint64)
 	next := func(ts uint64) (encoded []byte, batch Batch) {
 		encoded = change.Append(nil, &change.Change{Key: []byte("k"), CommitTS: ts})

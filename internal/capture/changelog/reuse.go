@@ -3,6 +3,7 @@ package changelog
 import (
 	"slices"
 	"time"
+	"unsafe"
 )
 
 // spareFor is how long a block's memory waits for another use. Blocks fall off in bursts, about once a second.
@@ -15,11 +16,14 @@ type spare struct {
 	since time.Time
 }
 
+// spareBytes counts the place in the list too, which is most of a tiny block.
+func spareBytes(r rows) int64 { return r.bytes() + int64(unsafe.Sizeof(spare{})) }
+
 // vacateLocked takes b's rows out of memory. Those who have borrowed them may go on reading.
 func (l *Log) vacateLocked(b *block) {
 	if b.rows.data != nil {
 		l.mu.spares = append(l.mu.spares, spare{b.rows, time.Now()})
-		l.mu.MemoryBytes, l.mu.SpareBytes = l.mu.MemoryBytes-b.rows.bytes(), l.mu.SpareBytes+b.rows.bytes()
+		l.mu.MemoryBytes, l.mu.SpareBytes = l.mu.MemoryBytes-b.rows.bytes(), l.mu.SpareBytes+spareBytes(b.rows)
 	}
 	b.rows = rows{}
 }
@@ -37,7 +41,7 @@ func (l *Log) takeSpare(size int) (taken rows) {
 	}
 	if best >= 0 {
 		taken = l.mu.spares[best].rows
-		l.mu.spares, l.mu.SpareBytes = slices.Delete(l.mu.spares, best, best+1), l.mu.SpareBytes-taken.bytes()
+		l.mu.spares, l.mu.SpareBytes = slices.Delete(l.mu.spares, best, best+1), l.mu.SpareBytes-spareBytes(taken)
 	}
 	return taken
 }
@@ -45,7 +49,7 @@ func (l *Log) takeSpare(size int) (taken rows) {
 // trimSparesLocked leaves to the garbage collector those that are old, or that the log's share has no room for.
 func (l *Log) trimSparesLocked() {
 	for len(l.mu.spares) > 0 && (l.mu.MemoryBytes+l.mu.SpareBytes > l.roomLocked(l.config.MemoryBytes) || time.Since(l.mu.spares[0].since) > spareFor) {
-		l.mu.SpareBytes -= l.mu.spares[0].rows.bytes()
+		l.mu.SpareBytes -= spareBytes(l.mu.spares[0].rows)
 		l.mu.spares[0], l.mu.spares = spare{}, l.mu.spares[1:]
 	}
 }

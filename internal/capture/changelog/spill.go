@@ -16,22 +16,16 @@ const (
 	diskCheckInterval = 10 * time.Second
 	// chunkBytes is the least that a cursor reads of a block on disk.
 	chunkBytes = 32 << 10
-	// segments is how many files share the disk limit; space is freed a file at a time.
-	segments = 64
-	// spareSegments files' worth of the disk is left free, so that its other users can grow while the log gives way.
-	spareSegments = 4
+	// One part in spareParts of the disk is left free, so that its other users can grow while the log gives way.
+	spareParts = 16
 )
 
-// segment is a file that holds blocks before the sequence number end.
-type segment struct {
-	file *scratch.File
-	end  uint64
-}
-
-// spiller owns the segments.
+// spiller is the only one to change the list of segments, and so reads it without the mutex.
 type spiller struct {
 	*Log
-	segments []*segment
+	// generation is that of the files that are being written, which have generationBytes.
+	generation      uint64
+	generationBytes int64
 }
 
 // Run drops the blocks that nobody wants, and moves old ones to disk, until ctx
@@ -44,7 +38,7 @@ func (l *Log) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
-			for _, seg := range s.segments {
+			for _, seg := range s.mu.segments {
 				seg.file.Remove()
 			}
 			return
@@ -79,11 +73,8 @@ func (l *Log) dropUnwanted() {
 	defer l.mu.Unlock()
 	n := uint64(l.searchLocked(l.mu.keep))
 	for c := range l.mu.cursors {
-		switch next := c.next.Load(); {
-		case next >= l.mu.first:
-			n = min(n, next-l.mu.first)
-		case c.ranges == nil:
-			n = 0 // a pin that has fallen off still wants the rest
+		if from, wants := c.wantsLocked(); wants {
+			n = min(n, from-l.mu.first)
 		}
 	}
 	l.dropLocked(int(n))
@@ -98,25 +89,25 @@ func (s *spiller) spillOldest() bool {
 		return false
 	}
 	seq, b := s.mu.first+uint64(s.mu.spilled), s.mu.blocks[s.mu.spilled]
-	inMemory, anyOnDisk := b.rows, s.mu.spilled > 0 && len(s.segments) > 0
+	inMemory, sliceEnds, anyOnDisk := b.rows, s.mu.sliceEnds, s.mu.spilled > 0 && len(s.mu.segments) > 0
 	inMemory.borrowers.Add(1)
 	defer inMemory.borrowers.Add(-1)
 	s.mu.RUnlock()
 
 	switch disk, size := s.config.Disk, int64(len(inMemory.data)); {
-	case size <= disk.Free()-disk.Limit()/segments*spareSegments:
-	case len(s.segments) > 0 && size <= disk.Limit()/2:
-		s.evictOldest("disk_limit")
+	case size <= disk.Free()-disk.Limit()/spareParts:
+	case len(s.mu.segments) > 0 && size <= disk.Limit()/2:
+		s.evict("disk_limit")
 		return true
 	default:
 		s.lose(seq, "disk_limit", nil)
 		return true
 	}
-	file, chunks, err := s.write(seq, inMemory)
+	chunks, err := s.write(seq, inMemory, sliceEnds)
 	switch {
 	case (errors.Is(err, scratch.ErrFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && anyOnDisk:
 		s.noteFailure(err)
-		s.evictOldest("disk_full")
+		s.evict("disk_full")
 	case err != nil:
 		s.lose(seq, "disk_error", err)
 	default:
@@ -124,7 +115,10 @@ func (s *spiller) spillOldest() bool {
 		defer s.mu.Unlock()
 		if seq >= s.mu.first && !b.lost {
 			s.vacateLocked(b)
-			s.reindexLocked(b, func() { b.file, b.chunks = file, chunks })
+			s.reindexLocked(b, func() { b.chunks = chunks })
+			for i := range chunks {
+				chunks[i].segment.end, chunks[i].segment.highTS = seq+1, b.highTS
+			}
 			s.mu.spilled++
 			s.trimIndexLocked()
 		}
@@ -132,59 +126,32 @@ func (s *spiller) spillOldest() bool {
 	return true
 }
 
-// evictOldest makes room by dropping the blocks of the oldest file.
-func (s *spiller) evictOldest(reason string) {
-	s.mu.Lock()
-	// The file may hold part of the block that did not fit, which stays in memory.
-	n := min(int(max(s.segments[0].end, s.mu.first)-s.mu.first), s.mu.spilled)
-	for _, b := range s.mu.blocks[:n] {
-		s.dropped.WithLabelValues(reason).Add(float64(b.size))
+func (s *spiller) write(seq uint64, r rows, sliceEnds []string) ([]chunk, error) {
+	if len(s.mu.segments) == 0 || s.generationBytes >= s.config.Disk.Limit()/generations {
+		s.generation, s.generationBytes = seq, 0
 	}
-	s.dropLocked(n)
-	s.mu.Unlock()
-	s.segments[0].end = 0
-}
-
-func (s *spiller) write(seq uint64, r rows) (*scratch.File, []chunk, error) {
-	if n := len(s.segments); n == 0 || s.segments[n-1].file.Size() >= s.config.Disk.Limit()/segments {
-		file, err := s.config.Disk.Create()
-		if err != nil {
-			return nil, nil, err
-		}
-		s.segments = append(s.segments, &segment{file: file})
-	}
-	seg := s.segments[len(s.segments)-1]
-	seg.end = seq + 1
-
+	s.generationBytes += int64(len(r.data))
 	var chunks []chunk
-	var ends []int
-	for from := 0; from < r.count(); {
-		limit := r.starts[from] + chunkBytes
-		to := from + 1 + sort.Search(r.count()-from-1, func(i int) bool { return r.starts[from+1+i] >= limit })
-		chunks, ends = append(chunks, chunk{firstKey: string(r.key(from))}), append(ends, int(r.starts[to]))
-		from = to
+	for span, run := range r.bySlice(sliceEnds) {
+		seg, err := s.segmentFor(span)
+		if err != nil {
+			return nil, err
+		}
+		var ends []int
+		before, base, end := len(chunks), r.starts[run[0]], run[1]
+		for from := run[0]; from < end; {
+			limit := r.starts[from] + chunkBytes
+			to := from + 1 + sort.Search(end-from-1, func(i int) bool { return r.starts[from+1+i] >= limit })
+			chunks, ends = append(chunks, chunk{firstKey: string(r.key(from)), segment: seg}), append(ends, int(r.starts[to]-base))
+			from = to
+		}
+		extents, err := seg.file.AppendPieces(r.data[base:r.starts[end]], ends)
+		if err != nil {
+			return nil, err
+		}
+		for i, extent := range extents {
+			chunks[before+i].extent = extent
+		}
 	}
-	extents, err := seg.file.AppendPieces(r.data, ends)
-	for i, extent := range extents {
-		chunks[i].extent = extent
-	}
-	return seg.file, chunks, err
-}
-
-// freeSegments removes the files whose blocks have all fallen off.
-func (s *spiller) freeSegments() {
-	s.mu.RLock()
-	first := s.mu.first
-	s.mu.RUnlock()
-	for len(s.segments) > 0 && s.segments[0].end <= first {
-		s.segments[0].file.Remove()
-		s.segments = s.segments[1:]
-	}
-	var used int64
-	for _, seg := range s.segments {
-		used += seg.file.Size()
-	}
-	s.mu.Lock()
-	s.mu.DiskBytes = used
-	s.mu.Unlock()
+	return chunks, nil
 }

@@ -62,7 +62,8 @@ func TestAWatchIsWokenByExactlyTheBlocksThatConcernIt(t *testing.T) {
 }
 
 func (r *rig) stampFor(ranges keys.Set) uint64 {
-	cursor, _ := r.log.Seek(ranges, 0)
+	cursor := r.log.NewCursor()
+	_ = cursor.Add(ranges, 0)
 	defer cursor.Close()
 	batch, _ := cursor.Read()
 	return batch.Resolved

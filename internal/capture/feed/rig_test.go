@@ -77,7 +77,8 @@ func withRig(t *testing.T, memoryBytes int64, test func(*rig)) {
 			Store: new(tikv.Store), Slots: broker, Log: changelog.New(changelog.Config{MemoryBytes: plentyOfMemory}),
 			MemoryBytes: memoryBytes, Now: tso.FromTime(time.Now()), Logger: quiet,
 		})}
-		r.cursor, _ = r.log.Seek(keys.Set{keys.Everything}, 0)
+		r.cursor = r.log.NewCursor()
+		_ = r.cursor.Add(keys.Set{keys.Everything}, 0)
 		r.blocked = make(reports)
 		r.resolver = r.blocked
 		r.stop() // so that it dials no node

@@ -365,10 +365,8 @@ func TestALegUsesItsTurnAtTheDiskThoughItsConsumerHasStopped(t *testing.T) {
 			time.Sleep(10 * time.Minute)
 			return nil
 		}
-		cursor, err := (&tail{leg: r.leg}).seek(t.Context(), subscribed, now())
-		if err != nil {
-			t.Fatal(err)
-		}
+		r.ranges = subscribed
+		cursor := newTail(t.Context(), r.leg, nil).cursor
 		granted := make(chan struct{})
 		time.AfterFunc(time.Minute, func() { close(granted) })
 		if err := cursor.AwaitDisk(granted); err != nil || time.Since(began) > time.Minute || r.report().WaitingFor != "its consumer" {

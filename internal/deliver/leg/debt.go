@@ -109,7 +109,7 @@ func (l *leg) leaveDebt(d debt) {
 // noteStride extends the debt to the leg's first watermark from the log. That can be far off, since
 // a feed's catch-up is logged shard by shard, and no watermark passes any of it until all is there.
 func (t *tail) noteStride(watermark uint64) {
-	if t.cursor != nil && t.progress().TS == t.request.Leg.ProgressTs {
+	if t.anyAttached() && t.progress().TS == t.request.Leg.ProgressTs {
 		t.debt.UpTo = max(t.debt.UpTo, watermark)
 	}
 }

@@ -94,7 +94,7 @@ func (l *leg) serve(ctx context.Context, watch watch) error {
 	defer l.heartbeat.Stop()
 	defer l.lockOut() // no send may outlast the call
 	group, ctx := errgroup.WithContext(ctx)
-	t := newTail(l, group)
+	t := newTail(ctx, l, group)
 	defer t.close()
 	switch unscanned := keys.SetFromProto(l.request.Unscanned).Intersect(l.ranges); {
 	case len(l.request.Unscanned) == 0:

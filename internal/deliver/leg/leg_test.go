@@ -219,7 +219,7 @@ func TestWhatTheStreamHasOrDidNotAskForIsLeftOut(t *testing.T) {
 	for previous, wanted := range map[string]bool{"old": true, "": false} {
 		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{ProgressTs: 10, Ahead: keys.Timeline{{Range: subscribed[1], TS: 20}}.Proto()}}
 		r := newRecorder(t, &catalog.Subscription{PreviousValues: wanted}, request)
-		if got := (&tail{leg: r.leg}).message(changelog.Batch{Changes: log}, nil).Changes; !bytes.Equal(got, slices.Concat(encode("a", 11, previous), encode("f", 21, previous))) {
+		if got := (&tail{leg: r.leg}).message(changelog.Batch{Changes: log}).Changes; !bytes.Equal(got, slices.Concat(encode("a", 11, previous), encode("f", 21, previous))) {
 			t.Errorf("with previous values %t, it kept %v", wanted, slices.Collect(change.All(got)))
 		}
 	}

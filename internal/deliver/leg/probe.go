@@ -38,6 +38,9 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 	case tso.Add(resolved, feed.ResolvedSpread) >= progress.TS || tso.Add(s.config.Feed.CaughtUp(ranges), feed.ResolvedSpread) >= progress.TS:
 		missing, _ := s.missing(ranges, sub, progress)
 		answer.Abreast, answer.Covers = true, len(missing) == 0
+		if answer.Covers {
+			s.config.Log.Expect(ranges, progress.TS)
+		}
 	}
 	if request.GetSelection().GetSchemas() {
 		s.config.Selector.ProbeSchemas(request, answer)
@@ -66,7 +69,7 @@ func (s *Service) missing(set keys.Set, sub *catalog.Subscription, progress keys
 			missing, upTo = missing.Union(behind), max(upTo, ts)
 		}
 	}
-	lacks(set, s.config.Log.Floor())
+	lacks(set, s.config.Log.FloorOf(set))
 	// A range delete takes history from the store, and not from the log.
 	distrusted, until := sub.FromStore(progress.TS)
 	lacks(distrusted.Intersect(set), until)

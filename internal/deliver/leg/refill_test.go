@@ -13,6 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -45,7 +46,7 @@ func TestAConsumerThatKeepsCrashingCatchesUp(t *testing.T) {
 					giveDisk(t, m, service, c.diskBytes)
 					r := &reader{model: m, service: service, life: 300, ts: now()}
 					if c.gapIn != 0 {
-						defer m.log.Pin(0).Close()
+						defer m.log.Pin(keys.Set{keys.Everything}, 0).Close()
 					}
 					time.Sleep(2 * time.Minute)
 					if c.gapIn != 0 {

@@ -267,7 +267,7 @@ func TestOnlyEstablishedStreamsGoOnWithNothingToSpare(t *testing.T) {
 			m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
 			service.config.Sends = headroom.NewGate(1e-3, 0)
 			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Established: established, ProgressTs: now()}}
-			defer m.log.Pin(0).Close()
+			defer m.log.Pin(keys.Set{keys.Everything}, 0).Close()
 			time.Sleep(time.Minute)
 			l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, func(*pullerv1.ReadResponse) error { return nil })
 			ctx, cancel := context.WithCancel(t.Context())

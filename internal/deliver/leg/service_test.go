@@ -237,7 +237,7 @@ func TestProbeSaysWhetherTheLogCouldServeALeg(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
 		service.config.Catalog = oneSubscription{}
-		defer m.log.Pin(0).Close()
+		defer m.log.Pin(keys.Set{keys.Everything}, 0).Close()
 		began := now()
 		time.Sleep(time.Minute)
 		m.gapIn('f')

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -24,7 +25,7 @@ func TestALateConsumerLeavesTheLogOnlyIfItsDiskLosesGround(t *testing.T) {
 				disk := scratch.Open(t.TempDir(), 1<<30)
 				m, service := startModelOn(t, disk, 0, 16<<10, 300*time.Millisecond, 0)
 				r := &reader{model: m, service: service, life: c.life, ts: now()}
-				defer m.log.Pin(0).Close()
+				defer m.log.Pin(keys.Set{keys.Everything}, 0).Close()
 				time.Sleep(2 * time.Minute)
 				disk.Intercept(func(bytes int) {
 					if bytes > largestBlock {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,23 +25,18 @@ const (
 	probation = 2 * time.Second
 )
 
-// tail sends a leg's changes from the log. Each of the leg's keys is in one of three states:
+// tail sends a leg's changes from the log. Each of the leg's keys is lacking or attached.
 //
-//	 ┌─ a gap, or the end of the log's memory ─┐
-//	 ↓                                         │
-//	lacking ─→ rejoining ─→ attached ──────────┘
-//
-// The changes of attached keys go out as the cursor comes to them. Those of lacking keys are kept back while a
-// repair reads the store for them. Once the log has all that a key still needs, it is rejoining: a second cursor sends
-// what the first has passed meanwhile. Every key begins as lacking, and no key's state holds up another's changes.
+// The changes of attached keys go out as the cursor comes to them. Those of lacking keys are kept back while a repair reads the store
+// for them. Every key begins as lacking, and is attached once the log has all that it still needs. A gap or the log's end detaches it again.
 type tail struct {
 	*leg
 	group *errgroup.Group
 	pace  pace
 
-	// lacking includes rejoining. The cursor is nil while every key is lacking, and behind while none is rejoining.
-	lacking, rejoining keys.Set
-	cursor, behind     *changelog.Cursor
+	// The cursor has the keys that are not lacking.
+	lacking keys.Set
+	cursor  *changelog.Cursor
 	// pin keeps the log for the lacking keys, as far as it can.
 	pin *changelog.Cursor
 	// repair is the one that is running, or nil.
@@ -62,35 +56,40 @@ type tail struct {
 	firstAtEnd time.Time
 }
 
-func newTail(l *leg, group *errgroup.Group) *tail {
-	return &tail{leg: l, group: group, pace: newPace(l, l.ranges), lacking: l.ranges, pin: l.service.config.Log.Pin(l.progress().TS), debt: l.recallDebt()}
+func newTail(ctx context.Context, l *leg, group *errgroup.Group) *tail {
+	log := l.service.config.Log
+	t := &tail{leg: l, group: group, pace: newPace(l, l.ranges), lacking: l.ranges, cursor: log.NewCursor(), pin: log.Pin(l.ranges, l.progress().TS), debt: l.recallDebt()}
+	t.cursor.MayHold, t.cursor.Pace = t.claim.Cover, &t.debt.LogPace
+	t.cursor.AwaitDisk = func(done <-chan struct{}) error { // keeps the leg alive
+		defer t.status.hinder(atLogDisk)()
+		_, _, err := await(ctx, l, done)
+		return err
+	}
+	return t
 }
 
 func (t *tail) close() {
 	t.noteStride(t.watch.Mark().TS)
 	t.leaveDebt(t.debt)
-	replace(&t.cursor, nil)
-	replace(&t.behind, nil)
-	replace(&t.pin, nil)
+	t.cursor.Close()
+	t.setPin(nil)
 }
 
-// replace closes the cursor in place, if any, and puts another there.
-func replace(place **changelog.Cursor, with *changelog.Cursor) {
-	if *place != nil {
-		(*place).Close()
+func (t *tail) setPin(pin *changelog.Cursor) {
+	if t.pin != nil {
+		t.pin.Close()
 	}
-	*place = with
+	t.pin = pin
 }
+
+func (t *tail) anyAttached() bool { return len(t.cursor.Ranges()) > 0 }
 
 func (t *tail) run(ctx context.Context) error {
 	err := t.send(ctx, &pullerv1.ReadResponse{ResolvedTs: t.progress().Min(t.ranges)})
 	for err == nil {
 		t.mend(ctx)
 		var news <-chan struct{}
-		switch {
-		case t.behind != nil:
-			err, news = t.sendRejoining(ctx), immediately
-		case t.cursor != nil:
+		if t.anyAttached() {
 			err, news = t.sendAttached(ctx), t.watch.News()
 		}
 		if t.backlog || t.needsMending() {
@@ -131,51 +130,30 @@ func (t *tail) awaitNews(ctx context.Context, news <-chan struct{}) error {
 	return nil
 }
 
-func (t *tail) needsMending() bool { return len(t.lacking) > 0 && t.repair == nil && t.behind == nil }
+func (t *tail) needsMending() bool {
+	return len(t.lacking) > 0 && t.repair == nil && !t.cursor.Rereading()
+}
 
-// mend starts a repair for the lacking keys that need one, and lets the others rejoin.
+// mend starts a repair for the lacking keys that need one, and attaches the others.
 func (t *tail) mend(ctx context.Context) {
-	log := t.service.config.Log
 	if len(t.lacking) == 0 {
-		replace(&t.pin, nil)
+		t.setPin(nil)
 	}
 	if !t.needsMending() {
 		return
 	}
 	progress := t.progress()
-	replace(&t.pin, log.Pin(progress.Min(t.lacking)))
+	t.setPin(t.service.config.Log.Pin(t.lacking, progress.Min(t.lacking)))
 	r := t.planRepair(t.lacking, &t.debt)
 	missing := r.ranges // a repair that runs may leave some to the next
 	if len(missing) > 0 {
 		t.repair = r
 		t.group.Go(func() error { return r.run(ctx) })
 	}
-	ready := t.lacking.Subtract(missing)
-	if len(ready) == 0 {
-		return
+	// Adding fails only if the log has dropped more since the repair was planned. The next one then brings that.
+	if ready := t.lacking.Subtract(missing); len(ready) > 0 && t.cursor.Add(ready, progress.Min(ready)) == nil {
+		t.lacking, t.reached, t.marks.lastTS = missing, 0, 0 // the cursor has brought these nowhere yet
 	}
-	// A seek fails only if the log has dropped more since the repair was planned. The next one then brings that.
-	if t.cursor != nil {
-		if behind, err := t.seek(ctx, ready, progress.Min(ready)); err == nil {
-			t.behind, t.rejoining = behind, ready
-		}
-	} else if cursor, err := t.seek(ctx, t.ranges, progress.Min(ready)); err == nil {
-		t.cursor, t.lacking, t.reached, t.marks = cursor, missing, 0, marks{}
-	}
-}
-
-// seek returns a cursor that keeps the leg alive while it waits for the disk.
-func (t *tail) seek(ctx context.Context, ranges keys.Set, ts uint64) (*changelog.Cursor, error) {
-	cursor, err := t.service.config.Log.Seek(ranges, ts)
-	if err == nil {
-		cursor.MayHold, cursor.Pace = t.claim.Cover, &t.debt.LogPace
-		cursor.AwaitDisk = func(done <-chan struct{}) error {
-			defer t.status.hinder(atLogDisk)()
-			_, _, err := await(ctx, t.leg, done)
-			return err
-		}
-	}
-	return cursor, err
 }
 
 // sendAttached sends the cursor's next batch, with the progress that it makes.
@@ -185,15 +163,17 @@ func (t *tail) sendAttached(ctx context.Context) error {
 		t.frontier = t.watch.TakeFrontier()
 	}
 	t.cursor.SkipTo(t.watch.Skip(t.cursor.Passed()))
-	from := t.cursor.Passed()
+	from, read := t.cursor.Passed(), t.cursor.Ranges()
 	defer t.claim.Release()
-	batch, err := t.read(ctx, t.cursor, math.MaxUint64)
+	batch, err := t.read(ctx)
 	defer batch.Recycle()
-	if err := t.detachLost(ctx, t.ranges, err); err != nil || t.cursor == nil {
+	blocks := t.cursor.Passed() - from
+	if err := t.detachLost(ctx, read, err); err != nil || !t.anyAttached() {
+		t.backlog = false
 		return err
 	}
 	t.reached = max(t.reached, batch.Resolved, t.marks.reached(t.cursor.Passed()))
-	message := t.message(batch, t.lacking)
+	message := t.message(batch)
 	progress, resolved := t.progress(), t.reached
 	if resolved > progress.TS && len(t.lacking) > 0 {
 		resolved = min(resolved, progress.Min(t.lacking))
@@ -204,31 +184,14 @@ func (t *tail) sendAttached(ctx context.Context) error {
 	}
 	message.Ahead = t.reportByRange()
 	defer t.endProbation()
-	return t.sendBatch(ctx, message, t.cursor.Passed()-from, batch.More)
-}
-
-// sendRejoining sends the second cursor's next batch. The first stands still meanwhile, so the two must meet.
-func (t *tail) sendRejoining(ctx context.Context) error {
-	from, end := t.behind.Passed(), t.cursor.Passed()
-	defer t.claim.Release()
-	batch, err := t.read(ctx, t.behind, end)
-	defer batch.Recycle()
-	if err := t.detachLost(ctx, t.rejoining, err); err != nil || t.behind == nil {
-		return err
-	}
-	message, blocks := t.message(batch, t.lacking.Subtract(t.rejoining)), t.behind.Passed()-from
-	if t.behind.Passed() >= end {
-		t.lacking, t.rejoining = t.lacking.Subtract(t.rejoining), nil
-		replace(&t.behind, nil)
-	}
-	return t.sendBatch(ctx, message, blocks, batch.More)
+	return t.sendBatch(ctx, message, blocks, batch.More || err != nil)
 }
 
 // read waits for memory if the cursor can get nowhere without it. All the legs of a large row wake at once, and each may copy it.
-func (t *tail) read(ctx context.Context, cursor *changelog.Cursor, end uint64) (changelog.Batch, error) {
-	for from := cursor.Passed(); ; {
-		batch, err := cursor.ReadTo(end)
-		if err != nil || batch.Refused == 0 || cursor.Passed() > from {
+func (t *tail) read(ctx context.Context) (changelog.Batch, error) {
+	for from := t.cursor.Passed(); ; {
+		batch, err := t.cursor.Read()
+		if err != nil || batch.Refused == 0 || t.cursor.Passed() > from {
 			return batch, err
 		}
 		batch.Recycle()
@@ -261,34 +224,28 @@ func (t *tail) detachLost(ctx context.Context, read keys.Set, readErr error) err
 
 // detach makes lost keys lacking, and warns the stream that it may get some of their changes a second time.
 func (t *tail) detach(ctx context.Context, lost keys.Set) error {
-	lost = lost.Subtract(t.lacking.Subtract(t.rejoining))
+	lost = lost.Subtract(t.lacking)
 	if len(lost) == 0 {
 		return nil
 	}
-	t.lacking, t.rejoining = t.lacking.Union(lost), t.rejoining.Subtract(lost)
+	t.lacking = t.lacking.Union(lost)
+	t.cursor.Remove(lost)
 	if t.repair != nil {
 		t.repair.outdated.Store(true)
-	}
-	if len(t.rejoining) == 0 {
-		replace(&t.behind, nil)
-		if len(t.ranges.Subtract(t.lacking)) == 0 {
-			replace(&t.cursor, nil)
-			t.backlog = false
-		}
 	}
 	return t.send(ctx, &pullerv1.ReadResponse{Replays: t.ranges.Outline(lost).Proto()})
 }
 
 // message holds a batch, less the keys that are kept back, what the stream has already, and previous values that it did not ask for.
-func (t *tail) message(batch changelog.Batch, keptBack keys.Set) *pullerv1.ReadResponse {
+func (t *tail) message(batch changelog.Batch) *pullerv1.ReadResponse {
 	progress, previousValues := t.progress(), t.sub.Load().PreviousValues
 	changes := batch.Changes
-	if len(keptBack) > 0 || batch.LowTS <= max(progress.TS, progress.Ahead.Max()) || batch.HasPrevious && !previousValues {
+	if len(t.lacking) > 0 || batch.LowTS <= max(progress.TS, progress.Ahead.Max()) || batch.HasPrevious && !previousValues {
 		changes = change.Filter(changes, func(c *change.Change) bool {
 			if !previousValues {
 				c.PreviousValue = nil
 			}
-			return c.CommitTS > progress.At(c.Key) && !keptBack.Contains(string(c.Key))
+			return c.CommitTS > progress.At(c.Key) && !t.lacking.Contains(string(c.Key))
 		})
 	}
 	if !t.out.copies {

@@ -102,7 +102,7 @@ func TestARollingSnapshotGoesOnBesideAnOpenTransaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
 		r := &reader{model: m, service: service, rolling: true, ts: now(), unscanned: subscribed}
-		defer m.log.Pin(0).Close()
+		defer m.log.Pin(keys.Set{keys.Everything}, 0).Close()
 		m.hold(shard('f'))
 		time.Sleep(time.Second)
 		r.highTS = now() // its last leg delivered changes up to here
@@ -120,7 +120,7 @@ func TestARollingSnapshotInPortionsGoesOnBesideAnOpenTransaction(t *testing.T) {
 		m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
 		service.config.Backfill.Gate = headroom.NewGate(1e15, overlayParts*bytesPerKey*4)
 		r := &reader{model: m, service: service, rolling: true, ts: now(), unscanned: subscribed}
-		defer m.log.Pin(0).Close()
+		defer m.log.Pin(keys.Set{keys.Everything}, 0).Close()
 		m.hold(shard('b'))
 		time.Sleep(time.Second)
 		r.highTS = now()
@@ -156,7 +156,7 @@ func TestAPageThatSpansHeldKeysLeavesThemOwed(t *testing.T) {
 		pool := service.config.Backfill
 		pool.Store = mergedStore{pool.Store.(storeOf)}
 		r := &reader{model: m, service: service, rolling: true, ts: now(), unscanned: subscribed}
-		defer m.log.Pin(0).Close()
+		defer m.log.Pin(keys.Set{keys.Everything}, 0).Close()
 		m.hold(shard('f'))
 		time.Sleep(time.Second)
 		r.highTS = now()

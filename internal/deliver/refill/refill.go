@@ -46,7 +46,7 @@ func (s *Shelf) start(order Order) *Refill {
 	r.to.Store(order.To)
 	order.Source = &backfill.History{From: order.From, PreviousValues: order.PreviousValues, Resolved: func() uint64 { return order.To }, Ceiling: &r.to}
 	r.job = s.config.Backfill.NewJob(order.Request)
-	pin := s.config.Log.Pin(order.To) // so that the log can take over, also from a later leg
+	pin := s.config.Log.Pin(order.Ranges, order.To) // so that the log can take over, also from a later leg
 	s.running.Go(func() {
 		defer pin.Close()
 		defer s.remove(r)

@@ -1,0 +1,64 @@
+package changelog
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+var (
+	quarters                  = []string{"", key(10), key(20), key(30)}
+	firstQuarter, lastQuarter = keys.Set{{End: key(10)}}, keys.Set{{Start: key(30), End: keys.Infinity}}
+)
+
+// The blocks come to twice the disk, as when a snapshot's last slice has long waited its turn.
+func TestAFullDiskKeepsTheSliceThatAReaderAwaits(t *testing.T) {
+	for name, await := range map[string]func(*fixture){
+		"pinned":   func(f *fixture) { f.Pin(lastQuarter, 0) },
+		"expected": func(f *fixture) { f.Expect(lastQuarter, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, t.TempDir(), 16<<20)
+				f.SetSlices(quarters)
+				for range 50 {
+					f.grow(10)
+					await(f)
+					time.Sleep(expectFor / 2)
+				}
+				if err := f.finish(f.seek(lastQuarter, 0)); err != nil {
+					t.Errorf("the slice that was awaited: %v", err)
+				}
+				floor := f.FloorOf(firstQuarter)
+				if _, err := f.cursorAt(everything, floor-1); !errors.Is(err, ErrTruncated) {
+					t.Errorf("a cursor from below another slice's floor got %v", err)
+				}
+				if err := f.finish(f.seek(firstQuarter, floor)); err != nil || floor > uint64(len(f.all))*4/5 || f.Stats().DiskError != nil {
+					t.Errorf("another slice has lost %d of %d, and is read with %v; the disk's error is %v", floor, len(f.all), err, f.Stats().DiskError)
+				}
+			})
+		})
+	}
+}
+
+func TestAStalledReaderLeavesOtherSlicesAShareOfTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const diskChanges = 16 << 10 // of about a kilobyte each
+		f := newFixture(t, t.TempDir(), diskChanges<<10)
+		f.SetSlices(quarters)
+		f.Pin(lastQuarter, 0)
+		late := f.seek(firstQuarter, 0)
+		late.Close() // so that the log does not wait for it
+		f.grow(500)
+		if err := f.finish(late); !errors.Is(err, ErrTruncated) || f.FloorOf(lastQuarter) > 0 {
+			t.Errorf("a cursor in an evicted segment got %v, and another slice's floor is %d", err, f.FloorOf(lastQuarter))
+		}
+		f.grow(1000)
+		if kept := uint64(len(f.all)) - f.FloorOf(firstQuarter); kept < diskChanges/awaitedLonger {
+			t.Errorf("the log reaches back %d changes", kept)
+		}
+	})
+}
