@@ -24,7 +24,8 @@ The history check never lost etcd. So nothing could have judged [the design that
 3. Every 40 steps an operator wants one subscription to run, and does what each refusal says. Ten remedies must bring a watermark.
 
 So any step can be left out of a history. `-reduce` does that, and took most failures from 400 steps to under 30 lines.
-A seed repeats its choices. A puller's own heartbeat comes in real time, so a failure may need a few tries.
+A seed repeats, since the model makes every heartbeat and every update of a cache itself. `-repeats` checks that by playing each twice.
+At first pullers also watched and beat in real time, and a failure could come in one run of many. `-real-time` still does that.
 
 ## On `9638e84`
 
@@ -47,15 +48,15 @@ These seeds are of the model in `2bfdc723`.
 | After everything was lost, a first snapshot had `Clear` and no `Reassigned`, so a part's own copy kept other parts' keys | Wrong copy |
 | After PD's etcd was lost, a claim was served at once while the former owner still streamed. The list of running pullers had gone too | Wrong copy |
 | Under a running puller, a restore younger than the last heartbeat went unnoticed, and acknowledgements then spun for ever. So did a loss, once the revision had caught up | Stop |
-| A sink can be held for the keys of one that a restored cluster has since deleted. Its status says to remove them from that one. `resume --claim` frees it, as the manual says, but the status does not | [Open](bugs/sink-held-for-a-deleted-one.md): a status |
+| A sink can be held for the keys of one that a restored cluster has since deleted. Its status says to remove them from that one. `resume --claim` frees it, as the manual says, but the status does not | [A status](bugs/sink-held-for-a-deleted-one.md) |
+| After PD's etcd went back, a puller served before the one that could tell had looked | [Wrong copy](bugs/puller-serves-before-its-witness.md) |
+| A mirror of the ledger kept writes that a restore had undone | [Stop](bugs/subscription-waits-for-ever.md) |
 | Two moves of one sink at once made the puller panic. `9638e84` has that too | Crash |
 
-The model leaves out four cases in which it failed. The first two are the [stated limit](../docs/backups.md#restoring-etcd). The others were at first put down to that too, but a puller's disk could have told, so they are [an open bug](bugs/puller-serves-before-its-witness.md):
+The model leaves out two cases in which it failed, which are the [stated limit](../docs/backups.md#restoring-etcd). For the same reason it lets no time pass after a restore of PD until every puller runs.
 
 - PD's etcd went back, every data directory was lost, and only a cluster's own etcd had seen more.
 - A backup of PD's etcd was restored after PD and every data directory had been lost together.
-- A puller started with an empty disk and served, in the second before its running peer looked at the restored ledger. The peer then has the copy refilled, but one watermark was wrong.
-- The same, where the puller that served had its disk, and had yet to hear of the last claim.
 
 ## Each rule switched off
 

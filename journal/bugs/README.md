@@ -40,9 +40,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
-- [After PD's etcd goes back, a puller can serve before the one that could tell has looked](puller-serves-before-its-witness.md)
-- [A sink that is held for a deleted one is given a remedy that nobody can follow](sink-held-for-a-deleted-one.md)
-- [A puller keeps a subscription waiting without end](subscription-waits-for-ever.md)
 
 ### Consumers, takeovers and gateways
 
@@ -58,7 +55,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
-- [A clone of etcd that is started within seconds stops the pullers of its original](fresh-clone-stops-its-original.md)
 
 ### Statuses and alerts
 
@@ -205,6 +201,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Exports, imports and etcd
 
+- [A sink that is held for a deleted one is given a remedy that nobody can follow](sink-held-for-a-deleted-one.md)
+- [A puller keeps a subscription waiting without end](subscription-waits-for-ever.md)
+- [A clone of etcd that is started within seconds stops the pullers of its original](fresh-clone-stops-its-original.md)
+- [After PD's etcd goes back, a puller can serve before the one that could tell has looked](puller-serves-before-its-witness.md)
 - [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md)
 - [A sink that takes only changes loses some to another cluster's that has stopped](changes-only-rival-loses-changes.md)
 - [A return goes unnoticed once the other cluster has served very many copies](many-consumers-hide-return.md)

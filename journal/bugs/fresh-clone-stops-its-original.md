@@ -7,7 +7,6 @@ After a restart the original holds them all, until `fairfeed cluster claim`. The
 
 **Cause.** A catalog knows that it is a copy only because the ledger has a later heartbeat. The original beats every 5 s, and until it does the two are alike. Whichever beats first makes the other look restored.
 
-**Open.** The clone's puller looks like one that joins the original. To tell them apart, each puller that starts beside a listed one would have to wait for that one's next heartbeat, and for its listing to lapse if it was killed.
-That would slow restarts after a crash, for a window of seconds. It was not built.
+**Fix.** A puller that starts leaves the catalog's heartbeat to the listed ones until they have answered its [roll call](../roll-call.md). The original therefore beats first, and it is the clone's puller that exits.
 
-**Test.** `catalog.TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning` is expected to fail.
+**Test.** `catalog.TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning`.

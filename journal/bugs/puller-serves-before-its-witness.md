@@ -1,12 +1,11 @@
 # After PD's etcd goes back, a puller can serve before the one that could tell has looked
 
-**Found by** [the model of two clusters](../ownership-model.md), once in 1,000 seeds for the second case below. The model now leaves both cases out.
+**Found by** [the model of two clusters](../ownership-model.md), once in 1,000 seeds for the second case below.
 
 **How it shows.** A puller with an empty disk, or one that had yet to hear of the last claim, believes the restored ledger and serves. A peer that has seen more then has the copy refilled, but a watermark has been wrong by then.
 
 **Cause.** Each puller judges the ledger by its own memory alone.
 
-**Open.** Nothing was built. A puller could wait, before it serves, until every listed peer has beaten or lapsed. That should also close [the clone that stops its original](fresh-clone-stops-its-original.md), and would slow restarts after a crash.
-The fix must take both exclusions out of the model.
+**Fix.** A puller [calls the roll](../roll-call.md) when it starts and after each election in etcd, and lets no consumer take over meanwhile. The model plays both cases again.
 
-**Test.** `catalog.TestAfterPDIsRestoredNoPullerServesBeforeItsRunningPeersHaveLooked` is expected to fail.
+**Test.** `catalog.TestAfterPDIsRestoredNoPullerServesBeforeItsListedPeersHaveLooked` and `TestAPullerThatMissedTheLastClaimLetsItsPeersLookAfterAnElection`.

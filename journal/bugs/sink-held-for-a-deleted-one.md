@@ -6,6 +6,6 @@
 
 **Cause.** A restored catalog counts as another, so its delete leaves the former one's claim in the ledger.
 
-**Open.** The status should name `--claim` whenever the rival claim is another catalog's.
+**Fix.** The status names `--claim` whenever the rival claim is another catalog's. The model's operator no longer claims unless told to.
 
-**Test.** `catalog.TestASinkThatIsHeldForOneThatARestoredClusterDeletedIsToldToClaim` is expected to fail.
+**Test.** `catalog.TestASinkThatIsHeldForOneThatARestoredClusterDeletedIsToldToClaim`.

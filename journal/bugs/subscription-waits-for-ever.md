@@ -5,8 +5,10 @@
 **How it shows.** In seed 463 one puller answers "waiting for a new epoch" for 20 minutes of the store's time, though its peer has served that subscription. That shows in about three runs of four.
 In seed 875, seen once, it waits as long for a puller of the former owner. Neither reported a wrong copy.
 
-**Cause.** Not traced. It may be the catalog's or the model's, and the two seeds may differ.
+**Cause.** In seed 463, the peer's mirror of the ledger was wrong. Its watch still held events from before a restore of PD's etcd. The repair then brought the ledger to the same revision by as many writes,
+so the mirror took the undone writes for those, and never saw the record of the rollback. Each puller then found the other's new epoch outdated, and gave it yet another.
+Seed 875 did not show again in six runs, so its cause is not proven. A wrong mirror would explain it: the original's conditional heartbeat then never reaches the ledger, and its backup waits for that.
 
-**Open.** `go test -v ./test/editions -cluster-seeds 1000 -reduce -run 'TwoClustersLeave/seed_463$'` plays it. Take the seed out of `endlessWaits` to see its log.
+**Fix.** Revisions and versions come twice after a restore, so they prove nothing. Each write of the ledger now stores a random text, and a mirror takes events only if each follows from the text before it, up to the one that was just read.
 
-**Test.** Those two seeds of `editions.TestTwoClustersLeaveNoWrongCopy` are expected to fail in those ways. Any other seed or failure counts.
+**Test.** `catalog.TestAMirrorTakesNothingFromAHistoryThatWasUndone`. The model expects no seed to fail.

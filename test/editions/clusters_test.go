@@ -7,23 +7,24 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
 var (
 	clusterSeeds = flag.Int("cluster-seeds", 16, "how many histories of two clusters to try")
+	repeats      = flag.Bool("repeats", false, "play each history of two clusters twice, and compare the logs")
 	reduces      = flag.Bool("reduce", false, "leave out every step that a failure of two clusters can do without")
+	inRealTime   = flag.Bool("real-time", false, "let the pullers of two clusters also watch and beat by themselves, so that a seed does not repeat")
 )
 
 const (
 	clusterSteps = 400
 	// patience ends a history in which a call never returns.
-	patience = 2 * time.Minute
+	patience = 10 * time.Minute
 )
 
 func TestTwoClustersLeaveNoWrongCopy(t *testing.T) {
@@ -34,19 +35,33 @@ func TestTwoClustersLeaveNoWrongCopy(t *testing.T) {
 				t.Skip("-failfast does not stop parallel tests by itself")
 			}
 			d, err := playClusters(t.Context(), seed)
-			// Heartbeats come in real time, so these seeds do not always show it.
-			if wait, isKnown := endlessWaits[seed]; isKnown && err != nil && strings.HasPrefix(err.Error(), "no remedy works") && strings.Contains(err.Error(), wait) {
-				testtool.KnownIssue(t, "subscription-waits-for-ever", err)
-				return
-			}
 			d.report(t, err)
 		})
 	}
 }
 
-var endlessWaits = map[uint64]string{463: "waiting for a new epoch", 875: "waiting until puller"}
+func TestASeedOfTwoClustersRepeats(t *testing.T) {
+	if !*repeats {
+		t.Skip("it needs -repeats")
+	}
+	for seed := range uint64(*clusterSeeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			first, _ := playClusters(t.Context(), seed)
+			second, _ := playClusters(t.Context(), seed)
+			for i := range min(len(first.log), len(second.log)) {
+				if first.log[i] != second.log[i] {
+					t.Fatalf("after %q\ncame %q\nor %q", first.log[max(i-5, 0):i], first.log[i], second.log[i])
+				}
+			}
+		})
+	}
+}
 
 func playClusters(ctx context.Context, seed uint64) (*deployment, error) {
+	if !*inRealTime {
+		ctx = catalog.Stepped(ctx)
+	}
 	try := func(steps []uint64) (*deployment, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()

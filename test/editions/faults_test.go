@@ -43,7 +43,6 @@ func (d *deployment) tryBackupOut() {
 		return
 	}
 	d.startAll()
-	d.pass(5 * time.Second)
 	d.kill(second)
 	d.logf("%s gets the last backup of %s", second.cluster.name, first.cluster.name)
 	second.cluster.restore(d.backups[len(d.backups)-1][first.cluster])
@@ -61,27 +60,20 @@ func (d *deployment) loseEtcds() {
 
 // replaceEtcds gives one or more of them another volume. The pullers run on, or start again with any data directory.
 //
-// If PD's etcd goes back, only a puller that has seen more can tell. So then one that was running keeps its data directory.
-// And if some other cannot know, no stream opens before that one has had its say.
+// If PD's etcd goes back, only a puller that has seen more can tell. So then one that has seen everything keeps its data directory.
 func (d *deployment) replaceEtcds(volumes backup) {
 	replaced := []*etcdServer{pick(d.history, d.etcds)}
 	if d.oneIn(3) {
 		replaced = d.etcds
 	}
 	rollsPDBack := volumes != nil && slices.Contains(replaced, d.pd)
-	if rollsPDBack && d.anyIsFrozen() {
-		return
-	}
 	restarts := d.oneIn(2)
 	losesDisks := restarts && d.oneIn(2)
-	someCannotKnow := rollsPDBack && (losesDisks || slices.ContainsFunc(d.machines, func(m *machine) bool { return m.puller == nil }))
-	if !restarts && slices.Contains(replaced, d.pd) { // One that has yet to hear of the last claim cannot know either.
-		if someCannotKnow = someCannotKnow || d.oneIn(2); !someCannotKnow {
-			d.keepUp()
-		}
-	}
 	var witness *machine
 	if losesDisks && (rollsPDBack || d.pdIsUnmended) {
+		if d.anyIsFrozen() {
+			return
+		}
 		d.startAll()
 		d.keepUp()
 	}
@@ -109,8 +101,8 @@ func (d *deployment) replaceEtcds(volumes backup) {
 			m.reconnect()
 		}
 	}
-	if d.startAll(); someCannotKnow {
-		d.keepUp()
+	if d.start(pick(d.history, d.machines)); d.oneIn(2) {
+		d.startAll()
 	}
 }
 
@@ -185,8 +177,8 @@ func (d *deployment) startAll() {
 // restartExited does what systemd would.
 func (d *deployment) restartExited() {
 	for _, m := range d.machines {
-		if m.answers() && m.life.Err() != nil {
-			d.logf("%s exits: %v", m.name, context.Cause(m.life))
+		if m.answers() && m.catalog.Err() != nil {
+			d.logf("%s exits: %v", m.name, m.catalog.Err())
 			d.kill(m)
 			d.start(m)
 		}
@@ -216,6 +208,12 @@ func (d *deployment) wait() {
 }
 
 func (d *deployment) pass(duration time.Duration) {
+	if d.pdIsUnmended { // A data directory that stays away counts as lost.
+		if d.anyIsFrozen() {
+			return
+		}
+		d.startAll()
+	}
 	d.logf("%s pass", duration)
 	d.clock.Advance(duration)
 	d.keepUp()

@@ -142,7 +142,7 @@ func (p *puller) intercept(ctx context.Context, method string, request, reply an
 	if err := p.life.Err(); err != nil {
 		return err
 	}
-	return invoke(ctx, method, request, reply, conn, options...)
+	return invoke(context.WithoutCancel(ctx), method, request, reply, conn, options...) // No call times out on a busy machine.
 }
 
 func writes(request any) bool {

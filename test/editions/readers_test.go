@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -98,6 +99,9 @@ func (d *deployment) connect(r *reader, m *machine) (err error) {
 	}
 	if err != nil {
 		d.logf("%s is refused: %v", r, err)
+		if strings.Contains(err.Error(), "waiting up to 3s") && d.oneIn(2) { // A real puller would have kept the request waiting.
+			d.pass(3 * time.Second)
+		}
 	}
 	return err
 }

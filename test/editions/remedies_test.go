@@ -2,6 +2,7 @@ package editions
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 var (
 	overlaps  = regexp.MustCompile(`subscription "(\w+)" delivers the keys`)
+	elsewhere = regexp.MustCompile(`in the cluster of puller (\w+)`)
 	uncleared = regexp.MustCompile(`sink of subscription "(\w+)" has yet to delete`)
 )
 
@@ -44,13 +46,11 @@ func (d *deployment) remedy(m *machine, name, obstacle string, remedies *int) er
 	case obstacle == errPaused.Error():
 		return d.update(m, &fairfeedv1.UpdateSubscriptionRequest{Name: name, Paused: new(false)})
 	case strings.Contains(obstacle, "restart the pullers"):
-		for _, cluster := range d.etcds { // Another cluster may have said it.
-			d.restartCluster(cluster)
-		}
+		d.restartCluster(m.cluster)
 	case strings.Contains(obstacle, "--claim"):
 		return d.claim(m, name)
 	case overlaps.MatchString(obstacle):
-		return d.removeRival(m, name, overlaps.FindStringSubmatch(obstacle)[1])
+		return d.removeRival(m, obstacle)
 	case uncleared.MatchString(obstacle):
 		d.makeRun(m, uncleared.FindStringSubmatch(obstacle)[1], remedies)
 	case strings.Contains(obstacle, "with a snapshot"):
@@ -61,14 +61,17 @@ func (d *deployment) remedy(m *machine, name, obstacle string, remedies *int) er
 	return nil
 }
 
-// removeRival deletes it wherever it is. If it is nowhere, its claim has outlived it, and only the manual names the remedy.
-func (d *deployment) removeRival(m *machine, name, rival string) error {
-	for _, some := range d.machines {
-		if err := d.deleteAt(some, rival); status.Code(err) != codes.NotFound {
-			return err
-		}
+// removeRival deletes the sink that obstacle names, in the cluster that it names.
+func (d *deployment) removeRival(m *machine, obstacle string) error {
+	if named := elsewhere.FindStringSubmatch(obstacle); named != nil {
+		m = d.machines[slices.IndexFunc(d.machines, func(m *machine) bool { return m.name == named[1] })]
 	}
-	return d.claim(m, name)
+	err := d.deleteAt(m, overlaps.FindStringSubmatch(obstacle)[1])
+	if status.Code(err) == codes.NotFound { // A puller may not have heard of its delete yet.
+		d.keepUp()
+		return nil
+	}
+	return err
 }
 
 func (d *deployment) restartCluster(cluster *etcdServer) {

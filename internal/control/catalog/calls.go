@@ -9,6 +9,14 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+type steppedKey struct{}
+
+// Stepped is for a model, whose histories must repeat. Under the result a catalog does one thing at a time, and waits for no
+// clock. Run then only stores acknowledgements, and leaves Sync, Heartbeat and Err to its caller.
+func Stepped(ctx context.Context) context.Context { return context.WithValue(ctx, steppedKey{}, true) }
+
+func isStepped(ctx context.Context) bool { return ctx.Value(steppedKey{}) != nil }
+
 // call makes one bounded call to server, and gives a failure its gRPC code.
 func call[T any](ctx context.Context, server string, do func(context.Context) (T, error)) (T, error) {
 	bounded, cancel := context.WithTimeout(ctx, callTimeout)
@@ -37,9 +45,13 @@ func (c *Catalog) get(ctx context.Context, key string, opts ...clientv3.OpOption
 
 // commit runs ops if every condition holds. After an error, they may or may not have run.
 func (c *Catalog) commit(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	return call(ctx, "etcd", func(ctx context.Context) (*clientv3.TxnResponse, error) {
+	resp, err := call(ctx, "etcd", func(ctx context.Context) (*clientv3.TxnResponse, error) {
 		return c.etcd.Txn(ctx).If(when...).Then(ops...).Commit()
 	})
+	if err == nil {
+		c.term.Store(resp.Header.RaftTerm)
+	}
+	return resp, err
 }
 
 func conditions(all ...clientv3.Cmp) []clientv3.Cmp { return all }

@@ -86,6 +86,9 @@ type Catalog struct {
 	self                   string
 	leaseTerm, ledgerGrace time.Duration
 	servesUntil            atomic.Pointer[time.Time]
+	roll                   atomic.Pointer[rollCall]
+	// term is that of etcd's leader in its last answer.
+	term atomic.Uint64
 	// servedElsewhere is set only while a catalog of an earlier release is first opened.
 	servedElsewhere map[uint64]uint64
 	// compactor is nil unless Config.CompactEtcd is set.
@@ -123,6 +126,7 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 	if cfg.CompactEtcd {
 		c.compactor = &compactor{etcd: cfg.Etcd, logger: c.logger, keep: keptHistory}
 	}
+	c.roll.Store(new(rollCall))
 	notes := c.readWitness(ctx)
 	err := c.withLedger(ctx, func(*ledger) error { return c.bind(ctx, notes) })
 	if err == nil {
@@ -144,17 +148,21 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 func (c *Catalog) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(c.readable, cancel)()
 	var group sync.WaitGroup
-	group.Go(func() { c.follow(ctx) })
-	group.Go(func() { c.followQuota(ctx) })
-	group.Go(func() { c.probeEtcd(ctx) })
-	group.Go(func() { c.keepBeating(ctx) })
-	group.Go(func() { c.storeReturns(ctx) })
+	if !isStepped(ctx) {
+		defer context.AfterFunc(c.readable, cancel)()
+		for _, task := range []func(context.Context){c.follow, c.followQuota, c.probeEtcd, c.keepBeating, c.storeReturns} {
+			group.Go(func() { task(ctx) })
+		}
+	}
 	c.commitWrites(ctx)
 	group.Wait()
-	return context.Cause(c.readable)
+	c.unlist(ctx)
+	return c.Err()
 }
+
+// Err says why this process can no longer use the catalog, or returns nil.
+func (c *Catalog) Err() error { return context.Cause(c.readable) }
 
 // HoldTTL returns how long history is held for a position that does not advance.
 func (c *Catalog) HoldTTL() time.Duration { return c.holds.TTL() }

@@ -29,7 +29,7 @@ type verdict int
 const (
 	pending verdict = iota
 	served
-	// awaitsOwner is claimed, but another catalog's pullers may not have stopped.
+	// awaitsOwner is claimed, but another catalog's pullers may not have stopped, or some puller may know of a later claim.
 	awaitsOwner
 	// blocked has keys that another sink delivers to its place.
 	blocked
@@ -223,6 +223,8 @@ func (c *Catalog) judge(sub *Subscription, batch *ledgerBatch) judgement {
 		j.verdict = served
 		if running := l.running(claim.revision, claim.FormerCatalogs...); running != "" {
 			j.verdict, j.reason = awaitsOwner, waitingFor(running)
+		} else if roll := c.roll.Load(); roll.stopsAll && roll.delays(sub) {
+			j.verdict, j.reason = awaitsOwner, roll.String()
 		}
 	case !isRestored && (isClaimed || isNext):
 		j.verdict, j.reason = c.swap(sub, claim, batch)

@@ -26,6 +26,9 @@ func (c *Catalog) Confirm(ctx context.Context) error {
 
 // AwaitRevision waits for the watch to deliver a write under live/.
 func (c *Catalog) AwaitRevision(ctx context.Context, revision int64) error {
+	if isStepped(ctx) {
+		return c.Sync(ctx)
+	}
 	_, err := call(ctx, "etcd's watch", func(ctx context.Context) (struct{}, error) {
 		for c.Revision() < revision {
 			if !wait.Sleep(ctx, watchPoll) {

@@ -37,6 +37,7 @@ var errUnlisted = status.Error(codes.Unavailable, "this puller has not reached "
 // pulse is a process's last heartbeat.
 type pulse struct {
 	at time.Time
+	ts uint64
 	// claims and heads are the revisions that it had seen, and holds what it told of.
 	claims, heads int64
 	holds         []uint64
@@ -97,6 +98,9 @@ func (c *Catalog) keepBeating(ctx context.Context) {
 			c.logger.Warn("cannot check who owns the subscriptions; retrying", "error", err)
 		}
 	}
+}
+
+func (c *Catalog) unlist(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookInterval)
 	defer cancel()
 	c.servesUntil.Store(nil)
@@ -116,9 +120,11 @@ func (c *Catalog) look(ctx context.Context, mustBeat bool) (restored []*Subscrip
 		if err != nil {
 			return err
 		}
-		next := pulse{at: began, claims: l.claimsRevision, heads: found.headRevision, holds: termsOf(found.hold), heeded: l.revision}
-		last := l.pulse
-		if mustBeat = mustBeat || last.unfinished || time.Since(last.at) >= beatInterval ||
+		next := pulse{at: began, ts: l.now, claims: l.claimsRevision, heads: found.headRevision, holds: termsOf(found.hold), heeded: l.revision}
+		c.callRoll() // The catalog's term is known by now.
+		last, roll := l.pulse, c.roll.Load()
+		next.unfinished = roll.isOpen
+		if mustBeat = mustBeat || last.unfinished || roll.ts > last.ts || l.isAsked() || time.Since(last.at) >= beatInterval ||
 			next.claims != last.claims || next.heads != last.heads || !slices.Equal(next.holds, last.holds); mustBeat {
 			if restored, err = c.settleAll(ctx, &next); err != nil {
 				return err
@@ -168,21 +174,26 @@ func (c *Catalog) settleAll(ctx context.Context, next *pulse) (restored []*Subsc
 		}
 		next.unfinished = true
 	}
-	return restored, nil
+	return SortByName(restored), nil
 }
 
 func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) error {
-	l := c.ledger
+	l, roll := c.ledger, c.roll.Load()
 	var ops []clientv3.Op
+	if checked := l.get(checkedKey); !roll.isOpen && checked.GetTerm() != l.term {
+		ops = append(ops, checked.put(&catalogv1.Claim{Stamp: l.now, Term: l.term}))
+	}
 	if c.self != "" {
-		ops = append(ops, l.get(pullersDir+c.self).put(&catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Heeded: next.heeded}))
+		ops = append(ops, l.get(pullersDir+c.self).put(&catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Heeded: next.heeded, RollCallTs: roll.ts}))
 	}
 	for address, r := range l.dirs[pullersDir] { // A rollback would bring a lapsed listing back.
-		if r.isLive() && address != c.self && tso.Sub(l.now, r.Stamp) >= listedFor && len(ops) < batchWrites {
+		if r.isLive() && address != c.self && tso.Sub(l.now, r.Stamp) >= listedFor && !roll.isOpen && len(ops) < batchWrites {
 			ops = append(ops, clientv3.OpTxn(conditions(r.unchanged()), []clientv3.Op{r.release(l.now)}, nil))
 		}
 	}
-	if found.beat < sortable(l.now) && c.budget.checkRoom(0) == nil {
+	// The catalog may be a fresh clone. The original's next heartbeat shows that, unless this one comes first.
+	mayBeClone := roll.isOpen && roll.wasAway && roll.awaited != ""
+	if !mayBeClone && found.beat < sortable(l.now) && c.budget.checkRoom(0) == nil {
 		// A catalog that is too full for this cannot change either.
 		if resp, err := c.commit(ctx, conditions(revisionIs(beatKey, found.beatRevision)), clientv3.OpPut(beatKey, sortable(l.now))); err == nil && resp.Succeeded {
 			own := l.catalog(c.ID())

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"path"
 	"strings"
@@ -24,7 +26,8 @@ import (
 //	catalogs/ID         a catalog's last heartbeat, and its GC holds
 //	pullers/ADDRESS     a process's last heartbeat, and how much of the ledger it has heeded
 //	rollback            when the ledger was last found to have gone back
-//	latest              empty; written with every other
+//	checked             the term of etcd in which a roll call last ended
+//	latest              a random text; written with every other
 const (
 	// ledgerPrefix is apart from the catalog's keys, which may be in the same etcd and be deleted together.
 	ledgerPrefix = "/claimed-by-fairfeed/"
@@ -33,6 +36,7 @@ const (
 	catalogsDir  = "catalogs/"
 	pullersDir   = "pullers/"
 	rollbackKey  = "rollback"
+	checkedKey   = "checked"
 	latestKey    = "latest"
 
 	ledgerName = "the ledger in PD's etcd"
@@ -63,10 +67,11 @@ type ledger struct {
 	turn chan struct{}
 	// dirs has the records by the folder and the last element of their keys.
 	dirs map[string]map[string]record
-	// revision and writes are the revision and the version of latestKey. now is the store's time just before they were read.
-	revision, writes int64
-	now              uint64
-	readAt           time.Time
+	// revision and latest are the revision and the value of latestKey. now is the store's time just before they were read, and term etcd's.
+	revision  int64
+	latest    string
+	now, term uint64
+	readAt    time.Time
 	// claimsRevision is that of the last write which can change who owns what.
 	claimsRevision int64
 	// watch is read only when it is needed, and keeps its events until then. It is nil after an error.
@@ -104,11 +109,15 @@ func (c *Catalog) readLedger(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	switch latest := firstKV(resp, 0).ModRevision; {
+	switch {
 	case firstKV(resp, 1).Version < l.witness.count:
 		err = c.repairLedger(ctx)
-	case l.watch == nil || latest < l.revision || l.catchUp(ctx, latest) != nil:
+	case l.watch == nil || resp.Header.RaftTerm != l.term || l.catchUp(ctx, firstKV(resp, 0)) != nil:
 		err = l.reload(ctx)
+	}
+	if err == nil {
+		l.term = resp.Header.RaftTerm
+		c.callRoll()
 	}
 	return err
 }
@@ -129,39 +138,47 @@ func (l *ledger) txn(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.O
 
 // commit runs ops if every condition holds. The mirror then has them, or else the write that came first.
 func (l *ledger) commit(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) error {
-	write := clientv3.OpTxn(when, append(ops, clientv3.OpPut(ledgerPrefix+latestKey, "")), nil)
+	write := clientv3.OpTxn(when, append(ops, clientv3.OpPut(ledgerPrefix+latestKey, rand.Text())), nil)
 	resp, err := l.txn(ctx, nil, write, clientv3.OpGet(ledgerPrefix+latestKey))
 	if err != nil {
 		return err
 	}
-	latest := firstKV(resp, 1).ModRevision
-	if latest <= l.revision { // Something else than a puller has written it.
-		l.dropWatch()
-		return Unreachable(ctx, ledgerName, errLedgerMoved)
-	}
-	return l.catchUp(ctx, latest)
+	return l.catchUp(ctx, firstKV(resp, 1))
 }
 
-func (l *ledger) catchUp(ctx context.Context, revision int64) error {
-	_, err := call(ctx, ledgerName, func(ctx context.Context) (none struct{}, _ error) {
-		for l.revision < revision {
+// catchUp brings the mirror to a state of latestKey. A watch goes on across a restore as if nothing had happened, and
+// revisions and versions then come twice. So its events count only if each write follows from the last, up to that state.
+func (l *ledger) catchUp(ctx context.Context, goal *mvccpb.KeyValue) error {
+	events, err := call(ctx, ledgerName, func(ctx context.Context) (events []*clientv3.Event, _ error) {
+		latest, revision := l.latest, l.revision
+		for reached := latest == string(goal.Value) && revision == goal.ModRevision; !reached; {
+			if revision >= goal.ModRevision {
+				return nil, errLedgerMoved
+			}
 			select {
 			case <-ctx.Done():
-				return none, ctx.Err()
+				return nil, ctx.Err()
 			case resp, open := <-l.watch:
 				if !open || resp.Err() != nil {
-					return none, errLedgerMoved
+					return nil, errLedgerMoved
 				}
 				for _, event := range resp.Events {
-					before := l.writes
-					if l.apply(event.Kv); l.writes != before && l.writes != before+1 {
-						return none, errLedgerMoved
+					if events = append(events, event); string(event.Kv.Key) != ledgerPrefix+latestKey {
+						continue
 					}
+					if string(cmp.Or(event.PrevKv, new(mvccpb.KeyValue)).Value) != latest {
+						return nil, errLedgerMoved
+					}
+					latest, revision = string(event.Kv.Value), event.Kv.ModRevision
+					reached = reached || latest == string(goal.Value) && revision == goal.ModRevision
 				}
 			}
 		}
-		return none, nil
+		return events, nil
 	})
+	for _, event := range events {
+		l.apply(event.Kv)
+	}
 	if err != nil {
 		l.dropWatch()
 	}
@@ -178,7 +195,7 @@ func (l *ledger) dropWatch() {
 // reload reads the whole ledger, and watches it from there.
 func (l *ledger) reload(ctx context.Context) error {
 	l.dropWatch()
-	l.dirs, l.revision, l.writes = map[string]map[string]record{}, 0, 0
+	l.dirs, l.revision, l.latest = map[string]map[string]record{}, 0, ""
 	var revision int64
 	for from, more := ledgerPrefix, true; more; {
 		resp, err := call(ctx, ledgerName, func(ctx context.Context) (*clientv3.GetResponse, error) {
@@ -205,7 +222,7 @@ func (l *ledger) reload(ctx context.Context) error {
 	l.claimsRevision, l.pulse.heeded = revision, min(l.pulse.heeded, l.revision)
 	watching, stop := context.WithCancel(clientv3.WithRequireLeader(context.Background()))
 	defer time.AfterFunc(callTimeout, stop).Stop() // Watch waits for a connection.
-	l.watch, l.stopWatch = l.etcd.Watch(watching, ledgerPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision+1)), stop
+	l.watch, l.stopWatch = l.etcd.Watch(watching, ledgerPrefix, clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(revision+1)), stop
 	return nil
 }
 
@@ -213,7 +230,7 @@ func (l *ledger) reload(ctx context.Context) error {
 func (l *ledger) apply(kv *mvccpb.KeyValue) {
 	r := record{new(catalogv1.Claim), strings.TrimPrefix(string(kv.Key), ledgerPrefix), kv.ModRevision}
 	if r.key == latestKey {
-		l.revision, l.writes = kv.ModRevision, kv.Version
+		l.revision, l.latest = kv.ModRevision, string(kv.Value)
 		return
 	}
 	if proto.Unmarshal(kv.Value, r.Claim) != nil || r.Stamp == 0 {

@@ -152,7 +152,7 @@ func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check 
 		if err := sub.checkPart(part); err != nil {
 			return err
 		}
-		if err := cmp.Or(c.checkServed(ctx, sub), check(sub)); err != nil {
+		if err := cmp.Or(c.awaitRollCall(ctx, sub), c.checkServed(ctx, sub), check(sub)); err != nil {
 			return err
 		}
 		head.Sessions[part] = nextSession(head.Sessions[part], sub.ID)

@@ -82,6 +82,8 @@ func (c *Catalog) judgePlace(sub *Subscription, touched keys.Set) (displaced []n
 		case other.CatalogId != c.ID() && other.revision <= sub.head.LedgerRevision && sub.head.SinkPlace == sub.place(),
 			other.CatalogId != c.ID() && other.Stamp < sub.Epoch && sub.head.Stamp == 0: // Its rows have won there since before the upgrade.
 			displaced = append(displaced, other)
+		case other.CatalogId != c.ID(): // That cluster may be gone, or have lost the subscription with a restore.
+			return nil, blocked, fmt.Sprintf("in another cluster, %s; to take them from there, run: fairfeed subscription resume %s --claim", overlapsWith(other.name, shared), sub.Name)
 		default:
 			return nil, blocked, overlapsWith(other.name, shared)
 		}

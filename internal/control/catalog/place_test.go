@@ -1,13 +1,11 @@
 package catalog
 
 import (
-	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -149,13 +147,9 @@ func TestASinkThatIsHeldForOneThatARestoredClusterDeletedIsToldToClaim(t *testin
 	check(t, restored.Delete(restored.ctx, "gone"))
 
 	_, err := second.BindSink(second.ctx, "late", &fairfeedv1.SinkIdentity{Place: "here"}, anyOwner)
-	wantError(t, err, codes.FailedPrecondition, "")
+	wantError(t, err, codes.FailedPrecondition, "resume late --claim")
 	second.claim("late")
 	second.settle("late")
-	if strings.Contains(err.Error(), "--claim") {
-		err = nil
-	}
-	testtool.KnownIssue(t, "sink-held-for-a-deleted-one", err)
 }
 
 func TestAMoveThatAnotherUpdateHasOvertakenIsRefused(t *testing.T) {

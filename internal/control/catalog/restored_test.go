@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -84,15 +83,6 @@ func TestABackupThatIsTriedBesideItsOriginalTakesNothing(t *testing.T) {
 	trial.wantWithheld("orders", "another cluster")
 	w.beat()
 	must(w.Identify(w.ctx, reader(sub, 0)))
-}
-
-func TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning(t *testing.T) {
-	w := newStillWorld(t)
-	w = w.start(w.etcd, Config{Self: "original"})
-	w.consume("orders")
-	w.beat()
-	w.start(w.copyOf(w.etcd), Config{Self: "clone"}).beat()
-	testtool.KnownIssue(t, "fresh-clone-stops-its-original", w.Heartbeat(w.ctx))
 }
 
 func TestASeekOrARescanAfterAnImportDoesNotHideALaterExport(t *testing.T) {

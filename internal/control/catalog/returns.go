@@ -34,9 +34,6 @@ func (c *Catalog) NoteReturn(sub *Subscription, part uint32, now uint64) {
 	returned := returnedPart{sub.Name, sub.head.AcceptTs, int(part)}
 	c.returns.mu.Lock()
 	defer c.returns.mu.Unlock()
-	if !c.offerReturn(returned, now) {
-		return
-	}
 	if c.returns.at == nil {
 		c.returns.at = map[returnedPart]uint64{}
 	}

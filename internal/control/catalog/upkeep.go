@@ -166,7 +166,9 @@ func (u *upkeep) sweepMarkers(ctx context.Context, prefix string, before uint64,
 // Calls under way are left to finish, so that their outcome is known.
 func forEach[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
 	group, failed := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
+	if group.SetLimit(concurrency); isStepped(ctx) {
+		group.SetLimit(1)
+	}
 	for _, item := range items {
 		group.Go(func() error {
 			if failed.Err() != nil {

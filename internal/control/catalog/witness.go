@@ -137,6 +137,7 @@ func (c *Catalog) repairLedger(ctx context.Context) (err error) {
 	for _, note := range l.witness.seen {
 		maps.Copy(seen, note)
 	}
+	delete(seen, checkedKey) // Terms come twice too.
 	defer func() {
 		if err != nil { // The next try needs it all again.
 			for key, claim := range seen {

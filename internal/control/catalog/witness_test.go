@@ -160,22 +160,6 @@ func TestTheRollbackOfPDAndOfEveryDataDirectoryIsNoticed(t *testing.T) {
 	testtool.KnownIssue(t, "etcd-lost-with-every-witness", wrong)
 }
 
-func TestAfterPDIsRestoredNoPullerServesBeforeItsRunningPeersHaveLooked(t *testing.T) {
-	pd := catalogtest.Etcd(t)
-	w := (&world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: pd}).start(pd, Config{Self: "peer", Witness: scratch.NewNotebook(t.TempDir())})
-	w.consume("orders")
-	backup := w.backUpEtcd()
-	served := w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "z")}}).Epoch
-	w.beat()
-
-	var wrong error
-	if sub, err := w.restorePD(backup, nil).TakeOver(w.ctx, "orders", 0, nil); err == nil && sub.Epoch < served {
-		wrong = errors.New("a puller with an empty disk serves under a fallen epoch")
-	}
-	w.restorePD(backup, w.witness).wantWithheld("orders", "")
-	testtool.KnownIssue(t, "puller-serves-before-its-witness", wrong)
-}
-
 func TestAnEtcdThatHasLostTheCatalogIsReportedAndGivesUpNoName(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))

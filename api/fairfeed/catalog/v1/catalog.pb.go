@@ -151,7 +151,11 @@ type Claim struct {
 	// For a catalog, the terms of its GC hold.
 	Holds []uint64 `protobuf:"varint,13,rep,packed,name=holds,proto3" json:"holds,omitempty"`
 	// For a process, the revision of the ledger up to which it has stopped serving what its catalog has lost.
-	Heeded        int64 `protobuf:"varint,14,opt,name=heeded,proto3" json:"heeded,omitempty"`
+	Heeded int64 `protobuf:"varint,14,opt,name=heeded,proto3" json:"heeded,omitempty"`
+	// For a process, when it last asked the others to look at the ledger.
+	RollCallTs uint64 `protobuf:"varint,16,opt,name=roll_call_ts,json=rollCallTs,proto3" json:"roll_call_ts,omitempty"`
+	// For the record of the last roll call, the term of the leader of PD's etcd.
+	Term          uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +291,20 @@ func (x *Claim) GetHolds() []uint64 {
 func (x *Claim) GetHeeded() int64 {
 	if x != nil {
 		return x.Heeded
+	}
+	return 0
+}
+
+func (x *Claim) GetRollCallTs() uint64 {
+	if x != nil {
+		return x.RollCallTs
+	}
+	return 0
+}
+
+func (x *Claim) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1813,7 +1831,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\x89\x04\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xbf\x04\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
@@ -1834,7 +1852,10 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"rows_stamp\x18\v \x01(\x04R\trowsStamp\x125\n" +
 	"\areplays\x18\f \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\areplays\x12\x14\n" +
 	"\x05holds\x18\r \x03(\x04R\x05holds\x12\x16\n" +
-	"\x06heeded\x18\x0e \x01(\x03R\x06heeded\"h\n" +
+	"\x06heeded\x18\x0e \x01(\x03R\x06heeded\x12 \n" +
+	"\froll_call_ts\x18\x10 \x01(\x04R\n" +
+	"rollCallTs\x12\x12\n" +
+	"\x04term\x18\x11 \x01(\x04R\x04term\"h\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x17\n" +
 	"\afrom_ts\x18\x02 \x01(\x04R\x06fromTs\x12/\n" +

@@ -1,0 +1,129 @@
+package catalog
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// newListedWorld is a puller named peer, with a data directory and its catalog in pd. No call waits for a roll call.
+func newListedWorld(t *testing.T, pd *clientv3.Client) *world {
+	return (&world{t: t, ctx: Stepped(t.Context()), fake: catalogtest.NewStore(), pd: pd}).start(pd, Config{Self: "peer", Witness: scratch.NewNotebook(t.TempDir())})
+}
+
+// electing returns another client of etcd, to which it seems to have had an election after each call of elect.
+func electing(t *testing.T, etcd *clientv3.Client) (_ *clientv3.Client, elect func()) {
+	var elections atomic.Uint64
+	raise := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, reply, conn, options...)
+		if resp, isTxn := reply.(*etcdserverpb.TxnResponse); isTxn && err == nil {
+			resp.Header.RaftTerm += elections.Load()
+		}
+		return err
+	}
+	client := must(clientv3.New(clientv3.Config{Endpoints: etcd.Endpoints(), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(raise)}}))
+	t.Cleanup(func() { _ = client.Close() })
+	return client, func() { elections.Add(1) }
+}
+
+func (w *world) wantTakeoverWaits(cause string) {
+	w.t.Helper()
+	_, err := w.TakeOver(w.ctx, "orders", 0, nil)
+	wantError(w.t, err, codes.Unavailable, cause)
+}
+
+func TestAfterPDIsRestoredNoPullerServesBeforeItsListedPeersHaveLooked(t *testing.T) {
+	w := newListedWorld(t, catalogtest.Etcd(t))
+	sub := w.consume("orders")
+	backup, elect := electing(t, w.backUpEtcd())
+	w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "z")}})
+	w.fake.Advance(2 * listedFor) // In the backup, the peer's listing looks lapsed.
+	elect()
+
+	empty := w.restorePD(backup, nil)
+	w.fake.Advance(listedFor - shortRollCall)
+	empty.beat()
+	empty.wantTakeoverWaits("until puller peer has confirmed")
+	_, err := empty.Identify(w.ctx, reader(sub, 0))
+	wantError(t, err, codes.Unavailable, "until puller peer has confirmed")
+	w.restorePD(backup, w.witness).wantWithheld("orders", "")
+}
+
+func TestAPullerThatMissedTheLastClaimLetsItsPeersLookAfterAnElection(t *testing.T) {
+	pd, elect := electing(t, catalogtest.Etcd(t))
+	peer := newListedWorld(t, pd)
+	sub := peer.consume("orders")
+	w := peer.start(pd, Config{Self: "other"})
+	peer.beat()
+	w.beat()
+	elect()
+	w.wantTakeoverWaits("waiting up to 3s")
+	must(w.Identify(w.ctx, reader(sub, 0))) // Streams go on.
+	w.fake.Advance(shortRollCall)           // A peer that died with etcd's leader costs no more.
+	must(w.TakeOver(w.ctx, "orders", 0, nil))
+}
+
+func TestARollCallEnds(t *testing.T) {
+	for when, test := range map[string]struct {
+		elects bool
+		end    func(peer *world)
+	}{
+		"at the peer's next look":       {false, func(peer *world) { check(peer.t, peer.lookAndMend(peer.ctx, false)) }},
+		"soon after a crash":            {false, func(peer *world) { peer.fake.Advance(shortRollCall) }},
+		"later if PD has restarted too": {true, func(peer *world) { peer.fake.Advance(listedFor) }},
+	} {
+		t.Run(when, func(t *testing.T) {
+			pd, elect := electing(t, catalogtest.Etcd(t))
+			peer := newListedWorld(t, pd)
+			if peer.consume("orders"); test.elects {
+				elect()
+			}
+			w := peer.start(pd, Config{Self: "other"})
+			w.consume("new")
+			w.wantTakeoverWaits("was not restored")
+			test.end(peer)
+			w.wantGoesOn("orders", 0, false)
+		})
+	}
+}
+
+func TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning(t *testing.T) {
+	w := newStillWorld(t)
+	w = w.start(w.etcd, Config{Self: "original"})
+	sub := w.consume("orders")
+	w.beat()
+	clone := w.start(w.copyOf(w.etcd), Config{Self: "clone"})
+	clone.beat()
+	check(t, w.lookAndMend(w.ctx, false))
+	wantError(t, clone.Heartbeat(w.ctx), codes.Unavailable, restoredMessage)
+	clone = w.start(clone.etcd, Config{Self: "clone"})
+	w.beat()
+	clone.wantWithheld("orders", "another cluster")
+	must(w.Identify(w.ctx, reader(sub, 0)))
+}
+
+// The watch has the events of a history that a restore has undone, and the ledger has come to the same revision by other writes.
+func TestAMirrorTakesNothingFromAHistoryThatWasUndone(t *testing.T) {
+	w := newStillWorld(t)
+	backup := w.copyOf(w.pd)
+	for name, pd := range map[string]*clientv3.Client{"undone": w.pd, "kept": backup} {
+		w.start(catalogtest.Etcd(t), Config{Ledger: pd}).create(name, 1, span("a", "z"))
+	}
+	w.ledger.etcd, w.ledger.witness.count = backup, 0
+	check(t, w.withLedger(w.ctx, func(l *ledger) error {
+		if l.get(namesDir+"undone").isLive() || !l.get(namesDir+"kept").isLive() {
+			t.Errorf("the mirror has %v", l.dirs[namesDir])
+		}
+		return nil
+	}))
+}
