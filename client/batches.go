@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"os"
-	"path/filepath"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
@@ -18,11 +16,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
-)
-
-const (
-	defaultBatchMemoryBytes = 64 << 20
-	defaultBatchDiskBytes   = 10 << 30
 )
 
 var (
@@ -135,9 +128,9 @@ func (s *Stream) Batches(options BatchOptions) *Batches {
 
 func newBatches(next func(context.Context) (Event, error), options BatchOptions) *Batches {
 	if options.Disk == nil {
-		options.Disk = NewDisk(filepath.Join(os.TempDir(), fmt.Sprint("fairfeed-", os.Getuid())), defaultBatchDiskBytes)
+		options.Disk = NewDisk(sorter.DefaultDir(), sorter.DefaultDiskBytes)
 	}
-	held := sorter.New(budget.New(cmp.Or(options.MemoryBytes, defaultBatchMemoryBytes)), options.Disk)
+	held := sorter.New(budget.New(cmp.Or(options.MemoryBytes, sorter.DefaultMemoryBytes)), options.Disk)
 	return &Batches{next: next, maySplit: options.Split, held: held, inCommitOrder: options.InCommitOrder}
 }
 

@@ -44,7 +44,9 @@ func (c *Client) FindPullers(ctx context.Context) error {
 // Relay answers another program's Subscribe call as a puller would, and is what `fairfeed gateway` runs.
 // It merges the legs, and holds that program's lease. Nothing is buffered, so a slow send slows the legs.
 // Relay returns when ctx ends or the stream does. The lease may outlast it by a few seconds.
-func (c *Client) Relay(ctx context.Context, request *fairfeedv1.SubscribeRequest, memory *budget.Bytes, send func(*fairfeedv1.SubscribeResponse) error) error {
+func (c *Client) Relay(
+	ctx context.Context, request *fairfeedv1.SubscribeRequest, memory *budget.Bytes, sorting pipeline.Sorting, send func(*fairfeedv1.SubscribeResponse) error,
+) error {
 	request.Protocol = version.Protocol
 	plan, err := c.openRelayed(ctx, request)
 	if err != nil {
@@ -57,7 +59,7 @@ func (c *Client) Relay(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	defer context.AfterFunc(ctx, func() { s.cancel(status.FromContextError(ctx.Err()).Err()) })()
 
 	source := c.source(memory)
-	source.Open, source.Merge.Plain = c.openRelayed, true
+	source.Open, source.Sorting, source.Merge.Plain = c.openRelayed, sorting, true
 	plan.Layout = c.conn.learn(plan.Layout)
 	err = source.Run(s.life, request, plan, pipeline.ToMessages(func(event *fairfeedv1.SubscribeResponse) error { return s.relay(event, send) }))
 	if s.life.Err() != nil {

@@ -13,6 +13,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
 var errEnough = errors.New("the consumer has what it wanted")
@@ -21,7 +22,7 @@ var errEnough = errors.New("the consumer has what it wanted")
 func relayUntilOpened(ctx context.Context, api *client.Client, request *fairfeedv1.SubscribeRequest) (opened bool) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	_ = api.Relay(ctx, request, budget.New(1<<20), func(*fairfeedv1.SubscribeResponse) error {
+	_ = api.Relay(ctx, request, budget.New(1<<20), pipeline.Sorting{}, func(*fairfeedv1.SubscribeResponse) error {
 		opened = true
 		hangUp()
 		return errEnough
@@ -61,7 +62,7 @@ func TestClientsOfOtherTokensKnowThePullersThatOneHasFound(t *testing.T) {
 func TestARelayedConsumerKeepsItsLeaseForItsBuffersWhateverEndedItsStream(t *testing.T) {
 	f := newFixture(t, 1)
 	f.locked(func() { f.readErr = status.Error(codes.NotFound, "deleted") })
-	err := f.client.Relay(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders"}, budget.New(1<<20), func(*fairfeedv1.SubscribeResponse) error {
+	err := f.client.Relay(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders"}, budget.New(1<<20), pipeline.Sorting{}, func(*fairfeedv1.SubscribeResponse) error {
 		f.eventually(func() bool { return f.leases == 1 })
 		return nil
 	})
@@ -76,7 +77,7 @@ func TestARelayedConsumerKeepsItsLeaseWhenItsOwnServerEndsTheCall(t *testing.T) 
 	f := newFixture(t, 1)
 	ctx, end := context.WithCancelCause(t.Context())
 	var ended time.Time
-	_ = f.client.Relay(ctx, &fairfeedv1.SubscribeRequest{Name: "orders"}, budget.New(1<<20), func(*fairfeedv1.SubscribeResponse) error {
+	_ = f.client.Relay(ctx, &fairfeedv1.SubscribeRequest{Name: "orders"}, budget.New(1<<20), pipeline.Sorting{}, func(*fairfeedv1.SubscribeResponse) error {
 		f.eventually(func() bool { return f.leases == 1 })
 		ended = time.Now()
 		end(status.Error(codes.Unavailable, "stopping"))

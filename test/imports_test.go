@@ -28,7 +28,7 @@ var mayImport = map[string][]string{
 	"internal/deliver":  {"internal/tikv", "internal/tidb", "internal/schedule", "internal/capture", "internal/control"},
 	"internal/front":    nil,
 	adminFolder:         {"internal/front", "internal/tikv", "internal/tidb", "internal/control"},
-	"internal/gateway":  {"client", "internal/front"},
+	"internal/gateway":  {"client", "internal/front", "internal/pipeline"},
 	"internal/sink":     {"client", "internal/merge"},
 }
 

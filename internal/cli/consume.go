@@ -15,8 +15,10 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
 	"github.com/fairfeed/fairfeed/internal/cli/printer"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 )
 
 // consumer prints one stream. Rows start on their way out as soon as they are
@@ -24,6 +26,7 @@ import (
 // is acknowledged while a row that it covers is still in a buffer.
 type consumer struct {
 	ack, takeOver, watermarks bool
+	transactions              bool
 	rowsLeft                  uint64
 	until                     moment
 	options                   client.Options
@@ -43,6 +46,11 @@ type consumer struct {
 	kept *client.Keys
 	// oldest is set if only some rows are wanted and they are to be acknowledged.
 	oldest *oldestRows
+	// held otherwise sorts the rows for --transactions, and finished is the end of a snapshot whose last rows it has.
+	held     *sorter.Sorter
+	finished client.Event
+	// begun is the transaction whose commit is yet to be printed.
+	begun transaction
 	// reached is whether the watermark has reached --until.
 	reached bool
 }
@@ -66,6 +74,7 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 	flags.Uint64VarP(&c.rowsLeft, "num", "n", 0, "stop after `N` rows")
 	flags.Func("until", "stop once the watermark passes `TIME`, and fail if stopped sooner: "+timeHelp, c.until.parse)
 	flags.BoolVar(&c.watermarks, "watermarks", false, "also print watermarks and the end of the snapshot")
+	flags.BoolVar(&c.transactions, "transactions", false, "print whole transactions in commit order, each between a begin and a commit")
 	flags.Uint32Var(&c.options.Part, "part", 0, "read share `N`, counted from 0, of a subscription that has several")
 	flags.BoolVar(&c.options.Gateway, "gateway", false, "read through --server alone, when the other pullers are out of reach")
 	flags.Func("encoding", "`FORM` of keys and values: text, hex or base64 (default text, but base64 with --json)", func(name string) error {
@@ -100,7 +109,7 @@ func (c *consumer) open(in *invocation, name string) error {
 	if !c.cmd.Flags().Changed("num") {
 		c.rowsLeft = math.MaxUint64
 	} else if c.ack {
-		c.oldest = new(oldestRows)
+		c.oldest = &oldestRows{whole: c.transactions}
 	}
 	if c.until.set && c.until.ts == 0 {
 		c.until.ts = sub.GetNowTs()
@@ -127,6 +136,10 @@ func (c *consumer) open(in *invocation, name string) error {
 
 func (c *consumer) run(timeout time.Duration) error {
 	ctx := c.cmd.Context()
+	if c.transactions && c.oldest == nil {
+		c.held = sorter.New(budget.New(sorter.DefaultMemoryBytes), client.NewDisk(sorter.DefaultDir(), sorter.DefaultDiskBytes))
+		defer c.held.DropAll()
+	}
 	err := c.print(ctx)
 	err = cmp.Or(c.printer.Flush(), err)
 	switch {
@@ -159,6 +172,8 @@ func (c *consumer) print(ctx context.Context) error {
 		event, err := c.stream.Next(ctx)
 		if err == nil && c.oldest != nil {
 			event, err = c.printOldest(event)
+		} else if err == nil && c.held != nil {
+			event, err = c.printSorted(event)
 		}
 		if err != nil {
 			return err
@@ -179,10 +194,9 @@ func (c *consumer) print(ctx context.Context) error {
 func (c *consumer) printRows(event client.Event, changes iter.Seq[client.Change]) error {
 	wanted := func(yield func(client.Change) bool) {
 		for change := range changes {
-			if c.rowsLeft == 0 || !yield(change) {
+			if !c.admit(&change) || !yield(change) {
 				return
 			}
-			c.rowsLeft--
 		}
 	}
 	if !c.typed {
@@ -220,7 +234,7 @@ func (c *consumer) printOldest(event client.Event) (client.Event, error) {
 	switch event.Kind {
 	case client.Opened:
 		// What is held is above the last checkpoint, so it comes again if its keys are still followed.
-		*c.oldest = oldestRows{released: c.oldest.released, floor: event.TS}
+		*c.oldest = oldestRows{whole: c.transactions, released: c.oldest.released, floor: event.TS}
 		return event, nil
 	case client.Rows:
 		c.oldest.hold(event.Changes(), c.rowsLeft)
@@ -242,6 +256,7 @@ func (c *consumer) printOldest(event client.Event) (client.Event, error) {
 }
 
 func (c *consumer) handle(event client.Event) {
+	c.enter(transaction{})
 	if c.isNew && !c.hasCopy && !c.watermarks && (event.Kind == client.Clear && event.TS == 0 || event.Kind == client.Reassigned) {
 		return // A pipeline that wants only rows would trip over them.
 	}

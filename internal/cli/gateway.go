@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
 
 	"github.com/fairfeed/fairfeed/internal/front/server"
 	"github.com/fairfeed/fairfeed/internal/gateway"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 )
 
 type gatewayOptions struct {
@@ -17,7 +19,7 @@ type gatewayOptions struct {
 }
 
 func newGatewayCommand() *cobra.Command {
-	o := gatewayOptions{gateway: gateway.Config{MemoryLimit: 1 << 30}}
+	o := gatewayOptions{gateway: gateway.Config{MemoryLimit: 1 << 30, DiskLimit: sorter.DefaultDiskBytes}}
 	o.port.credentials.NoPeers = true
 	cmd := &cobra.Command{
 		Use:   "gateway --server ADDR",
@@ -46,6 +48,8 @@ no token of its own: it passes each caller's on to the pullers.`,
 	flags.BoolVar(&o.pullers.tls, "tls", false, "call the pullers over TLS, with the system's authorities; implied by --ca")
 	flags.StringVar(&o.pullers.ca, "ca", "", "PEM `file` of the authority that signed the pullers' certificates")
 	flags.Var((*byteSize)(&o.gateway.MemoryLimit), "memory-limit", "memory to stay within")
+	flags.StringVar(&o.gateway.DataDir, "data-dir", "", "`directory` for transactions that outgrow memory (default in the system's temporary one)")
+	flags.Var((*byteSize)(&o.gateway.DiskLimit), "disk-limit", "disk to stay within")
 	o.port.addFlags(flags, "gateway", "127.0.0.1:7481")
 	return cmd
 }
@@ -58,6 +62,6 @@ func (o *gatewayOptions) validate() (err error) {
 		return err
 	}
 	o.gateway.TLS, err = o.pullers.transport()
-	o.gateway.Pullers = o.pullers.servers
+	o.gateway.Pullers, o.gateway.DataDir = o.pullers.servers, cmp.Or(o.gateway.DataDir, sorter.DefaultDir())
 	return err
 }

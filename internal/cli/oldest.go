@@ -19,6 +19,8 @@ import (
 // checkpoint, releases the oldest, and narrows that checkpoint to leave out the rest.
 type oldestRows struct {
 	held []client.Change
+	// whole says that no commit may be printed in part.
+	whole bool
 	// dropped is the rows that were too far back in the queue to be worth holding.
 	dropped unprinted
 	// released is whether any row has been.
@@ -87,10 +89,10 @@ func (o *oldestRows) release(ts, wanted uint64) []client.Change {
 	return rows
 }
 
-// sort puts the rows oldest first, which keeps each key's order, and drops repeats.
+// sort puts the rows oldest first, which keeps each key's order, and drops repeats. A snapshot row's start of 0 counts as the last.
 func (o *oldestRows) sort() {
 	order := func(x, y client.Change) int {
-		return cmp.Or(cmp.Compare(x.CommitTS, y.CommitTS), cmp.Compare(x.Op, y.Op), bytes.Compare(x.Key, y.Key))
+		return cmp.Or(cmp.Compare(x.CommitTS, y.CommitTS), cmp.Compare(x.StartTS-1, y.StartTS-1), cmp.Compare(x.Op, y.Op), bytes.Compare(x.Key, y.Key))
 	}
 	slices.SortFunc(o.held, order)
 	o.held = slices.CompactFunc(o.held, func(x, y client.Change) bool { return order(x, y) == 0 })
@@ -100,7 +102,11 @@ func (o *oldestRows) sort() {
 // commit, so a first one of over wanted rows goes whole, or would come again for ever.
 func (o *oldestRows) cut(ready int, wanted uint64) int {
 	count := int(min(uint64(ready), wanted))
-	for !o.released && count < ready && o.held[count].Op != client.Snapshot && o.held[count].CommitTS == o.held[0].CommitTS {
+	kept := 0
+	if o.whole {
+		kept = max(count-1, 0)
+	}
+	for (o.whole || !o.released) && count < ready && o.held[count].Op != client.Snapshot && o.held[count].CommitTS == o.held[kept].CommitTS {
 		count++
 	}
 	return count

@@ -27,7 +27,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/front/memory"
+	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
 const (
@@ -35,6 +37,8 @@ const (
 	programBytes = 32 << 20
 	// The runtime gets heapShare of the rest, and the streams' records of what they delivered get recordShare of the limit.
 	heapShare, recordShare = 0.75, 0.25
+	// Transactions wait for their watermark in sortShare of the limit, and then on disk.
+	sortShare = 0.125
 	// gcPercent makes collections rare: nearly all that a gateway allocates is garbage as soon as it is sent.
 	gcPercent    = 400
 	readyTimeout = time.Second
@@ -50,9 +54,10 @@ type Config struct {
 	// Pullers lists some of the cluster's. The others are learned from them.
 	Pullers []string
 	// TLS, if nil, means that the pullers are called in plain text.
-	TLS         *tls.Config
-	MemoryLimit int64
-	Metrics     prometheus.Registerer
+	TLS                    *tls.Config
+	MemoryLimit, DiskLimit int64
+	DataDir                string
+	Metrics                prometheus.Registerer
 }
 
 // Gateway implements server.Puller.
@@ -61,6 +66,7 @@ type Gateway struct {
 	heapBytes int64
 	clients   *clients
 	records   *budget.Bytes
+	sorting   pipeline.Sorting
 	streams   prometheus.Gauge
 
 	mu sync.Mutex
@@ -77,6 +83,7 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{
 		heapBytes: int64(heapShare * float64(config.MemoryLimit-programBytes)),
 		records:   budget.New(int64(recordShare * float64(config.MemoryLimit))),
+		sorting:   pipeline.Sorting{Memory: budget.New(int64(sortShare * float64(config.MemoryLimit))), Disk: scratch.Open(config.DataDir, config.DiskLimit)},
 		clients:   clients,
 		ends:      map[context.Context]context.CancelCauseFunc{},
 		streams: promauto.With(config.Metrics).NewGauge(prometheus.GaugeOpts{
@@ -103,7 +110,7 @@ func (g *Gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	defer g.streams.Dec()
 	ctx, leave := g.enter(stream.Context())
 	defer leave()
-	err := g.clients.asCaller(ctx, func(c *client.Client) error { return c.Relay(ctx, request, g.records, stream.Send) })
+	err := g.clients.asCaller(ctx, func(c *client.Client) error { return c.Relay(ctx, request, g.records, g.sorting, stream.Send) })
 	if errors.Is(context.Cause(ctx), errStopping) {
 		return errStopping
 	}

@@ -1,6 +1,11 @@
 package pipeline
 
-import fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+import (
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/merge"
+)
 
 // Output takes a stream. Its functions are called in order, and may block to slow it.
 type Output struct {
@@ -20,4 +25,30 @@ func changesEvent(encoded []byte) *fairfeedv1.SubscribeResponse {
 	changes := new(fairfeedv1.Changes)
 	changes.ProtoReflect().SetUnknown(encoded)
 	return &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: changes}}
+}
+
+// timed notes when out is used. keepAlive wraps a stage before it that may hold changes back or drop them.
+// The merge sends no heartbeat while it has changes, and a consumer takes silence for a lost connection.
+func timed(out Output) (_ Output, keepAlive func(func([]byte) error) func([]byte) error) {
+	used := time.Now()
+	note := func(err error) error {
+		used = time.Now()
+		return err
+	}
+	keepAlive = func(stage func([]byte) error) func([]byte) error {
+		return func(encoded []byte) error {
+			if err := stage(encoded); err != nil || time.Since(used) < merge.HeartbeatAfter {
+				return err
+			}
+			return note(out.Event(heartbeat("the next checkpoint")))
+		}
+	}
+	return Output{
+		Changes: func(encoded []byte) error { return note(out.Changes(encoded)) },
+		Event:   func(event *fairfeedv1.SubscribeResponse) error { return note(out.Event(event)) },
+	}, keepAlive
+}
+
+func heartbeat(waitingFor string) *fairfeedv1.SubscribeResponse {
+	return &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: &fairfeedv1.Heartbeat{WaitingFor: waitingFor}}}
 }

@@ -10,8 +10,11 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 )
 
 // Source is a process's way to the pullers.
@@ -20,16 +23,30 @@ type Source struct {
 	Merge merge.Config
 	// Open returns a new plan for a request.
 	Open func(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error)
+	// Sorting is needed if Merge.Plain is set.
+	Sorting Sorting
+}
+
+// Sorting is what a server's streams share for putting transactions in order.
+type Sorting struct {
+	Memory *budget.Bytes
+	Disk   *scratch.Disk
 }
 
 // Run streams plan to out. After a change in place it takes a new plan, and begins
 // again at its last checkpoint. It keeps request such that it would resume there.
 func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, plan *pullerv1.Plan, out Output) error {
 	config := s.Merge
+	out, keepAlive := timed(out)
 	if plan.Tables && config.Plain { // The Go client decodes for itself.
 		out = decoding(out)
 	}
-	config.Plan, config.Changes = plan, out.Changes
+	if request.Transactions && config.Plain {
+		held := sorter.New(s.Sorting.Memory, s.Sorting.Disk)
+		defer held.DropAll()
+		out = inTransactions(out, held, plan.Tables)
+	}
+	config.Plan, config.Changes = plan, keepAlive(out.Changes)
 	config.Event = func(event *fairfeedv1.SubscribeResponse) error {
 		ResumeAfter(request, event)
 		return out.Event(event)

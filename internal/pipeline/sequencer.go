@@ -197,11 +197,7 @@ func (s *sequencer) passCheckpoint(event *fairfeedv1.SubscribeResponse) error {
 		return err
 	}
 	s.explained = time.Now()
-	return s.heartbeat(awaited)
-}
-
-func (s *sequencer) heartbeat(waitingFor string) error {
-	return s.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: &fairfeedv1.Heartbeat{WaitingFor: waitingFor}}})
+	return s.out.Event(heartbeat(awaited))
 }
 
 // awaitFirst waits for what the stream begins with.
@@ -212,7 +208,7 @@ func (s *sequencer) awaitFirst(ctx context.Context) (err error) {
 		case <-s.schemas.news:
 			err = s.takeNews()
 		case <-heartbeats:
-			err = s.heartbeat(s.waitingFor)
+			err = s.out.Event(heartbeat(s.waitingFor))
 		case <-ctx.Done():
 			err = ctx.Err()
 		}

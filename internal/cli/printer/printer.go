@@ -87,6 +87,15 @@ func (p *Printer) Marker(kind string, ts uint64) {
 	p.end()
 }
 
+// Transaction prints the begin or the commit of one.
+func (p *Printer) Transaction(kind string, startTS, commitTS uint64) {
+	p.begin(kind, commitTS)
+	if p.startTS(startTS); !p.format.JSON {
+		p.buffer = strconv.AppendUint(append(p.buffer, '\t'), startTS, 10)
+	}
+	p.end()
+}
+
 // Rewind prints a line for each range whose changes above ts come again.
 func (p *Printer) Rewind(ranges []*fairfeedv1.KeyRange, ts uint64) {
 	for _, r := range ranges {

@@ -1,7 +1,9 @@
 package jsonapi
 
 import (
+	"bytes"
 	"encoding/base64"
+	"slices"
 	"strconv"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -15,15 +17,29 @@ const changeOverheadBytes = 144
 func (c codec) Marshal(v any) ([]byte, error) {
 	line, _ := v.(map[string]any)
 	event, _ := line["result"].(*fairfeedv1.SubscribeResponse)
-	changes := event.GetChanges().GetChanges()
-	if len(changes) == 0 {
+	if changes := event.GetChanges(); changes != nil {
+		return append(appendChanges([]byte(`{"result":{"changes":`), changes.Changes), `}}}`...), nil
+	}
+	transactions := event.GetTransactions().GetTransactions()
+	if len(transactions) == 0 || len(transactions[0].Rows) > 0 {
 		return c.JSONPb.Marshal(v)
 	}
+	out := []byte(`{"result":{"transactions":{"transactions":[`)
+	for _, t := range transactions {
+		out = strconv.AppendUint(append(appendChanges(out, t.Changes), `,"rows":[],"start_ts":"`...), t.StartTs, 10)
+		out = strconv.AppendUint(append(out, `","commit_ts":"`...), t.CommitTs, 10)
+		out = append(strconv.AppendBool(append(out, `","more":`...), t.More), `},`...)
+	}
+	return append(out[:len(out)-1], `]}}}`...), nil
+}
+
+// appendChanges opens an object, and gives it its first field.
+func appendChanges(out []byte, changes []*fairfeedv1.Change) []byte {
 	size := changeOverheadBytes
 	for _, change := range changes {
 		size += base64.StdEncoding.EncodedLen(len(change.Key)+len(change.Value)+len(change.PreviousValue)) + changeOverheadBytes
 	}
-	out := append(make([]byte, 0, size), `{"result":{"changes":{"changes":[`...)
+	out = append(slices.Grow(out, size), `{"changes":[`...)
 	for _, change := range changes {
 		out = base64.StdEncoding.AppendEncode(append(out, `{"key":"`...), change.Key)
 		out = strconv.AppendUint(append(out, `","commit_ts":"`...), change.CommitTs, 10)
@@ -33,5 +49,5 @@ func (c codec) Marshal(v any) ([]byte, error) {
 		out = strconv.AppendUint(append(out, `","start_ts":"`...), change.StartTs, 10)
 		out = append(out, `"},`...)
 	}
-	return append(out[:len(out)-1], `]}}}`...), nil
+	return append(bytes.TrimSuffix(out, []byte(",")), ']')
 }

@@ -17,10 +17,15 @@ func TestChangesAreWrittenAsTheLibraryWould(t *testing.T) {
 		{Op: fairfeedv1.Change_SNAPSHOT},
 	}
 	for n := range len(changes) + 1 {
-		event := &fairfeedv1.SubscribeResponse_Changes{Changes: &fairfeedv1.Changes{Changes: changes[:n]}}
-		line := map[string]any{"result": &fairfeedv1.SubscribeResponse{Event: event}}
-		if got, want := compact(t, codec{marshaler}.Marshal, line), compact(t, marshaler.Marshal, line); got != want {
-			t.Errorf("got  %s\nwant %s", got, want)
+		transactions := &fairfeedv1.Transactions{Transactions: []*fairfeedv1.Transaction{{Changes: changes[:n], StartTs: 1, CommitTs: 2}, {Changes: changes, More: true}}}
+		for _, event := range []*fairfeedv1.SubscribeResponse{
+			{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: &fairfeedv1.Changes{Changes: changes[:n]}}},
+			{Event: &fairfeedv1.SubscribeResponse_Transactions{Transactions: transactions}},
+		} {
+			line := map[string]any{"result": event}
+			if got, want := compact(t, codec{marshaler}.Marshal, line), compact(t, marshaler.Marshal, line); got != want {
+				t.Errorf("got  %s\nwant %s", got, want)
+			}
 		}
 	}
 }

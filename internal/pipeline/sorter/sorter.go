@@ -6,14 +6,26 @@ package sorter
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
+
+// What a consumer's process gives its sorter, unless it is told otherwise.
+const (
+	DefaultMemoryBytes = 64 << 20
+	DefaultDiskBytes   = 10 << 30
+)
+
+// DefaultDir is where that disk lies.
+func DefaultDir() string { return filepath.Join(os.TempDir(), fmt.Sprint("fairfeed-", os.Getuid())) }
 
 var errNoDisk = errors.New("memory is full, and there is no disk")
 
