@@ -96,6 +96,6 @@ The second imported an export that the command of `c298870` had saved. Fields ar
 ## What it does not cover
 
 - PD's disk put back together with every puller's.
-- Two names whose consumers write to one copy, or two URLs that lead to one receiver.
+- Two names whose consumers write to one copy, or one receiver that is given two names.
 - A cluster of `9638e84` that runs beside this one, or was lost in a replay before its upgrade.
 - A backup that is younger than the last heartbeat passes for the original. Its stamps are still checked, so it loses at most a second of takeovers and five of acknowledgements.

@@ -48,7 +48,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
-- [Two webhooks own the same keys at one receiver, if its URL is written in two ways](one-receiver-has-two-urls.md)
 
 ### PostgreSQL, files and their readers
 
@@ -346,6 +345,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Kafka and webhooks
 
+- [Two webhooks own the same keys at one receiver, if its URL is written in two ways](one-receiver-has-two-urls.md)
 - [Outages that let a few requests through pinned a webhook to one row a request](brownout-pins-webhook-to-one-row.md)
 - [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md)
 - [A put over a row with an empty value was called an insert](empty-previous-value.md)

@@ -7,9 +7,10 @@ By the code, URLs that differ only in their formats are accepted too. Only the a
 
 **Cause.** A destination's claim is filed under its identity. A topic, a table and a folder each store or report one. A receiver reports nothing, so its URL stands in, and an address proves nothing.
 
-**Open.** Nothing was built. Two ways are left to try:
+**Fix.** All webhooks now count as one place, but for those whose URIs have different `receiver` names. So the ledger's rules for a shared topic apply as they are: across clusters, at imports, and to a webhook that had the keys meanwhile.
+Every fan-out of the same keys needs the parameter in each URI. Naming only the second would let a later, unnamed webhook in at the named one's own URL.
+A receiver could also have named itself in its reply to the empty batch, but that is right only for receivers that do. It was not built.
 
-- Let a receiver name itself in its reply to the empty batch that checks it. That is right only for receivers that do.
-- Refuse a second webhook on the same keys, whatever its URL, until each names its copy. That is right by default, but every fan-out to two receivers then needs a flag, and stored ones need a migration.
+Webhooks that `9638e84` stored are told apart from each other by URL until they are moved or named, since they must go on.
 
-**Test.** `webhook.TestTwoNamesOfOneReceiverAreOneDestination` is expected to fail.
+**Test.** `catalog.TestWebhooksShareKeysOnlyIfEachNamesAnotherReceiver`, and [the model](../ownership-model.md), in which one receiver has two URLs.

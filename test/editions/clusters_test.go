@@ -143,15 +143,21 @@ func newDeployment(ctx context.Context, seed uint64) *deployment {
 	}
 
 	d.names, d.shards, d.interrupts = []string{"orders"}, pick(d.history, []int{1, keyCount}), d.oneIn(2)
-	if scheme := []string{"", "http", "", "kafka"}[seed%4]; scheme != "" {
-		d.names, d.places = []string{"orders", "refunds"}, []string{scheme + "://p/t", scheme + "://p/t", scheme + "://q/t"}
+	switch seed % 4 {
+	case 1:
+		d.places = []string{"http://p/t", "http://alias-of-p/t", "http://p/t?receiver=p", "http://q/t?receiver=q", "http://q/t"}
+	case 3:
+		d.places = []string{"kafka://p/t", "kafka://p/t", "kafka://q/t"}
+	}
+	if len(d.places) > 0 {
+		d.names = append(d.names, "refunds")
 	}
 	d.starts = []fairfeedv1.SubscriptionSpec_Start{fairfeedv1.SubscriptionSpec_SNAPSHOT, fairfeedv1.SubscriptionSpec_ROLLING}
 	if d.oneIn(3) {
 		d.starts = append(d.starts[1:], fairfeedv1.SubscriptionSpec_NOW, fairfeedv1.SubscriptionSpec_NOW)
 	}
 	for _, name := range slices.Concat(d.names, d.places) {
-		d.replicas[name] = &replica{keepsPositions: len(d.places) == 0 && d.oneIn(2)}
+		d.replicas[copyAt(name)] = &replica{keepsPositions: len(d.places) == 0 && d.oneIn(2)}
 	}
 	for _, cluster := range []*etcdServer{first, d.etcds[1]} {
 		for _, name := range d.names {

@@ -33,6 +33,8 @@ type delivery struct {
 	from    source
 	// onlyOwn limits a clear to the rows that came with its label.
 	onlyOwn bool
+	// isNotice says that such a clear does not outrank others' later rows, as a topic's deletes do.
+	isNotice bool
 }
 
 // source is a subscription, and the label by which a destination knows its rows.
@@ -76,7 +78,9 @@ func (v *versioned) apply(one delivery) {
 	}
 	for k := range key(keyCount) {
 		if one.version.compare(v.versions[k]) > 0 && one.clears(k, v.sources[k]) {
-			v.rows[k], v.versions[k] = 0, one.version
+			if v.rows[k] = 0; !one.isNotice {
+				v.versions[k] = one.version
+			}
 		}
 	}
 }

@@ -33,6 +33,7 @@ var mutants = []struct{ rule, function, statement string }{
 	{"a puller lets its peers look before it believes the ledger", "delays", "return false"},
 	{"no stamp proves anything after that", "rollbackTS", "return 0"},
 	{"each key at a place has one writer", "judgePlace", `return nil, pending, ""`},
+	{"any two URLs may lead to one receiver", "receiverOf", `return ""`},
 	{"another sink's writes outdate a record", "touchedAfter", "return false"},
 	{"a first snapshot clears", "unbegun", "return nil"},
 }

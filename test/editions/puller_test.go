@@ -180,7 +180,7 @@ func (anySink) WhyWaiting(*catalog.Subscription, int) string           { return 
 func (anySink) FlushInterval(string) time.Duration                     { return 0 }
 
 func (anySink) Check(_ context.Context, spec *fairfeedv1.SubscriptionSpec, _ uint64) (*peerv1.CheckSinkResponse, error) {
-	return &peerv1.CheckSinkResponse{Place: spec.Sink}, nil
+	return &peerv1.CheckSinkResponse{Place: identityOf(spec.Sink)}, nil
 }
 
 func (anySink) Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus {

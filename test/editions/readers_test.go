@@ -41,8 +41,12 @@ func (d *deployment) reader(m *machine, name string, part int) *reader {
 }
 
 func (d *deployment) replicaOf(sub *catalog.Subscription) *replica {
-	return d.replicas[cmp.Or(sub.Options().Sink, sub.Name)]
+	return d.replicas[copyAt(cmp.Or(sub.Options().Sink, sub.Name))]
 }
+
+// identityOf returns what a sink can tell of its destination, and copyAt which that really is.
+func identityOf(uri string) string { return strings.Split(uri, "?")[0] }
+func copyAt(uri string) string     { return strings.Replace(identityOf(uri), "alias-of-", "", 1) }
 
 func (d *deployment) readerStep() {
 	choice, part := d.random.IntN(10), d.random.IntN(clusterParts)
@@ -160,7 +164,7 @@ func (d *deployment) connectSink(r *reader) error {
 	}
 	session := sub.Parts[r.part].Session
 	if uri, _ := sub.Sink(); sub.SinkIdentity() == nil {
-		if _, err = c.BindSink(d.ctx, r.name, &fairfeedv1.SinkIdentity{Place: uri}, runs); err != nil {
+		if _, err = c.BindSink(d.ctx, r.name, &fairfeedv1.SinkIdentity{Place: identityOf(uri)}, runs); err != nil {
 			return err
 		}
 	}
@@ -181,7 +185,7 @@ func (d *deployment) open(r *reader, request *fairfeedv1.SubscribeRequest, stray
 	d.logf("%s opens in epoch %s at %s, follows %v and owes %v; with a position: %t",
 		r, d.time(plan.Reader.Epoch), d.time(s.at.TS), s.part().Ranges, s.at.Unscanned, request.Position != nil)
 	d.handOver(r)
-	d.clear(r, delivery{version: version{epoch: plan.Reader.Epoch}, cleared: &strays, onlyOwn: true})
+	d.clear(r, delivery{version: version{epoch: plan.Reader.Epoch}, cleared: &strays, onlyOwn: true, isNotice: strings.HasPrefix(s.sub.Options().Sink, "http")})
 	for _, event := range plan.Preface {
 		if kept := event.GetReassigned(); kept != nil {
 			share := keys.ShareFromProto(kept)

@@ -99,7 +99,7 @@ func (d *deployment) handOver(r *reader) {
 	sub := r.stream.sub
 	sources := &d.replicaOf(sub).shared.sources
 	for _, other := range r.via.catalog.All() {
-		if other.Name != sub.Name && other.Options().Sink == sub.Options().Sink {
+		if other.Name != sub.Name && d.replicaOf(other) == d.replicaOf(sub) {
 			for k := range keysIn(other.Ranges.Subtract(sub.Ranges)) {
 				sources[k].id = 0
 			}

@@ -130,7 +130,7 @@ func (rc *receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (rc *receiver) uri(name, params string) string {
-	return fmt.Sprintf("http://%s/%s?signing-secret=%s&%s", rc.address, name, rc.rig.secret("signing", signingSecret), params)
+	return fmt.Sprintf("http://%s/%s?receiver=%s&signing-secret=%s&%s", rc.address, name, name, rc.rig.secret("signing", signingSecret), params)
 }
 
 func (rc *receiver) fail() func() {

@@ -46,6 +46,8 @@ type judgement struct {
 	place  string
 	// claimed is the stamp that the name's claim had, and rollbackTS the ledger's.
 	claimed, rollbackTS uint64
+	// elsewhere is what other catalogs' sinks deliver to its place, if it has strays.
+	elsewhere keys.Set
 }
 
 // judgements has them by name. wanted is the names that callers wait for, which are settled together.
@@ -220,7 +222,7 @@ func (c *Catalog) judge(sub *Subscription, batch *ledgerBatch) judgement {
 	case j.claimed == 0 && c.wasServedElsewhere(sub):
 		j.verdict, j.reason = held, "it has gone on in another cluster"
 	case !isRestored && isClaimed && claim.Place == j.place:
-		j.verdict = served
+		j.verdict, j.elsewhere = served, c.followedElsewhere(sub)
 		if running := l.running(claim.revision, claim.FormerCatalogs...); running != "" {
 			j.verdict, j.reason = awaitsOwner, waitingFor(running)
 		} else if roll := c.roll.Load(); roll.stopsAll && roll.delays(sub) {

@@ -20,9 +20,9 @@ func TestASinkKnowsOfNoEmptyValuesOnlyIfItHasSeenAll(t *testing.T) {
 	for name, step := range map[string]func(){
 		"an empty value":      func() { check(t, w.NoteEmptyValue(w.ctx, "orders", func(*Subscription) error { return nil })) },
 		"a replay":            func() { must(w.Seek(w.ctx, sub, sub.StartTS, false, none)) },
-		"a time with no sink": func() { must(w.SetSink(w.ctx, must(w.SetSink(w.ctx, sub, "")), hook)) },
+		"a time with no sink": func() { must(w.SetSink(w.ctx, must(w.SetSink(w.ctx, sub, "")), topicURI)) },
 	} {
-		must(w.SetSink(w.ctx, must(w.MoveSink(w.ctx, sub, hook, "", true, true, none)), hook))
+		must(w.SetSink(w.ctx, must(w.MoveSink(w.ctx, sub, topicURI, "", true, true, none)), topicURI))
 		expect("a snapshot", true)
 		step()
 		expect(name, false)

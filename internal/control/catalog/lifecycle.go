@@ -63,7 +63,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 	if err := cmp.Or(c.checkRoom(1, a.shape.keyBytes), c.checkWeight(shapes{a.shape}, nil)); err != nil {
 		return nil, err
 	}
-	a.head.SinkPlace = spec.SinkPlace
+	a.head.SinkPlace = placeFor(spec.Options.Sink, spec.SinkPlace)
 	if err := c.succeed(ctx, a, spec); err != nil {
 		return nil, err
 	}

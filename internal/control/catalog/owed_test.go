@@ -16,7 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-const hook = "https://example.com/hook"
+const topicURI = "kafka://broker/topic"
 
 // settle takes every part over, and acknowledges the present with nothing owed.
 func (w *world) settle(name string) (sub *Subscription) {
@@ -29,7 +29,7 @@ func (w *world) settle(name string) (sub *Subscription) {
 
 func (w *world) createSink(name string, start fairfeedv1.SubscriptionSpec_Start, ranges ...keys.Range) *Subscription {
 	request := spec(name, 1, ranges...)
-	request.Options.Sink, request.Options.Start = hook, start
+	request.Options.Sink, request.Options.Start = topicURI, start
 	return must(w.Create(w.ctx, request, admission.Census{}))
 }
 
@@ -50,7 +50,7 @@ func TestANewGenerationWithNoSnapshotOwesWhatTheLastDid(t *testing.T) {
 		"a seek back":    func(w *world, sub *Subscription) { must(w.Seek(w.ctx, sub, sub.StartTS-1, false, admission.Census{})) },
 		"a seek forward": func(w *world, sub *Subscription) { must(w.Seek(w.ctx, sub, 0, false, admission.Census{})) },
 		"a move": func(w *world, sub *Subscription) {
-			must(w.MoveSink(w.ctx, sub, hook+"2", "", false, false, admission.Census{}))
+			must(w.MoveSink(w.ctx, sub, topicURI+"2", "", false, false, admission.Census{}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,7 +75,7 @@ func TestANewGenerationWithNoSnapshotOwesWhatTheLastDid(t *testing.T) {
 func TestAMoveInAnExactSnapshotLeavesItExact(t *testing.T) {
 	w := newWorld(t)
 	sub := w.createSink("orders", fairfeedv1.SubscriptionSpec_SNAPSHOT, span("a", "z"))
-	must(w.MoveSink(w.ctx, sub, hook+"2", "", false, false, admission.Census{}))
+	must(w.MoveSink(w.ctx, sub, topicURI+"2", "", false, false, admission.Census{}))
 	if start := w.wantDuties("orders", sub.Ranges, sub.Ranges); start.Rolling || start.At.TS != sub.StartTS {
 		t.Errorf("it begins with %+v", start)
 	}
@@ -103,14 +103,14 @@ func TestAMoveBeginsAtWhatEtcdHasAndNotAtTheCache(t *testing.T) {
 	checked := must(w.TakeOverSink(w.ctx, "orders", 0, func(*Subscription) error { return nil }))
 	other, acked := w.deaf(), w.fake.Advance(time.Minute)
 	check(t, w.Ack(w.ctx, "orders", token(checked, 0, acked)))
-	moved := must(other.MoveSink(w.ctx, other.Cached("orders"), hook+"2", "", false, false, admission.Census{}))
+	moved := must(other.MoveSink(w.ctx, other.Cached("orders"), topicURI+"2", "", false, false, admission.Census{}))
 	if moved.StartTS != acked {
 		t.Errorf("it begins at %d, and %d was acknowledged", moved.StartTS, acked)
 	}
 
 	// Beginning where it had been would undo the seek.
 	must(w.Seek(w.ctx, must(w.Refresh(w.ctx, "orders")), checked.StartTS, false, admission.Census{}))
-	_, err := other.MoveSink(w.ctx, moved, hook+"3", "", false, false, admission.Census{})
+	_, err := other.MoveSink(w.ctx, moved, topicURI+"3", "", false, false, admission.Census{})
 	wantError(t, err, codes.Aborted, "try again")
 }
 
@@ -134,7 +134,7 @@ func TestASeekAfterALossOfDataOwesEveryRow(t *testing.T) {
 	sub := w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
 	w.settle("orders")
 	check(t, w.FailLost(w.ctx, span("c", "d"), w.fake.Advance(time.Second), "the store lost them"))
-	_, err := w.MoveSink(w.ctx, w.Cached("orders"), hook+"2", "", false, false, admission.Census{})
+	_, err := w.MoveSink(w.ctx, w.Cached("orders"), topicURI+"2", "", false, false, admission.Census{})
 	wantError(t, err, codes.FailedPrecondition, "the store lost them")
 	must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{}))
 	w.wantDuties("orders", sub.Ranges, sub.Ranges)
@@ -196,7 +196,7 @@ func TestASinkThatComesBackAfterASnapshotDeletesItsStrays(t *testing.T) {
 	sub := must(w.BindSink(w.ctx, "orders", &fairfeedv1.SinkIdentity{Place: "table"}, func(*Subscription) error { return nil }))
 	must(w.SetSink(w.ctx, sub, ""))
 	w.change(Change{Name: "orders", Remove: keys.Set{span("x", "z")}})
-	sub = must(w.SetSink(w.ctx, must(w.SeekRolling(w.ctx, w.settle("orders"), 0, admission.Census{})), hook))
+	sub = must(w.SetSink(w.ctx, must(w.SeekRolling(w.ctx, w.settle("orders"), 0, admission.Census{})), topicURI))
 	if strays := w.Strays(sub, 0); !strays.Contains([]byte("y")) {
 		t.Errorf("its strays are %v", strays)
 	}
@@ -347,7 +347,7 @@ func TestAnImportReplacesAnEarlierStateThatEtcdWasRestoredTo(t *testing.T) {
 
 func TestAnImportKeepsPassedKeysAndTheRateThatItWasCreatedWith(t *testing.T) {
 	w, request := newWorld(t), spec("orders", 1, span("a", "z"))
-	request.Options.Sink, request.Options.ScanRowsPerSecond = hook, 10
+	request.Options.Sink, request.Options.ScanRowsPerSecond = topicURI, 10
 	must(w.Create(w.ctx, request, admission.Census{}))
 	must(w.Update(w.ctx, "orders", nil, new(uint64(20))))
 	passed := must(w.PassKey(w.ctx, "orders", []byte("bad"))).PassedKeys()

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
@@ -18,18 +19,37 @@ import (
 // Sinks may share a topic or a receiver, but each key there has one writer: readers go by the key alone, and the later epoch
 // would win for good. A key stays its writer's until its clear is acknowledged. Folders and tables name their one owner themselves.
 
-// placeOf returns the topic or the receiver that a head's sink delivers to, or "".
-func placeOf(head *catalogv1.Head) string {
-	if head.Spec.Sink == "" || KeepsPositions(head.Spec.Sink) {
+// placeFor returns the topic or the receiver at which a new sink claims its keys, or "". found is what its destination is called.
+func placeFor(uri, found string) string {
+	if uri == "" || KeepsPositions(uri) {
 		return ""
 	}
-	return cmp.Or(head.SinkIdentity.GetPlace(), head.SinkPlace)
+	return cmp.Or(receiverOf(uri), found)
+}
+
+func placeOf(head *catalogv1.Head) string {
+	found := head.SinkIdentity.GetPlace()
+	switch place := placeFor(head.Spec.Sink, cmp.Or(found, head.SinkPlace)); {
+	case place != anyReceiver || head.SinkPlace != "" && !strings.HasPrefix(head.SinkPlace, receiverAt):
+		return place
+	case found == "":
+		return ""
+	}
+	return receiverAt + found
 }
 
 func (s *Subscription) place() string { return placeOf(s.head) }
 
+// placeDir has those of the other receivers within that of anyReceiver.
 func placeDir(place string) string {
-	return fmt.Sprintf("places/%.16x/", sha256.Sum256([]byte(place)))
+	dir := "places/"
+	if isReceiver(place) {
+		dir += "receivers/"
+	}
+	if place == anyReceiver {
+		return dir
+	}
+	return fmt.Sprintf("%s%.16x/", dir, sha256.Sum256([]byte(place)))
 }
 
 // neighbour is another name's claim at a place. Its keys are exact, and up to date, if this catalog has the head that made it.
@@ -43,15 +63,21 @@ func (c *Catalog) neighbours(name, place string) (all []neighbour) {
 	if place == "" {
 		return nil
 	}
-	for other, r := range c.ledger.dirs[placeDir(place)] {
-		if other == name || r.Claim == nil {
+	own := placeDir(place)
+	for dir, records := range c.ledger.dirs {
+		if dir == "" || !strings.HasPrefix(dir, own) && !strings.HasPrefix(own, dir) {
 			continue
 		}
-		n := neighbour{r, other, keys.SetFromProto(r.Keys)}
-		if e := c.entry(other); e.sub != nil && e.sub.stamp() == r.Stamp {
-			n.keys = e.sub.Ranges.Union(e.owedClears().clear)
+		for other, r := range records {
+			if other == name || r.Claim == nil {
+				continue
+			}
+			n := neighbour{r, other, keys.SetFromProto(r.Keys)}
+			if e := c.entry(other); e.sub != nil && e.sub.stamp() == r.Stamp {
+				n.keys = e.sub.Ranges.Union(e.owedClears().clear)
+			}
+			all = append(all, n)
 		}
-		all = append(all, n)
 	}
 	return all
 }
@@ -63,15 +89,15 @@ func (n neighbour) touchedAfter(stamp uint64, set keys.Set) bool {
 	})
 }
 
-func overlapsWith(other string, shared keys.Set) string {
-	return fmt.Sprintf("subscription %q delivers the keys from %.80q to that topic or receiver, and each would delete the other's rows; "+
-		"choose another topic or path, or remove the keys from it first", other, shared[0].Start)
+func overlapsWith(other, place string, shared keys.Set) string {
+	return fmt.Sprintf("subscription %q delivers the keys from %.80q to what may be the same destination, and each would delete the other's rows; "+
+		"remove the keys from it first, or %s", other, shared[0].Start, howToPart(place))
 }
 
 // judgePlace returns pending if sub may take its keys at its place, and the other catalogs' sinks that its request found there and may displace.
 func (c *Catalog) judgePlace(sub *Subscription, touched keys.Set) (displaced []neighbour, _ verdict, reason string) {
 	if rival, shared := c.outbidEarlier(sub); len(shared) > 0 {
-		return nil, blocked, overlapsWith(rival, shared)
+		return nil, blocked, overlapsWith(rival, sub.place(), shared)
 	}
 	verdict := pending
 	for _, other := range c.neighbours(sub.Name, sub.place()) {
@@ -83,9 +109,9 @@ func (c *Catalog) judgePlace(sub *Subscription, touched keys.Set) (displaced []n
 			other.CatalogId != c.ID() && other.Stamp < sub.Epoch && sub.head.Stamp == 0: // Its rows have won there since before the upgrade.
 			displaced = append(displaced, other)
 		case other.CatalogId != c.ID(): // That cluster may be gone, or have lost the subscription with a restore.
-			return nil, blocked, fmt.Sprintf("in another cluster, %s; to take them from there, run: fairfeed subscription resume %s --claim", overlapsWith(other.name, shared), sub.Name)
+			return nil, blocked, fmt.Sprintf("in another cluster, %s; to take them from there, run: fairfeed subscription resume %s --claim", overlapsWith(other.name, other.Place, shared), sub.Name)
 		default:
-			return nil, blocked, overlapsWith(other.name, shared)
+			return nil, blocked, overlapsWith(other.name, other.Place, shared)
 		}
 		if other.touchedAfter(sub.Epoch, sub.Ranges) {
 			verdict = needsEpoch
@@ -96,16 +122,19 @@ func (c *Catalog) judgePlace(sub *Subscription, touched keys.Set) (displaced []n
 
 // takePlace makes b depend on all the claims at a place. It reports false if that must wait for another batch.
 func (b *ledgerBatch) takePlace(l *ledger, place string, displaced []neighbour) bool {
-	if slices.Contains(b.places, place) || len(displaced) > 0 && len(b.ops) > 0 {
+	if slices.ContainsFunc(b.places, func(taken string) bool { return mayBeOne(taken, place) }) || len(displaced) > 0 && len(b.ops) > 0 {
 		return false
 	}
 	b.places, b.displaces = append(b.places, place), len(displaced) > 0
+	if isReceiver(place) {
+		place = anyReceiver
+	}
 	b.when = append(b.when, clientv3.Compare(clientv3.ModRevision(ledgerPrefix+placeDir(place)), "<", l.revision+1).WithPrefix())
 	for i, other := range displaced {
 		if i == batchWrites/3 {
 			return false
 		}
-		if b.release(l.now, other.record); l.get(namesDir+other.name).GetPlace() == place {
+		if b.release(l.now, other.record); l.get(namesDir+other.name).GetPlace() == other.Place {
 			b.release(l.now, l.get(namesDir+other.name))
 		}
 	}
@@ -113,14 +142,14 @@ func (b *ledgerBatch) takePlace(l *ledger, place string, displaced []neighbour) 
 }
 
 // UnclearedError says that a sink has yet to acknowledge its clear of keys that another is to deliver.
-type UnclearedError struct{ Name string }
+type UnclearedError struct{ Name, place string }
 
 func (e *UnclearedError) Error() string { return e.GRPCStatus().Message() }
 
 // GRPCStatus gives it its code.
 func (e *UnclearedError) GRPCStatus() *status.Status {
 	return status.Newf(codes.FailedPrecondition, "the sink of subscription %q has yet to delete its rows of these keys from the topic or receiver; "+
-		"see that it is delivering, and try again once it has caught up", e.Name)
+		"see that it is delivering, and try again once it has caught up, or %s", e.Name, howToPart(e.place))
 }
 
 // askForPlace is checkPlace for a request.
@@ -140,14 +169,14 @@ func (c *Catalog) checkPlace(a *acceptance, place string, wanted keys.Set, sinks
 		return nil
 	}
 	for _, other := range sinks {
-		if other.Name == a.name || other.place() != place || c.judgementOf(other).verdict >= blocked {
+		if other.Name == a.name || !mayBeOne(other.place(), place) || c.judgementOf(other).verdict >= blocked {
 			continue
 		}
 		if shared := other.Ranges.Intersect(wanted); len(shared) > 0 {
-			return status.Error(codes.FailedPrecondition, overlapsWith(other.Name, shared))
+			return status.Error(codes.FailedPrecondition, overlapsWith(other.Name, place, shared))
 		}
 		if len(c.Uncleared(other).Intersect(wanted)) > 0 {
-			return &UnclearedError{other.Name}
+			return &UnclearedError{other.Name, place}
 		}
 	}
 	for _, other := range c.neighbours(a.name, place) {
@@ -156,7 +185,7 @@ func (c *Catalog) checkPlace(a *acceptance, place string, wanted keys.Set, sinks
 			continue
 		}
 		if puller := c.ledger.running(everyRevision, other.CatalogId); puller != "" {
-			return status.Errorf(codes.FailedPrecondition, "in the cluster of puller %s, %s", puller, overlapsWith(other.name, shared))
+			return status.Errorf(codes.FailedPrecondition, "in the cluster of puller %s, %s", puller, overlapsWith(other.name, place, shared))
 		}
 	}
 	return nil

@@ -18,7 +18,7 @@ func (w *world) bindHere(name string) {
 // sinkHere asks for a sink at the place that all such share.
 func sinkHere(name string, start fairfeedv1.SubscriptionSpec_Start, followed ...keys.Range) Spec {
 	request := spec(name, 1, followed...)
-	request.Options.Sink, request.Options.Start, request.SinkPlace = hook, start, "here"
+	request.Options.Sink, request.Options.Start, request.SinkPlace = topicURI, start, "here"
 	return request
 }
 
@@ -39,7 +39,7 @@ func TestEachKeyOfAPlaceHasOneWriter(t *testing.T) {
 
 	_, create := w.Create(w.ctx, sinkHere("third", fairfeedv1.SubscriptionSpec_NOW, shared...), admission.Census{})
 	_, change := w.Change(w.ctx, Change{Name: "second", Add: shared}, noCensus)
-	_, move := w.MoveSink(w.ctx, elsewhere, hook, "here", true, true, admission.Census{})
+	_, move := w.MoveSink(w.ctx, elsewhere, topicURI, "here", true, true, admission.Census{})
 	export.Claim = true
 	_, restore := w.Import(w.ctx, export, noCensus)
 	for _, err := range []error{create, change, move, restore} {
@@ -70,7 +70,7 @@ func TestASinkIsRefilledIfAnotherHasHadItsKeysMeanwhile(t *testing.T) {
 	for name, meanwhile := range map[string]func(*world){
 		"and was deleted": func(w *world) { check(w.t, w.Delete(w.ctx, "other")) },
 		"and has moved": func(w *world) {
-			must(w.MoveSink(w.ctx, w.Cached("other"), hook, "there", true, true, admission.Census{}))
+			must(w.MoveSink(w.ctx, w.Cached("other"), topicURI, "there", true, true, admission.Census{}))
 		},
 		"and has cleared them": func(w *world) {
 			w.change(Change{Name: "other", Remove: keys.Set{span("a", "m")}})
@@ -87,7 +87,7 @@ func TestASinkIsRefilledIfAnotherHasHadItsKeysMeanwhile(t *testing.T) {
 			meanwhile(w)
 
 			must(w.Import(w.ctx, export, noCensus))
-			must(w.SetSink(w.ctx, unsunk, hook))
+			must(w.SetSink(w.ctx, unsunk, topicURI))
 			w.beat()
 			w.wantGoesOn("imported", other.Epoch, true)
 			w.wantGoesOn("unsunk", other.Epoch, true)
@@ -129,7 +129,7 @@ func TestASinkThatFindsItsKeysTakenAtItsPlaceIsHeldUntilItMoves(t *testing.T) {
 	if _, isHeld := w.Withheld(w.Cached("late")); !isHeld {
 		t.Error("its status does not say so")
 	}
-	must(w.MoveSink(w.ctx, w.Cached("late"), hook, "there", true, true, admission.Census{}))
+	must(w.MoveSink(w.ctx, w.Cached("late"), topicURI, "there", true, true, admission.Census{}))
 	w.settle("late")
 	w.settle("first")
 }
@@ -152,10 +152,24 @@ func TestASinkThatIsHeldForOneThatARestoredClusterDeletedIsToldToClaim(t *testin
 	second.settle("late")
 }
 
+// Its deletes would have the later epoch, and so outrank the other's rows.
+func TestASinkLeavesItsStraysToAnotherClustersThatFollowsThem(t *testing.T) {
+	first := newWorld(t)
+	first.createAt("giver", span("a", "m"))
+	export := must(first.Export(first.ctx))
+	first.change(Change{Name: "giver", Add: keys.Set{span("n", "z")}})
+	check(t, first.Delete(first.ctx, "giver"))
+	first.withNewEtcd().createAt("taker", span("n", "p"))
+	strays := first.Strays(must(first.Import(first.ctx, export, noCensus))[0], 0)
+	if strays.Contains([]byte("o")) || !strays.Contains([]byte("q")) {
+		t.Errorf("it deletes its rows of %v", strays)
+	}
+}
+
 func TestAMoveThatAnotherUpdateHasOvertakenIsRefused(t *testing.T) {
 	w := newWorld(t)
 	checked := w.createAt("orders", span("a", "z"))
-	must(w.SetSink(w.ctx, checked, hook))
-	_, err := w.MoveSink(w.ctx, checked, hook, "there", true, true, admission.Census{})
+	must(w.SetSink(w.ctx, checked, topicURI))
+	_, err := w.MoveSink(w.ctx, checked, topicURI, "there", true, true, admission.Census{})
 	wantError(t, err, codes.Aborted, "changed meanwhile")
 }

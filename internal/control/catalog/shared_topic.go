@@ -17,10 +17,29 @@ import (
 const maxLeftTopics = 32
 
 // FollowedByOthers returns the keys that other sinks deliver to sub's destination.
-func (c *Catalog) FollowedByOthers(sub *Subscription) (followed keys.Set) {
-	place := sub.place()
+func (c *Catalog) FollowedByOthers(sub *Subscription) keys.Set {
+	return c.followedAt(sub.place(), sub.SinkIdentity().GetPlace(), sub.ID).Union(c.judgementOf(sub).elsewhere)
+}
+
+func (c *Catalog) followedElsewhere(sub *Subscription) (followed keys.Set) {
+	if !(entry{sub: sub, progress: c.Progress(sub)}).hasStrays() || sub.place() == anyReceiver {
+		return nil
+	}
+	for _, other := range c.neighbours(sub.Name, sub.place()) {
+		if other.isLive() && other.CatalogId != c.ID() && other.Place == sub.place() {
+			followed = followed.Union(other.keys)
+		}
+	}
+	return followed
+}
+
+// followedAt leaves out the webhooks that only may have the same receiver.
+func (c *Catalog) followedAt(place, found string, butID uint64) (followed keys.Set) {
+	if place == "" {
+		return nil
+	}
 	for _, other := range c.All() {
-		if place != "" && other.ID != sub.ID && other.place() == place {
+		if at := other.place(); other.ID != butID && (at == place && at != anyReceiver || at != "" && found != "" && other.SinkIdentity().GetPlace() == found) {
 			followed = followed.Union(other.Ranges)
 		}
 	}

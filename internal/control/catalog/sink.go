@@ -26,11 +26,18 @@ func (s *Subscription) PassedKeys() []*fairfeedv1.PassedKey { return s.head.Pass
 // SetSink gives a subscription another URI for the same destination, or removes its sink if uri
 // is empty. It fences every consumer and keeps the positions. The caller has checked uri.
 func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string) (*Subscription, error) {
+	a := &acceptance{name: checked.Name}
+	if receiver := receiverOf(uri); receiver != receiverOf(checked.head.Spec.Sink) {
+		if err := c.askForPlace(ctx, a, receiver, checked.Ranges, false); err != nil {
+			return nil, err
+		}
+	}
 	defer c.settle(ctx, checked.Name) //nolint:errcheck // Or else the next heartbeat tells the ledger of its place.
 	return c.modify(ctx, checked.Name, func(_ *Subscription, head *catalogv1.Head) error {
 		if uri == "" && head.Spec.Sink == "" {
 			return nil
 		}
+		head.SinkPlace = cmp.Or(a.place, head.SinkPlace)
 		return checked.setSink(head, uri)
 	})
 }
@@ -38,9 +45,7 @@ func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string
 // MoveSink gives a subscription another destination, and in the same write starts a new generation at the
 // acknowledged position. So the destination gets the whole of a generation, with its snapshot if it has one, and else the rows that are still owed.
 func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, place string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
-	if KeepsPositions(uri) {
-		place = ""
-	}
+	place = placeFor(uri, place)
 	return c.seek(ctx, checked, seek{place: place, snapshot: snapshot, rolling: rolling, census: census, move: func(head *catalogv1.Head) error {
 		leaveTopic(head)
 		head.SinkIdentity, head.SinkPlace, head.SinkReceipts = nil, place, receiptsAfterMove(head.AcceptTs)

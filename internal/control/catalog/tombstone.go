@@ -76,7 +76,7 @@ func (c *Catalog) succeed(ctx context.Context, a *acceptance, spec Spec) error {
 	}
 	shape, owed := a.shape, edit{}
 	if deleted.SinkPlace == spec.SinkPlace {
-		owed.clear = keys.SetFromProto(deleted.Uncleared).Subtract(c.FollowedByOthers(&Subscription{head: a.head}))
+		owed.clear = keys.SetFromProto(deleted.Uncleared).Subtract(c.followedAt(a.head.SinkPlace, spec.SinkPlace, 0))
 	}
 	shape.editions = shape.editions.remembering(former)
 	owed.reassigns = a.head.Snapshot && shape.mayHoldOtherKeys(a.head)

@@ -44,7 +44,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
 	out.UpdateUnixMs, out.Stamp = sub.head.UpdateUnixMs, sub.stamp()
-	if out.SinkIdentity == nil {
+	if out.SinkIdentity == nil || sub.place() == anyReceiver {
 		out.SinkPlace = sub.place()
 	}
 	if sub.head.ImportTs == sub.Epoch {

@@ -43,14 +43,14 @@ func TestNoDefaultSendsOldRowsToASubscriptionThatBeganWithoutThem(t *testing.T) 
 		"more parts": func(w *world) { w.change(Change{Name: "s", Parts: 3}) },
 		"more keys":  func(w *world) { w.change(Change{Name: "s", Add: more}) },
 		"a move": func(w *world) {
-			must(w.MoveSink(w.ctx, w.Cached("s"), hook+"2", "", w.Cached("s").WantsRows(), true, admission.Census{}))
+			must(w.MoveSink(w.ctx, w.Cached("s"), topicURI+"2", "", w.Cached("s").WantsRows(), true, admission.Census{}))
 		},
 		"a seek, an import and more parts": func(w *world) {
 			must(w.Seek(w.ctx, w.Cached("s"), 0, false, admission.Census{}))
 			must(w.SetSink(w.ctx, w.Cached("s"), ""))
 			export := must(w.Export(w.ctx))
 			check(w.t, w.Delete(w.ctx, "s"))
-			must(w.SetSink(w.ctx, must(w.Import(w.ctx, export, noCensus))[0], hook))
+			must(w.SetSink(w.ctx, must(w.Import(w.ctx, export, noCensus))[0], topicURI))
 			w.change(Change{Name: "s", Parts: 3})
 		},
 	} {

@@ -45,6 +45,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		flushInterval: params.Duration("flush-interval", time.Second, time.Hour),
 		watermarks:    params.Bool("watermarks", false),
 	}
+	params.Text("receiver") // The catalog reads it, to tell which webhooks may share keys.
 	if w.url.Scheme == "http" && w.tls != (destination.TLS{}) {
 		params.Failf("ca, cert and key need https")
 	}

@@ -1,0 +1,91 @@
+package catalog
+
+import (
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// createHook gives a webhook an identity as a real one gets it: by its URL, without the parameters.
+func (w *world) createHook(name, url, params string, followed keys.Range) error {
+	request := sinkHere(name, fairfeedv1.SubscriptionSpec_ROLLING, followed)
+	request.Options.Sink, request.SinkPlace = url+params, url
+	_, err := w.Create(w.ctx, request, admission.Census{})
+	if err == nil {
+		_, err = w.BindSink(w.ctx, name, &fairfeedv1.SinkIdentity{Place: url}, anyOwner)
+	}
+	return err
+}
+
+func TestWebhooksShareKeysOnlyIfEachNamesAnotherReceiver(t *testing.T) {
+	w, shared := newWorld(t), span("a", "m")
+	wantRefused := func(err error) { t.Helper(); wantError(t, err, codes.FailedPrecondition, "a different receiver=NAME") }
+	check(t, w.createHook("deleted", "http://[::1]/", "", shared))
+	export := must(w.Export(w.ctx))
+	check(t, w.Delete(w.ctx, "deleted"))
+	check(t, w.createHook("first", "http://127.0.0.1/", "", shared))
+	check(t, w.createHook("apart", "http://localhost/", "", span("n", "z")))
+	w.start(w.etcd, Config{Self: "running"})
+
+	wantRefused(w.createHook("second", "http://localhost/", "", shared))
+	wantRefused(w.createHook("second", "WEBHOOK-HTTPS://localhost/", "?receiver=b", shared))
+	wantRefused(w.withNewEtcd().createHook("second", "http://localhost/", "", shared))
+	_, err := w.Change(w.ctx, Change{Name: "apart", Add: keys.Set{shared}}, noCensus)
+	wantRefused(err)
+	_, err = w.Import(w.ctx, export, noCensus)
+	wantRefused(err)
+
+	must(w.SetSink(w.ctx, w.settle("first"), "http://127.0.0.1/?receiver=a"))
+	wantRefused(w.createHook("second", "http://localhost/", "", shared))
+	wantRefused(w.createHook("second", "http://localhost/", "?receiver=a", shared))
+	check(t, w.createHook("second", "http://localhost/", "?receiver=b", shared))
+	_, err = w.SetSink(w.ctx, w.settle("second"), "http://localhost/")
+	wantRefused(err)
+	w.wantGoesOn("first", 0, false)
+	w.wantGoesOn("second", 0, false)
+}
+
+func TestAWebhookIsRefilledIfOneWithAnotherURLHasHadItsKeysMeanwhile(t *testing.T) {
+	w := newWorld(t)
+	check(t, w.createHook("first", "http://127.0.0.1/", "", span("a", "m")))
+	w.settle("first")
+	export := must(w.Export(w.ctx))
+	check(t, w.Delete(w.ctx, "first"))
+	check(t, w.createHook("second", "http://localhost/", "", span("a", "m")))
+	check(t, w.Delete(w.ctx, "second"))
+	must(w.Import(w.ctx, export, noCensus))
+	w.wantGoesOn("first", 0, true)
+}
+
+func TestAWebhookDeletesItsStraysThoughOneWithAnotherURLFollowsThem(t *testing.T) {
+	w := newWorld(t)
+	check(t, w.createHook("first", "http://one/", "", span("a", "m")))
+	check(t, w.createHook("beside", "http://one/", "", span("n", "p")))
+	check(t, w.createHook("elsewhere", "http://other/", "", span("q", "z")))
+	if kept := w.FollowedByOthers(w.Cached("first")); !kept.Contains("o") || kept.Contains("r") {
+		t.Errorf("it leaves %v to others", kept)
+	}
+}
+
+func TestWebhooksThatAnEarlierReleaseLetShareKeysGoOn(t *testing.T) {
+	old, shared := newWorld(t), span("a", "m")
+	for _, name := range []string{"one", "other"} {
+		check(t, old.createHook(name, "http://"+name+"/", "?receiver="+name, shared))
+	}
+	export := must(old.Export(old.ctx))
+	for _, sub := range export.Subscriptions {
+		sub.Spec.Sink, sub.Stamp = sub.SinkIdentity.Place, 0
+	}
+	w := old.withNewEtcd()
+	must(w.Import(w.ctx, export, noCensus))
+	w.change(Change{Name: "one", Rescan: keys.Set{shared}})
+	must(w.SetSink(w.ctx, w.settle("one"), "http://one/?timeout=1s"))
+	wantError(t, w.createHook("new", "http://new/", "", shared), codes.FailedPrecondition, "receiver=NAME")
+	must(w.SetSink(w.ctx, w.settle("other"), "http://other/?receiver=other"))
+	w.wantGoesOn("one", 0, false)
+	w.wantGoesOn("other", 0, false)
+}
