@@ -60,7 +60,9 @@ func (m *merger) take(ctx context.Context, course Course) {
 	m.limit, m.limitedBy, m.Selection = course.Limit, course.WaitingFor, course.Selection
 	if course.Ranges != nil {
 		m.ranges = course.Ranges
-		m.at.Unscanned = m.ranges.Outline(m.at.Unscanned.Subtract(course.Added.Reached(1)).Union(course.Scan))
+		m.at.Unscanned = m.at.Unscanned.Subtract(course.Added.Reached(1))
+		m.at = m.at.Owing(course.Scan)
+		m.at.Unscanned = m.ranges.Outline(m.at.Unscanned)
 	}
 	switch {
 	case course.Restart:

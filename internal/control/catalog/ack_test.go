@@ -291,3 +291,19 @@ func TestATakeoverIsNamedAfterAnEarlierExportIsImported(t *testing.T) {
 		})
 	}
 }
+
+func TestAScansCountsLeaveOutEarlierScans(t *testing.T) {
+	w := newWorld(t)
+	sub := w.consume("orders")
+	for _, rows := range []uint64{100, 7} { // A DDL has begun another scan in between.
+		at := position.Position{TS: w.fake.Advance(time.Second), Rows: rows, Bytes: 10 * rows}
+		check(t, w.Ack(w.ctx, "orders", must(position.Encode(reader(sub, 0), at))))
+	}
+	start := must(w.Resume(sub, 0, nil, 0))
+	if start.At.Rows != 7 || start.At.Bytes != 70 {
+		t.Errorf("the second scan is at %+v", start.At)
+	}
+	if start.ChangeTables(sub, 0, keys.Set{span("b", "c")}, nil); start.At.Rows+start.At.Bytes != 0 {
+		t.Errorf("the scan of an added table begins at %+v", start.At)
+	}
+}

@@ -99,6 +99,8 @@ func (p PartProgress) accept(acked position.Position, reader *pullerv1.Reader, p
 		next.Rows, next.Bytes, mayOwe = 0, 0, p.Owed.Union(acked.Unscanned.Intersect(part.Territory.Bounds()))
 	case acked.TS < p.TS || reader.Edition < p.edition:
 		return p, false
+	case acked.TS > p.TS || reader.Edition > p.edition: // Another scan may have begun.
+		next.Rows, next.Bytes = 0, 0
 	}
 	next.TS, next.edition, next.session = acked.TS, reader.Edition, reader.Session
 	next.Rows, next.Bytes = max(next.Rows, acked.Rows), max(next.Bytes, acked.Bytes)

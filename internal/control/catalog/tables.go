@@ -59,6 +59,6 @@ func (r *Resumption) ChangeTables(sub *Subscription, part uint32, added, removed
 	if !sub.WantsRows() {
 		added = nil
 	}
-	r.At.Unscanned = r.At.Unscanned.Union(added)
+	r.At = r.At.Owing(added)
 	r.Clear = sub.Parts[part].Territory.Intersect(r.Clear.Bounds().Union(added).Union(removed))
 }

@@ -129,3 +129,12 @@ func decodeBody(token []byte) (*pullerv1.Token, error) {
 	}
 	return body, nil
 }
+
+// Owing returns p with more keys to scan. If it had none, the counts begin again.
+func (p Position) Owing(more keys.Set) Position {
+	if len(p.Unscanned) == 0 && len(more) > 0 {
+		p.Rows, p.Bytes = 0, 0
+	}
+	p.Unscanned = p.Unscanned.Union(more)
+	return p
+}
