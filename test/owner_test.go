@@ -1,6 +1,8 @@
 package test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -42,4 +44,17 @@ func TestASubscriptionMovesBetweenRunningClustersAndBack(t *testing.T) {
 		sh.equals(read, want...)
 	}
 	sh.prints(second+`fairfeed cluster claim`, "claimed: 1")
+}
+
+func TestTwoURLsOfOneReceiverDoNotShareKeys(t *testing.T) {
+	t.Parallel()
+	_, sh := bareStore(t)
+	startServer(sh, `$serve --listen $FAIRFEED_SERVER --data-dir data`)
+	hook := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(hook.Close)
+	second := `fairfeed subscription create second --prefix a/ --sink ` + strings.Replace(hook.URL, "127.0.0.1", "localhost", 1)
+	sh.ok(`fairfeed subscription create first --prefix a/ --sink ` + hook.URL)
+	sh.fails(second, "give each URI a different receiver=NAME")
+	sh.ok(`fairfeed subscription update first --sink ` + hook.URL + `'?receiver=one'`)
+	sh.ok(second + `'/other?receiver=other'`)
 }
