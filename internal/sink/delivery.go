@@ -210,7 +210,7 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 	} else if !inCommitOrder {
 		return p.run(ctx, p.events(stream))
 	}
-	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk, Split: exact, AllowRepeats: true})
+	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk, Split: exact && !inCommitOrder, AllowRepeats: true, InCommitOrder: inCommitOrder})
 	defer batches.Close()
 	return p.run(ctx, p.batches(batches))
 }

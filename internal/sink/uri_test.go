@@ -47,7 +47,7 @@ func TestAWrongURISaysWhatIsWrongAndQuotesNoSecret(t *testing.T) {
 		"kafka://k1:hunter2/orders":          "HOST:PORT",
 		"kafka://k1":                         "topic's name",
 		"kafka://k1/a/b":                     "topic's name",
-		"kafka://k1/t?protocol=canal-json":   "raw, debezium",
+		"kafka://k1/t?protocol=avro":         "raw, debezium",
 		"kafka://k1/t?required-acks=1":       "required-acks must be",
 		"kafka://k1/t?sasl-user=feed":        "go together",
 		"kafka://k1/t?sasl-password=hunter2": "sasl-password must be secret:NAME",

@@ -240,15 +240,5 @@ func (c *typedCopy) dump() (lines []string) {
 func (c *typedCopy) mustEqual(s *session) {
 	c.t.Helper()
 	c.readTo(s.landed())
-	surplus := map[string]int{}
-	for _, line := range c.dump() {
-		surplus[line]++
-	}
-	for _, line := range s.dump() {
-		surplus[line]--
-	}
-	maps.DeleteFunc(surplus, func(_ string, n int) bool { return n == 0 })
-	for _, line := range slices.Sorted(maps.Keys(surplus))[:min(len(surplus), 10)] {
-		c.t.Errorf("%s has %+d of: %.2000s", c.name, surplus[line], line)
-	}
+	compareLines(c.t, c.name, c.dump(), s.dump())
 }

@@ -4,6 +4,7 @@ package jsontext
 import (
 	"encoding/binary"
 	"fmt"
+	"unicode/utf8"
 )
 
 var escapes = func() (table [256]string) {
@@ -30,6 +31,19 @@ func AppendString(dst, text []byte) []byte {
 		}
 	}
 	return append(append(dst, text[copied:]...), '"')
+}
+
+// AppendLatin1 appends a JSON string that has a character for each byte.
+func AppendLatin1(dst, data []byte) []byte {
+	dst = append(dst, '"')
+	for _, b := range data {
+		if escape := escapes[b]; escape != "" {
+			dst = append(dst, escape...)
+		} else {
+			dst = utf8.AppendRune(dst, rune(b))
+		}
+	}
+	return append(dst, '"')
 }
 
 // needsEscape reports whether any of a word's eight bytes is a control character, a quote or a backslash.

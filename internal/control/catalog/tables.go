@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -61,4 +62,12 @@ func (r *Resumption) ChangeTables(sub *Subscription, part uint32, added, removed
 	}
 	r.At = r.At.Owing(added)
 	r.Clear = sub.Parts[part].Territory.Intersect(r.Clear.Bounds().Union(added).Union(removed))
+}
+
+// FindsRowsByAddress reports whether s fills a copy that knows no ids and no renames, as that of a topic's reader.
+func (s *Subscription) FindsRowsByAddress() bool {
+	scheme, rest, _ := strings.Cut(strings.ToLower(s.head.Spec.Sink), ":")
+	_, query, _ := strings.Cut(rest, "?")
+	params, _ := url.ParseQuery(query)
+	return scheme == "kafka" && params.Get("readers") != "events"
 }

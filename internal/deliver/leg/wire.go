@@ -12,7 +12,8 @@ import (
 
 // wantsReplacedRows reports whether a reader needs more of a put's previous value than that there is one.
 func wantsReplacedRows(sub *catalog.Subscription) bool {
-	return len(sub.Tables) == 0 || sub.Options().PreviousValues
+	sink, _ := sub.Sink() // A replica must know which unique values an update gives up.
+	return len(sub.Tables) == 0 || sub.Options().PreviousValues || sink != ""
 }
 
 // wire knows how much of a link a leg's changes take. Its zero value is for a leg that packs nothing.

@@ -27,13 +27,15 @@ type audience struct {
 	keys   keys.Set
 	// raw says that it follows keys, and not names.
 	raw bool
+	// byAddress says that its copy finds rows by schema.Address.
+	byAddress, wantsRows bool
 }
 
 func (f *follower) audience(sub *catalog.Subscription, set keys.Set) audience {
 	if len(sub.Tables) == 0 {
-		return audience{schema.All, set, true}
+		return audience{wanted: schema.All, keys: set, raw: true}
 	}
-	return audience{f.selection(sub.Tables).wanted, set, false}
+	return audience{wanted: f.selection(sub.Tables).wanted, keys: set, byAddress: sub.FindsRowsByAddress(), wantsRows: sub.WantsRows()}
 }
 
 // SendSchemas implements leg.Selector.
@@ -118,6 +120,9 @@ func (w *stepWriter) addCommit(commit schema.Commit) {
 func (w *stepWriter) addTables(commit schema.Commit) error {
 	effects, err := commit.Effect(w.wanted)
 	for i := 0; i < len(effects) && err == nil; i++ {
+		if w.byAddress {
+			schema.SpellOut(effects[i], w.wantsRows)
+		}
 		kind, table := byte('t'), effects[i].After
 		if table == nil {
 			kind, table = 'x', effects[i].Before

@@ -135,27 +135,35 @@ func (e *Encoder) debeziumOp(c *change.Change) byte {
 	return 'u'
 }
 
-// schema is a Kafka Connect schema, as its JSON converter reads it.
-type schema struct {
-	Type     string   `json:"type"`
-	Name     string   `json:"name,omitempty"`
-	Field    string   `json:"field,omitempty"`
-	Optional bool     `json:"optional"`
-	Fields   []schema `json:"fields,omitempty"`
-	Items    *schema  `json:"items,omitempty"`
+// connectSchema is a Kafka Connect schema, as its JSON converter reads it.
+type connectSchema struct {
+	Type       string            `json:"type"`
+	Name       string            `json:"name,omitempty"`
+	Version    int               `json:"version,omitempty"`
+	Parameters map[string]string `json:"parameters,omitempty"`
+	Default    string            `json:"default,omitempty"`
+	Field      string            `json:"field,omitempty"`
+	Optional   bool              `json:"optional"`
+	Fields     []connectSchema   `json:"fields,omitzero"`
+	Items      *connectSchema    `json:"items,omitempty"`
 }
 
-func schemas(options Options, name string) (key, envelope schema) {
+func required(field, kind string) connectSchema { return connectSchema{Type: kind, Field: field} }
+
+func optional(field, kind string) connectSchema {
+	return connectSchema{Type: kind, Field: field, Optional: true}
+}
+
+func record(field, name string, fields ...connectSchema) connectSchema {
+	return connectSchema{Type: "struct", Name: name, Field: field, Optional: true, Fields: fields}
+}
+
+func schemas(options Options, name string) (key, envelope connectSchema) {
 	connectType := map[Format]string{Bytes: "bytes", Base64: "bytes", Text: "string"}
-	required := func(field, kind string) schema { return schema{Type: kind, Field: field} }
-	optional := func(field, kind string) schema { return schema{Type: kind, Field: field, Optional: true} }
-	record := func(field, name string, fields ...schema) schema {
-		return schema{Type: "struct", Name: name, Field: field, Optional: true, Fields: fields}
-	}
-	row := []schema{required("key", connectType[options.Keys]), optional("value", connectType[options.Values])}
+	row := []connectSchema{required("key", connectType[options.Keys]), optional("value", connectType[options.Values])}
 	cleared := record("", "fairfeed.Range", required("start", "bytes"), required("end", "bytes"), optional("hashed", "boolean"), required("before_ts", "string"))
 	leftOut := record("", "fairfeed.LeftOut", required("key", "bytes"), required("commit_ts", "string"))
-	return schema{Type: "struct", Name: name + ".Key", Fields: row[:1]}, schema{Type: "struct", Name: name + ".Envelope", Fields: []schema{
+	return connectSchema{Type: "struct", Name: name + ".Key", Fields: row[:1]}, connectSchema{Type: "struct", Name: name + ".Envelope", Fields: []connectSchema{
 		record("before", name+".Value", row...),
 		record("after", name+".Value", row...),
 		record("source", "fairfeed.Source",
@@ -164,9 +172,9 @@ func schemas(options Options, name string) (key, envelope schema) {
 		record("message", "fairfeed.Notice",
 			required("subscription", "string"), required("part", "int32"), required("parts", "int32"), required("generation", "int64"),
 			required("session", "int64"), optional("epoch", "string"), optional("watermark", "string"),
-			schema{Type: "array", Field: "clear", Optional: true, Items: &cleared},
-			schema{Type: "array", Field: "clear_own", Optional: true, Items: &cleared},
-			schema{Type: "array", Field: "left_out", Optional: true, Items: &leftOut}),
+			connectSchema{Type: "array", Field: "clear", Optional: true, Items: &cleared},
+			connectSchema{Type: "array", Field: "clear_own", Optional: true, Items: &cleared},
+			connectSchema{Type: "array", Field: "left_out", Optional: true, Items: &leftOut}),
 		required("op", "string"),
 		optional("ts_ms", "int64"),
 	}}

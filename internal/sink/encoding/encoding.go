@@ -1,7 +1,4 @@
-// Package encoding writes changes as their raw bytes or in Debezium's envelope.
-//
-// A row is a key and a value, and this is the only code that looks inside them.
-// Decoding a table's columns would be one more Format.
+// Package encoding writes keys' changes as their raw bytes or in Debezium's envelope, and tables' rows in TiCDC's protocols.
 package encoding
 
 import (
@@ -26,20 +23,24 @@ type Options struct {
 
 // Parse reads the parameters protocol, key-format, value-format and schemas.
 func Parse(params *destination.Params) Options {
+	options, _ := parseFormats(params, params.Choice("protocol", "raw", "raw", "debezium") == "debezium")
+	return options
+}
+
+// parseFormats also returns the parameter schemas as it was given.
+func parseFormats(params *destination.Params, isDebezium bool) (_ Options, schemas string) {
 	format := func(name string) Format {
 		return Format(params.Choice(name, string(Bytes), string(Text), string(JSON), string(Base64)))
 	}
-	o := Options{
-		Debezium: params.Choice("protocol", "raw", "raw", "debezium") == "debezium",
-		Keys:     format("key-format"), Values: format("value-format"), Schemas: params.Bool("schemas", false),
-	}
-	switch {
+	o := Options{Debezium: isDebezium, Keys: format("key-format"), Values: format("value-format")}
+	schemas = params.Choice("schemas", "", "true", "false")
+	switch o.Schemas = schemas == "true"; {
 	case o.Schemas && !o.Debezium:
 		params.Failf("schemas=true needs protocol=debezium")
 	case o.Schemas && (o.Keys == JSON || o.Values == JSON):
 		params.Failf("schemas=true cannot describe the format json; use text")
 	}
-	return o
+	return o, schemas
 }
 
 // JSONShape describes the rows that AppendJSON writes. Options that write the same rows have the same shape.

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	put     = fairfeedv1.Change_PUT
-	deleted = fairfeedv1.Change_DELETE
-	row     = fairfeedv1.Change_SNAPSHOT
+	put         = fairfeedv1.Change_PUT
+	deleted     = fairfeedv1.Change_DELETE
+	snapshotRow = fairfeedv1.Change_SNAPSHOT
 	// ts is 1,000 ms, and a count of 1.
 	ts = 1000<<18 + 1
 )
@@ -63,10 +63,10 @@ func TestEncodings(t *testing.T) {
 		want           string
 	}{
 		{"", false, newChange(put, "\xff", ""), `{"op":"put","commit_ts":"262144001","key":"aw==","value":"/w=="}`},
-		{"key-format=text&value-format=text", false, newChange(row, "é\n\"", ""), `{"op":"snapshot","commit_ts":"262144001","key":"k","value":"é\n\""}`},
+		{"key-format=text&value-format=text", false, newChange(snapshotRow, "é\n\"", ""), `{"op":"snapshot","commit_ts":"262144001","key":"k","value":"é\n\""}`},
 		{"value-format=json", true, newChange(deleted, "", "{\r\n \"n\": 12345678901234567890.10 }"),
 			`{"op":"delete","commit_ts":"262144001","key":"aw==","value":null,"previous_value":{"n":12345678901234567890.10}}`},
-		{debezium, false, newChange(row, "1", ""), envelope("null", `{"key":"k","value":1}`, "true", "r")},
+		{debezium, false, newChange(snapshotRow, "1", ""), envelope("null", `{"key":"k","value":1}`, "true", "r")},
 		{debezium, false, newChange(put, "1", ""), envelope(`{"key":"k","value":null}`, `{"key":"k","value":1}`, "false", "u")},
 		{debezium, true, newChange(put, "1", ""), envelope("null", `{"key":"k","value":1}`, "false", "c")},
 		{debezium, true, newChange(put, "2", "1"), envelope(`{"key":"k","value":1}`, `{"key":"k","value":2}`, "false", "u")},
@@ -95,8 +95,8 @@ func TestSchemasDescribeTheirPayloads(t *testing.T) {
 	ranges := []Range{{Start: []byte("a"), End: []byte{}, Hashed: true}}
 	notice := e.Message(Notice{Epoch: 1, Watermark: ts, Clear: ranges, ClearOwn: ranges})
 	// Kafka Connect copies only the fields that a schema declares.
-	var match func(s schema, value any)
-	match = func(s schema, value any) {
+	var match func(s connectSchema, value any)
+	match = func(s connectSchema, value any) {
 		switch v := value.(type) {
 		case map[string]any:
 			for _, field := range s.Fields {
@@ -124,7 +124,7 @@ func TestSchemasDescribeTheirPayloads(t *testing.T) {
 	}
 	for text, name := range map[string]string{string(key): "orders.Key", string(value): "orders.Envelope", string(notice): "orders.Envelope"} {
 		var wrapped struct {
-			Schema  schema
+			Schema  connectSchema
 			Payload any
 		}
 		if err := json.Unmarshal([]byte(text), &wrapped); err != nil || wrapped.Schema.Name != name {

@@ -12,6 +12,8 @@ type clearing struct {
 	beforeTS uint64
 	// ownOnly spares every key whose last record lacks this subscription's id.
 	ownOnly bool
+	// topic has the name and the id of one of tables' topics.
+	topic string
 }
 
 // bookmark is how far a clear has come.
@@ -24,7 +26,7 @@ type bookmark struct {
 	spared keys.Set
 }
 
-// bookmarks are those of one epoch in one topic.
+// bookmarks are those of one epoch at one destination.
 type bookmarks struct {
 	place string
 	epoch uint64
@@ -50,8 +52,12 @@ func (w *writer) findBookmark(wanted clearing) *bookmark {
 	return b
 }
 
+func (kept *bookmarks) remove(done *bookmark) {
+	kept.all = slices.DeleteFunc(kept.all, func(b *bookmark) bool { return b == done })
+}
+
 func (c clearing) covers(other clearing) bool {
 	whole := func(share keys.Share) keys.Set { return share.Ranges.Subtract(share.HashedRanges) }
-	return c.beforeTS == other.beforeTS && c.ownOnly == other.ownOnly && c.cleared.Part == other.cleared.Part && c.cleared.Parts == other.cleared.Parts &&
+	return c.topic == other.topic && c.beforeTS == other.beforeTS && c.ownOnly == other.ownOnly && c.cleared.Part == other.cleared.Part && c.cleared.Parts == other.cleared.Parts &&
 		len(whole(other.cleared).Subtract(whole(c.cleared))) == 0 && len(other.cleared.HashedRanges.Subtract(c.cleared.HashedRanges)) == 0
 }

@@ -26,7 +26,7 @@ func (k *kafka) needsEveryKey() bool { return k.isSilent() && !k.eventsOnly }
 
 // CheckClear finds beforehand what a sweep would.
 func (k *kafka) CheckClear(ctx context.Context, env destination.Environment) error {
-	if !k.needsEveryKey() {
+	if !k.needsEveryKey() || !k.takesKeys {
 		return nil
 	}
 	_, options, err := k.connection(env)
@@ -38,8 +38,8 @@ func (k *kafka) CheckClear(ctx context.Context, env destination.Environment) err
 		return err
 	}
 	defer client.Close()
-	starts, err := kadm.NewClient(client).ListStartOffsets(ctx, k.topic)
-	for _, start := range starts[k.topic] {
+	starts, err := kadm.NewClient(client).ListStartOffsets(ctx, k.path)
+	for _, start := range starts[k.path] {
 		if start.Offset > 0 {
 			return errRetention
 		}
@@ -78,7 +78,7 @@ func (w *writer) clear(c clearing) error {
 		return nil
 	}
 	return w.withTimeout(func() error {
-		reader, err := w.openReader()
+		reader, err := w.openReader(&w.description)
 		if err != nil {
 			return err
 		}

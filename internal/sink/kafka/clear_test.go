@@ -437,7 +437,7 @@ func TestAClearUnpacksOneBatchAtATime(t *testing.T) {
 	}
 	before, peak, seen := heap(), int64(0), 0
 	must(t, w.withTimeout(func() error {
-		r, err := w.openReader()
+		r, err := w.openReader(&w.description)
 		must(t, err)
 		defer r.close()
 		return r.read(0, new(int64), func(*kgo.Record) {

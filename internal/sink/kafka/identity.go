@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -25,14 +24,15 @@ const endOfPartition = -1
 
 var errMadeAgain = errors.New("it was deleted and made again")
 
-func (w *writer) hasID() bool { return w.topicID != kadm.TopicID{} }
-
 // identify says which topic the writer has found.
 func (w *writer) identify() (err error) {
 	known := w.part.Identity
 	w.identity = destination.Identity{
 		Place: fmt.Sprintf("topic %s (id %s) of cluster %s", w.topic, w.topicID, w.cluster), Shape: w.shape(),
 		Partitions: min(cmp.Or(known.Partitions, w.allPartitions), w.allPartitions), RecordKeys: known.RecordKeys,
+	}
+	if w.part.Tables {
+		w.identity.Shape = w.protocol.Shape()
 	}
 	if !w.hasID() {
 		w.foundMark, err = w.readMark()
@@ -49,8 +49,8 @@ func (w *writer) markAfter(known string) string {
 	return w.foundMark
 }
 
-// confirmTopic fails unless the open transaction's records are in the topic that the writer
-// was opened at. Older brokers take them for whichever topic has the name.
+// confirmTopic fails unless the open transaction's records are in the topics that the writer
+// has found. Older brokers take them for whichever topic has the name.
 func (w *writer) confirmTopic() (err error) {
 	if !w.hasID() {
 		if w.foundMark, err = w.readMark(); err != nil {
@@ -65,14 +65,25 @@ func (w *writer) confirmTopic() (err error) {
 	}
 	// A broker that has just taken a record is up, and knows of the topic that took it.
 	var broker kmsg.Requestor = w.client
-	if leader, _, _ := w.client.PartitionLeader(w.topic, w.lastWritten.Load()); leader >= 0 {
-		broker = w.client.Broker(int(leader))
+	if last := w.lastWritten.Load(); last != nil {
+		if leader, _, _ := w.client.PartitionLeader(last.Topic, last.Partition); leader >= 0 {
+			broker = w.client.Broker(int(leader))
+		}
 	}
-	detail, _, err := w.describe(w.ctx, broker)
-	if err == nil && detail.ID != w.topicID {
-		return errMadeAgain
+	w.transaction.topics[w.topic] = true
+	var found []*description
+	for name := range w.transaction.topics {
+		found = append(found, &description{name: name})
 	}
-	return err
+	if err := describe(w.ctx, broker, found...); err != nil {
+		return err
+	}
+	for _, topic := range found {
+		if topic.topicID != w.topics[topic.name].topicID {
+			return fmt.Errorf("looking for %s: %w", topic.name, errMadeAgain)
+		}
+	}
+	return nil
 }
 
 func (w *writer) readMark() (string, error) {

@@ -1,4 +1,4 @@
-// Package kafka produces changes to a topic, in transactions.
+// Package kafka produces changes to topics, in transactions.
 package kafka
 
 import (
@@ -38,11 +38,17 @@ var (
 )
 
 type kafka struct {
-	brokers         []string
-	topic, clientID string
-	encoding        encoding.Options
-	codec           kgo.CompressionCodec
-	watermarks      bool
+	brokers []string
+	// path is the URI's topic.
+	path, clientID string
+	// encoding is for keys, if it takes those. protocol is for tables, and nil if it takes none.
+	encoding  encoding.Options
+	takesKeys bool
+	protocol  encoding.Protocol
+	// tombstones has one follow each delete of a table's row.
+	tombstones bool
+	codec      kgo.CompressionCodec
+	watermarks bool
 	// eventsOnly says that no reader keeps a copy of the rows.
 	eventsOnly      bool
 	maxMessageBytes int
@@ -68,9 +74,10 @@ type kafka struct {
 // Parse reads kafka://HOST:PORT,HOST:PORT/TOPIC.
 func Parse(uri *url.URL, params *destination.Params) (destination.Destination, error) {
 	k := &kafka{
-		topic:           strings.TrimPrefix(uri.Path, "/"),
-		encoding:        encoding.Parse(params),
-		watermarks:      params.Bool("watermarks", false),
+		path:       strings.TrimPrefix(uri.Path, "/"),
+		watermarks: params.Bool("watermarks", params.Bool("enable-tidb-extension", false)),
+		// This lets compaction drop a deleted row's values. It is off because TiCDC writes none, and its readers may fail on one. See journal/tables-in-kafka.md.
+		tombstones:      params.Bool("tombstones", false),
 		createTopic:     params.Bool("auto-create-topic", true),
 		partitions:      params.Int("partition-num", 3, 10_000),
 		replicas:        params.Int("replication-factor", -1, 100),
@@ -86,6 +93,8 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		flushInterval:   params.Duration("flush-interval", 200*time.Millisecond, transactionTimeout/3),
 		tallyBytes:      tallyBytes,
 	}
+	k.encoding, k.takesKeys, k.protocol = encoding.ParseBoth(params, k.watermarks)
+	k.takesKeys = k.takesKeys && topicName.MatchString(k.path)
 	k.batches.Start(maxMessageBytes, maxMessageBytes)
 	k.enableTLS = params.Bool("enable-tls", k.tls != destination.TLS{})
 	params.Choice("required-acks", "-1", "-1") // Anything less could lose what was acknowledged.
@@ -102,14 +111,17 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		}
 		k.brokers = append(k.brokers, net.JoinHostPort(broker.Hostname(), cmp.Or(broker.Port(), defaultPort)))
 	}
-	if !topicName.MatchString(k.topic) {
-		return nil, errors.New("its path must be a topic's name, of up to 249 letters, digits, '.', '_' and '-'")
+	if !topicName.MatchString(fillTopic(k.path, "schema", "table")) {
+		return nil, errors.New("its path must be a topic's name, of up to 249 letters, digits, '.', '_' and '-'; for tables it may have {schema} and {table}")
 	}
 	return k, nil
 }
 
 func (k *kafka) Traits() destination.Traits {
-	return destination.Traits{FlushInterval: k.flushInterval, Keys: true, PreviousValues: true}
+	return destination.Traits{
+		FlushInterval: k.flushInterval, Keys: k.takesKeys, Tables: k.protocol != nil,
+		SharedTables: true, Transactions: true, PreviousValues: true, PreviousRows: true,
+	}
 }
 
 // Check creates the topic if it may, and tries what a writer does, with a producer that fences no part's.
@@ -125,14 +137,24 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 	if found.Mark = w.foundMark; found.Mark == markExpired {
 		found.Mark = "" // It could follow any mark.
 	}
-	return found, w.withTimeout(func() error { return w.probe(0) })
+	return found, w.withTimeout(func() (err error) {
+		if source.Tables {
+			err = newTableWriter(w).check()
+		} else {
+			err = w.checkHoldsNoTables()
+		}
+		if err != nil {
+			return err
+		}
+		return w.probe(w.topic, 0)
+	})
 }
 
 // probe produces a record whose transaction the caller must abort.
-func (w *writer) probe(partition int32) error {
+func (w *writer) probe(topic string, partition int32) error {
 	w.records.setTime(time.Now())
 	record, _ := w.records.ofNotice("check", w.notice, partition)
-	record.Value = nil // A reader who does see aborted records skips a tombstone.
+	record.Topic, record.Value = topic, nil // A reader who does see aborted records skips a tombstone.
 	if err := w.produce(record, w.onResult); err != nil {
 		return err
 	}
@@ -161,6 +183,9 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	}
 	// Kafka lets the last producer to start win, even a former owner that has just woken up.
 	err = part.Confirm(ctx)
+	if err == nil && part.Tables {
+		return newTableWriter(w), nil
+	}
 	if err == nil && part.Identity.Partitions == 0 && w.allPartitions > 1 {
 		err = w.withTimeout(func() (err error) {
 			w.identity.Partitions, err = w.findSpread(w.allPartitions)

@@ -15,7 +15,7 @@ const spreadFetches = 64
 // findSpread returns the number of partitions by which the topic's rows were hashed, for a sink that is new to it. The topic may
 // have grown since, and a key must stay where its rows are. If the rows allow several numbers it takes the highest, and if none, all.
 func (w *writer) findSpread(all int) (int, error) {
-	r, err := w.openReader()
+	r, err := w.openReader(&w.description)
 	if err != nil {
 		return 0, err
 	}

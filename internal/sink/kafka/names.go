@@ -31,7 +31,7 @@ type nameSearch struct {
 
 // findOneName returns the name for a set of keys, which must be given unless that is empty. The result is empty if they never had a row.
 func (w *writer) findOneName(set keys.Set, given string) (string, error) {
-	r, err := w.openReader()
+	r, err := w.openReader(&w.description)
 	if err != nil {
 		return "", err
 	}

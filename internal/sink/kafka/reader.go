@@ -31,15 +31,16 @@ const (
 	batchLengthAt, batchHeadBytes = 8, 12
 )
 
-// reader reads the topic back, within one call of withTimeout. It makes its own fetches, since the
+// reader reads a topic back, within one call of withTimeout. It makes its own fetches, since the
 // client's consumer unpacks a whole answer at once, and says nothing while it passes aborted records.
 type reader struct {
 	w            *writer
+	topic        *description
 	client       *kgo.Client
 	decompressor kgo.Decompressor
 	// starts and ends bound each partition's records, as of when the reader was opened.
 	starts, ends []int64
-	leaders      kadm.PartitionDetails
+	leaders      map[int32]int32
 	// extended has the partitions that extend has written to.
 	extended []int32
 
@@ -48,10 +49,10 @@ type reader struct {
 	deadline *time.Timer
 }
 
-func (w *writer) openReader() (_ *reader, err error) {
-	r := &reader{w: w, decompressor: kgo.DefaultDecompressor(), deadline: w.deadline}
+func (w *writer) openReader(topic *description) (_ *reader, err error) {
+	r := &reader{w: w, topic: topic, decompressor: kgo.DefaultDecompressor(), deadline: w.deadline}
 	options := append(slices.Clone(w.connection), kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(longestRequest), kgo.Dialer(r.dial))
-	if !w.hasID() {
+	if !topic.hasID() {
 		// Brokers that keep an older protocol among themselves offer later fetches, which name a topic only by its id.
 		versions := kversion.Stable()
 		versions.SetMaxKeyVersion(kmsg.Fetch.Int16(), lastFetchByName)
@@ -62,14 +63,14 @@ func (w *writer) openReader() (_ *reader, err error) {
 		return nil, err
 	}
 	admin := kadm.NewClient(r.client)
-	first, firstErr := admin.ListStartOffsets(w.ctx, w.topic)
-	last, lastErr := admin.ListEndOffsets(w.ctx, w.topic)
+	first, firstErr := admin.ListStartOffsets(w.ctx, topic.name)
+	last, lastErr := admin.ListEndOffsets(w.ctx, topic.name)
 	if err := cmp.Or(firstErr, lastErr, first.Error(), last.Error()); err != nil {
 		r.close()
 		return nil, err
 	}
-	for partition := range int32(len(last[w.topic])) {
-		r.starts, r.ends = append(r.starts, first[w.topic][partition].Offset), append(r.ends, last[w.topic][partition].Offset)
+	for partition := range int32(len(last[topic.name])) {
+		r.starts, r.ends = append(r.starts, first[topic.name][partition].Offset), append(r.ends, last[topic.name][partition].Offset)
 	}
 	return r, nil
 }
@@ -113,7 +114,12 @@ func (r *reader) renewDeadline() {
 
 // read visits a partition's committed records from next to its end, and moves next along.
 func (r *reader) read(partition int32, next *int64, visit func(*kgo.Record)) error {
-	for advanced := time.Now(); *next < r.ends[partition]; {
+	return r.readUntil(partition, next, r.ends[partition], visit)
+}
+
+// readUntil is read for only the fetches that it takes to reach an offset.
+func (r *reader) readUntil(partition int32, next *int64, offset int64, visit func(*kgo.Record)) error {
+	for advanced := time.Now(); *next < offset; {
 		before := *next
 		err := r.readSome(partition, next, visit)
 		switch {
@@ -173,7 +179,7 @@ func (r *reader) extend(partition int32) error {
 	r.extended = append(r.extended, partition)
 	err := w.commit()
 	if err == nil {
-		err = w.probe(partition)
+		err = w.probe(r.topic.name, partition)
 	}
 	if err == nil {
 		err = w.client.EndTransaction(w.ctx, kgo.TryAbort)
@@ -189,22 +195,22 @@ func (r *reader) extend(partition int32) error {
 func (r *reader) fetch(partition int32, offset int64) (answer kmsg.FetchResponseTopicPartition, _ error) {
 	w := r.w
 	if r.leaders == nil {
-		detail, _, err := w.describe(w.ctx, r.client)
-		if err != nil {
+		found := description{name: r.topic.name}
+		if err := describe(w.ctx, r.client, &found); err != nil {
 			return answer, err
 		}
-		r.leaders = detail.Partitions
+		r.leaders = found.leaders
 	}
 	leader, known := r.leaders[partition]
-	if !known || leader.Leader < 0 {
+	if !known || leader < 0 {
 		return answer, kerr.LeaderNotAvailable
 	}
 	wanted := kmsg.NewFetchRequestTopicPartition()
 	wanted.Partition, wanted.FetchOffset, wanted.PartitionMaxBytes = partition, offset, fetchBytes
 	request := kmsg.NewPtrFetchRequest()
 	request.IsolationLevel, request.MinBytes, request.MaxBytes, request.MaxWaitMillis = readCommitted, 1, math.MaxInt32, int32(metadataAge.Milliseconds())
-	request.Topics = []kmsg.FetchRequestTopic{{Topic: w.topic, TopicID: w.topicID, Partitions: []kmsg.FetchRequestTopicPartition{wanted}}}
-	response, err := request.RequestWith(w.ctx, r.client.Broker(int(leader.Leader)))
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: r.topic.name, TopicID: r.topic.topicID, Partitions: []kmsg.FetchRequestTopicPartition{wanted}}}
+	response, err := request.RequestWith(w.ctx, r.client.Broker(int(leader)))
 	if err != nil {
 		return answer, err
 	}

@@ -24,6 +24,8 @@ const (
 	previousHeader = "previous_value"
 	omittedHeader  = "previous_value_omitted"
 	keyBytesHeader = "key_bytes"
+	// writtenAsHeader is on tables' records. It has the URI's topic, before names are filled in, and the protocol's shape.
+	writtenAsHeader = "written_as"
 
 	// These are values of the op header.
 	deleteOp    = "delete"
@@ -63,7 +65,7 @@ type recordMaker struct {
 
 type slot struct {
 	record  kgo.Record
-	headers [commonHeaders + 1]kgo.RecordHeader
+	headers [commonHeaders + 2]kgo.RecordHeader
 }
 
 func newRecordMaker(encoder *encoding.Encoder, maxBytes int) *recordMaker {
@@ -179,9 +181,9 @@ func (m *recordMaker) newRecord(key, value []byte, op string, commitTS uint64) *
 
 // headers are those of a record that is read back. One that is absent is zero.
 type headers struct {
-	op               string
-	version          version
-	source, keyBytes []byte
+	op                          string
+	version                     version
+	source, keyBytes, writtenAs []byte
 }
 
 func readHeaders(record *kgo.Record) (h headers) {
@@ -200,6 +202,8 @@ func readHeaders(record *kgo.Record) (h headers) {
 			h.source = header.Value
 		case keyBytesHeader:
 			h.keyBytes = header.Value
+		case writtenAsHeader:
+			h.writtenAs = header.Value
 		}
 	}
 	return h

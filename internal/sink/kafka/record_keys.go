@@ -43,7 +43,7 @@ func (w *writer) findRecordKeys() (destination.RecordKeys, error) {
 		fresh.SchemaName, err = w.findOneName(followed, "")
 		return fresh, err
 	}
-	r, err := w.openReader()
+	r, err := w.openReader(&w.description)
 	if err != nil {
 		return fresh, err
 	}

@@ -27,19 +27,24 @@ const (
 // tooLarge is a record's refusal for its size.
 type tooLarge struct{ error }
 
+func isTooLarge(err error) bool {
+	_, large := errors.AsType[tooLarge](err)
+	return large
+}
+
 func refusesSize(err error) bool {
 	return errors.Is(err, kerr.MessageTooLarge) || errors.Is(err, kerr.RecordListTooLarge)
 }
 
-// statedLimit is the lower of the topic's and the URI's. It is maxMessageBytes if neither is known.
+// statedLimit is the lowest of the topics' and the URI's. It is maxMessageBytes if neither is known.
 func (w *writer) statedLimit() int {
-	return min(cmp.Or(w.topicLimit, maxMessageBytes), w.maxMessageBytes)
+	return min(cmp.Or(w.leastLimit, maxMessageBytes), w.maxMessageBytes)
 }
 
 // sizeBatches says how large a batch may be.
 func (w *writer) sizeBatches() {
 	w.batchBytes = min(w.statedLimit(), w.batches.Size(), cmp.Or(w.clientLimit, maxMessageBytes))
-	if w.topicLimit == 0 && w.maxMessageBytes == maxMessageBytes {
+	if w.leastLimit == 0 && w.maxMessageBytes == maxMessageBytes {
 		w.batchBytes = min(w.batchBytes, defaultBatchBytes)
 	}
 }
@@ -128,16 +133,17 @@ func (w *writer) checkStatedLimits(record *kgo.Record) error {
 	if size > w.maxMessageBytes {
 		return tooLarge{fmt.Errorf("it takes %d bytes, over the limit of %d, which is the URI's max-message-bytes", size, w.maxMessageBytes)}
 	}
-	if w.topicLimit == 0 {
+	topic := w.topics[cmp.Or(record.Topic, w.topic)]
+	if topic.topicLimit == 0 {
 		return nil
 	}
-	if size -= w.savedByCompression(record); size <= w.topicLimit {
+	if size -= w.savedByCompression(record); size <= topic.topicLimit {
 		return nil
 	}
-	if err := w.readLimit(kadm.NewClient(w.client)); err != nil || size <= w.topicLimit { // It may have been raised.
+	if err := w.readLimits(kadm.NewClient(w.client), topic.name); err != nil || size <= topic.topicLimit { // It may have been raised.
 		return err
 	}
-	return tooLarge{fmt.Errorf("it takes %d bytes, over the limit of %d, which is the topic's max.message.bytes", size, w.topicLimit)}
+	return tooLarge{fmt.Errorf("it takes %d bytes, over the limit of %d, which is the topic's max.message.bytes", size, topic.topicLimit)}
 }
 
 func (w *writer) savedByCompression(record *kgo.Record) int {

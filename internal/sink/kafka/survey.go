@@ -32,6 +32,12 @@ type surveyor interface {
 	judge(map[string]history) error
 }
 
+// settler is a surveyor that acts on a pass's verdicts together.
+type settler interface {
+	// settle comes after the pass's last call of judge. Unless it succeeds, the whole pass is judged again.
+	settle() error
+}
+
 // finish reads all that is left of the topic.
 func (s *survey) finish(r *reader, by surveyor) error {
 	if s.judged == nil {
@@ -70,6 +76,9 @@ func (s *survey) finishPartition(r *reader, by surveyor, partition int32) error 
 			r.renewDeadline()
 			return by.judge(histories)
 		})
+		if last, settles := by.(settler); settles && err == nil {
+			err = last.settle()
+		}
 		if err != nil {
 			return err
 		}

@@ -46,8 +46,9 @@ func (n nature) has(all nature) bool { return n&all == all }
 type history struct {
 	last, highest nature
 	version       version
-	// keyBytes is the last record's header of that name.
+	// keyBytes is the last record's header of that name. Only tables' rows have its offset.
 	keyBytes string
+	offset   int64
 }
 
 func (h history) then(later history) history {
@@ -106,6 +107,12 @@ func (t *tally) add(key string, later history) {
 			}
 		}
 	}
+}
+
+// mayHave is false only of a key that has not been added.
+func (t *tally) mayHave(key []byte) bool {
+	_, held := t.histories[string(key)]
+	return held || t.spill != nil && len(t.spill.runs) > 0
 }
 
 func sizeOf(key string, h history) int { return len(key) + len(h.keyBytes) + entryBytes }
@@ -236,7 +243,7 @@ func (s *spill) remove() {
 }
 
 func appendHistory(data []byte, key string, h history) []byte {
-	for _, number := range []uint64{uint64(h.last), uint64(h.highest), h.version.epoch, h.version.commitTS} {
+	for _, number := range []uint64{uint64(h.last), uint64(h.highest), h.version.epoch, h.version.commitTS, uint64(h.offset)} {
 		data = binary.AppendUvarint(data, number)
 	}
 	for _, text := range []string{h.keyBytes, key} {
@@ -258,6 +265,6 @@ func cutHistory(data *[]byte) (key string, h history) {
 		*data = (*data)[size:]
 		return value
 	}
-	h = history{last: nature(number()), highest: nature(number()), version: version{number(), number()}, keyBytes: text()}
+	h = history{last: nature(number()), highest: nature(number()), version: version{number(), number()}, offset: int64(number()), keyBytes: text()}
 	return text(), h
 }

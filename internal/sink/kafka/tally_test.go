@@ -20,7 +20,7 @@ func TestATallyGivesWholeHistoriesWhateverRoomItHas(t *testing.T) {
 	var records []noted
 	for range 6000 {
 		n := nature(random.IntN(16))
-		r := noted{fmt.Sprint("k", random.IntN(2000)), history{n, n, version{random.Uint64N(3), random.Uint64N(9)}, fmt.Sprint(random.IntN(3))}}
+		r := noted{fmt.Sprint("k", random.IntN(2000)), history{n, n, version{random.Uint64N(3), random.Uint64N(9)}, fmt.Sprint(random.IntN(3)), int64(n)}}
 		records, want[r.key] = append(records, r), want[r.key].then(r.history)
 	}
 	for _, room := range []struct {

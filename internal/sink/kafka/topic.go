@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -21,18 +22,23 @@ import (
 const (
 	// metadataAge is how soon the client asks again after a leader has moved, or for a new topic.
 	metadataAge = 100 * time.Millisecond
+	// topicsPerRequest keeps each request about many topics within the writer's deadline.
+	topicsPerRequest = 100
 	// defaultRetention is Kafka's.
 	defaultRetention = 7 * 24 * time.Hour
 	// tombstoneRetention is for good. Kafka adds it to the time, so the largest number would overflow.
 	tombstoneRetention = 100 * 365 * 24 * time.Hour
 )
 
-// description is what a producer must know of its topic.
+// description is what a producer must know of a topic.
 type description struct {
+	name string
 	// topicID changes when the topic is made again. Brokers before Kafka 2.8 have none, and it is then zero.
-	topicID       kadm.TopicID
-	cluster       string
+	topicID kadm.TopicID
+	cluster string
+	// allPartitions is 0 if there is no such topic.
 	allPartitions int
+	leaders       map[int32]int32
 	// topicLimit is its max.message.bytes, or 0 if the user may not read that.
 	topicLimit int
 }
@@ -78,87 +84,132 @@ func (w *writer) describeTopic(create bool) error {
 		return err
 	}
 	defer client.Close()
+	w.name = w.topic
+	w.topics = map[string]*description{w.topic: &w.description}
+	return w.findTopics(client, create, &w.description)
+}
+
+// findTopics brings descriptions up to date, with their limits. It fails for a topic that is missing, unless it may create that.
+func (w *writer) findTopics(client *kgo.Client, create bool, topics ...*description) error {
 	admin := kadm.NewClient(client)
-	detail, cluster, err := w.describe(w.ctx, client)
-	if errors.Is(err, kerr.UnknownTopicOrPartition) && create {
-		if err := w.create(admin); err != nil {
-			return fmt.Errorf("creating it: %w", err)
+	for some := range slices.Chunk(topics, topicsPerRequest) {
+		err := describe(w.ctx, client, some...)
+		if errors.Is(err, kerr.UnknownTopicOrPartition) && create {
+			if err := w.create(admin, namesOf(slices.DeleteFunc(slices.Clone(some), (*description).exists))); err != nil {
+				return err
+			}
+			// Brokers learn of a new topic a moment later.
+			for err = describe(w.ctx, client, some...); kerr.IsRetriable(err) && wait.Sleep(w.ctx, metadataAge); {
+				err = describe(w.ctx, client, some...)
+			}
 		}
-		// Brokers learn of a new topic a moment later.
-		for detail, cluster, err = w.describe(w.ctx, client); kerr.IsRetriable(err) && wait.Sleep(w.ctx, metadataAge); {
-			detail, cluster, err = w.describe(w.ctx, client)
+		if err != nil {
+			return err
 		}
+		w.deadline.Reset(w.timeout)
+		if err := w.readLimits(admin, namesOf(some)...); err != nil {
+			return err
+		}
+		w.deadline.Reset(w.timeout)
 	}
+	return nil
+}
+
+func (d *description) exists() bool { return d.allPartitions > 0 }
+
+func (d *description) hasID() bool { return d.topicID != kadm.TopicID{} }
+
+func namesOf(topics []*description) []string {
+	names := make([]string, len(topics))
+	for i, topic := range topics {
+		names[i] = topic.name
+	}
+	return names
+}
+
+// describe asks a broker, and never a cache. It fills in all but the limits, even if some topics are missing.
+func describe(ctx context.Context, broker kmsg.Requestor, topics ...*description) error {
+	request, byName := kmsg.NewPtrMetadataRequest(), map[string]*description{}
+	for _, d := range topics {
+		request.Topics, byName[d.name] = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &d.name}), d
+	}
+	response, err := request.RequestWith(ctx, broker)
 	if err != nil {
 		return err
 	}
-	w.description = description{topicID: detail.ID, cluster: cluster, allPartitions: len(detail.Partitions)}
-	w.deadline.Reset(w.timeout)
-	return w.readLimit(admin)
-}
-
-// describe asks a broker, and never a cache. It gives only the topic's id and its partitions' leaders.
-func (k *kafka) describe(ctx context.Context, broker kmsg.Requestor) (detail kadm.TopicDetail, cluster string, _ error) {
-	request := kmsg.NewPtrMetadataRequest()
-	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &k.topic}}
-	response, err := request.RequestWith(ctx, broker)
-	if err != nil {
-		return detail, "", err
+	if len(response.Topics) != len(topics) {
+		return kerr.LeaderNotAvailable
 	}
-	if len(response.Topics) != 1 {
-		return detail, "", kerr.UnknownTopicOrPartition
-	}
-	topic := response.Topics[0]
-	detail = kadm.TopicDetail{ID: topic.TopicID, Partitions: kadm.PartitionDetails{}}
-	for _, partition := range topic.Partitions {
-		detail.Partitions[partition.Partition] = kadm.PartitionDetail{Leader: partition.Leader}
-	}
-	return detail, *cmp.Or(response.ClusterID, new("")), kerr.ErrorForCode(topic.ErrorCode)
-}
-
-// create makes a topic for Debezium's encoding a compacted one. Its readers take no notices, so a clear reaches only the keys
-// that the topic still has. Every record stays for as long as the brokers' retention would have kept it, and each key's last for good.
-// That includes a tombstone, or a reader who is further behind would miss the delete, and get no error.
-func (w *writer) create(admin *kadm.Client) error {
-	var settings map[string]*string
-	if w.encoding.Debezium {
-		// Whatever fails here fails again below.
-		tried, _ := admin.ValidateCreateTopics(w.ctx, int32(w.partitions), int16(w.replicas), nil, w.topic)
-		millis := func(name string, fallback int64) int64 {
-			setting := tried[w.topic].Configs[name]
-			switch value, err := strconv.ParseInt(setting.MaybeValue(), 10, 64); {
-			case err != nil:
-				return fallback
-			case value < 0:
-				return math.MaxInt64
-			default:
-				return value
+	for _, topic := range response.Topics {
+		name := *cmp.Or(topic.Topic, new(""))
+		d, failure := byName[name], kerr.ErrorForCode(topic.ErrorCode)
+		if d == nil {
+			return kerr.LeaderNotAvailable
+		}
+		if failure != nil {
+			if err = fmt.Errorf("looking for %s: %w", name, failure); !errors.Is(failure, kerr.UnknownTopicOrPartition) {
+				return err
 			}
 		}
-		lag := min(millis("retention.ms", defaultRetention.Milliseconds()), millis("max.compaction.lag.ms", math.MaxInt64))
-		settings = map[string]*string{
-			"cleanup.policy": new("compact"), "min.compaction.lag.ms": new(fmt.Sprint(lag)), "delete.retention.ms": new(fmt.Sprint(tombstoneRetention.Milliseconds())),
+		d.topicID, d.cluster, d.allPartitions, d.leaders = topic.TopicID, *cmp.Or(response.ClusterID, new("")), len(topic.Partitions), map[int32]int32{}
+		for _, partition := range topic.Partitions {
+			d.leaders[partition.Partition] = partition.Leader
 		}
-	}
-	created, err := admin.CreateTopic(w.ctx, int32(w.partitions), int16(w.replicas), settings, w.topic)
-	if errors.Is(err, kerr.TopicAlreadyExists) {
-		return nil
-	}
-	if err != nil && created.ErrMessage != "" {
-		return fmt.Errorf("%w %s", err, created.ErrMessage)
 	}
 	return err
 }
 
-func (w *writer) readLimit(admin *kadm.Client) error {
-	described, err := admin.DescribeTopicConfigs(w.ctx, w.topic)
+func (w *writer) create(admin *kadm.Client, names []string) error {
+	partitions := int32(w.partitions)
+	var settings map[string]*string
+	switch {
+	case w.part.Tables && names[0] == w.topic:
+		partitions, settings = 1, map[string]*string{"cleanup.policy": new("compact")}
+	case w.part.Tables || w.encoding.Debezium:
+		settings = w.compaction(admin, names[0])
+	}
+	all, err := admin.CreateTopics(w.ctx, partitions, int16(w.replicas), settings, names...)
+	for _, created := range all.Sorted() {
+		if created.Err != nil && !errors.Is(created.Err, kerr.TopicAlreadyExists) {
+			return fmt.Errorf("creating %s: %w %s", created.Topic, created.Err, created.ErrMessage)
+		}
+	}
+	return err
+}
+
+// compaction returns the settings of a topic whose readers take no notices, so that a clear reaches only the keys
+// that the topic still has. Every record stays for as long as the brokers' retention would have kept it, and each key's last for good.
+// That includes a tombstone, or a reader who is further behind would miss the delete, and get no error.
+func (w *writer) compaction(admin *kadm.Client, topic string) map[string]*string {
+	// Whatever fails here fails again when the topic is created.
+	tried, _ := admin.ValidateCreateTopics(w.ctx, int32(w.partitions), int16(w.replicas), nil, topic)
+	millis := func(name string, fallback int64) int64 {
+		setting := tried[topic].Configs[name]
+		switch value, err := strconv.ParseInt(setting.MaybeValue(), 10, 64); {
+		case err != nil:
+			return fallback
+		case value < 0:
+			return math.MaxInt64
+		default:
+			return value
+		}
+	}
+	lag := min(millis("retention.ms", defaultRetention.Milliseconds()), millis("max.compaction.lag.ms", math.MaxInt64))
+	return map[string]*string{
+		"cleanup.policy": new("compact"), "min.compaction.lag.ms": new(fmt.Sprint(lag)), "delete.retention.ms": new(fmt.Sprint(tombstoneRetention.Milliseconds())),
+	}
+}
+
+func (w *writer) readLimits(admin *kadm.Client, names ...string) error {
+	described, err := admin.DescribeTopicConfigs(w.ctx, names...)
 	if _, denied := errors.AsType[*kadm.AuthError](err); denied {
 		return nil
 	}
 	for _, resource := range described {
 		for _, config := range resource.Configs {
-			if config.Key == "max.message.bytes" {
-				w.topicLimit, _ = strconv.Atoi(config.MaybeValue()) // One that cannot be read is learned.
+			if topic := w.topics[resource.Name]; topic != nil && config.Key == "max.message.bytes" {
+				topic.topicLimit, _ = strconv.Atoi(config.MaybeValue()) // One that cannot be read is learned.
+				w.leastLimit = min(cmp.Or(w.leastLimit, topic.topicLimit), cmp.Or(topic.topicLimit, w.leastLimit))
 			}
 		}
 	}

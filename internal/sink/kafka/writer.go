@@ -37,9 +37,14 @@ var errTimeout = errors.New("no answer")
 // writer commits a transaction at each Flush, and sooner if it has grown to what the brokers can take in time.
 type writer struct {
 	*kafka
+	// topic is the one by which the destination is known, and description its own. For tables that is their register.
+	topic string
 	description
-	part     destination.Part
-	identity destination.Identity
+	// topics has that one, and any others that the writer produces to. leastLimit is the lowest of their limits so far, or 0.
+	topics     map[string]*description
+	leastLimit int
+	part       destination.Part
+	identity   destination.Identity
 	// foundMark is the latest that was read, if the topic has no id.
 	foundMark       string
 	dial            dialFunc
@@ -63,8 +68,8 @@ type writer struct {
 	onResult       func(*kgo.Record, error)
 	retried        retriedErrors
 	partitionCount atomic.Int32
-	// lastWritten is the partition that last took a record.
-	lastWritten atomic.Int32
+	// lastWritten is the last record that the brokers took.
+	lastWritten atomic.Pointer[kgo.Record]
 
 	// transaction is nil unless one is open.
 	transaction *transaction
@@ -78,6 +83,9 @@ type transaction struct {
 	bytes, maxBytes int
 	// unsentBytes were produced since the brokers last had them all.
 	unsentBytes int
+	// topics has those that its records name, of which lastTopic is the latest.
+	topics    map[string]bool
+	lastTopic string
 }
 
 func (k *kafka) open(ctx context.Context, env destination.Environment, part destination.Part, transactionalID string) (*writer, error) {
@@ -85,14 +93,17 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{kafka: k, part: part, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
+	w := &writer{kafka: k, topic: k.path, part: part, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
+	if part.Tables {
+		w.topic = registerName(k.path)
+	}
 	w.connection = slices.Clip(append(connection, kgo.WithLogger(&w.retried)))
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.onResult = func(record *kgo.Record, err error) {
 		if err != nil {
 			w.fail(err)
 		} else {
-			w.lastWritten.Store(record.Partition)
+			w.lastWritten.Store(record)
 		}
 	}
 	part.Pace.Start(firstTransactionBytes, mostTransactionBytes)
@@ -178,12 +189,12 @@ func (w *writer) failure() error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("topic %s at %s: %w", w.topic, strings.Join(w.brokers, ","), w.retried.explain(err, w.timeout))
+	return fmt.Errorf("topic %s at %s: %w", w.path, strings.Join(w.brokers, ","), w.retried.explain(err, w.timeout))
 }
 
 func (w *writer) Begin(epoch uint64) {
 	w.notice.Epoch, w.records.epoch = epoch, strconv.AppendUint(nil, epoch, 10)
-	if w.encoding.Schemas {
+	if w.encoding.Schemas && !w.part.Tables {
 		_ = w.withTimeout(w.checkNames) // The writer keeps its failure for the next call.
 	}
 }
@@ -206,12 +217,16 @@ func (w *writer) write(c *change.Change) error {
 		return w.refuse(c, err)
 	}
 	err = w.addRow(record, tombstone)
-	if _, large := errors.AsType[tooLarge](err); large && len(c.PreviousValue) > 0 {
+	if isTooLarge(err) && len(c.PreviousValue) > 0 {
 		if record, tombstone, err = w.records.ofChange(w.records.encoder.WithoutPrevious(), c); err == nil {
 			err = w.addRow(record, tombstone)
 		}
 	}
-	if _, large := errors.AsType[tooLarge](err); large {
+	return w.refuseIfLarge(c, err)
+}
+
+func (w *writer) refuseIfLarge(c *change.Change, err error) error {
+	if isTooLarge(err) {
 		return w.refuse(c, err)
 	}
 	return err
@@ -250,7 +265,10 @@ func (w *writer) produce(record *kgo.Record, onResult func(*kgo.Record, error)) 
 		if err := w.client.BeginTransaction(); err != nil {
 			return err
 		}
-		w.transaction = &transaction{began: time.Now(), maxBytes: w.part.Pace.Size()}
+		w.transaction = &transaction{began: time.Now(), maxBytes: w.part.Pace.Size(), topics: map[string]bool{}}
+	}
+	if open := w.transaction; record.Topic != open.lastTopic && record.Topic != "" {
+		open.topics[record.Topic], open.lastTopic = true, record.Topic
 	}
 	bytes := len(record.Key) + len(record.Value)
 	for _, header := range record.Headers {

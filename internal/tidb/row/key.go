@@ -45,3 +45,6 @@ func SplitKey(key []byte) (id int64, handle []byte, ok bool) {
 	}
 	return orderedInt(key[1:]), key[prefixBytes:], true
 }
+
+// IntHandle returns the row id, or the integer primary key, that a handle of eight bytes holds.
+func IntHandle(handle []byte) int64 { return orderedInt(handle) }

@@ -1,0 +1,121 @@
+package encoding
+
+import (
+	"bytes"
+	"cmp"
+	"regexp"
+	"strconv"
+	"unicode/utf8"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/jsontext"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// Protocol is one of TiCDC's encodings of tables' rows. Every nowMillis is when the record is made.
+type Protocol interface {
+	// Shape is the same for protocols that write the same records. Topics store it.
+	Shape() string
+	Table(*fairfeedv1.Table) Table
+	// AppendDeleteOf appends the delete of the row that an insert or an update has left. It reports false if Table wrote no such value.
+	AppendDeleteOf(dst, value []byte, commitTS uint64, nowMillis int64) (_ []byte, ok bool)
+	// Watermark returns the key and the value of TiCDC's message for one.
+	Watermark(ts uint64, nowMillis int64) (key, value []byte)
+	// Resembles reports whether a reader of this protocol could take a value that another program has written.
+	Resembles(value []byte) bool
+}
+
+// Table writes the rows of one version of a table, and allocates nothing. Any goroutine may use it.
+type Table interface {
+	// AppendKey appends what tells the row with a key in the store, and these values, from all others of any table.
+	AppendKey(dst, storeKey []byte, values []row.Value) []byte
+	// AppendValue needs an update's previous values.
+	AppendValue(dst []byte, r *row.Row, nowMillis int64) []byte
+}
+
+var clusterID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,128}$`)
+
+// ParseBoth is Parse for a destination that also takes tables in a Protocol. That is nil if the parameters do not suit tables.
+// With extension, canal-json's rows have TiDB's own fields.
+func ParseBoth(params *destination.Params, extension bool) (_ Options, suitsKeys bool, _ Protocol) {
+	name := params.Choice("protocol", "", "raw", "debezium", "canal-json")
+	options, schemas := parseFormats(params, name == "debezium")
+	plain := debezium{cluster: "default", wrapped: schemas != "false", schemas: schemas != "false", decimals: "double", unsigned: "exact"}
+	d := debezium{
+		cluster: cmp.Or(params.Text("cluster-id"), plain.cluster),
+		wrapped: plain.wrapped, schemas: !params.Bool("debezium-disable-schema", false) && plain.schemas,
+		decimals: params.Choice("debezium-decimal-handling-mode", plain.decimals, "double", "string"),
+		unsigned: params.Choice("debezium-bigint-unsigned-handling-mode", plain.unsigned, "exact", "long", "string"),
+	}
+	hasFormats := options.Keys != Bytes || options.Values != Bytes
+	suitsKeys = name != "canal-json" && d == plain
+	switch {
+	case !clusterID.MatchString(d.cluster):
+		params.Failf("cluster-id must be up to 128 letters, digits, '_' and '-'")
+	case d != plain && name != "debezium":
+		params.Failf("cluster-id and the parameters that begin with debezium- need protocol=debezium")
+	case schemas == "true" && !d.schemas:
+		params.Failf("schemas=true cannot go with debezium-disable-schema=true")
+	case hasFormats && !suitsKeys:
+		params.Failf("key-format and value-format are for keys, and its protocol or other parameters are for tables")
+	}
+	switch {
+	case hasFormats || name == "raw":
+		return options, suitsKeys, nil
+	case name == "debezium":
+		return options, suitsKeys, d
+	}
+	return options, suitsKeys, canal{extension}
+}
+
+// members returns the text before each column's value in an object.
+func members(columns []*fairfeedv1.Column) []string {
+	names := make([]string, len(columns))
+	for i, c := range columns {
+		names[i] = "," + quoted(c.Name) + ":"
+	}
+	return names
+}
+
+// endObject closes an object whose members, each after a comma, have been appended from an offset on.
+func endObject(dst []byte, from int) []byte {
+	if len(dst) == from {
+		return append(dst, "{}"...)
+	}
+	dst[from] = '{'
+	return append(dst, '}')
+}
+
+// appendRowID appends the members that stand in for a key's columns. EXCHANGE PARTITION can leave one row id in two partitions.
+func appendRowID(dst, storeKey []byte) []byte {
+	id, handle, _ := row.SplitKey(storeKey)
+	dst = strconv.AppendInt(append(dst, `,"_tidb_rowid":`...), row.IntHandle(handle), 10)
+	return strconv.AppendInt(append(dst, `,"_tidb_tid":`...), id, 10)
+}
+
+func quoted(text string) string { return string(appendText(nil, []byte(text))) }
+
+// appendText takes text that is not UTF-8 to be Latin-1, since TiDB lets a latin1 column hold any bytes.
+func appendText(dst, text []byte) []byte {
+	if utf8.Valid(text) {
+		return jsontext.AppendString(dst, text)
+	}
+	return jsontext.AppendLatin1(dst, text)
+}
+
+func appendMillis(dst []byte, ts uint64) []byte {
+	return strconv.AppendInt(dst, tso.Time(ts).UnixMilli(), 10)
+}
+
+// cutAt divides text at the first of each mark in turn, and leaves the marks out. It is safe for marks that have a quote and a
+// colon, and could be no column's name and value: within a string every quote is escaped.
+func cutAt(pieces [][]byte, text []byte, marks ...string) (rest []byte, ok bool) {
+	for i, mark := range marks {
+		if pieces[i], text, ok = bytes.Cut(text, []byte(mark)); !ok {
+			return nil, false
+		}
+	}
+	return text, true
+}

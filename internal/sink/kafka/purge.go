@@ -1,0 +1,155 @@
+package kafka
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// purge deletes rows from one topic. A reader may need the whole row in its delete, and that would not fit in
+// a tally. So a partition is read twice: for the offsets of the rows that are left, and then for those rows.
+type purge struct {
+	*tableWriter
+	*bookmark
+	reader *reader
+	// doomed is nil unless a pass is being judged.
+	doomed *offsets
+}
+
+// purge deletes the rows of some ids that are in the register, as far as c covers them.
+func (w *tableWriter) purge(ids []int64, c clearing) error {
+	byTopic := map[string][]int64{}
+	for _, id := range ids {
+		topic := w.register.tables[id].Topic
+		byTopic[topic] = append(byTopic[topic], id)
+	}
+	topics := w.topicsNamed(slices.Collect(maps.Keys(byTopic)))
+	if err := w.lookFor(topics); err != nil || w.eventsOnly {
+		return err
+	}
+	for _, topic := range topics {
+		if !w.isIntact(topic) {
+			continue
+		}
+		c.topic = topic.name + " " + topic.topicID.String()
+		b := w.findBookmark(c)
+		if err := w.purgeTopic(topic, byTopic[topic.name], b); err != nil {
+			return err
+		}
+		w.bookmarks.remove(b)
+	}
+	return nil
+}
+
+func (w *tableWriter) purgeTopic(topic *description, ids []int64, b *bookmark) error {
+	r, err := w.openReader(topic)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	for partition, start := range r.starts {
+		from := int64(math.MaxInt64)
+		for _, id := range ids {
+			if all := w.register.tables[id].From; partition < len(all) {
+				from = min(from, all[partition])
+			} else if partition < w.register.topics[topic.name].Partitions {
+				from = 0
+			}
+		}
+		if r.starts[partition] = from; from < start {
+			return destination.Permanentf("retention has dropped records from topic %s, so the sink cannot delete the rows that only those had, "+
+				"and readers would keep them. Give the sink new topics with cleanup.policy=compact, and build their copies from those. "+
+				"Or add readers=events to the URI if no reader keeps a copy", topic.name)
+		}
+	}
+	p := &purge{tableWriter: w, bookmark: b, reader: r}
+	defer func() { p.doomed.close() }()
+	return p.finish(r, p)
+}
+
+func (p *purge) note(record *kgo.Record) {
+	h := readHeaders(record)
+	if !h.isChange() {
+		return
+	}
+	// A row that is not the purge's replaces one that is only if it has taken over the key's values, from another id or row id.
+	switch covered := p.bookmark.cleared.Contains(h.keyBytes); {
+	case covered && h.op != deleteOp:
+		p.pass.tally.add(string(record.Key), history{last: isRow, offset: record.Offset})
+	case covered || p.pass.tally.mayHave(record.Key):
+		p.pass.tally.add(string(record.Key), history{})
+	}
+}
+
+func (p *purge) judge(histories map[string]history) error {
+	for _, h := range histories {
+		if !h.last.has(isRow) {
+			continue
+		}
+		if p.doomed == nil {
+			p.doomed = &offsets{disk: p.part.Disk, most: p.tallyBytes / 16, from: p.reader.starts[p.pass.partition], to: p.reader.ends[p.pass.partition]}
+		}
+		if full := !p.doomed.add(h.offset); full {
+			if err := p.settle(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// settle leaves no transaction open, since the reading of this part and of others would wait for it.
+func (p *purge) settle() error {
+	doomed := p.doomed
+	if doomed == nil {
+		return nil
+	}
+	p.doomed = nil
+	defer doomed.close()
+	if err := doomed.each(p.deleteAt); err != nil {
+		return err
+	}
+	return p.commit()
+}
+
+// deleteAt takes offsets that ascend, and fetches only where there are some.
+func (p *purge) deleteAt(offsets []int64) (failure error) {
+	partition := p.pass.partition
+	for next := int64(0); len(offsets) > 0 && failure == nil; {
+		next = max(next, offsets[0])
+		p.setTime()
+		err := p.reader.readUntil(partition, &next, offsets[0]+1, func(record *kgo.Record) {
+			if _, doomed := slices.BinarySearch(offsets, record.Offset); doomed && failure == nil {
+				failure = p.deleteRowOf(record, partition)
+			}
+		})
+		passed, _ := slices.BinarySearch(offsets, next)
+		offsets, failure = offsets[passed:], cmp.Or(failure, err)
+	}
+	return failure
+}
+
+// deleteRowOf gives the delete at least the row's own timestamp, or a reader who compares those would ignore it.
+func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
+	h := readHeaders(last)
+	if !p.bookmark.cleared.Contains(h.keyBytes) {
+		return nil // An earlier try had more keys to clear.
+	}
+	ts := max(p.beforeTS, 1) - 1
+	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(last.Value)), last.Value, max(ts, h.version.commitTS), p.nowMillis)
+	if !ok {
+		return destination.Permanentf("the row at offset %d of partition %d of topic %s cannot be read, and so not deleted; give the sink new topics",
+			last.Offset, partition, p.reader.topic.name)
+	}
+	p.records.claim(value)
+	err := p.addDelete(p.address(p.records.newRecord(last.Key, value, deleteOp, ts), h.keyBytes, p.reader.topic.name, partition), ts)
+	if isTooLarge(err) {
+		return destination.Permanentf("topic %s refuses the delete of a row that it holds: %w; raise that limit", p.reader.topic.name, err)
+	}
+	return err
+}
