@@ -235,6 +235,9 @@ func (c *Cursor) pickOrWeigh(b *block) (bytes int, allowed bool) {
 }
 
 func (c *Cursor) stampOf(b *block) uint64 {
+	if len(c.all) == 0 {
+		return 0
+	}
 	ts := b.stamp.Max()
 	for _, step := range b.stamp {
 		if step.TS < ts && c.all.Overlaps(step.Range) {
