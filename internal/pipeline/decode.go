@@ -13,6 +13,9 @@ import (
 // eventBytes keeps a list well within the 4 MiB that gRPC's libraries accept by default.
 const eventBytes = 512 << 10
 
+// listField is the number of the only field of Rows.
+const listField = 1
+
 // decoding turns the changes of tables into rows.
 func decoding(out Output) Output {
 	var tracker row.Tracker
@@ -22,21 +25,37 @@ func decoding(out Output) Output {
 			return out.Event(event)
 		},
 		Changes: func(encoded []byte) error {
-			var rows []*fairfeedv1.Row
+			var rows []byte
 			var decoded row.Row
 			var buffer row.Buffer
-			for c := range change.All(encoded) {
+			var c change.Change
+			for n := change.Next(encoded, &c); n > 0; n = change.Next(encoded, &c) {
 				buffer.Reset()
 				if err := tracker.Current().Decode(&decoded, &buffer, &c); err != nil {
 					return status.Error(codes.FailedPrecondition, err.Error())
 				}
-				rows = append(rows, decoded.Proto())
+				if rows == nil { // A row grows by about half.
+					rows = make([]byte, 0, min(len(encoded)*3/2, eventBytes))
+				}
+				before := len(rows)
+				if rows = row.AppendField(rows, listField, &decoded); len(rows) > eventBytes && before > 0 {
+					if err := out.Event(rowsEvent(rows[:before:before])); err != nil {
+						return err
+					}
+					rows = rows[before:]
+				}
+				encoded = encoded[n:]
 			}
-			return inEvents(rows, func(some []*fairfeedv1.Row, _ bool) error {
-				return out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Rows{Rows: &fairfeedv1.Rows{Rows: some}}})
-			})
+			return out.Event(rowsEvent(rows))
 		},
 	}
+}
+
+// rowsEvent is changesEvent for rows.
+func rowsEvent(encoded []byte) *fairfeedv1.SubscribeResponse {
+	rows := new(fairfeedv1.Rows)
+	rows.ProtoReflect().SetUnknown(encoded)
+	return &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Rows{Rows: rows}}
 }
 
 // inEvents calls send with each event's share of items, and at least once.

@@ -4,7 +4,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -83,7 +82,7 @@ type packer struct {
 	packed []byte
 }
 
-func (p *packer) add(encoded []byte) (err error) {
+func (p *packer) add(encoded []byte) error {
 	var c change.Change
 	change.Next(encoded, &c)
 	snapshot := c.Op == fairfeedv1.Change_SNAPSHOT
@@ -102,9 +101,8 @@ func (p *packer) add(encoded []byte) (err error) {
 	if err := p.tracker.Current().Decode(&decoded, &p.buffer, &c); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	encoded, err = proto.Marshal(decoded.Proto())
-	p.rows = protowire.AppendBytes(protowire.AppendTag(p.rows, rowsField, protowire.BytesType), encoded)
-	return err
+	p.rows = row.AppendField(p.rows, rowsField, &decoded)
+	return nil
 }
 
 func (p *packer) pack(more bool) error {

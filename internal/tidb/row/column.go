@@ -65,23 +65,29 @@ func newColumn(index int, definition *fairfeedv1.Column) (column, error) {
 
 func (c *column) signed() bool { return c.kind == Int || c.kind == Time }
 
-// fromBytes reads a value as format 2 has it.
-func (c *column) fromBytes(data []byte, b *Buffer) (Value, error) {
+// setBytes reads a value as format 2 has it.
+func (c *column) setBytes(v *Value, data []byte, b *Buffer) (err error) {
 	switch c.kind {
 	case Text, Binary:
-		return Value{kind: c.kind, text: data}, nil
+		v.set(c.kind, 0, 0, data)
 	case Float, Double:
 		if len(data) != 8 {
-			return Value{}, fmt.Errorf("a float of %d bytes", len(data))
+			return fmt.Errorf("a float of %d bytes", len(data))
 		}
-		return c.fromFloat(orderedFloat(data))
+		*v, err = c.fromFloat(orderedFloat(data))
 	case Decimal:
-		return b.print(Decimal, appendDecimal, data)
+		*v, err = b.print(Decimal, appendDecimal, data)
 	case JSON:
-		return b.print(JSON, appendJSON, data)
+		*v, err = b.print(JSON, appendJSON, data)
 	case Vector:
-		return b.print(Vector, appendVector, data)
+		*v, err = b.print(Vector, appendVector, data)
+	default:
+		err = c.setLittleEndian(v, data, b)
 	}
+	return err
+}
+
+func (c *column) setLittleEndian(v *Value, data []byte, b *Buffer) error {
 	var n uint64
 	switch len(data) {
 	case 1:
@@ -93,16 +99,22 @@ func (c *column) fromBytes(data []byte, b *Buffer) (Value, error) {
 	case 8:
 		n = binary.LittleEndian.Uint64(data)
 	default:
-		return Value{}, fmt.Errorf("an integer of %d bytes", len(data))
+		return fmt.Errorf("an integer of %d bytes", len(data))
 	}
 	if spare := 64 - 8*len(data); c.signed() {
 		n = uint64(int64(n) << spare >> spare)
 	}
-	return c.fromInteger(n, b)
+	return c.setInteger(v, n, b)
 }
 
-func (c *column) fromInteger(n uint64, b *Buffer) (Value, error) {
-	v, valid := Value{kind: c.kind, scale: c.scale, number: n}, false
+func (c *column) fromInteger(n uint64, b *Buffer) (v Value, err error) {
+	err = c.setInteger(&v, n, b)
+	return v, err
+}
+
+func (c *column) setInteger(v *Value, n uint64, b *Buffer) error {
+	v.set(c.kind, c.scale, n, nil)
+	valid := false
 	switch c.kind {
 	case Int, Uint, Bit:
 		valid = true
@@ -120,9 +132,9 @@ func (c *column) fromInteger(n uint64, b *Buffer) (Value, error) {
 		}
 	}
 	if !valid {
-		return Value{}, fmt.Errorf("the integer %d is no value of this %s", n, c.definition.Type)
+		return fmt.Errorf("the integer %d is no value of this %s", n, c.definition.Type)
 	}
-	return v, nil
+	return nil
 }
 
 func (c *column) appendMembers(dst []byte, mask uint64) []byte {

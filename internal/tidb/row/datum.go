@@ -93,7 +93,9 @@ func (c *column) fromDatum(d datum, b *Buffer) (Value, error) {
 			return c.fromInteger(d.number, b)
 		}
 	case d.kind == c.kind, d.kind == Binary && c.kind == Text, d.kind == Double && c.kind == Float:
-		return c.fromBytes(d.data, b)
+		var v Value
+		err := c.setBytes(&v, d.data, b)
+		return v, err
 	}
 	return Value{}, fmt.Errorf("its datum is of another type than %s", c.definition.Type)
 }

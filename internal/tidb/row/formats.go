@@ -92,7 +92,8 @@ func (r *reading) readFormat2(row []byte) (_ *column, err error) {
 		case isPresent && isNull:
 			err = errors.New("the row has it twice")
 		case isPresent:
-			r.values[c.index], err = c.fromBytes(l.value(present), r.buffer)
+			err = c.setBytes(&r.values[c.index], l.value(present), r.buffer)
+			present++
 		case isNull:
 			r.values[c.index] = Value{}
 		default:
@@ -164,7 +165,7 @@ type numbers struct {
 }
 
 func (n *numbers) cut(data []byte, count, width int) (rest []byte) {
-	*n = numbers{data, count, width}
+	n.data, n.count, n.width = data, count, width
 	return data[count*width:]
 }
 
@@ -180,10 +181,13 @@ func (n *numbers) at(i int) int64 {
 }
 
 func (n *numbers) ascendBy(least int64) bool {
-	for i := 1; i < n.count; i++ {
-		if n.at(i)-n.at(i-1) < least {
+	last := -least
+	for i := range n.count {
+		number := n.at(i)
+		if number-last < least {
 			return false
 		}
+		last = number
 	}
 	return true
 }

@@ -21,21 +21,6 @@ type Row struct {
 	Values, PreviousValues []Value
 }
 
-// Proto returns the row as the API sends it.
-func (r *Row) Proto() *fairfeedv1.Row {
-	convert := func(values []Value) []*fairfeedv1.Value {
-		converted := make([]*fairfeedv1.Value, len(values))
-		for i, v := range values {
-			converted[i] = v.Proto()
-		}
-		return converted
-	}
-	return &fairfeedv1.Row{
-		TableId: r.Table.Id, PartitionId: r.PartitionID, Key: r.Key, Op: r.Op, StartTs: r.StartTS, CommitTs: r.CommitTS,
-		Values: convert(r.Values), PreviousValues: convert(r.PreviousValues),
-	}
-}
-
 // lazyDecoder is made at its first use, since most tables of a large subscription are quiet.
 type lazyDecoder struct {
 	tableID int64
@@ -60,7 +45,8 @@ func (t *Tables) Decode(r *Row, b *Buffer, c *change.Change) error {
 	if err != nil {
 		return err
 	}
-	*r = Row{Table: d.table, Key: c.Key, StartTS: c.StartTS, CommitTS: c.CommitTS}
+	*r = Row{}
+	r.Table, r.Key, r.StartTS, r.CommitTS = d.table, c.Key, c.StartTS, c.CommitTS
 	if d.table.Partitioning != nil {
 		r.PartitionID = id
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/jsontext"
 )
 
@@ -45,6 +44,11 @@ type Value struct {
 	number uint64
 	// text is set for a Decimal, and for every kind from Text on.
 	text []byte
+}
+
+// set writes in place. Returning each Value instead makes decoding a third slower.
+func (v *Value) set(kind Kind, scale uint8, number uint64, text []byte) {
+	v.kind, v.scale, v.number, v.text = kind, scale, number, text
 }
 
 // Kind is Null for a NULL of any type.
@@ -119,26 +123,6 @@ func (v Value) AppendSQL(dst []byte) []byte {
 }
 
 func (v Value) String() string { return string(v.AppendSQL(nil)) }
-
-// Proto returns the value as the API sends it.
-func (v Value) Proto() *fairfeedv1.Value {
-	switch {
-	case v.kind == Null:
-		return new(fairfeedv1.Value)
-	case v.kind == Int:
-		return &fairfeedv1.Value{Value: &fairfeedv1.Value_Int{Int: int64(v.number)}}
-	case v.kind == Uint || v.kind == Bit:
-		return &fairfeedv1.Value{Value: &fairfeedv1.Value_Uint{Uint: v.number}}
-	case v.kind == Float:
-		return &fairfeedv1.Value{Value: &fairfeedv1.Value_Float{Float: float32(math.Float64frombits(v.number))}}
-	case v.kind == Double:
-		return &fairfeedv1.Value{Value: &fairfeedv1.Value_Double{Double: math.Float64frombits(v.number)}}
-	case v.kind == Binary || !utf8.Valid(v.text):
-		return &fairfeedv1.Value{Value: &fairfeedv1.Value_Binary{Binary: v.text}}
-	default:
-		return &fairfeedv1.Value{Value: &fairfeedv1.Value_Text{Text: v.String()}}
-	}
-}
 
 // appendFloat gives the shortest digits that read back as f, with an exponent where TiDB has one.
 func appendFloat(dst []byte, f float64, bits int) []byte {
