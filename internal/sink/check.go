@@ -36,6 +36,9 @@ func (h *Host) Check(ctx context.Context, sink Sink) (*peerv1.CheckSinkResponse,
 	if err := h.Validate(sink.URI); err != nil {
 		return nil, err
 	}
+	if err := h.checkParts(sink); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
 	runners, err := h.roster.Read(ctx)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "etcd did not answer: %v", err)

@@ -92,7 +92,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	if err != nil {
 		return destination.Permanentf("%w", err)
 	}
-	if err := target.accepts(d.Source); err != nil {
+	if err := cmp.Or(target.accepts(d.Source), d.host.checkParts(d.Sink)); err != nil {
 		return err
 	}
 	turn, err := d.host.Catalog.TakeOver(ctx, d.Sink, d.part)

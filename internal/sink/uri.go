@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/files"
 	"github.com/fairfeed/fairfeed/internal/sink/kafka"
+	"github.com/fairfeed/fairfeed/internal/sink/mysql"
 	"github.com/fairfeed/fairfeed/internal/sink/postgres"
 	"github.com/fairfeed/fairfeed/internal/sink/webhook"
 )
@@ -28,7 +29,7 @@ var kinds = map[string]func(*url.URL, *destination.Params) (destination.Destinat
 	"kafka": kafka.Parse,
 	"http":  webhook.Parse, "https": webhook.Parse, "webhook-http": webhook.Parse, "webhook-https": webhook.Parse,
 	"file": files.Parse, "s3": files.Parse,
-	"postgres": postgres.Parse, "postgresql": postgres.Parse,
+	"postgres": postgres.Parse, "postgresql": postgres.Parse, "mysql": mysql.Parse,
 }
 
 // Target is a sink's URI, parsed.
@@ -45,7 +46,7 @@ func (t Target) accepts(source destination.Source) error {
 	case source.Tables && !traits.Tables:
 		return destination.Permanentf("this sink takes only keys, and the subscription follows tables")
 	case !source.Tables && !traits.Keys:
-		return destination.Permanentf("this sink takes only tables; choose them with --table")
+		return destination.Permanentf("this sink takes only tables; choose them with --table, or for raw keys give a postgres:// URI a table=NAME")
 	}
 	return nil
 }
@@ -118,13 +119,19 @@ func parseSafe(text string) (*url.URL, error) {
 	case err != nil || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
 		return nil, errors.New("it is not SCHEME://HOST:PORT/PATH?NAME=VALUE")
 	case kinds[uri.Scheme] == nil:
-		return nil, errors.New("it must begin with kafka://, postgres://, https://, http://, file: or s3://")
-	case uri.User != nil && !postgres.NamesOnlyAUser(uri):
+		return nil, errors.New("it must begin with kafka://, mysql://, postgres://, https://, http://, file: or s3://")
+	case uri.User != nil && !namesOnlyAUser(uri):
 		return nil, errors.New("it holds a user name or password, which would be stored and shown; give a parameter the value secret:NAME instead")
 	case uri.Fragment != "":
 		return nil, errors.New("it has a fragment; write # as %23")
 	}
 	return uri, nil
+}
+
+// namesOnlyAUser reports whether uri is a database's and has no password. Its user's name, unlike an HTTP URL's, is never a secret.
+func namesOnlyAUser(uri *url.URL) bool {
+	_, hasPassword := uri.User.Password()
+	return (strings.HasPrefix(uri.Scheme, "postgres") || uri.Scheme == "mysql") && !hasPassword
 }
 
 // parseURL also takes a list of hosts, which url.Parse refuses unless it looks like one host.

@@ -1,4 +1,4 @@
-// Package mysqlserver runs throwaway MySQL servers, with the mysqld on PATH.
+// Package mysqlserver runs throwaway servers, with the mysqld or mariadbd on PATH.
 // Neither a server nor its data outlives this process, even if that is killed.
 package mysqlserver
 
@@ -34,20 +34,40 @@ type Server struct {
 
 // Nothing needs to survive a crash.
 var settings = []string{
-	"--no-defaults", "--user=" + fmt.Sprint(os.Getuid()), "--mysqlx=OFF", "--skip-name-resolve", "--secure-file-priv=NULL",
-	"--performance-schema=OFF", "--auto-generate-certs=OFF", "--tls-version=", "--max-connections=1000", "--max-allowed-packet=1G",
-	"--innodb-redo-log-capacity=32M", "--innodb-flush-method=nosync", "--innodb-flush-log-at-trx-commit=0", "--sync-binlog=0",
-	"--innodb-doublewrite=OFF", "--innodb-use-native-aio=OFF", "--innodb-log-writer-threads=OFF", "--default-time-zone=+00:00",
+	"--no-defaults", "--user=" + fmt.Sprint(os.Getuid()), "--skip-name-resolve", "--performance-schema=OFF", "--max-connections=1000", "--max-allowed-packet=1G",
+	"--innodb-flush-method=nosync", "--innodb-flush-log-at-trx-commit=0", "--sync-binlog=0",
+	"--innodb-doublewrite=OFF", "--innodb-use-native-aio=OFF", "--default-time-zone=+00:00",
+}
+
+var mySQLSettings = []string{
+	"--mysqlx=OFF", "--secure-file-priv=NULL", "--auto-generate-certs=OFF", "--tls-version=", "--innodb-redo-log-capacity=32M", "--innodb-log-writer-threads=OFF",
 }
 
 const openToAll = "CREATE USER root@'%';\nGRANT ALL ON *.* TO root@'%' WITH GRANT OPTION;\n"
 
 // Start returns a server that is ready. It listens on a HOST:PORT, unless that is empty.
 // The statements of setup run before any client connects, and are in no binary log.
-func Start(ctx context.Context, address, setup string, flags ...string) (_ *Server, err error) {
+func Start(ctx context.Context, address, setup string, flags ...string) (*Server, error) {
 	if _, err := exec.LookPath("mysqld"); err != nil {
 		return nil, fmt.Errorf("%w; install MySQL 8.4, such as conda-forge's mysql-server", err)
 	}
+	return start(ctx, "mysqld", address, slices.Concat(mySQLSettings, flags), func(s *Server) error {
+		path := filepath.Join(s.dir, "setup.sql")
+		if err := os.WriteFile(path, []byte(openToAll+setup), 0o600); err != nil {
+			return err
+		}
+		return s.launch("mysqld", slices.Concat(settings, mySQLSettings, []string{"--initialize-insecure", "--init-file=" + path})...)
+	})
+}
+
+// StartMariaDB is Start for MariaDB, which takes root only from this machine.
+func StartMariaDB(ctx context.Context, address string, flags ...string) (*Server, error) {
+	return start(ctx, "mariadbd", address, flags, func(s *Server) error {
+		return s.launch("mariadb-install-db", "--no-defaults", "--auth-root-authentication-method=normal", "--skip-test-db", "--skip-name-resolve")
+	})
+}
+
+func start(ctx context.Context, program, address string, flags []string, install func(*Server) error) (_ *Server, err error) {
 	network := []string{"--skip-networking"}
 	if address != "" {
 		host, port, err := net.SplitHostPort(address)
@@ -65,10 +85,10 @@ func Start(ctx context.Context, address, setup string, flags ...string) (_ *Serv
 			s.Close()
 		}
 	}()
-	if err := s.initialize(ctx, setup); err != nil {
+	if err := s.initialize(ctx, install); err != nil {
 		return nil, err
 	}
-	if err := s.launch(slices.Concat(network, flags)...); err != nil {
+	if err := s.launch(program, slices.Concat(settings, network, flags)...); err != nil {
 		return nil, err
 	}
 	if err := s.connect(ctx); err != nil {
@@ -93,12 +113,8 @@ func (s *Server) makeDir() error {
 	return s.janitor.Start()
 }
 
-func (s *Server) initialize(ctx context.Context, setup string) error {
-	path := filepath.Join(s.dir, "setup.sql")
-	if err := os.WriteFile(path, []byte(openToAll+setup), 0o600); err != nil {
-		return err
-	}
-	if err := s.launch("--initialize-insecure", "--init-file="+path); err != nil {
+func (s *Server) initialize(ctx context.Context, install func(*Server) error) error {
+	if err := install(s); err != nil {
 		return err
 	}
 	select {
@@ -115,8 +131,8 @@ func (s *Server) initialize(ctx context.Context, setup string) error {
 func (s *Server) socket() string { return filepath.Join(s.dir, "socket") }
 func (s *Server) log() string    { return filepath.Join(s.dir, "log") }
 
-func (s *Server) launch(flags ...string) (err error) {
-	cmd := exec.Command("mysqld", slices.Concat(settings, []string{"--datadir=" + s.DataDir, "--tmpdir=" + s.dir, "--socket=" + s.socket()}, flags)...)
+func (s *Server) launch(program string, flags ...string) (err error) {
+	cmd := exec.Command(program, slices.Concat(flags, []string{"--datadir=" + s.DataDir, "--tmpdir=" + s.dir, "--socket=" + s.socket()})...)
 	cmd.ExtraFiles = []*os.File{s.lifeline}
 	_ = os.Remove(s.log()) // only the last run's explains a failure
 	s.process, err = proc.StartLogged(cmd, s.log())

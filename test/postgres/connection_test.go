@@ -21,7 +21,7 @@ func TestAWrongURISaysWhatIsWrongAndQuotesNoSecret(t *testing.T) {
 		"postgres://feed:hunter2@db/shop?table=t":     "give a parameter the value secret:NAME",
 		"postgres://db/shop?table=t&password=hunter2": "password must be secret:NAME",
 
-		"postgres://db/shop":                                       "table must be",
+		"postgres://db/shop?create-table=true":                     "table must be",
 		"postgres://db/shop?table=a.b.c":                           "table must be",
 		"postgres://db/shop?table=a%00":                            "table must be",
 		"postgres://db/shop?table=" + strings.Repeat("t", 55):      "up to 54 bytes",

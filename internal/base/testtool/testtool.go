@@ -9,7 +9,7 @@ import (
 )
 
 // Find returns a program's path. Without the program the test is skipped, but in CI it fails.
-func Find(t *testing.T, name string) string {
+func Find(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
 	if err != nil && os.Getenv("CI") == "true" {

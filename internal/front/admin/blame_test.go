@@ -98,6 +98,8 @@ func TestKeysWithNoLegCountInTheWatermarkAsFarAsTheyAreAcknowledged(t *testing.T
 // patientSinks has every sink deliver, and flush every ten minutes.
 type patientSinks struct{ Sinks }
 
+func (patientSinks) OwnParts(string) int { return 0 }
+
 func (patientSinks) FlushInterval(string) time.Duration { return 10 * time.Minute }
 
 func (patientSinks) Status(*catalog.Subscription) []*fairfeedv1.SinkStatus {

@@ -16,6 +16,9 @@ const addPatience = 10 * time.Second
 
 // ChangeSubscription refuses no scan for its length: a rolling one holds no history back.
 func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	if changed, err := s.changeReplicasParts(ctx, req); changed != nil || err != nil {
+		return changed, err
+	}
 	if err := s.resolveTables(ctx, req); err != nil {
 		return nil, s.refuse(err)
 	}

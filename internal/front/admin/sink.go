@@ -30,6 +30,9 @@ type Sinks interface {
 	WhyWaiting(sub *catalog.Subscription, part int) string
 	// FlushInterval returns how long the sink at uri may keep rows before it acknowledges them.
 	FlushInterval(uri string) time.Duration
+	// OwnParts is 0 unless the sink at uri divides the rows among parts itself. WithOwnParts sets their number.
+	OwnParts(uri string) int
+	WithOwnParts(uri string, parts int) string
 	// Status has an element for each part.
 	Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus
 }
@@ -180,6 +183,7 @@ func (s *Service) addSinkStatus(out *fairfeedv1.Subscription, sub *catalog.Subsc
 	if out.Spec.Sink == "" {
 		return
 	}
+	defer s.warnOfSplits(out)
 	out.PassedKeys = sub.PassedKeys()
 	worst := 0
 	for i, sink := range s.cfg.Sinks.Status(sub) {

@@ -16,6 +16,7 @@ import (
 
 // CreateSubscription replies with what is known at acceptance.
 func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.CreateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	s.handPartsToReplica(req.GetSpec())
 	spec, err := catalog.ParseSpec(req.GetSpec())
 	if err != nil {
 		return nil, s.refuse(err)

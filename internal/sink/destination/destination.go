@@ -35,6 +35,8 @@ type Traits struct {
 	FlushInterval time.Duration
 	// Keys and Tables say which kinds of subscription it takes.
 	Keys, Tables bool
+	// OwnParts, unless 0, says that it needs one whole stream, and divides that among so many parts itself.
+	OwnParts int
 	// SharedTables says that the parts write to one copy of each table, and so must pass each schema change together.
 	SharedTables bool
 	// Transactions has the changes of tables come in commit order, and each Flush between two transactions. KeyTransactions does so for keys.

@@ -103,17 +103,17 @@ func (w *writer) try(changes []*change.Change, forSnapshot statement) (*refusal,
 }
 
 // attempt runs work. If the server refuses a row, attempt undoes it all, and the transaction can go on.
-func (w *writer) attempt(work func() error) (refused *refusal, _ error) {
-	if _, err := w.conn.Exec(w.ctx, "SAVEPOINT attempt"); err != nil {
+func (s *session) attempt(work func() error) (refused *refusal, _ error) {
+	if _, err := s.conn.Exec(s.ctx, "SAVEPOINT attempt"); err != nil {
 		return nil, err
 	}
 	err := work()
 	if fault := faultOf(err); fault != notInRow {
 		refused = &refusal{withholdValues(err), fault}
-		_, err = w.conn.Exec(w.ctx, "ROLLBACK TO attempt")
+		_, err = s.conn.Exec(s.ctx, "ROLLBACK TO attempt")
 	}
 	if err == nil {
-		_, err = w.conn.Exec(w.ctx, "RELEASE attempt")
+		_, err = s.conn.Exec(s.ctx, "RELEASE attempt")
 	}
 	if err != nil {
 		return nil, err

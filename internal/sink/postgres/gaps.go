@@ -1,29 +1,18 @@
 package postgres
 
 import (
-	"maps"
-	"slices"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
 )
 
 // A watermark says that a part's rows are exactly the store's. This file keeps track of why they might not be.
 
-// A part lists the keys that it has left out up to either limit.
-const (
-	maxLeftOutKeys  = 10_000
-	maxLeftOutBytes = 1 << 20
-)
-
 // gaps is how a part's rows differ from the store's, although it has taken every change. It is stored with the position.
 type gaps struct {
-	leftOut      map[string]bool
-	leftOutBytes int
-	// unlisted says that more keys were left out than are listed. It is stored as a null among them.
-	unlisted bool
+	leftOut replica.LeftOut
 	// aheadTS is how far the rows had come before the stream went back. Until then it has only some of them as they were.
 	aheadTS uint64
 	// waiting has the changes that a constraint holds up, by key.
@@ -40,26 +29,13 @@ type gaps struct {
 
 // leaveOut notes a key whose row is missing, or with nil one that is not known.
 func (g *gaps) leaveOut(key []byte) {
-	switch {
-	case g.leftOut[string(key)] && key != nil:
-	case key == nil || len(g.leftOut) >= maxLeftOutKeys || g.leftOutBytes+len(key) > maxLeftOutBytes:
-		g.unstored, g.unlisted = g.unstored || !g.unlisted, true
-	default:
-		g.leftOut[string(key)], g.leftOutBytes, g.unstored = true, g.leftOutBytes+len(key), true
-	}
-}
-
-func (g *gaps) forget(key string) {
-	delete(g.leftOut, key)
-	g.leftOutBytes, g.unstored = g.leftOutBytes-len(key), true
+	g.unstored = g.leftOut.Add(key) || g.unstored
 }
 
 // overwrite notes changes that are about to be written.
 func (g *gaps) overwrite(changes []*change.Change) {
 	for _, c := range changes {
-		if g.leftOut[string(c.Key)] {
-			g.forget(string(c.Key))
-		}
+		g.unstored = g.leftOut.Remove(c.Key) || g.unstored
 		if len(g.waiting) > 0 {
 			g.stopWaiting(string(c.Key))
 		}
@@ -68,11 +44,7 @@ func (g *gaps) overwrite(changes []*change.Change) {
 
 // clear notes keys whose rows will all come again, or are no longer wanted.
 func (g *gaps) clear(cleared keys.Share, scope destination.Scope) {
-	for key := range g.leftOut {
-		if cleared.Contains([]byte(key)) {
-			g.forget(key)
-		}
-	}
+	g.unstored = g.leftOut.RemoveFunc(cleared.Contains) || g.unstored
 	for key, waiter := range g.waiting {
 		if cleared.Contains(waiter.Key) {
 			g.stopWaiting(key)
@@ -80,7 +52,7 @@ func (g *gaps) clear(cleared keys.Share, scope destination.Scope) {
 	}
 	own := scope.Territory.Intersect(scope.Followed)
 	if len(own.Ranges.Subtract(cleared.Ranges))+len(own.HashedRanges.Subtract(cleared.Bounds())) == 0 {
-		g.unstored, g.unlisted, g.aheadTS = g.unstored || g.unlisted, false, 0
+		g.unstored, g.leftOut.Unlisted, g.aheadTS = g.unstored || g.leftOut.Unlisted, false, 0
 	}
 }
 
@@ -90,21 +62,15 @@ func (g *gaps) stored() storedGaps {
 	if !g.unstored {
 		return s
 	}
-	s.LeftOut, s.Waiting = [][]byte{}, []storedWaiter{}
-	for _, key := range slices.Sorted(maps.Keys(g.leftOut)) {
-		s.LeftOut = append(s.LeftOut, append([]byte{}, key...))
-	}
+	s.LeftOut, s.Waiting = g.leftOut.List(), []storedWaiter{}
 	for _, waiter := range g.waiters() {
-		stored := storedWaiter{Key: waiter.Key, CommitTS: waiter.CommitTS, Since: waiter.since, Refused: g.leftOut[string(waiter.Key)]}
+		stored := storedWaiter{Key: waiter.Key, CommitTS: waiter.CommitTS, Since: waiter.since, Refused: g.leftOut.Has(waiter.Key)}
 		if !isDelete(waiter.Change) {
 			stored.Value = append([]byte{}, waiter.Value...)
 		}
 		if s.Waiting = append(s.Waiting, stored); !stored.Refused {
 			s.LeftOut = append(s.LeftOut, waiter.Key)
 		}
-	}
-	if g.unlisted {
-		s.LeftOut = append(s.LeftOut, nil)
 	}
 	return s
 }
@@ -115,7 +81,7 @@ func (w *writer) loadGaps(scope destination.Scope) error {
 	if err != nil {
 		return err
 	}
-	g := &gaps{leftOut: map[string]bool{}, waiting: map[string]*waiter{}, aheadTS: s.AheadTS, unswept: marked, marks: s.Marks, unstored: true}
+	g := &gaps{waiting: map[string]*waiter{}, aheadTS: s.AheadTS, unswept: marked, marks: s.Marks, unstored: true}
 	own, onlyWaiting := scope.Territory.Intersect(scope.Followed), map[string]bool{}
 	for _, stored := range s.Waiting {
 		c := &change.Change{Key: stored.Key, Value: stored.Value, CommitTS: stored.CommitTS, Op: fairfeedv1.Change_PUT}
@@ -145,7 +111,7 @@ func (w *writer) storeGaps(checkpoint destination.Checkpoint, scope destination.
 	}
 	g.shown = watermark
 	var partial uint64
-	if scope.Skipped || len(g.leftOut)+len(g.waiting) > 0 || g.unlisted || watermark < g.aheadTS {
+	if scope.Skipped || g.leftOut.Any() || len(g.waiting) > 0 || watermark < g.aheadTS {
 		watermark, partial = 0, watermark
 	}
 	hasRows, err := w.table.hasOwnRow(w.ctx, w.conn, scope.Territory)

@@ -10,18 +10,18 @@ import (
 )
 
 func TestAServerBeyondLoopbackIsVerifiedUnlessTheURISaysOtherwise(t *testing.T) {
-	for uri, want := range map[string]sslMode{
-		"db1/shop?":                    sslVerifyFull,
-		"192.0.2.10/shop?":             sslVerifyFull,
-		"[2001:db8::1]/shop?":          sslVerifyFull,
-		"localhost.example/shop?":      sslVerifyFull,
-		"127.0.0.1/shop?ca=secret:ca&": sslVerifyFull,
-		"db1/shop?sslmode=prefer&":     sslPrefer,
-		"localhost/shop?":              sslPrefer,
-		"127.0.0.2:5433/shop?":         sslPrefer,
-		"[::1]/shop?":                  sslPrefer,
+	for uri, want := range map[string]string{
+		"db1/shop?":                    "verify-full",
+		"192.0.2.10/shop?":             "verify-full",
+		"[2001:db8::1]/shop?":          "verify-full",
+		"localhost.example/shop?":      "verify-full",
+		"127.0.0.1/shop?ca=secret:ca&": "verify-full",
+		"db1/shop?sslmode=prefer&":     "prefer",
+		"localhost/shop?":              "prefer",
+		"127.0.0.2:5433/shop?":         "prefer",
+		"[::1]/shop?":                  "prefer",
 	} {
-		if got := sinktest.Parse(t, Parse, "postgres://"+uri+"table=t").(*postgres).sslMode; got != want {
+		if got := sinktest.Parse(t, Parse, "postgres://"+uri+"table=t").(*postgres).SSLMode; got != want {
 			t.Errorf("%s has sslmode=%s, want %s", uri, got, want)
 		}
 	}

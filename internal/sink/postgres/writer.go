@@ -5,7 +5,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -16,21 +15,16 @@ import (
 // writer is a destination.Committer. All that comes between two flushes goes into one transaction.
 type writer struct {
 	*postgres
+	*session
 	part destination.Part
-	env  destination.Environment
 	// found is every part's progress as of Open.
 	found []progress
-
-	// ctx ends when the server has stopped answering.
-	ctx  context.Context
-	fail context.CancelCauseFunc
 
 	// filling takes new changes while sending, if it is running, writes the other chunk.
 	filling, sent *chunk
 	sending       errgroup.Group
 
-	// The rest belongs to whatever runs in sending.
-	conn          *pgx.Conn
+	// The rest, and the session, belong to whatever runs in sending.
 	inTransaction bool
 	committed     destination.Checkpoint
 	gaps          *gaps
@@ -42,12 +36,11 @@ type writer struct {
 
 // Open fences the part's former owners.
 func (p *postgres) Open(ctx context.Context, env destination.Environment, part destination.Part) (destination.Writer, error) {
-	conn, err := p.connect(ctx, env, writerName(part.ID, part.Number, part.Session))
+	opened, err := p.open(ctx, env, writerName(part.ID, part.Number, part.Session), part.Report)
 	if err != nil {
-		return nil, p.explain(err)
+		return nil, err
 	}
-	w := &writer{postgres: p, part: part, env: env, conn: conn, filling: new(chunk), sent: new(chunk)}
-	w.ctx, w.fail = context.WithCancelCause(ctx)
+	w := &writer{postgres: p, session: opened, part: part, filling: new(chunk), sent: new(chunk)}
 	if err := w.watch(w.claim); err != nil {
 		w.Close()
 		return nil, err
@@ -130,7 +123,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		err = w.sending.Wait()
 	}
 	if err == nil {
-		w.noteCommit(checkpoint.Watermark)
+		w.doubt.noteCommit(checkpoint.Watermark)
 	}
 	return err
 }
@@ -156,5 +149,5 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 func (w *writer) Close() {
 	w.fail(nil)
 	_ = w.sending.Wait()
-	disconnect(w.ctx, w.conn)
+	w.session.Close()
 }

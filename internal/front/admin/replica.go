@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+)
+
+// A replica reads one stream, and shares the rows among its parts itself, since only it knows which must stay together.
+// So a number of parts that is asked for goes into its URI.
+
+func (s *Service) handPartsToReplica(spec *fairfeedv1.SubscriptionSpec) {
+	if spec.GetParts() > 1 && spec.Sink != "" && s.cfg.Sinks.OwnParts(spec.Sink) > 0 {
+		spec.Sink, spec.Parts = s.cfg.Sinks.WithOwnParts(spec.Sink, int(spec.Parts)), 1
+	}
+}
+
+// changeReplicasParts returns nil unless that is what req asks for.
+func (s *Service) changeReplicasParts(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	change, err := catalog.ParseChange(req)
+	if onlyParts := err == nil && change.Parts > 0 && len(change.Add)+len(change.Remove)+len(change.Rescan)+len(req.RescanTables) == 0; !onlyParts {
+		return nil, nil
+	}
+	sub, err := s.cfg.Catalog.Refresh(ctx, req.Name)
+	if err != nil {
+		return nil, s.refuse(err)
+	}
+	uri, _ := sub.Sink()
+	if uri == "" || len(sub.Parts) > 1 || s.cfg.Sinks.OwnParts(uri) == 0 {
+		return nil, nil
+	}
+	uri = s.cfg.Sinks.WithOwnParts(uri, int(req.Parts))
+	if err = s.cfg.Sinks.Validate(uri); err == nil {
+		sub, err = s.cfg.Catalog.SetSink(ctx, sub, uri)
+	}
+	if err != nil {
+		return nil, s.refuse(err)
+	}
+	return s.describe(ctx, sub, defaultSlowest), nil
+}
+
+func (s *Service) warnOfSplits(out *fairfeedv1.Subscription) {
+	if parts := s.cfg.Sinks.OwnParts(out.Spec.Sink); parts > 1 {
+		if out.StateReason != "" {
+			out.StateReason += "; "
+		}
+		out.StateReason += fmt.Sprintf("the replica has %d parts, so transactions may be split", parts)
+	}
+}

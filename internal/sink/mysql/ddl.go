@@ -1,0 +1,164 @@
+package mysql
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
+)
+
+// needsExpression matches the types whose default cannot be a bare constant.
+var needsExpression = regexp.MustCompile(`^(\w*(text|blob)|json)\b`)
+
+func (d dialect) define(c replica.Column) string {
+	text := d.Quote(c.Name) + " " + c.Type
+	if c.Generated != "" {
+		text += " AS " + c.Generated
+	}
+	if c.NotNull {
+		text += " NOT NULL"
+	}
+	switch {
+	case c.Default == "" || strings.HasPrefix(c.Extra, " AUTO_INCREMENT"):
+	case needsExpression.MatchString(c.Type):
+		text += " DEFAULT (" + c.Default + ")"
+	default:
+		text += " DEFAULT " + c.Default
+	}
+	return text + c.Extra
+}
+
+func (d dialect) defineIndex(t *replica.Table, index replica.Index) string {
+	kind := "KEY " + d.Quote(index.Name)
+	if index.Primary {
+		kind = "PRIMARY KEY"
+	} else if index.Unique {
+		kind = "UNIQUE " + kind
+	}
+	return kind + " (" + replica.Join(index.Parts, func(part replica.IndexPart) string {
+		name := d.Quote(t.Column(part.Column).Name)
+		switch {
+		case part.Expression != "":
+			return "(" + part.Expression + ")"
+		case part.Prefix != 0:
+			return fmt.Sprintf("%s(%d)", name, part.Prefix)
+		}
+		return name
+	}) + ")"
+}
+
+func (d dialect) createDatabase(name string) string {
+	return "CREATE DATABASE IF NOT EXISTS " + d.Quote(name)
+}
+
+func (d dialect) Create(t *replica.Table) []string {
+	parts := []string{replica.Join(t.Columns, d.define)}
+	for _, index := range t.Indexes {
+		parts = append(parts, d.defineIndex(t, index))
+	}
+	return []string{d.createDatabase(t.Database), fmt.Sprintf("CREATE TABLE %s (%s) ENGINE=InnoDB %s", t.SQL(d), strings.Join(parts, ", "), t.Options)}
+}
+
+func (d dialect) Alter(diff replica.Diff) []string {
+	var clauses []string
+	for _, index := range diff.DroppedIndexes {
+		clauses = append(clauses, "DROP KEY "+d.indexName(index))
+	}
+	for _, pair := range diff.RenamedIndexes {
+		clauses = append(clauses, "RENAME KEY "+d.indexName(pair[0])+" TO "+d.indexName(pair[1]))
+	}
+	for _, c := range diff.DroppedColumns {
+		clauses = append(clauses, "DROP COLUMN "+d.Quote(c.Name))
+	}
+	// unplaced has the columns that stay, in their old order. One that is next there need not move.
+	unplaced := slices.DeleteFunc(slices.Clone(diff.Before.Columns), func(c replica.Column) bool { return slices.Contains(diff.DroppedColumns, c) })
+	place := " FIRST"
+	for _, c := range diff.After.Columns {
+		old, kept := diff.Kept[c.ID]
+		switch c.ID = old.ID; {
+		case !kept:
+			clauses = append(clauses, "ADD COLUMN "+d.define(c)+place)
+		case old != unplaced[0]:
+			clauses = append(clauses, "CHANGE COLUMN "+d.Quote(old.Name)+" "+d.define(c)+place)
+		case old != c:
+			clauses = append(clauses, "CHANGE COLUMN "+d.Quote(old.Name)+" "+d.define(c))
+		}
+		unplaced, place = slices.DeleteFunc(unplaced, func(other replica.Column) bool { return other == old }), " AFTER "+d.Quote(c.Name)
+	}
+	for _, index := range diff.AddedIndexes {
+		clauses = append(clauses, "ADD "+d.defineIndex(diff.After, index))
+	}
+	if diff.After.Options != diff.Before.Options {
+		clauses = append(clauses, diff.After.Options)
+	}
+	if len(clauses) == 0 {
+		return nil
+	}
+	return []string{"ALTER TABLE " + diff.After.SQL(d) + " " + strings.Join(clauses, ", ")}
+}
+
+func (d dialect) indexName(index replica.Index) string {
+	if index.Primary {
+		return "`PRIMARY`"
+	}
+	return d.Quote(index.Name)
+}
+
+func (d dialect) Rename(moves []replica.Move) (statements []string) {
+	for _, move := range moves {
+		if move.From.Database != move.To.Database {
+			statements = append(statements, d.createDatabase(move.To.Database))
+		}
+	}
+	return append(statements, "RENAME TABLE "+replica.Join(moves, func(m replica.Move) string { return m.From.SQL(d) + " TO " + m.To.SQL(d) }))
+}
+
+func (d dialect) Unpartition(t *replica.Table, partitions []*fairfeedv1.Partitioning_Partition) (statements []string) {
+	var unchanged string
+	for _, c := range t.Columns {
+		if strings.HasPrefix(c.Extra, " ON UPDATE") {
+			unchanged += fmt.Sprintf(", %[1]s = %[1]s", d.Quote(c.Name))
+		}
+	}
+	for _, p := range partitions {
+		statements = append(statements, fmt.Sprintf("UPDATE %s PARTITION (%s) SET %s = %d%s", t.SQL(d), d.Quote(p.Name), replica.PartitionColumn, p.Id, unchanged))
+	}
+	return append(statements, "ALTER TABLE "+t.SQL(d)+" REMOVE PARTITIONING")
+}
+
+// counter is the part of a definition that rows change.
+var counter = regexp.MustCompile(`(?m)^(\) ENGINE=\w+) AUTO_INCREMENT=\d+`)
+
+func (c *conn) Fingerprint(name replica.Name) (string, error) {
+	rows, err := c.Query("SELECT 1 FROM information_schema.tables WHERE " + name.Condition(c))
+	if err != nil || len(rows) == 0 {
+		return "", err
+	}
+	if rows, err = c.Query("SHOW CREATE TABLE " + name.SQL(c)); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(counter.ReplaceAllString(rows[0][1], "$1")))), nil
+}
+
+func (c *conn) Describe(name replica.Name) ([]string, error) {
+	var lines []string
+	for _, query := range []string{
+		`SELECT concat('the column ', lower(column_name), ' of the type ', convert(column_type USING utf8mb4), IF(generation_expression <> '', ', generated', ''))
+			FROM information_schema.columns WHERE %s`,
+		`SELECT concat('the unique key ', index_name, ' (', group_concat(lower(column_name) ORDER BY seq_in_index), ')')
+			FROM information_schema.statistics WHERE %s AND non_unique = 0 GROUP BY index_name`,
+		"SELECT concat('the engine ', engine) FROM information_schema.tables WHERE %s",
+		"SELECT concat('" + replica.PartitionLine + "', partition_name) FROM information_schema.partitions WHERE %s AND partition_name IS NOT NULL",
+	} {
+		rows, err := c.Query(fmt.Sprintf(query, name.Condition(c)))
+		if err != nil {
+			return nil, err
+		}
+		lines = append(lines, slices.Concat(rows...)...)
+	}
+	return lines, nil
+}

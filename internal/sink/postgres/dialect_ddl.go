@@ -1,0 +1,148 @@
+package postgres
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
+)
+
+// Setup takes a lock, because IF NOT EXISTS fails if another session is creating the same.
+func (dialect) Setup() []string {
+	own := replica.OwnTables(replica.OwnTypes{Name: `text COLLATE "C"`, Text: "text", Time: "to_timestamp((watermark >> 18) / 1000.0)"})
+	return slices.Concat([]string{"BEGIN", "SELECT pg_advisory_xact_lock(hashtextextended('fairfeed', 0))"}, own, []string{"COMMIT"})
+}
+
+func (dialect) Options(*fairfeedv1.Table) string { return "" }
+
+func (d dialect) define(c replica.Column) string {
+	text := d.Quote(c.Name) + " " + c.Type
+	if c.NotNull {
+		text += " NOT NULL"
+	}
+	if c.Default != "" {
+		text += " DEFAULT " + c.Default
+	}
+	return text
+}
+
+// indexName must differ from that of every other table's index in the schema.
+func (d dialect) indexName(t *replica.Table, index replica.Index) string {
+	return d.Quote(d.Fit(index.Name + "_" + t.Serial))
+}
+
+func (d dialect) createIndex(t *replica.Table, index replica.Index) string {
+	parts := replica.Join(index.Parts, func(part replica.IndexPart) string {
+		name := d.Quote(t.Column(part.Column).Name)
+		if part.Prefix != 0 {
+			return fmt.Sprintf("substr(%s, 1, %d)", name, part.Prefix)
+		}
+		return name
+	})
+	statement := "CREATE INDEX %s ON %s (%s)"
+	if index.Primary {
+		statement = "ALTER TABLE %[2]s ADD CONSTRAINT %[1]s PRIMARY KEY (%[3]s)"
+	} else if index.Unique {
+		statement = "CREATE UNIQUE INDEX %s ON %s (%s)"
+	}
+	return fmt.Sprintf(statement, d.indexName(t, index), t.SQL(d), parts)
+}
+
+func (d dialect) createSchema(name string) string {
+	return "CREATE SCHEMA IF NOT EXISTS " + d.Quote(name)
+}
+
+func (d dialect) Create(t *replica.Table) []string {
+	statements := []string{d.createSchema(t.Database), fmt.Sprintf("CREATE TABLE %s (%s)", t.SQL(d), replica.Join(t.Columns, d.define))}
+	for _, index := range t.Indexes {
+		statements = append(statements, d.createIndex(t, index))
+	}
+	return statements
+}
+
+func (d dialect) Alter(diff replica.Diff) (statements []string) {
+	t := diff.After
+	alter := func(words ...string) {
+		statements = append(statements, "ALTER TABLE "+t.SQL(d)+" "+strings.Join(words, " "))
+	}
+	for _, index := range diff.DroppedIndexes {
+		if index.Primary {
+			alter("DROP CONSTRAINT IF EXISTS", d.indexName(t, index))
+		} else {
+			statements = append(statements, "DROP INDEX IF EXISTS "+d.Quote(t.Database)+"."+d.indexName(t, index))
+		}
+	}
+	// Renames go by way of another name, since two may swap theirs.
+	for i, pair := range diff.RenamedIndexes {
+		statements = append(statements, d.renameIndex(t, pair[0], replica.Index{Name: aside(i)}))
+	}
+	for i, pair := range diff.RenamedIndexes {
+		statements = append(statements, d.renameIndex(t, replica.Index{Name: aside(i)}, pair[1]))
+	}
+	for _, c := range diff.DroppedColumns {
+		alter("DROP COLUMN", d.Quote(c.Name))
+	}
+	for i, c := range t.Columns {
+		if old, kept := diff.Kept[c.ID]; kept && old.Name != c.Name {
+			alter("RENAME COLUMN", d.Quote(old.Name), "TO", aside(i))
+		}
+	}
+	for i, c := range t.Columns {
+		old, kept := diff.Kept[c.ID]
+		if kept && old.Name != c.Name {
+			alter("RENAME COLUMN", aside(i), "TO", d.Quote(c.Name))
+		}
+		if !kept {
+			alter("ADD COLUMN", d.define(c))
+			continue
+		}
+		for _, action := range alterColumn(old, c, diff.Empty) {
+			alter("ALTER COLUMN", d.Quote(c.Name), action)
+		}
+	}
+	for _, index := range diff.AddedIndexes {
+		statements = append(statements, d.createIndex(t, index))
+	}
+	return statements
+}
+
+func aside(n int) string { return fmt.Sprint("_fairfeed_", n) }
+
+func (d dialect) renameIndex(t *replica.Table, from, to replica.Index) string {
+	return "ALTER INDEX IF EXISTS " + d.Quote(t.Database) + "." + d.indexName(t, from) + " RENAME TO " + d.indexName(t, to)
+}
+
+func alterColumn(old, c replica.Column, empty bool) (actions []string) {
+	if old.Type != c.Type {
+		if actions, old.Default = []string{"DROP DEFAULT", "TYPE " + c.Type}, ""; empty {
+			actions[1] += " USING NULL"
+		}
+	}
+	if old.Default != c.Default {
+		actions = append(actions, "SET DEFAULT "+cmp.Or(c.Default, "NULL"))
+	}
+	if c.NotNull && !old.NotNull {
+		actions = append(actions, "SET NOT NULL")
+	} else if old.NotNull && !c.NotNull {
+		actions = append(actions, "DROP NOT NULL")
+	}
+	return actions
+}
+
+// Rename changes the schema first. The replica does that only under a name that no other table has.
+func (d dialect) Rename(moves []replica.Move) (statements []string) {
+	for _, m := range moves {
+		if m.From.Database != m.To.Database {
+			statements = append(statements, d.createSchema(m.To.Database), "ALTER TABLE "+m.From.SQL(d)+" SET SCHEMA "+d.Quote(m.To.Database))
+			m.From.Database = m.To.Database
+		}
+		statements = append(statements, "ALTER TABLE "+m.From.SQL(d)+" RENAME TO "+d.Quote(m.To.Table))
+	}
+	return statements
+}
+
+// Unpartition is never due, since Describe lists no partitions.
+func (dialect) Unpartition(*replica.Table, []*fairfeedv1.Partitioning_Partition) []string { return nil }

@@ -1,0 +1,246 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// A chunk takes a table from one of the source's states to a later one. It first deletes each row that goes or gives up a unique
+// value, and then writes each row's last version. Whatever is left after the deletes is in the later state too, so nothing collides.
+
+// chunkKind says how much of a transaction that outgrows a chunk has come.
+type chunkKind int
+
+const (
+	whole chunkKind = iota
+	// beginning postpones the new rows of constrained tables.
+	beginning
+	// remainder is what was postponed.
+	remainder
+)
+
+// work is what a chunk does to one table.
+type work struct {
+	*encoder
+	// deletes lists the keys of rows.
+	deletes []byte
+	puts    []put
+	// latest is each key's place in puts. It is nil while there are only snapshot rows, in order.
+	latest map[string]int
+	// replays says that the server may have rows that are later than these, or that the source has since changed in silence.
+	replays bool
+}
+
+// put has a row's text, or else why the server can never hold it. It has neither once a later change has replaced it.
+type put struct {
+	change.Change
+	text   []byte
+	misfit error
+}
+
+// preparation turns a chunk into work.
+type preparation struct {
+	before, after decoded
+	texts         []byte
+}
+
+func (p *part) prepare(chunk []byte, kind chunkKind) (all []*work, postponed []byte, _ error) {
+	byTable := make(map[*encoder]*work)
+	state := preparation{texts: make([]byte, 0, len(chunk))}
+	var w *work
+	var lastID int64
+	for c := range change.All(chunk) {
+		if id, _, _ := row.SplitKey(c.Key); id != lastID {
+			e := p.encoders[id]
+			if byTable[e] == nil {
+				byTable[e] = &work{encoder: e}
+				all = append(all, byTable[e])
+			}
+			w, lastID = byTable[e], id
+		}
+		w.replays = w.replays || p.skipped || c.CommitTS <= p.progress.AheadTS
+		postpones := kind == beginning && w.constrained && c.Op != fairfeedv1.Change_DELETE
+		if postpones {
+			postponed = change.Append(postponed, &c)
+		}
+		if err := state.add(w, &c, kind != remainder, !postpones); err != nil {
+			return nil, nil, destination.Permanentf("%w", err)
+		}
+	}
+	return all, postponed, nil
+}
+
+func (s *preparation) add(w *work, c *change.Change, deletes, puts bool) error {
+	gone := c.Op == fairfeedv1.Change_DELETE
+	if !gone {
+		if err := w.decode(&s.after, c.Key, c.Value); err != nil {
+			return err
+		}
+	}
+	if deletes && (gone || len(w.contested) > 0 && len(c.PreviousValue) > 0) {
+		if err := w.decode(&s.before, c.Key, c.PreviousValue); err != nil {
+			return err
+		}
+		if gone || slices.ContainsFunc(w.contested, func(i int) bool { return !s.before.values[i].Equal(s.after.values[i]) }) {
+			w.deletes = w.appendTuple(w.deletes, &s.before, w.key)
+		}
+	}
+	if !puts {
+		return nil
+	}
+	next := put{Change: *c}
+	if !gone {
+		longer, misfit := w.appendRow(s.texts, &s.after)
+		if next.misfit = misfit; misfit == nil {
+			next.text, s.texts = longer[len(s.texts):], longer
+		}
+	}
+	w.keepLatest(next)
+	return nil
+}
+
+func (w *work) keepLatest(next put) {
+	if w.latest == nil && (next.Op != fairfeedv1.Change_SNAPSHOT || len(w.puts) > 0 && string(next.Key) <= string(w.puts[len(w.puts)-1].Key)) {
+		w.latest = make(map[string]int)
+		for i, p := range w.puts {
+			w.latest[string(p.Key)] = i
+		}
+	}
+	if i, repeated := w.latest[string(next.Key)]; repeated {
+		w.puts[i] = next
+		return
+	}
+	if w.latest != nil {
+		w.latest[string(next.Key)] = len(w.puts)
+	}
+	w.puts = append(w.puts, next)
+}
+
+func (p *part) apply(all []*work) error {
+	if err := p.begin(); err != nil {
+		return err
+	}
+	for _, w := range all {
+		p.touched[w.Name] = true
+		if err := p.applyTo(w); err != nil {
+			return p.explainWrite(w.Table, err)
+		}
+	}
+	return nil
+}
+
+func (w *writer) explainWrite(t *Table, err error) error {
+	if faultOf(err) == Passing || destination.IsPermanent(err) {
+		return err
+	}
+	return destination.Permanentf("%s cannot be written: %w; undo what was done to the table at the replica and `resume`, or drop it and %s", t.Name, err, w.reloadRemedy())
+}
+
+func (p *part) applyTo(w *work) error {
+	if err := p.delete(w.encoder, w.deletes); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	for i := 0; i < len(w.puts) && p.mu.leftOut.Any(); i++ {
+		p.mu.leftOut.Remove(w.puts[i].Key)
+	}
+	p.mu.Unlock()
+	how, puts := Load, w.puts[:0]
+	for _, next := range w.puts {
+		if next.misfit != nil {
+			if err := p.leaveOut(w, next, next.misfit); err != nil {
+				return err
+			}
+		}
+		if next.text != nil {
+			puts = append(puts, next)
+		}
+		if len(next.PreviousValue) > 0 {
+			how = Upsert
+		}
+	}
+	if w.replays || p.progress.Stale[w.Serial] {
+		how = Upsert
+	}
+	return p.write(w, puts, how, false)
+}
+
+func (p *part) delete(e *encoder, keys []byte) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return p.exec(p.conn.DeleteByKey(e.Table) + " WHERE " + p.conn.In(Names(p.conn, e.KeyColumns()), string(keys)))
+}
+
+// write finds the rows that the server refuses by halves, since its error does not name them.
+func (p *part) write(w *work, puts []put, how WriteMode, evicted bool) error {
+	if len(puts) == 0 {
+		return nil
+	}
+	rows := make([][]byte, len(puts))
+	for i := range puts {
+		rows[i] = puts[i].text
+	}
+	stale := p.progress.Stale[w.Serial]
+	err := p.conn.Write(w.Table, rows, how)
+	switch fault := faultOf(err); {
+	case err == nil && stale:
+		return p.unmark(w.Table, w.matching(w.KeyIndex(), puts))
+	case fault != InRow && fault != InRival:
+		return err
+	case how == Load:
+		return p.write(w, puts, Upsert, evicted)
+	case fault == InRival && !evicted && (stale || w.replays):
+		if err := p.evict(w, puts); err != nil {
+			return err
+		}
+		if w.replays {
+			how = Replace
+		}
+		return p.write(w, puts, how, true)
+	case len(puts) == 1:
+		return p.leaveOut(w, puts[0], err)
+	}
+	if err := p.write(w, puts[:len(puts)/2], how, evicted); err != nil {
+		return err
+	}
+	return p.write(w, puts[len(puts)/2:], how, evicted)
+}
+
+// evict deletes the rows that have a unique value which one of puts needs, if they are known to be out of date.
+// Any other collision comes of a constraint that the source lacks, and so no row may give way.
+func (p *part) evict(w *work, puts []put) error {
+	var statements []string
+	for _, index := range w.Indexes {
+		switch plain := w.isPlain(index); {
+		case !index.Unique || w.replays && !plain:
+		case w.replays:
+			statements = append(statements, "DELETE FROM "+w.SQL(p.conn)+" WHERE "+w.matching(index, puts))
+		case plain:
+			statements = append(statements, p.deleteStale(w.Table, w.matching(index, puts)))
+		default:
+			statements = append(statements, p.deleteStale(w.Table, "TRUE"))
+		}
+	}
+	return p.exec(statements...)
+}
+
+func (p *part) leaveOut(w *work, refused put, reason error) error {
+	if err := p.turn.Refuse(&refused.Change, fmt.Errorf("in %s: %w", w.Name, reason)); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	p.mu.leftOut.Add(refused.Key)
+	p.mu.Unlock()
+	// The table must show no value that the source has replaced.
+	var d decoded
+	if err := w.decode(&d, refused.Key, refused.Value); err != nil {
+		return err
+	}
+	return p.delete(w.encoder, w.appendTuple(nil, &d, w.key))
+}

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// Server is a database that can hold replicas.
+type Server interface {
+	// Connect returns a session that works until ctx ends. It tells report what a slow statement waits for.
+	Connect(ctx context.Context, env destination.Environment, name string, report func(error)) (Conn, error)
+}
+
+// Conn is one session, which never reconnects. An error about the statement itself is a *Refusal.
+type Conn interface {
+	Dialect
+	// Exec returns the number of rows that the statement matched.
+	Exec(statement string) (int64, error)
+	// Query returns each value as text, and NULL as "".
+	Query(query string) ([][]string, error)
+	// Write stores all of some rows from AppendRow, or else none. The transaction can go on after a Refusal.
+	Write(t *Table, rows [][]byte, how WriteMode) error
+	// Lock takes a lock for as long as the session lasts. It ends a session that has it, once confirm agrees.
+	Lock(name string, confirm func() error) error
+	// Fingerprint changes whenever a statement that commits by itself creates, alters or drops a table.
+	Fingerprint(Name) (string, error)
+	// Describe lists a table's columns, unique keys and partitions, each in words that an error can use.
+	Describe(Name) ([]string, error)
+	// CheckCascades fails if what the transaction has written to these tables may have changed others.
+	CheckCascades([]Name) error
+	Close()
+}
+
+// WriteMode says what becomes of the rows that are in the way of new ones.
+type WriteMode int
+
+const (
+	// Load expects none.
+	Load WriteMode = iota
+	// Upsert overwrites the row that has the same key.
+	Upsert
+	// Replace also deletes a row that has the same value in a unique index over a prefix or an expression.
+	Replace
+)
+
+// Dialect writes a server's SQL.
+type Dialect interface {
+	// Fit returns what the server calls a database or a table of that name.
+	Fit(name string) string
+	Quote(name string) string
+	// Text returns a string's literal.
+	Text(string) string
+	// Setup creates the sink's own tables and view, unless they exist.
+	Setup() []string
+
+	// Column reports false if the server goes without it. It leaves the ID and any constant default to its caller.
+	Column(source *fairfeedv1.Table, c *fairfeedv1.Column, virtual bool) (Column, bool)
+	// Index returns the nearest that the server has to an index over these columns. It reports false if there is none.
+	Index(t *Table, index Index) (Index, bool)
+	// Options returns what follows the columns in CREATE TABLE.
+	Options(source *fairfeedv1.Table) string
+
+	Create(*Table) []string
+	// Alter has no statement if the server's table is to stay as it is. Only its last may commit by itself.
+	Alter(Diff) []string
+	// Rename has the effect of each move in turn. Only its last statement may commit by itself.
+	Rename([]Move) []string
+	// Unpartition notes each row's partition in an adopted table, and then merges them. Only its last statement may commit by itself.
+	Unpartition(t *Table, partitions []*fairfeedv1.Partitioning_Partition) []string
+
+	// AppendValue appends a literal. Like AppendRow, it fails for a value that the server can never hold.
+	AppendValue(dst []byte, c *fairfeedv1.Column, v row.Value) ([]byte, error)
+	// AppendRow takes the values of the columns that are not generated at the server.
+	AppendRow(dst []byte, columns []*fairfeedv1.Column, values []row.Value) ([]byte, error)
+	// In returns the condition that some columns equal one of a list of tuples, each of which is in parentheses.
+	In(columns, tuples string) string
+	// DeleteByKey begins a DELETE that touches only the rows whose keys its WHERE lists.
+	DeleteByKey(*Table) string
+	// Digest returns an expression that makes 32 hex digits of a row's key.
+	Digest(*Table) string
+	// InsertNew returns an INSERT of those rows of a query that a table lacks.
+	InsertNew(table, query string) string
+}
+
+// Move renames a table.
+type Move struct{ From, To Name }
+
+// Fault says why a server has refused a statement.
+type Fault int
+
+const (
+	// Passing is no refusal: the same statement may succeed later.
+	Passing Fault = iota
+	// InStatement says that no row is to blame.
+	InStatement
+	// InRow says that it might have been taken but for one of its rows.
+	InRow
+	// InRival says that another row has a value which that one may not share.
+	InRival
+)
+
+// Refusal is a server's error that trying again would only repeat.
+type Refusal struct {
+	Err   error
+	Fault Fault
+}
+
+func (r *Refusal) Error() string { return r.Err.Error() }
+func (r *Refusal) Unwrap() error { return r.Err }
+
+func faultOf(err error) Fault {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal.Fault
+	}
+	return Passing
+}
+
+// execAll stops at the first error.
+func execAll(conn Conn, statements ...string) error {
+	for _, statement := range statements {
+		if _, err := conn.Exec(statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AppendEscaped puts a backslash and a letter in the place of each byte that has one in escapes.
+func AppendEscaped(dst, text []byte, escapes *[256]byte) []byte {
+	start := 0
+	for i, b := range text {
+		if escapes[b] != 0 {
+			dst, start = append(append(dst, text[start:i]...), '\\', escapes[b]), i+1
+		}
+	}
+	return append(dst, text[start:]...)
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"slices"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// encoder writes the rows of one version of a table in a server's SQL. It never changes.
+type encoder struct {
+	*Table
+	dialect Dialect
+	decoder *row.Decoder
+	// columns are the source's, and then the sink's own two. The lists of numbers below are places in it.
+	columns        []*fairfeedv1.Column
+	written, key   []int
+	writtenColumns []*fairfeedv1.Column
+	// contested has the columns whose old value another row may need, so that a change to one must delete the row first.
+	contested []int
+	// constrained says that rows with different keys in the store can collide at the server. All then go through one part.
+	constrained bool
+	part        int
+}
+
+func newEncoder(d Dialect, source *fairfeedv1.Table, t *Table) (*encoder, error) {
+	decoder, err := row.NewDecoder(source)
+	e := &encoder{Table: t, dialect: d, decoder: decoder}
+	e.columns = append(slices.Clip(source.Columns), ownColumn(rowIDColumnID, 0), ownColumn(partitionColumnID, 0))
+	e.written, e.key = e.places(t.Written()), e.places(t.KeyColumns())
+	for _, place := range e.written {
+		e.writtenColumns = append(e.writtenColumns, e.columns[place])
+	}
+	for _, index := range t.Indexes {
+		if !index.Unique || index.Name == RowIDColumn || index.Primary && source.Handle == fairfeedv1.Table_INTEGER {
+			continue
+		}
+		// A clustered key can change too, to one that its collation finds equal.
+		e.constrained = e.constrained || !index.Primary || source.Handle == fairfeedv1.Table_ROW_ID
+		if e.isPlain(index) {
+			e.contested = append(e.contested, e.places(t.columnsOf(index))...)
+		} else {
+			e.contested = append(e.contested, e.written...)
+		}
+	}
+	return e, err
+}
+
+// places has -1 for a column that rows lack.
+func (e *encoder) places(columns []Column) (places []int) {
+	for _, c := range columns {
+		places = append(places, slices.IndexFunc(e.columns, func(from *fairfeedv1.Column) bool { return from.Id == c.ID }))
+	}
+	return places
+}
+
+// isPlain reports whether a row has the very values that an index holds.
+func (e *encoder) isPlain(index Index) bool {
+	return !slices.Contains(e.places(e.columnsOf(index)), -1) && !slices.ContainsFunc(index.Parts, func(part IndexPart) bool { return part.Prefix != 0 })
+}
+
+// decoded is a row, with a value for each of an encoder's columns.
+type decoded struct {
+	values, picked []row.Value
+	buffer         row.Buffer
+}
+
+func (e *encoder) decode(d *decoded, key, value []byte) error {
+	d.buffer.Reset()
+	values, err := e.decoder.Decode(&d.buffer, key, value)
+	if err != nil {
+		return err
+	}
+	var rowID int64
+	if e.Key == RowIDColumn {
+		rowID = row.ID(key)
+	}
+	physicalID, _, _ := row.SplitKey(key)
+	d.values = append(append(d.values[:0], values...), row.IntValue(rowID), row.IntValue(physicalID))
+	return nil
+}
+
+func (e *encoder) appendRow(dst []byte, d *decoded) ([]byte, error) {
+	d.picked = d.picked[:0]
+	for _, place := range e.written {
+		d.picked = append(d.picked, d.values[place])
+	}
+	return e.dialect.AppendRow(dst, e.writtenColumns, d.picked)
+}
+
+// appendTuple adds some of a row's values to a list. It leaves out those that the server cannot hold, since no row there has them.
+func (e *encoder) appendTuple(list []byte, d *decoded, places []int) []byte {
+	longer, separator := list, byte('(')
+	if len(list) > 0 {
+		longer = append(longer, ',')
+	}
+	for _, place := range places {
+		var err error
+		if longer, err = e.dialect.AppendValue(append(longer, separator), e.columns[place], d.values[place]); err != nil {
+			return list
+		}
+		separator = ','
+	}
+	return append(longer, ')')
+}
+
+// matching returns the condition that a row has the same values in an index as one of puts.
+func (e *encoder) matching(index Index, puts []put) string {
+	columns := e.columnsOf(index)
+	places := e.places(columns)
+	var list []byte
+	var d decoded
+	for _, p := range puts {
+		if e.decode(&d, p.Key, p.Value) == nil { // It has been decoded before.
+			list = e.appendTuple(list, &d, places)
+		}
+	}
+	return e.dialect.In(Names(e.dialect, columns), string(list))
+}

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// format is the version of the sink's own tables, a stored format that docs/replicas.md describes.
+const format = 1
+
+// ownDatabase holds those tables, for all the replicas at a server.
+const ownDatabase = "fairfeed"
+
+// OwnTypes is what differs between servers in the sink's own tables.
+type OwnTypes struct {
+	// Name holds 128 characters and compares their bytes. Text has no limit.
+	Name, Text string
+	// Options follows each table's columns.
+	Options string
+	// Time converts the column watermark.
+	Time string
+}
+
+// OwnTables returns the statements for Dialect.Setup.
+func OwnTables(types OwnTypes) []string {
+	table := func(text string) string {
+		return fmt.Sprintf("CREATE TABLE IF NOT EXISTS "+text+" %[3]s", types.Name, types.Text, types.Options)
+	}
+	return []string{
+		"CREATE SCHEMA IF NOT EXISTS fairfeed",
+		table(`fairfeed.parts (
+			subscription_id bigint NOT NULL, part integer NOT NULL, subscription %[1]s NOT NULL, session bigint NOT NULL,
+			resume_ts bigint NOT NULL, watermark bigint, progress %[2]s, format integer NOT NULL,
+			PRIMARY KEY (subscription_id, part))`),
+		table(`fairfeed.owned_tables (
+			table_schema %[1]s NOT NULL, table_name %[1]s NOT NULL,
+			subscription %[1]s NOT NULL, subscription_id bigint NOT NULL, definition %[2]s NOT NULL,
+			PRIMARY KEY (table_schema, table_name))`),
+		table(`fairfeed.stale_rows (_fairfeed_table %[1]s NOT NULL, _fairfeed_digest %[1]s NOT NULL, PRIMARY KEY (_fairfeed_table, _fairfeed_digest))`),
+		`CREATE OR REPLACE VIEW fairfeed.replicas AS
+			SELECT subscription, watermark, ` + types.Time + ` AS watermark_time, resume_ts, subscription_id FROM (
+				SELECT subscription, subscription_id, min(resume_ts) AS resume_ts,
+					CASE WHEN count(watermark) = count(*) AND min(watermark) = max(watermark) THEN min(watermark) END AS watermark
+				FROM fairfeed.parts GROUP BY subscription_id, subscription) AS whole`,
+	}
+}
+
+// setUp creates the sink's own tables if it must, and returns the names of all that the server had.
+func setUp(conn Conn) (map[Name]bool, error) {
+	rows, err := conn.Query("SELECT table_schema, table_name FROM information_schema.tables")
+	present := make(map[Name]bool)
+	for _, r := range rows {
+		present[Name{r[0], r[1]}] = true
+	}
+	if err == nil && !present[Name{ownDatabase, "replicas"}] {
+		err = execAll(conn, conn.Setup()...)
+	}
+	return present, err
+}
+
+// progress is what part 0 stores with each commit, as JSON.
+type progress struct {
+	Position            []byte
+	ResumeTS, Watermark uint64
+	// AheadTS is how far some rows or definitions may have come. The replica is not whole until its stream is there too.
+	AheadTS uint64   `json:",omitempty"`
+	LeftOut [][]byte `json:",omitempty"`
+	// Adopted is the generation in which the tables are whole with no snapshot, because they were all adopted.
+	Adopted uint64  `json:",omitempty"`
+	Intent  *intent `json:",omitempty"`
+	// Stale has the serials of the tables that may have stale rows.
+	Stale map[string]bool `json:",omitempty"`
+
+	// parts counts the rows that there were.
+	parts int
+}
+
+func (p progress) holdings() destination.Holdings {
+	return destination.Holdings{Positions: map[int][]byte{0: p.Position}, Together: true}
+}
+
+func readProgress(conn Conn, subscriptionID uint64) (p progress, _ error) {
+	rows, err := conn.Query(fmt.Sprintf("SELECT format, resume_ts, progress FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
+	for _, r := range rows {
+		if r[0] != strconv.Itoa(format) {
+			return p, destination.Permanentf("fairfeed.parts has format %s, and this fairfeed reads format %d", r[0], format)
+		}
+		reached, err := strconv.ParseUint(r[1], 10, 64)
+		if err = cmp.Or(err, json.Unmarshal([]byte(cmp.Or(r[2], "{}")), &p)); err != nil {
+			return p, destination.Permanentf("fairfeed.parts cannot be read: %w; delete the subscription's rows from it, and seek with a snapshot", err)
+		}
+		p.AheadTS, p.parts = max(p.AheadTS, reached), len(rows)
+	}
+	return p, err
+}
+
+func asJSON(d Dialect, value any) string {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return d.Text(string(text))
+}
+
+// fence ends the session of whoever wrote as a part before. A server frees its lock only once its last statement is over.
+func (w *writer) fence(conn Conn, number int) error {
+	// Without confirm, a former owner that has just woken up would cut off its successor.
+	confirm := func() error { return w.turn.Confirm(w.ctx) }
+	if err := conn.Lock(fmt.Sprintf("fairfeed %d/%d", w.turn.ID, number), confirm); err != nil {
+		return err
+	}
+	return confirm()
+}
+
+// claim finds out what the former owners have left, and stores the session. The parts have fenced them.
+func (w *writer) claim() error {
+	present, err := setUp(w.conn)
+	if err == nil {
+		w.progress, err = readProgress(w.conn, w.turn.ID)
+	}
+	for number := len(w.parts); err == nil && number < w.progress.parts; number++ {
+		if err = w.fence(w.conn, number); err == nil {
+			w.progress, err = readProgress(w.conn, w.turn.ID)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	w.found = w.progress
+	for _, key := range w.progress.LeftOut {
+		w.mu.leftOut.Add(key)
+	}
+	if err := execAll(w.conn, w.claimStatements()...); err != nil {
+		return err
+	}
+	if err := w.resolveIntent(); err != nil {
+		return err
+	}
+	return w.loadTables(present)
+}
+
+// claimStatements give the parts the watermark that readers see, so that none is shown anew.
+func (w *writer) claimStatements() []string {
+	mine := fmt.Sprintf("subscription_id = %d", w.turn.ID)
+	statements := []string{"BEGIN"}
+	for number := w.progress.parts; number < len(w.parts); number++ {
+		statements = append(statements, fmt.Sprintf("INSERT INTO fairfeed.parts (subscription_id, part, subscription, session, resume_ts, format) VALUES (%d, %d, %s, 0, 0, %d)",
+			w.turn.ID, number, w.conn.Text(w.turn.Name), format))
+	}
+	if w.progress.parts > len(w.parts) {
+		statements = append(statements, fmt.Sprintf("DELETE FROM fairfeed.parts WHERE %s AND part >= %d", mine, len(w.parts)),
+			"UPDATE fairfeed.parts SET watermark = NULL WHERE "+mine)
+	}
+	return append(statements,
+		fmt.Sprintf("UPDATE fairfeed.parts SET session = %d, resume_ts = %d, progress = CASE part WHEN 0 THEN %s END WHERE %s",
+			w.turn.Session, w.progress.ResumeTS, asJSON(w.conn, w.progress), mine),
+		"COMMIT")
+}
+
+// errDisplaced ends an attempt. The next one finds out what has happened.
+var errDisplaced = errors.New("the replica was restored, or another subscription has adopted its tables")
+
+// commit ends a part's transaction. Only part 0 stores next.
+func (p *part) commit(next progress, watermark uint64) error {
+	stored := "NULL"
+	if p.number == 0 {
+		stored = asJSON(p.conn, next)
+	}
+	if err := p.begin(); err != nil {
+		return err
+	}
+	owned, err := p.conn.Exec(fmt.Sprintf(`UPDATE fairfeed.parts SET resume_ts = %d, watermark = nullif(%d, 0), progress = %s
+		WHERE subscription_id = %d AND part = %d AND session = %d AND resume_ts = %d`,
+		next.ResumeTS, watermark, stored, p.turn.ID, p.number, p.turn.Session, p.progress.ResumeTS))
+	if err != nil || owned == 0 {
+		return cmp.Or(err, errDisplaced)
+	}
+	p.inTransaction = false
+	return execAll(p.conn, "COMMIT")
+}

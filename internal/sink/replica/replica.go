@@ -1,0 +1,54 @@
+// Package replica keeps tables in an SQL database equal to TiDB's. MySQL and PostgreSQL each give it a Server.
+//
+// Each flush is one transaction, which holds whole transactions of the source and the position after them.
+// docs/replicas.md says what readers can rely on, and journal/replicas.md why it is built this way.
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// MaxParts bounds a replica's connections, and the rows that it holds for them.
+const MaxParts = 32
+
+type replica struct {
+	server        Server
+	adopts        bool
+	parts         int
+	flushInterval time.Duration
+
+	// failed says that no rows have been committed since a writer failed. The next then uses one part,
+	// in case two waited for each other's locks, as an index or a trigger that somebody has added can make them.
+	failed bool
+}
+
+// New reads the parameters that all replicas have.
+func New(server Server, params *destination.Params) destination.Destination {
+	return &replica{
+		server:        server,
+		adopts:        params.Bool("adopt", false),
+		parts:         params.Int("parts", 1, MaxParts),
+		flushInterval: params.Duration("flush-interval", 200*time.Millisecond, time.Minute),
+	}
+}
+
+func (r *replica) Traits() destination.Traits {
+	return destination.Traits{FlushInterval: r.flushInterval, Tables: true, Transactions: true, OwnParts: r.parts}
+}
+
+// Check creates the sink's own tables, which shows that it may.
+func (r *replica) Check(ctx context.Context, env destination.Environment, source destination.Source) (destination.Finding, error) {
+	conn, err := r.server.Connect(ctx, env, "fairfeed check", func(error) {})
+	if err != nil {
+		return destination.Finding{}, err
+	}
+	defer conn.Close()
+	if _, err := setUp(conn); err != nil {
+		return destination.Finding{}, err
+	}
+	stored, err := readProgress(conn, source.ID)
+	return destination.Finding{Delivered: stored.Position != nil, Epoch: stored.holdings().Epoch()}, err
+}

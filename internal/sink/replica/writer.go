@@ -1,0 +1,234 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// writer is a destination.Committer. It reads one stream, and shares the rows among its parts.
+// Those are idle from each Flush until the next row, and only then does anything here change that they read.
+type writer struct {
+	*replica
+	turn destination.Part
+	// ctx ends at the first failure.
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	running sync.WaitGroup
+
+	parts []*part
+	// lead is part 0, and conn its session. It runs the DDL and stores the position.
+	lead *part
+	conn Conn
+
+	// found is the progress as of Open.
+	found, progress progress
+	// skipped says that the stream has left out rows or changes for good.
+	skipped bool
+	hasRows bool
+
+	// wanted has the stream's tables as of schemaTS by their ids, and sources by their physical ids.
+	wanted, sources map[int64]*fairfeedv1.Table
+	schemaTS        uint64
+	// owned has the server's by the same ids. missing has the serials of those that somebody has dropped.
+	owned   map[int64]*Table
+	missing map[string]bool
+	// Until the next settle, due has the ids at which those two may differ, and listed the ones that are older than the stream.
+	// cleared has the physical ids whose rows all come again.
+	due, listed, cleared map[int64]bool
+	// encoders is by physical id.
+	encoders map[int64]*encoder
+	// placed counts the tables that were given a part of their own.
+	placed int
+
+	mu struct {
+		sync.Mutex
+		leftOut LeftOut
+	}
+}
+
+// Open fences the former owners.
+func (r *replica) Open(ctx context.Context, env destination.Environment, turn destination.Part) (_ destination.Writer, err error) {
+	w := &writer{
+		replica: r, turn: turn, wanted: map[int64]*fairfeedv1.Table{}, sources: map[int64]*fairfeedv1.Table{}, owned: map[int64]*Table{}, missing: map[string]bool{},
+		due: map[int64]bool{}, listed: map[int64]bool{}, cleared: map[int64]bool{}, encoders: map[int64]*encoder{},
+	}
+	w.ctx, w.fail = context.WithCancelCause(ctx)
+	defer func() {
+		if err != nil {
+			w.Close()
+		}
+	}()
+	for number := range r.parts {
+		conn, err := r.server.Connect(w.ctx, env, fmt.Sprintf("fairfeed %d/%d/%d", turn.ID, number, turn.Session), turn.Report)
+		if err != nil {
+			return nil, err
+		}
+		w.parts = append(w.parts, w.startPart(number, conn))
+		if err := w.fence(conn, number); err != nil {
+			return nil, err
+		}
+	}
+	w.lead, w.conn = w.parts[0], w.parts[0].conn
+	if err := w.claim(); err != nil {
+		return nil, err
+	}
+	if w.progress.Stale == nil {
+		w.progress.Stale = make(map[string]bool)
+	}
+	return w, nil
+}
+
+// Identity is zero, because the progress already says whose rows the server has.
+func (w *writer) Identity() destination.Identity { return destination.Identity{} }
+
+func (w *writer) IdleInterval() time.Duration { return 0 }
+
+func (w *writer) Last() destination.Checkpoint {
+	return destination.Checkpoint{Position: w.found.Position, ResumeTS: w.found.ResumeTS, Watermark: w.found.Watermark}
+}
+
+func (w *writer) Held() (destination.Holdings, error) { return w.found.holdings(), nil }
+
+// Begin takes adopted rows to be as late as the subscription itself, since TiCDC writes beyond its checkpoint.
+func (w *writer) Begin(epoch uint64) {
+	if w.adopts && w.progress.Position == nil && w.progress.AheadTS == 0 {
+		w.progress.AheadTS, w.progress.Adopted = epoch, w.turn.Generation
+	}
+}
+
+func (w *writer) Clear(keys.Share, uint64) error { panic("a replica has no raw keys") }
+
+func (w *writer) Write(changes iter.Seq[change.Change]) error {
+	var e *encoder
+	var lastID int64
+	for c := range changes {
+		var err error
+		if id, _, _ := row.SplitKey(c.Key); e == nil || id != lastID {
+			lastID = id
+			e, err = w.encoderOf(id)
+		}
+		if err == nil {
+			err = w.partOf(e, c.Key).add(&c)
+		}
+		if err != nil {
+			return w.note(err)
+		}
+	}
+	return nil
+}
+
+func (w *writer) encoderOf(physicalID int64) (*encoder, error) {
+	if !w.hasRows {
+		if err := cmp.Or(w.settle(), w.learnScope()); err != nil {
+			return nil, err
+		}
+		w.hasRows = true
+	}
+	if e := w.encoders[physicalID]; e != nil {
+		return e, nil
+	}
+	source := w.sources[physicalID]
+	e, err := newEncoder(w.conn, source, w.owned[source.Id])
+	if err != nil {
+		return nil, destination.Permanentf("%w", err)
+	}
+	if e.constrained {
+		e.part, w.placed = w.placed%len(w.parts), w.placed+1
+	}
+	for _, id := range e.PhysicalIDs {
+		w.encoders[id] = e
+	}
+	return e, nil
+}
+
+func (w *writer) learnScope() error {
+	scope, err := w.turn.Scope()
+	w.skipped = scope.Skipped && w.progress.Adopted != w.turn.Generation
+	return err
+}
+
+// Flush stores the position last. If the other parts commit and it does not, the next owner writes their rows again.
+func (w *writer) Flush(checkpoint destination.Checkpoint) error {
+	settle := w.settle
+	if checkpoint.ResumeTS < w.progress.AheadTS && w.progress.Position != nil { // The tables may be ahead too.
+		settle = w.markCleared
+	}
+	if !w.hasRows {
+		if err := cmp.Or(settle(), w.learnScope()); err != nil {
+			return w.note(err)
+		}
+	}
+	for _, p := range w.parts {
+		if err := p.sendAll(); err != nil {
+			return w.note(err)
+		}
+	}
+	if err := w.commit(checkpoint); err != nil {
+		return w.note(err)
+	}
+	w.failed, w.hasRows = w.failed && !w.hasRows, false
+	return nil
+}
+
+func (w *writer) commit(checkpoint destination.Checkpoint) error {
+	err := w.inEach(w.parts, (*part).checkCascades)
+	if err == nil && checkpoint.Watermark != 0 {
+		err = cmp.Or(w.sweep(), w.lead.checkCascades())
+	}
+	if err != nil {
+		return err
+	}
+	next, shown := w.progress, checkpoint.Watermark
+	next.Position, next.ResumeTS, next.Watermark, next.LeftOut = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark, w.mu.leftOut.List()
+	if w.skipped || w.mu.leftOut.Any() || shown < next.AheadTS {
+		shown = 0
+	}
+	if err := w.inEach(w.parts[1:], func(p *part) error { return p.commit(next, shown) }); err != nil {
+		return err
+	}
+	if err := w.lead.commit(next, shown); err != nil {
+		return err
+	}
+	w.progress = next
+	return nil
+}
+
+// inEach runs work in some parts side by side, after all that they have been given.
+func (w *writer) inEach(parts []*part, work func(*part) error) error {
+	for _, p := range parts {
+		p.start(func() error { return work(p) })
+	}
+	for _, p := range parts {
+		p.unfinished.Wait()
+	}
+	return context.Cause(w.ctx)
+}
+
+// note returns the first failure.
+func (w *writer) note(err error) error {
+	w.fail(err)
+	w.failed = true
+	return context.Cause(w.ctx)
+}
+
+func (w *writer) Close() {
+	w.fail(nil)
+	for _, p := range w.parts {
+		close(p.jobs)
+	}
+	w.running.Wait()
+	for _, p := range w.parts {
+		p.dropSpill()
+		p.conn.Close()
+	}
+}

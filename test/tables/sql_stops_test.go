@@ -1,0 +1,132 @@
+package tables
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func (g replicaRig) meetAnAddedUniqueIndex(t *testing.T) {
+	s, r := g.start(t, "strict", "CREATE TABLE t (id INT PRIMARY KEY AUTO_INCREMENT, s VARCHAR(9)); INSERT t VALUES (1, 'private'), (2, 'b')")
+	r.create(g.uri(""), "").mustEqual()
+	r.run("CREATE UNIQUE INDEX not_fairfeeds ON strict.t (s)")
+	s.run("UPDATE t SET s = 'private' WHERE id = 2")
+	reason := r.mustStop("strict.t", "subscription pass")
+	if rows := fmt.Sprint(r.query("SELECT * FROM strict.t ORDER BY id")); rows != "[[1 private] [2 b]]" || strings.Contains(reason, "private") {
+		t.Fatalf("the replica has %s, and the status says: %s", rows, reason)
+	}
+	r.command("pass", "'"+regexp.MustCompile(`key "(.*?)"`).FindStringSubmatch(reason)[1]+"'")
+	if r.reach("resume_ts"); r.watermark() != 0 || len(r.query("SELECT * FROM strict.t")) != 1 {
+		t.Error("the replica shows a watermark, or the old version of the row that it left out")
+	}
+	s.run("UPDATE t SET s = 'c' WHERE id = 2")
+	r.mustEqual()
+}
+
+func (g replicaRig) meetObstacles(t *testing.T) {
+	s, r := g.start(t, "blocked", "CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)")
+	r.create(g.uri(""), "").mustEqual()
+	r.run("ALTER TABLE blocked.t ADD n INT; CREATE TABLE blocked.theirs (id INT PRIMARY KEY); INSERT INTO blocked.theirs VALUES (7)")
+	s.run("ALTER TABLE t ADD n INT DEFAULT 5; INSERT t VALUES (2, 2); CREATE TABLE theirs (id INT PRIMARY KEY)")
+	if r.mustStop("blocked.t cannot be made", "resume"); r.watermark() != 0 {
+		t.Error("the replica shows a watermark within a schema change")
+	}
+	r.run("ALTER TABLE blocked.t DROP n")
+	r.command("resume", "")
+	r.mustStop("blocked.theirs already has rows", "adopt=true")
+	r.command("change", "--remove-table blocked.theirs --force")
+	r.command("resume", "")
+	if r.reach("watermark"); len(r.query("SELECT * FROM blocked.theirs")) != 1 {
+		t.Fatal("the sink has emptied a table that is not its own")
+	}
+	s.run("DROP TABLE theirs")
+	r.run("DROP TABLE blocked.theirs")
+	r.mustEqual()
+
+	r.pause()
+	r.run("DROP TABLE blocked.t")
+	r.command("resume", "")
+	r.mustStop("blocked.t is gone", "--snapshot")
+	r.command("seek", "--to now --snapshot --force")
+	r.mustEqual()
+}
+
+func (g replicaRig) shareAServer(t *testing.T) {
+	s, r := g.start(t, "owned", "CREATE TABLE t (n INT); INSERT t VALUES (1), (2)")
+	r.create(g.uri(""), "").mustEqual()
+	rival := g.newReplica(s, g.target, "rival").create(g.uri(""), "")
+	rival.mustStop(`another subscription, which is or was named "owned"`)
+	r.mustEqual()
+	rival.command("update", "--sink '"+g.uri("adopt=true")+"'")
+	s.run("DELETE FROM t WHERE n = 1")
+	rival.mustEqual()
+	if r.mustStop(); r.watermark() != 0 {
+		t.Error("a subscription that has lost its table shows a watermark")
+	}
+}
+
+func (g replicaRig) cascade(t *testing.T) {
+	s, r := g.start(t, "linked", `CREATE TABLE parent (id INT PRIMARY KEY, u INT UNIQUE); CREATE TABLE child (id INT PRIMARY KEY, parent INT, KEY (parent));
+		INSERT parent VALUES (1, 1); INSERT child VALUES (1, 1)`)
+	r.create(g.uri(""), "").mustEqual()
+	r.run("ALTER TABLE linked.child ADD FOREIGN KEY (parent) REFERENCES linked.parent (id) ON DELETE CASCADE")
+	s.run("UPDATE parent SET u = 2; INSERT child VALUES (2, 2); INSERT parent VALUES (2, 1)")
+	r.mustEqual()
+}
+
+// TiCDC's tables have none of the sink's own columns, and some changes from after its checkpoint.
+func (g replicaRig) adopt(t *testing.T) {
+	const rows = "INSERT INTO adopted.t VALUES ('a', 1), ('b', 2); INSERT INTO adopted.p VALUES (1), (11);"
+	const ahead = "UPDATE adopted.t SET u = 3 WHERE k = 'a'; UPDATE adopted.t SET k = 'c', u = 1 WHERE k = 'b';"
+	tables := "CREATE TABLE adopted.t (k VARCHAR(9), u INT UNIQUE, PRIMARY KEY (k) /*T![clustered_index] NONCLUSTERED */); CREATE TABLE adopted.p (id INT PRIMARY KEY)"
+	later := "UPDATE t SET k = 'b' WHERE k = 'a'; ALTER TABLE t ADD n INT DEFAULT 4; INSERT p VALUES (12);"
+	if g.target.kind != postgreSQL {
+		tables += " PARTITION BY RANGE (id) (PARTITION low VALUES LESS THAN (10), PARTITION high VALUES LESS THAN (20))"
+		later += "ALTER TABLE p DROP PARTITION low; ALTER TABLE p ADD PARTITION (PARTITION top VALUES LESS THAN (30)); INSERT p VALUES (21)"
+	}
+	s, r := g.start(t, "adopted", tables+";"+rows)
+	checkpoint := s.landed()
+	r.run("CREATE SCHEMA adopted;" + strings.Replace(tables, "u INT", "u SMALLINT", 1) + ";" + rows + ahead)
+	s.run(ahead + later)
+	r.create(g.uri("adopt=true"), fmt.Sprint("--start-ts ", checkpoint)).mustStop("adopted.t cannot be adopted", "the column u")
+	if g.target.kind == postgreSQL {
+		r.run("ALTER TABLE adopted.t ALTER u TYPE INT")
+	} else {
+		r.run("ALTER TABLE adopted.t MODIFY u INT, MODIFY k VARCHAR(9) COLLATE utf8mb4_bin")
+	}
+	r.command("resume", "")
+	r.mustEqual()
+	s.run("ALTER TABLE t DROP PRIMARY KEY")
+	r.mustStop("adopted.t needs its rows again", "--snapshot")
+	r.command("seek", "--to now --snapshot --force")
+	r.mustEqual()
+}
+
+func (g replicaRig) meetWhatPostgreSQLCannotHold(t *testing.T) {
+	long := strings.Repeat("é", 40)
+	s, r := g.start(t, "misfits", "SET sql_mode = ''; CREATE TABLE t (id INT PRIMARY KEY, day DATE); INSERT t VALUES (1, '0000-00-00')")
+	r.create(g.uri(""), "").mustStop(`misfits.t: column "day"`, "substitute=true")
+	r.command("update", "--sink '"+g.uri("substitute=true")+"'")
+	r.mustEqual()
+	s.run(fmt.Sprintf("ALTER TABLE t ADD xmin INT DEFAULT 1, ADD %[1]sa INT DEFAULT 2, ADD %[1]sb INT DEFAULT 3; CREATE TABLE %[1]sa LIKE t; CREATE TABLE %[1]sb LIKE t", long))
+	r.reach("watermark")
+	if rows := fmt.Sprint(r.query("SELECT *, (SELECT count(*) FROM pg_tables WHERE schemaname = 'misfits') FROM misfits.t")); rows != "[[1 -infinity 1 2 3 3]]" {
+		t.Errorf("the replica has %s", rows)
+	}
+}
+
+// Such a user cannot switch foreign keys off.
+func (g replicaRig) cascadeAsAnOrdinaryUser(t *testing.T) {
+	s, admin := g.start(t, "ordinary", "CREATE TABLE t (id INT PRIMARY KEY, u INT UNIQUE); INSERT t VALUES (1, 1)")
+	admin.run("CREATE USER ordinary")
+	admin.run("CREATE DATABASE ordinary OWNER ordinary")
+	uri := "postgres://ordinary@" + g.target.address + "/ordinary"
+	r := g.newReplica(s, &database{kind: postgreSQL, db: openPostgreSQL(t, uri)}, "ordinary").create(uri, "")
+	r.mustEqual()
+	r.run("CREATE TABLE notes (id INT REFERENCES ordinary.t ON DELETE CASCADE); INSERT INTO notes VALUES (1)")
+	s.run("UPDATE t SET u = 2")
+	if r.mustStop("would cascade"); len(r.query("SELECT * FROM notes")) != 1 {
+		t.Error("a delete has cascaded")
+	}
+}
