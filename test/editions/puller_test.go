@@ -176,6 +176,8 @@ type anySink struct{}
 func (anySink) Validate(string) error                                  { return nil }
 func (anySink) CheckClear(context.Context, string) error               { return nil }
 func (anySink) CheckRoom(context.Context, *catalog.Subscription) error { return nil }
+func (anySink) OwnParts(string) int                                    { return 0 }
+func (anySink) WithOwnParts(uri string, _ int) string                  { return uri }
 func (anySink) WhyWaiting(*catalog.Subscription, int) string           { return "" }
 func (anySink) FlushInterval(string) time.Duration                     { return 0 }
 

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"cmp"
+	"context"
 	"database/sql"
 	"encoding/json"
 	"fmt"
@@ -99,6 +100,8 @@ func (r *sqlReplica) create(uri, flags string) *sqlReplica {
 	r.t.Helper()
 	r.source.landed()
 	r.command("create", fmt.Sprintf("--table '%s.*' --sink '%s' %s", quote(r.database), uri, flags))
+	request := &fairfeedv1.DeleteSubscriptionRequest{Name: r.name}
+	r.t.Cleanup(func() { _, _ = r.front.api.DeleteSubscription(context.Background(), request) }) // The pullers have room for only so many.
 	return r
 }
 

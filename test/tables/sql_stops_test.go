@@ -121,7 +121,8 @@ func (g replicaRig) cascadeAsAnOrdinaryUser(t *testing.T) {
 	s, admin := g.start(t, "ordinary", "CREATE TABLE t (id INT PRIMARY KEY, u INT UNIQUE); INSERT t VALUES (1, 1)")
 	admin.run("CREATE USER ordinary")
 	admin.run("CREATE DATABASE ordinary OWNER ordinary")
-	uri := "postgres://ordinary@" + g.target.address + "/ordinary"
+	admin.run("ALTER DATABASE ordinary SET role = ordinary")
+	uri := "postgres://fairfeed@" + g.target.address + "/ordinary"
 	r := g.newReplica(s, &database{kind: postgreSQL, db: openPostgreSQL(t, uri)}, "ordinary").create(uri, "")
 	r.mustEqual()
 	r.run("CREATE TABLE notes (id INT REFERENCES ordinary.t ON DELETE CASCADE); INSERT INTO notes VALUES (1)")

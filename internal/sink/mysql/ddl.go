@@ -162,3 +162,6 @@ func (c *conn) Describe(name replica.Name) ([]string, error) {
 	}
 	return lines, nil
 }
+
+// Adopt has nothing to do, since the indexes have the source's names.
+func (*conn) Adopt(*replica.Table) ([]string, error) { return nil, nil }

@@ -164,6 +164,20 @@ func (c replicaConn) Describe(name replica.Name) ([]string, error) {
 	return slices.Concat(rows...), err
 }
 
+// Adopt renames the indexes.
+func (c replicaConn) Adopt(t *replica.Table) (statements []string, _ error) {
+	found, err := c.Query(`SELECT indexrelid::regclass, concat_ws(' ', indisprimary::text, indisunique::text, string_agg(attname, ', ' ORDER BY place))
+		FROM pg_index, unnest(indkey) WITH ORDINALITY AS part (number, place), pg_attribute
+		WHERE attrelid = indrelid AND attnum = number AND indpred IS NULL AND indrelid = ` + c.regclass(t.Name) + " GROUP BY indexrelid, indisprimary, indisunique")
+	for _, index := range t.Indexes {
+		shape := fmt.Sprintf("%t %t %s", index.Primary, index.Unique, replica.Join(index.Parts, func(part replica.IndexPart) string { return t.Column(part.Column).Name }))
+		if i := slices.IndexFunc(found, func(r []string) bool { return r[1] == shape }); i >= 0 {
+			statements, found = append(statements, "ALTER INDEX "+found[i][0]+" RENAME TO "+c.indexName(t, index)), slices.Delete(slices.Clone(found), i, i+1)
+		}
+	}
+	return statements, err
+}
+
 func (d dialect) regclass(name replica.Name) string { return d.Text(name.SQL(d)) + "::regclass" }
 
 // CheckCascades can rely on the transaction's locks, which keep a foreign key from being added or dropped.

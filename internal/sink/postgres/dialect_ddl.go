@@ -69,11 +69,8 @@ func (d dialect) Alter(diff replica.Diff) (statements []string) {
 		statements = append(statements, "ALTER TABLE "+t.SQL(d)+" "+strings.Join(words, " "))
 	}
 	for _, index := range diff.DroppedIndexes {
-		if index.Primary {
-			alter("DROP CONSTRAINT IF EXISTS", d.indexName(t, index))
-		} else {
-			statements = append(statements, "DROP INDEX IF EXISTS "+d.Quote(t.Database)+"."+d.indexName(t, index))
-		}
+		alter("DROP CONSTRAINT IF EXISTS", d.indexName(t, index))
+		statements = append(statements, "DROP INDEX IF EXISTS "+d.Quote(t.Database)+"."+d.indexName(t, index))
 	}
 	// Renames go by way of another name, since two may swap theirs.
 	for i, pair := range diff.RenamedIndexes {

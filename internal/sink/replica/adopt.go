@@ -134,7 +134,11 @@ func (w *writer) adopt(source *fairfeedv1.Table) error {
 	}
 	t.Partitioned = slices.ContainsFunc(found, func(line string) bool { return strings.HasPrefix(line, PartitionLine) })
 	w.owned[source.Id] = t
-	return w.step(intent{Added: []*Table{t}})
+	statements, err := w.conn.Adopt(t)
+	if err != nil {
+		return err
+	}
+	return w.step(intent{Added: []*Table{t}}, statements...)
 }
 
 // describeAsCreated has the server put a definition in its own words.

@@ -30,6 +30,8 @@ type Conn interface {
 	Fingerprint(Name) (string, error)
 	// Describe lists a table's columns, unique keys and partitions, each in words that an error can use.
 	Describe(Name) ([]string, error)
+	// Adopt returns statements that give a table which others have made what Alter expects. None commits by itself.
+	Adopt(*Table) ([]string, error)
 	// CheckCascades fails if what the transaction has written to these tables may have changed others.
 	CheckCascades([]Name) error
 	Close()
