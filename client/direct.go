@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -13,9 +14,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
-// readDirect merges the pullers' legs itself.
-func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryBytes int64, s *Stream) error {
-	source := c.source(budget.New(memoryBytes))
+// read merges the pullers' legs itself, unless options or the plan leave that to a puller.
+func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options, s *Stream) error {
+	source := c.source(budget.New(cmp.Or(options.MemoryBytes, defaultMemoryBytes)))
 	source.Open = func(ctx context.Context, request *fairfeedv1.SubscribeRequest) (_ *pullerv1.Plan, err error) {
 		plan, err = c.open(ctx, request)
 		return plan, err
@@ -27,11 +28,14 @@ func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryByte
 			if !whole {
 				return nil
 			}
-			if event.Kind == Opened {
+			if event.Kind == Opened && event.Edition == plan.Reader.Edition && event.TS < plan.ReplanTs { // A puller that merges takes later plans itself.
 				event.replanTS = plan.ReplanTs
 			}
 			return s.push(ctx, event)
 		},
+	}
+	if options.Gateway {
+		return c.readGateway(ctx, s.request, out)
 	}
 	for {
 		plan.Layout = c.conn.learn(plan.Layout)
@@ -49,7 +53,7 @@ func (c *Client) readDirect(ctx context.Context, plan *pullerv1.Plan, memoryByte
 
 // source lacks only Open.
 func (c *Client) source(memory *budget.Bytes) pipeline.Source {
-	return pipeline.Source{Merge: merge.Config{Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: memory}}
+	return pipeline.Source{Merge: merge.Config{Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: memory}, ThroughPuller: c.readGateway}
 }
 
 // directCluster reads from each puller itself, and asks any of them for the layout.

@@ -104,12 +104,6 @@ func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 	switch e := response.Event.(type) {
 	case *fairfeedv1.SubscribeResponse_Opened:
 		return Event{Kind: Opened, TS: e.Opened.ResumeTs, Snapshot: e.Opened.Snapshot, Edition: e.Opened.Edition, Generation: e.Opened.Generation, Epoch: e.Opened.Epoch}
-	case *fairfeedv1.SubscribeResponse_Changes:
-		event := Event{Kind: Rows}
-		for _, c := range e.Changes.Changes {
-			event.encoded = change.Append(event.encoded, &Change{Key: c.Key, Value: c.Value, PreviousValue: c.PreviousValue, StartTS: c.StartTs, CommitTS: c.CommitTs, Op: c.Op})
-		}
-		return event
 	case *fairfeedv1.SubscribeResponse_Checkpoint:
 		return Event{Kind: Checkpoint, TS: e.Checkpoint.ResumeTs, Position: e.Checkpoint.Position, Watermark: e.Checkpoint.Watermark}
 	case *fairfeedv1.SubscribeResponse_SnapshotFinished:

@@ -7,6 +7,10 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
@@ -18,13 +22,13 @@ import (
 const gatewaySilence = 4 * time.Second
 
 // readGateway reads through one puller at a time, and resumes from the last checkpoint at the next.
-func (c *Client) readGateway(ctx context.Context, s *Stream) error {
+func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeRequest, out pipeline.Output) error {
 	patience := gatewaySilence
 	for failures := 1; ; failures++ {
 		address, _ := c.conn.pick()
-		from := s.request.Position
-		err := c.readThrough(ctx, address, s, patience)
-		if !bytes.Equal(from, s.request.Position) {
+		from := request.Position
+		err := c.readThrough(ctx, address, request, out, patience)
+		if !bytes.Equal(from, request.Position) {
 			failures, patience = 1, gatewaySilence
 		} else if errors.Is(err, peers.ErrSilent) {
 			patience = min(2*patience, maxPatience)
@@ -41,21 +45,33 @@ func (c *Client) readGateway(ctx context.Context, s *Stream) error {
 	}
 }
 
-func (c *Client) readThrough(ctx context.Context, address string, s *Stream, patience time.Duration) (err error) {
+func (c *Client) readThrough(ctx context.Context, address string, request *fairfeedv1.SubscribeRequest, out pipeline.Output, patience time.Duration) (err error) {
 	call, watchdog, cancel := peers.NewWatchdog(ctx, patience)
 	defer cancel()
 	var stream fairfeedv1.Fairfeed_SubscribeClient
 	watchdog.Await(func() {
-		stream, err = fairfeedv1.NewFairfeedClient(c.conn.pool.Conn(address)).Subscribe(call, s.request)
+		stream, err = fairfeedv1.NewFairfeedClient(c.conn.pool.Conn(address)).Subscribe(call, request)
 	})
 	for err == nil {
-		var response *fairfeedv1.SubscribeResponse
-		if watchdog.Await(func() { response, err = stream.Recv() }); err == nil {
-			pipeline.ResumeAfter(s.request, response)
-			if event, whole := s.tables.join(response); whole {
-				err = s.push(ctx, event)
-			}
+		unparsed := new(emptypb.Empty)
+		if watchdog.Await(func() { err = stream.RecvMsg(unparsed) }); err == nil {
+			err = pass(unparsed.ProtoReflect().GetUnknown(), request, out)
 		}
 	}
 	return cmp.Or(context.Cause(call), err)
+}
+
+// pass takes an encoded SubscribeResponse. Changes go on as they are: parsing costs, and would take an empty previous value for none.
+func pass(encoded []byte, request *fairfeedv1.SubscribeRequest, out pipeline.Output) error {
+	const changesField = 2
+	if field, _, tagBytes := protowire.ConsumeTag(encoded); field == changesField {
+		changes, _ := protowire.ConsumeBytes(encoded[tagBytes:])
+		return out.Changes(changes)
+	}
+	response := new(fairfeedv1.SubscribeResponse)
+	if err := proto.Unmarshal(encoded, response); err != nil {
+		return err
+	}
+	pipeline.ResumeAfter(request, response)
+	return out.Event(response)
 }

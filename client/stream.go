@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -121,11 +120,7 @@ func (c *Client) subscribe(ctx context.Context, name string, options Options) (*
 	s.given, s.unchecked = options.Position, options.Load == nil && options.Session == 0
 	s.workers.Go(func() {
 		defer close(s.events)
-		if options.Gateway {
-			s.err = c.readGateway(s.life, s)
-		} else {
-			s.err = c.readDirect(s.life, plan, cmp.Or(options.MemoryBytes, defaultMemoryBytes), s)
-		}
+		s.err = c.read(s.life, plan, options, s)
 		if status.Code(s.err) == codes.Aborted {
 			s.cancel(s.err) // What is buffered is the successor's to handle.
 		}

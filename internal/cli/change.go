@@ -2,12 +2,23 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
+
+const replacesHelp = "in place of the present rules, which '' removes: "
+
+// replacing returns nil if the flag was not given.
+func replacing(values []string) *fairfeedv1.Rules {
+	if len(values) == 0 {
+		return nil
+	}
+	return &fairfeedv1.Rules{Rules: slices.DeleteFunc(values, func(rule string) bool { return rule == "" })}
+}
 
 func newChangeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -29,23 +40,25 @@ A change of parts ends their streams.`,
 	tableFlag(flags, "add-table", "follow", &request.AddTables)
 	tableFlag(flags, "remove-table", "stop following", &removed)
 	tableFlag(flags, "rescan-table", "scan again", &request.RescanTables)
+	columns, where := flags.StringArray("columns", nil, replacesHelp+columnsHelp), flags.StringArray("where", nil, replacesHelp+whereHelp)
 	flags.Uint32Var(&request.Parts, "parts", 0, "divide the keys anew among `N` consumers")
 	flags.BoolVar(&request.ChangesOnly, "changes-only", false, "scan neither the keys that are added nor those that change parts")
 	flags.BoolVar(&request.Snapshot, "snapshot", false, "scan the keys that are added or change parts, although the subscription began with no snapshot")
 	addForceFlag(cmd)
 	return remote(cmd, func(in *invocation, args []string) error {
-		request.Name = args[0]
+		request.Name, request.Columns, request.Where = args[0], replacing(*columns), replacing(*where)
 		for _, rule := range removed {
 			if rule = strings.TrimSpace(rule); rule != "" && rule[0] != '#' {
 				request.AddTables = append(request.AddTables, "!"+rule)
 			}
 		}
-		clears := len(removed) > 0 || hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || len(request.GetRescanTables()) > 0 || request.GetParts() > 0 && !request.GetChangesOnly()
+		clears := request.Columns != nil || request.Where != nil ||
+			len(removed) > 0 || hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || len(request.GetRescanTables()) > 0 || request.GetParts() > 0 && !request.GetChangesOnly()
 		switch {
 		case flags.Changed("parts") && request.GetParts() == 0:
 			return usagef("--parts must be at least 1")
 		case !clears && !hasKeys(request.GetAdd()) && len(request.GetAddTables()) == 0 && request.GetParts() == 0:
-			return usagef("nothing to change: give keys to add, remove or rescan, or --parts")
+			return usagef("nothing to change: give keys to add, remove or rescan, or --parts, --columns or --where")
 		case clears && !forced(cmd):
 			if err := confirm(cmd, fmt.Sprintf("Have the consumers of subscription %s clear some of their keys?", args[0])); err != nil {
 				return err

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
@@ -146,17 +148,20 @@ func (c *consumer) run(timeout time.Duration) error {
 	case errors.Is(err, syscall.EPIPE):
 		// The reader has gone, perhaps without reading the last rows: leave them unacknowledged.
 		return c.shortfall()
-	case err != nil && !errors.Is(err, context.Canceled):
+	case errors.Is(err, context.Canceled):
+		err = nil
+	case err != nil && status.Code(err) != codes.FailedPrecondition: // At a DDL that stops it, its position must be there.
 		return err
-	case !c.ack:
-		return c.shortfall()
+	}
+	if !c.ack {
+		return cmp.Or(err, c.shortfall())
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
-	if err := c.stream.Flush(ctx); err != nil {
-		return fmt.Errorf("the last rows were not acknowledged, and will come again: %w", err)
+	if unsaved := c.stream.Flush(ctx); unsaved != nil && err == nil {
+		return fmt.Errorf("the last rows were not acknowledged, and will come again: %w", unsaved)
 	}
-	return c.shortfall()
+	return cmp.Or(err, c.shortfall())
 }
 
 // shortfall returns an error if the output ends before what --until asked for.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -102,6 +103,12 @@ func (p page) followed(sub *fairfeedv1.Subscription) {
 	p.keys(sub.GetSpec().GetRanges())
 	if rules := sub.GetSpec().GetTables(); len(rules) > 0 {
 		p.row("Tables:", listed(rules, strings.TrimSpace))
+	}
+	if rules := sub.GetSpec().GetColumns(); len(rules) > 0 {
+		p.row("Columns:", listed(rules, strconv.Quote))
+	}
+	if rules := sub.GetSpec().GetWhere(); len(rules) > 0 {
+		p.row("Where:", listed(rules, strconv.Quote))
 	}
 	if sub.TableCount != nil {
 		p.row("Tables that match now:", sub.GetTableCount())

@@ -19,9 +19,13 @@ import (
 var fileFields = map[string]struct {
 	flag string
 	list bool
+	// spaced says that an item may have spaces without quotes.
+	spaced bool
 }{
 	"name":            {},
 	"tables":          {flag: "table", list: true},
+	"columns":         {flag: "columns", list: true, spaced: true},
+	"where":           {flag: "where", list: true, spaced: true},
 	"prefixes":        {flag: "prefix", list: true},
 	"ranges":          {flag: "range", list: true},
 	"start":           {flag: "start"},
@@ -108,7 +112,10 @@ func (d *draft) setField(flags *pflag.FlagSet, name, value *yaml.Node) error {
 	}
 	for _, item := range items {
 		var text string
-		if field.flag == "table" && item.Style&yaml.TaggedStyle != 0 {
+		if field.spaced && item.Kind == yaml.MappingNode {
+			return fmt.Errorf("line %d: YAML reads a colon as the end of a field's name; put the whole rule in quotes", item.Line)
+		}
+		if (field.flag == "table" || field.spaced) && item.Style&yaml.TaggedStyle != 0 {
 			return fmt.Errorf("line %d: YAML reads a leading ! as a tag; put the rule in single quotes", item.Line)
 		}
 		if item.Decode(&text) != nil || item.ShortTag() == "!!null" {
@@ -119,7 +126,7 @@ func (d *draft) setField(flags *pflag.FlagSet, name, value *yaml.Node) error {
 			continue
 		}
 		err := flags.Lookup(field.flag).Value.Set(text)
-		if field.list && err == nil {
+		if field.list && !field.spaced && err == nil {
 			err = checkOneKey(item, text)
 		}
 		if err != nil {

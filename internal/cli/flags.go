@@ -51,6 +51,11 @@ func tableFlag(flags *pflag.FlagSet, name, verb string, rules *[]string) {
 	})
 }
 
+const (
+	columnsHelp = "send only the columns in `LIST`, such as 'shop.orders: id, total' or '!password'; may be repeated"
+	whereHelp   = "send only the rows that meet `CONDITION`, such as 'shop.orders: total > 100'; may be repeated"
+)
+
 func hasKeys(keys *fairfeedv1.Keys) bool { return len(keys.GetRanges())+len(keys.GetPrefixes()) > 0 }
 
 // moment is a flag's timestamp. "now" stays 0, so that the store's clock decides.

@@ -23,6 +23,8 @@ type Source struct {
 	Merge merge.Config
 	// Open returns a new plan for a request.
 	Open func(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error)
+	// ThroughPuller has a puller merge the stream, for good. It is nil in a puller.
+	ThroughPuller func(context.Context, *fairfeedv1.SubscribeRequest, Output) error
 	// Sorting is needed if Merge.Plain is set.
 	Sorting Sorting
 }
@@ -54,6 +56,9 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 	for {
 		plan := config.Plan
 		ResumeAtStart(request, plan)
+		if isNarrowed(plan) && s.ThroughPuller != nil {
+			return s.ThroughPuller(ctx, request, Output{config.Changes, out.Event})
+		}
 		run := merge.Run
 		if plan.Tables {
 			run = mergeTables
@@ -73,6 +78,8 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 		}
 	}
 }
+
+func isNarrowed(plan *pullerv1.Plan) bool { return len(plan.Columns)+len(plan.Where) > 0 }
 
 // ResumeAtStart makes request open plan's stream again, as the same consumer. A
 // position names its generation, so the stream cannot carry on across a seek.

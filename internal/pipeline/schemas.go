@@ -20,6 +20,8 @@ import (
 // schemaReader reads a stream's leg of schemas. It does so through a merge of its own, which finds a puller that answers.
 type schemaReader struct {
 	news wait.Signal
+	// amend, if set, may alter each change of a table as it comes.
+	amend func(*fairfeedv1.TableChange)
 	// unresolved is by timestamp and then by key, so that what comes twice counts once.
 	unresolved map[uint64]map[string]*pullerv1.SchemaStep
 
@@ -92,6 +94,9 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 			case *pullerv1.SchemaStep_Awaited:
 				imports = append(imports, awaitedImport{ts, kind.Awaited})
 			case *pullerv1.SchemaStep_Table:
+				if r.amend != nil {
+					r.amend(kind.Table)
+				}
 				whole.tables = append(whole.tables, kind.Table)
 			default:
 				whole.raw = append(whole.raw, step)

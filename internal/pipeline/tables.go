@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // mergeTables is merge.Run for a subscription to tables.
@@ -24,7 +25,32 @@ func mergeTables(ctx context.Context, config merge.Config) error {
 	t := &tableStream{sequencer: newSequencer(config), ids: make(map[int64]bool)}
 	t.filter, t.begin = t.followed, t.listTables
 	t.out.Event = func(event *fairfeedv1.SubscribeResponse) error { return config.Event(t.withIDs(event)) }
+	if t.narrow = func(whole []*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error) { return whole, nil }; isNarrowed(config.Plan) {
+		if err := t.narrowTo(config); err != nil {
+			return err
+		}
+	}
 	return t.merge(ctx, config, t)
+}
+
+// narrowTo has the stream leave out the columns and rows that its plan does.
+func (t *tableStream) narrowTo(config merge.Config) error {
+	rules, err := view.Parse(config.Plan.Columns, config.Plan.Where)
+	if err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	stream := view.NewStream(rules)
+	t.schemas.amend, t.narrow = rules.Amend, stream.Alter
+	t.out.Changes = func(encoded []byte) error {
+		switch narrowed, err := stream.Narrow(encoded); {
+		case err != nil:
+			return status.Error(codes.FailedPrecondition, err.Error())
+		case len(narrowed) > 0:
+			return config.Changes(narrowed)
+		}
+		return nil
+	}
+	return nil
 }
 
 // tableStream passes on the schema changes of a subscription's tables, and gives the merge their keys.
@@ -32,6 +58,8 @@ type tableStream struct {
 	*sequencer
 	// ids has the physical ids as of schemaTS.
 	ids map[int64]bool
+	// narrow returns what the consumer may see of a schema change.
+	narrow func([]*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error)
 
 	// selection stands for tables, which is the keys of ids, and of those that the first few of pending bring.
 	// It has those of leaving too, which have left ids since it was made.
@@ -120,12 +148,17 @@ func (t *tableStream) followed(encoded []byte) []byte {
 func (t *tableStream) passSchemaChange() error {
 	next := t.pop()
 	t.apply(next)
-	for _, table := range next.tables {
-		if err := row.SetAddedValues(table); err != nil {
-			return status.Error(codes.FailedPrecondition, err.Error())
-		}
+	tables, err := t.narrow(next.tables)
+	for i := 0; i < len(tables) && err == nil; i++ {
+		err = row.SetAddedValues(tables[i])
 	}
-	return inEvents(next.tables, func(some []*fairfeedv1.TableChange, more bool) error {
+	if err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	if len(tables) == 0 {
+		return nil
+	}
+	return inEvents(tables, func(some []*fairfeedv1.TableChange, more bool) error {
 		event := &fairfeedv1.SchemaChange{Ts: next.ts, Tables: some, More: more}
 		return t.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_SchemaChange{SchemaChange: event}})
 	})
@@ -151,8 +184,12 @@ func (t *tableStream) apply(next *schemaChange) {
 func (t *tableStream) listTables(first *schemaChange) error {
 	t.apply(first)
 	t.uncovered = true // So a checkpoint precedes even a schema change that is due at once.
+	created, err := t.narrow(first.tables)
+	if err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 	var tables []*fairfeedv1.Table
-	for _, table := range first.tables {
+	for _, table := range created {
 		tables = append(tables, table.After)
 	}
 	return inEvents(tables, func(some []*fairfeedv1.Table, more bool) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/front/monitor"
+	"github.com/fairfeed/fairfeed/internal/front/security"
 )
 
 // consumers admits consumers, with regard to those that are connected. Its legs serve them.
@@ -39,6 +40,25 @@ func (c consumers) Open(ctx context.Context, request *fairfeedv1.SubscribeReques
 		plan.TurnWaitMs = uint32(c.leases.TurnWait(plan.Reader).Milliseconds())
 	}
 	return plan, nil
+}
+
+// Read serves a leg.
+func (c consumers) Read(stream pullerv1.Puller_ReadServer) error {
+	if security.CallerIs(stream.Context(), security.AnyRole&^security.Peer) {
+		stream = outsidersLeg{stream}
+	}
+	return c.Service.Read(stream)
+}
+
+// outsidersLeg does not believe that its reader is a puller.
+type outsidersLeg struct{ pullerv1.Puller_ReadServer }
+
+func (l outsidersLeg) Recv() (*pullerv1.ReadRequest, error) {
+	request, err := l.Puller_ReadServer.Recv()
+	if err == nil {
+		request.FromPuller = false
+	}
+	return request, err
 }
 
 // checkVacant refuses a request whose part has a consumer. It pins the session

@@ -88,7 +88,7 @@ type gatewayCluster struct {
 }
 
 func (c gatewayCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
-	if puller == c.self {
+	if request.FromPuller = true; puller == c.self {
 		return c.relay.Serve(ctx, request, deliver)
 	}
 	// A local leg guards the consumer's connection itself.

@@ -58,6 +58,9 @@ func TestEveryInterfaceHasWholeTransactionsAcrossTables(t *testing.T) {
 
 	const kinds, one = ` | cut -f3 | grep -v table | xargs`, "begin update update commit"
 	lab.expect(t, `fairfeed consume bank --transactions --until now`+kinds, "snapshot snapshot "+one+" "+one+" "+one+"\n")
+	for _, puller := range lab.pullers { // One of them gets the updates from the other, without their old rows.
+		lab.expect(t, `fairfeed consume bank --transactions --until now --gateway --server `+puller+kinds, one+" "+one+" "+one+"\n")
+	}
 	lab.expect(t, `fairfeed consume raw --transactions -n 1`+kinds, "begin put put commit\n")
 	lab.expect(t, `fairfeed consume raw --transactions -n 1 --json`, `{"type":"begin"`, `"start_ts"`, `"put"`, `"put"`, `{"type":"commit"`)
 	lab.expect(t, `curl -sN "$FAIRFEED_SERVER/v1/subscriptions/raw/events?transactions=true" | sed /transactions/q`, `{"transactions":[{"changes":[{"key"`, `"more":false`)

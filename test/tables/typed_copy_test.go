@@ -25,6 +25,7 @@ type typedCopy struct {
 	// While scanning, a change may come in place of its row.
 	scanning  bool
 	watermark uint64
+	edition   uint64
 	// atWatermark, if set, is called at each.
 	atWatermark func()
 }
@@ -74,7 +75,7 @@ func (c *typedCopy) readTo(ts uint64) {
 		}
 		switch event.Kind {
 		case client.Opened:
-			c.waiting, c.altered = nil, nil
+			c.waiting, c.altered, c.edition = nil, nil, event.Edition
 		case client.Tables:
 			c.tables = map[int64]*fairfeedv1.Table{}
 			for _, table := range event.Tables {

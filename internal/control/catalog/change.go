@@ -15,7 +15,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
-	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
 // maxDivisionBytes bounds the spans that added keys bring, which an export must have room for beside the keys.
@@ -25,8 +24,10 @@ const maxDivisionBytes = 256 << 10
 type Change struct {
 	Name                string
 	Add, Remove, Rescan keys.Set
-	// AddTables is rules to put after the subscription's. It goes with no other change.
+	// AddTables is rules to put after the subscription's.
 	AddTables []string
+	// Columns and Where, unless nil, replace the subscription's. They go only with AddTables.
+	Columns, Where *fairfeedv1.Rules
 	// Parts is 0 unless the keys are to be divided anew.
 	Parts int
 	// ChangesOnly scans no key for being added or changing parts. Failing that, Snapshot scans them all.
@@ -46,7 +47,7 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 		return set
 	}
 	change.Add, change.Remove, change.Rescan = parse(request.GetAdd()), parse(request.GetRemove()), parse(request.GetRescan())
-	change.AddTables = request.GetAddTables()
+	change.AddTables, change.Columns, change.Where = request.GetAddTables(), request.GetColumns(), request.GetWhere()
 	others := len(change.Add) + len(change.Remove) + len(change.Rescan) + change.Parts
 	switch both := change.Add.Intersect(change.Remove); {
 	case err != nil:
@@ -57,9 +58,9 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 		return Change{}, invalid("a change takes either changes_only or snapshot")
 	case len(both) > 0:
 		return Change{}, invalid("the keys from %.80q are both added and removed", both[0].Start)
-	case others > 0 && len(change.AddTables) > 0, len(change.AddTables) > 0 && (change.ChangesOnly || change.Snapshot):
-		return Change{}, invalid("add or remove tables in a change of its own; their rows come if the subscription has had a snapshot")
-	case others+len(change.AddTables) == 0:
+	case change.OfRules() && (others > 0 || change.ChangesOnly || change.Snapshot):
+		return Change{}, invalid("add or remove tables, or set columns or where, in a change of its own; the rows come if the subscription has had a snapshot")
+	case others == 0 && !change.OfRules():
 		return Change{}, invalid("a change needs keys to add, remove or scan again, or a number of parts")
 	}
 	return change, nil
@@ -169,7 +170,7 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 	switch {
 	case sub.Failure != "":
 		return nil, edit{}, status.Errorf(codes.FailedPrecondition, "subscription %q has failed: %s", sub.Name, sub.Failure)
-	case len(change.AddTables) > 0:
+	case change.OfRules():
 		return change.reshapeTables(sub)
 	case len(ranges) == 0:
 		return nil, edit{}, invalid("that would leave subscription %q no keys; delete it instead", sub.Name)
@@ -332,11 +333,10 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 	}
 	head.SkippedRows = new(e.sub.SkippedRows() || len(edit.unscannedAdds) > 0)
 	if len(head.CreatedDigest) == 0 {
-		head.CreatedDigest = digest(e.sub.Ranges, e.sub.Tables, len(e.sub.Parts))
+		head.CreatedDigest = digest(e.sub.Ranges, e.sub.Rules(), len(e.sub.Parts))
 	}
-	if len(change.AddTables) > 0 {
-		head.Spec.Tables = filter.Append(head.Spec.Tables, change.AddTables)
-	}
+	rules := change.RulesFor(e.sub)
+	head.Spec.Tables, head.Spec.Columns, head.Spec.Where = rules.Tables, rules.Columns, rules.Where
 	if edit.divided {
 		head.Spec.Parts = uint32(len(shape.parts))
 		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.sub.ID)}, len(shape.parts))

@@ -33,8 +33,8 @@ type edit struct {
 	reassigns bool
 	// merged says that it stands for all the changes since the edit before it.
 	merged bool
-	// formerTables is the rules that it replaced, if that is what it did. The catalog cannot tell which keys that concerns, so clear has them all.
-	formerTables []string
+	// formerRules is the rules that it replaced, if that is what it did. The catalog cannot tell which keys that concerns, so clear has them all.
+	formerRules Rules
 }
 
 // fromStore returns the keys whose changes from before e must not come from a puller's log. That may have rows which a
@@ -154,7 +154,7 @@ func (e edit) unheardBy(at position.Position) position.Position {
 
 func (e editions) keyBytes() (size int) {
 	for _, edit := range e.edits {
-		size += len(strings.Join(edit.formerTables, " "))
+		size += len(strings.Join(slices.Concat(edit.formerRules.Tables, edit.formerRules.Columns, edit.formerRules.Where), " "))
 		size += keyBytes(edit.scan) + keyBytes(edit.clear) + keyBytes(edit.rescan) + keyBytes(edit.unscannedAdds) + keyBytes(edit.passed)
 		size += keyBytes(slices.Concat(edit.former.parts...))
 	}
@@ -166,7 +166,8 @@ func (e editions) proto() (edits []*fairfeedv1.Edit) {
 		edits = append(edits, &fairfeedv1.Edit{
 			Edition: edit.edition, Scan: edit.scan.Proto(), Clear: edit.clear.Proto(), Divided: edit.divided,
 			Rescan: edit.rescan.Proto(), UnscannedAdds: edit.unscannedAdds.Proto(), Passed: edit.passed.Proto(),
-			Reassigns: edit.reassigns, Merged: edit.merged, FormerTables: edit.formerTables, ScansMoved: edit.scansMoved, FormerDivision: edit.former.proto(),
+			Reassigns: edit.reassigns, Merged: edit.merged, ScansMoved: edit.scansMoved, FormerDivision: edit.former.proto(),
+			FormerTables: edit.formerRules.Tables, FormerColumns: edit.formerRules.Columns, FormerWhere: edit.formerRules.Where,
 		})
 	}
 	return edits
@@ -196,8 +197,10 @@ func editionsFromProto(stored storedEditions) editions {
 		e = e.with(edit{
 			edition: wire.GetEdition(), divided: wire.GetDivided(), unscannedAdds: keys.SetFromProto(wire.GetUnscannedAdds()),
 			scan: keys.SetFromProto(wire.GetScan()), clear: keys.SetFromProto(wire.GetClear()), rescan: keys.SetFromProto(wire.GetRescan()),
-			passed: keys.SetFromProto(wire.GetPassed()), reassigns: wire.GetReassigns(), merged: wire.GetMerged(), formerTables: wire.GetFormerTables(), scansMoved: wire.GetScansMoved(),
-			former: formerDivisionFromProto(wire.GetFormerDivision()),
+			passed: keys.SetFromProto(wire.GetPassed()), reassigns: wire.GetReassigns(), merged: wire.GetMerged(),
+			formerRules: Rules{wire.GetFormerTables(), wire.GetFormerColumns(), wire.GetFormerWhere()},
+			scansMoved:  wire.GetScansMoved(),
+			former:      formerDivisionFromProto(wire.GetFormerDivision()),
 		})
 	}
 	return e

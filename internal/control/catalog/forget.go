@@ -99,7 +99,7 @@ func (e edit) mergedWith(next edit) edit {
 	// Clearing keys for a second time would lose the changes that came in between, so their rows come too.
 	added := e.unscannedAdds.Union(next.unscannedAdds)
 	merged.scan = e.scan.Union(next.scan).Union(added.Intersect(merged.clear))
-	if len(e.formerTables)+len(next.formerTables) > 0 { // Nobody can tell any more which tables were added.
+	if len(e.formerRules.Tables)+len(next.formerRules.Tables) > 0 { // Nobody can tell any more which tables were added.
 		merged.scan = merged.scan.Union(merged.clear)
 	}
 	merged.unscannedAdds = added.Subtract(merged.scan)

@@ -42,8 +42,8 @@ type Resumption struct {
 	MinPageTS uint64
 	// ReplanTS, unless 0, says that the stream reads no page, and must resume again once it has reached this.
 	ReplanTS uint64
-	// FormerTables is the rules that streams may have had since Edition. The caller must add what ChangeTables says.
-	FormerTables [][]string
+	// FormerRules is the rules that streams may have had since Edition. The caller must add what ChangeTables says.
+	FormerRules []Rules
 }
 
 // Resume returns how a stream of sub begins at a position of some edition, which must be of sub's division. If from is nil
@@ -69,9 +69,9 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	// A position that is past the start can owe rows only after a change in place.
 	start.Rolling = sub.Rolling || from.TS > sub.StartTS
 
-	ofKeys, formerTables := editions.splitTables(edition)
+	ofKeys, formerRules := editions.splitTables(edition)
 	cleared, reassigned := ofKeys.since(edition)
-	start.FormerTables = formerTables
+	start.FormerRules = formerRules
 	owed := start.surelyOwed(editions, acked).Intersect(share.Ranges)
 	cleared = cleared.Union(sub.unbegun(owed, *from, edition))
 	stale, staleUntil := sub.staleKeys(owed)

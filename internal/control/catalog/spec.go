@@ -83,6 +83,9 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		}
 		ranges = keys.Set{row.AllTables}
 	}
+	if _, err := RulesOf(spec).View(); err != nil {
+		return Spec{}, err
+	}
 	return Spec{Name: spec.Name, Ranges: ranges, Options: &fairfeedv1.SubscriptionSpec{
 		Start:             spec.Start,
 		StartTs:           spec.StartTs,
@@ -92,6 +95,8 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		ScanRowsPerSecond: spec.ScanRowsPerSecond,
 		Sink:              spec.Sink,
 		Tables:            spec.Tables,
+		Columns:           spec.Columns,
+		Where:             spec.Where,
 		Priority:          spec.Priority,
 	}}, nil
 }
@@ -157,8 +162,8 @@ func keyBytes(set keys.Set) int {
 const digestBytes = 16
 
 // digest stands for a subscription's keys, rules and number of parts.
-func digest(ranges keys.Set, tables []string, parts int) []byte {
-	sum := sha256.Sum256(marshal(&fairfeedv1.SubscriptionSpec{Ranges: ranges.Proto(), Tables: tables, Parts: uint32(parts)}))
+func digest(ranges keys.Set, rules Rules, parts int) []byte {
+	sum := sha256.Sum256(marshal(&fairfeedv1.SubscriptionSpec{Ranges: ranges.Proto(), Tables: rules.Tables, Columns: rules.Columns, Where: rules.Where, Parts: uint32(parts)}))
 	return sum[:digestBytes]
 }
 
@@ -166,7 +171,7 @@ func digest(ranges keys.Set, tables []string, parts int) []byte {
 func (s Spec) conflict(sub *Subscription) error {
 	ours, theirs := s.Options, sub.head.Spec
 	// A program that repeats its create at every start survives an operator's changes, as long as it still gets all its keys.
-	asCreated := bytes.Equal(digest(s.Ranges, ours.Tables, int(ours.Parts)), sub.head.CreatedDigest) &&
+	asCreated := bytes.Equal(digest(s.Ranges, RulesOf(ours), int(ours.Parts)), sub.head.CreatedDigest) &&
 		len(s.Ranges.Subtract(sub.Ranges)) == 0 && !hasRemovedTables(ours.Tables, theirs.Tables)
 	var setting string
 	switch {
@@ -174,6 +179,8 @@ func (s Spec) conflict(sub *Subscription) error {
 		setting = "ranges"
 	case !asCreated && !slices.Equal(ours.Tables, theirs.Tables):
 		setting = "tables"
+	case !asCreated && !RulesOf(ours).equal(RulesOf(theirs)):
+		setting = "columns or where"
 	case ours.Start != theirs.Start || ours.StartTs != theirs.StartTs:
 		setting = "start"
 	case ours.PreviousValues != theirs.PreviousValues:

@@ -6,25 +6,77 @@ import (
 	"slices"
 	"strings"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
+
+// Rules pick a subscription's tables, and their columns and rows.
+type Rules struct{ Tables, Columns, Where []string }
+
+// RulesOf returns a spec's.
+func RulesOf(spec *fairfeedv1.SubscriptionSpec) Rules {
+	return Rules{spec.GetTables(), spec.GetColumns(), spec.GetWhere()}
+}
+
+// Rules returns the present ones.
+func (s *Subscription) Rules() Rules { return RulesOf(s.head.GetSpec()) }
+
+// Narrow reports whether they may leave out some of a table.
+func (r Rules) Narrow() bool { return len(r.Columns)+len(r.Where) > 0 }
+
+func (r Rules) equal(other Rules) bool {
+	return slices.Equal(r.Tables, other.Tables) && slices.Equal(r.Columns, other.Columns) && slices.Equal(r.Where, other.Where)
+}
+
+// View parses those for columns and rows.
+func (r Rules) View() (*view.Rules, error) {
+	parsed, err := view.Parse(r.Columns, r.Where)
+	switch {
+	case r.Narrow() && len(r.Tables) == 0:
+		return nil, invalid("columns and where need a subscription to tables")
+	case err != nil:
+		return nil, invalid("%v", err)
+	}
+	return parsed, nil
+}
+
+// OfRules reports whether it changes the rules, and so nothing else.
+func (change Change) OfRules() bool {
+	return len(change.AddTables) > 0 || change.Columns != nil || change.Where != nil
+}
+
+// RulesFor returns those that sub has after the change.
+func (change Change) RulesFor(sub *Subscription) Rules {
+	rules := sub.Rules()
+	if rules.Tables = filter.Append(rules.Tables, change.AddTables); change.Columns != nil {
+		rules.Columns = change.Columns.Rules
+	}
+	if change.Where != nil {
+		rules.Where = change.Where.Rules
+	}
+	return rules
+}
 
 // A change of rules concerns other keys at each position, and only TiDB's definitions say which. So its edit clears all keys and
 // scans none. A seek or a change of parts that must carry it over then scans them all, and a stream narrows it as it opens.
 
 // reshapeTables is reshape for a change of rules.
 func (change Change) reshapeTables(sub *Subscription) (*shape, edit, error) {
-	rules := filter.Append(sub.Tables, change.AddTables)
-	switch _, err := filter.Parse(rules); {
+	rules := change.RulesFor(sub)
+	if _, err := rules.View(); err != nil {
+		return nil, edit{}, err
+	}
+	switch _, err := filter.Parse(rules.Tables); {
 	case len(sub.Tables) == 0:
 		return nil, edit{}, invalid("subscription %q follows keys, and cannot follow tables too", sub.Name)
 	case err != nil:
 		return nil, edit{}, invalid("%v", err)
-	case slices.Equal(rules, sub.Tables):
+	case rules.equal(sub.Rules()):
 		return nil, edit{}, nil
 	}
-	edit := edit{edition: math.MaxUint64, clear: sub.Ranges, formerTables: sub.Tables}
+	edit := edit{edition: math.MaxUint64, clear: sub.Ranges, formerRules: sub.Rules()}
 	if !sub.WantsRows() {
 		edit.clear = nil
 	}
@@ -44,12 +96,12 @@ func hasRemovedTables(created, present []string) bool {
 }
 
 // splitTables returns e without its changes of rules, and the rules that those after edition replaced.
-func (e editions) splitTables(edition uint64) (ofKeys editions, former [][]string) {
+func (e editions) splitTables(edition uint64) (ofKeys editions, former []Rules) {
 	for _, edit := range e.edits {
-		if len(edit.formerTables) == 0 {
+		if len(edit.formerRules.Tables) == 0 {
 			ofKeys.edits = append(ofKeys.edits, edit)
 		} else if edit.edition > edition {
-			former = append(former, edit.formerTables)
+			former = append(former, edit.formerRules)
 		}
 	}
 	return ofKeys, former

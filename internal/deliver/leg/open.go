@@ -180,8 +180,8 @@ func (s *Service) recheck(ctx context.Context, name string) (*catalog.Subscripti
 }
 
 func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *pullerv1.Reader, start catalog.Resumption, floor uint64) (*pullerv1.Plan, error) {
-	if len(start.FormerTables) > 0 {
-		added, removed, err := s.config.Selector.Compare(ctx, start.FormerTables, sub.Tables, start.At.TS)
+	if len(start.FormerRules) > 0 {
+		added, removed, err := s.config.Selector.Compare(ctx, start.FormerRules, sub.Rules(), start.At.TS)
 		if err != nil {
 			return nil, err
 		}
@@ -220,7 +220,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes,
 		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
 		FormerParts:    sub.FormerParts(tso.Add(at.TS, -lease.Grace)),
-		WatermarkFloor: floor, Layout: s.config.Layout(),
+		WatermarkFloor: floor, Layout: s.config.Layout(), Columns: sub.Rules().Columns, Where: sub.Rules().Where,
 		Rolling: start.Rolling, MinPageTs: start.MinPageTS, Tables: len(sub.Tables) > 0, PreviousValues: sub.Options().PreviousValues,
 		Established: s.config.Starts.Established(sub, at), ProbeRestMs: s.probeRestMS(), TableKeys: s.tableKeys(ctx, sub, sub.Parts[reader.Part]),
 	}, nil

@@ -172,6 +172,9 @@ func (s *Service) serve(ctx context.Context, request *pullerv1.ReadRequest, send
 	if err != nil {
 		return err
 	}
+	if sub.Rules().Narrow() && !request.FromPuller {
+		return status.Errorf(codes.PermissionDenied, "subscription %q leaves out some columns or rows, so only a puller may read its legs; call Subscribe", sub.Name)
+	}
 	l := newLeg(s, sub, request, send)
 	if l.ranges, err = s.selected(ctx, sub, request.Leg, l.ranges); err != nil {
 		return err

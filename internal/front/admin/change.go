@@ -63,6 +63,9 @@ func (s *Service) checkChange(ctx context.Context, change catalog.Change) error 
 		}
 	}
 	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
+	if err == nil && change.OfRules() {
+		err = s.checkView(ctx, change.RulesFor(sub), sub.Rules())
+	}
 	if err != nil || change.Parts <= len(sub.Parts) {
 		return err
 	}

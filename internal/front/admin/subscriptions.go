@@ -36,6 +36,9 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {
 		return nil, s.refuse(err)
 	}
+	if err := s.checkView(ctx, catalog.RulesOf(spec.Options), catalog.Rules{}); err != nil {
+		return nil, s.refuse(err)
+	}
 	if spec.SinkPlace, err = s.checkSink(ctx, req.Spec, 0); err != nil {
 		return nil, s.refuse(err)
 	}

@@ -18,6 +18,7 @@ import (
 // Tables is the part of tables.Service that the service uses.
 type Tables interface {
 	Keys(ctx context.Context, rules []string) (keys.Set, error)
+	Definitions(ctx context.Context, rules []string, ts uint64) ([]*fairfeedv1.Table, error)
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
@@ -45,6 +46,30 @@ func (s *Service) resolveTables(ctx context.Context, req *fairfeedv1.ChangeSubsc
 		return status.Errorf(codes.InvalidArgument, "subscription %q follows none of the tables to scan again", sub.Name)
 	}
 	return err
+}
+
+// checkView refuses columns and conditions that do not suit the tables as they are now.
+func (s *Service) checkView(ctx context.Context, rules, former catalog.Rules) error {
+	parsed, err := rules.View()
+	if err != nil || !rules.Narrow() {
+		return err
+	}
+	earlier, err := former.View()
+	if err != nil {
+		return err
+	}
+	now, err := s.cfg.Catalog.Now(ctx)
+	if err != nil {
+		return err
+	}
+	tables, err := s.cfg.Tables.Definitions(ctx, rules.Tables, now)
+	if err != nil {
+		return err
+	}
+	if err := parsed.Check(tables, earlier); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return nil
 }
 
 func (s *Service) tableCount(sub *catalog.Subscription) *uint32 {

@@ -46,8 +46,11 @@ func (l *accessList) authorize(ctx context.Context, method string, request any) 
 
 type roleKey struct{}
 
-// CallerIs reports whether a unary call was made with a token of that role.
-func CallerIs(ctx context.Context, role Role) bool { return ctx.Value(roleKey{}) == role }
+// CallerIs reports whether a call was made with a token of one of those roles.
+func CallerIs(ctx context.Context, roles Role) bool {
+	role, _ := ctx.Value(roleKey{}).(Role)
+	return role&roles != 0
+}
 
 func (g *Guard) checkUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	grant, err := g.access.get().authorize(ctx, info.FullMethod, request)
@@ -58,9 +61,14 @@ func (g *Guard) checkUnary(ctx context.Context, request any, info *grpc.UnarySer
 }
 
 func (g *Guard) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	ctx, revoke := context.WithCancelCause(stream.Context())
+	header, _ := metadata.FromIncomingContext(stream.Context())
+	grant, err := g.access.get().admitCall(header, info.FullMethod)
+	if err != nil {
+		return err
+	}
+	ctx, revoke := context.WithCancelCause(context.WithValue(stream.Context(), roleKey{}, grant.role))
 	defer revoke(nil)
-	err := handle(service, &guardedStream{ServerStream: stream, access: g.access, method: info.FullMethod, ctx: ctx, revoke: revoke})
+	err = handle(service, &guardedStream{ServerStream: stream, access: g.access, method: info.FullMethod, ctx: ctx, revoke: revoke})
 	if ctx.Err() != nil && stream.Context().Err() == nil {
 		return context.Cause(ctx)
 	}

@@ -162,6 +162,9 @@ type Plan struct {
 	// Of ranges, the stream has only the rows of some tables. A leg of schemas says which.
 	Tables         bool `protobuf:"varint,50,opt,name=tables,proto3" json:"tables,omitempty"`
 	PreviousValues bool `protobuf:"varint,51,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	// As in the spec. With either, only a puller may read the legs, and others call its Subscribe.
+	Columns []string `protobuf:"bytes,60,rep,name=columns,proto3" json:"columns,omitempty"`
+	Where   []string `protobuf:"bytes,61,rep,name=where,proto3" json:"where,omitempty"`
 	// Set if the stream has raw keys of TiDB's tables, to the part's share of those. A leg of schemas says which to clear and scan.
 	TableKeys *v1.PartKeys `protobuf:"bytes,52,opt,name=table_keys,json=tableKeys,proto3" json:"table_keys,omitempty"`
 	// Set if keys have changed parts with no scan, and this stream repeats changes that these may have stored.
@@ -338,6 +341,20 @@ func (x *Plan) GetPreviousValues() bool {
 		return x.PreviousValues
 	}
 	return false
+}
+
+func (x *Plan) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *Plan) GetWhere() []string {
+	if x != nil {
+		return x.Where
+	}
+	return nil
 }
 
 func (x *Plan) GetTableKeys() *v1.PartKeys {
@@ -912,7 +929,9 @@ type ReadRequest struct {
 	Rolling   bool   `protobuf:"varint,9,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	MinPageTs uint64 `protobuf:"varint,10,opt,name=min_page_ts,json=minPageTs,proto3" json:"min_page_ts,omitempty"`
 	// An earlier leg has brought this stream changes or rows. A consumer's new stream has had none.
-	Remembers     bool `protobuf:"varint,12,opt,name=remembers,proto3" json:"remembers,omitempty"`
+	Remembers bool `protobuf:"varint,12,opt,name=remembers,proto3" json:"remembers,omitempty"`
+	// The reader is a puller, which applies the plan's columns and where. Where there are tokens, only a peer is believed.
+	FromPuller    bool `protobuf:"varint,60,opt,name=from_puller,json=fromPuller,proto3" json:"from_puller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +997,13 @@ func (x *ReadRequest) GetMinPageTs() uint64 {
 func (x *ReadRequest) GetRemembers() bool {
 	if x != nil {
 		return x.Remembers
+	}
+	return false
+}
+
+func (x *ReadRequest) GetFromPuller() bool {
+	if x != nil {
+		return x.FromPuller
 	}
 	return false
 }
@@ -1264,7 +1290,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
 	"\bdivision\x18\a \x01(\x04R\bdivision\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xb5\a\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xe5\a\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -1286,7 +1312,9 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\treplan_ts\x18\x12 \x01(\x04R\breplanTs\x122\n" +
 	"\x05ahead\x18\x18 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12\x16\n" +
 	"\x06tables\x182 \x01(\bR\x06tables\x12'\n" +
-	"\x0fprevious_values\x183 \x01(\bR\x0epreviousValues\x124\n" +
+	"\x0fprevious_values\x183 \x01(\bR\x0epreviousValues\x12\x18\n" +
+	"\acolumns\x18< \x03(\tR\acolumns\x12\x14\n" +
+	"\x05where\x18= \x03(\tR\x05where\x124\n" +
 	"\n" +
 	"table_keys\x184 \x01(\v2\x15.fairfeed.v1.PartKeysR\ttableKeys\x12A\n" +
 	"\fformer_parts\x18( \x03(\v2\x1e.fairfeed.puller.v1.FormerPartR\vformerPartsB\x12\n" +
@@ -1325,14 +1353,16 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x04step\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xdd\x01\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xfe\x01\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x123\n" +
 	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
 	"\arolling\x18\t \x01(\bR\arolling\x12\x1e\n" +
 	"\vmin_page_ts\x18\n" +
 	" \x01(\x04R\tminPageTs\x12\x1c\n" +
-	"\tremembers\x18\f \x01(\bR\tremembersJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\x89\x04\n" +
+	"\tremembers\x18\f \x01(\bR\tremembers\x12\x1f\n" +
+	"\vfrom_puller\x18< \x01(\bR\n" +
+	"fromPullerJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\x89\x04\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +

@@ -1,0 +1,164 @@
+// Package condition reads a small part of SQL's WHERE, and tests rows against it.
+// Where SQL would convert a value and lose some of it, the condition is refused.
+package condition
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// MaxDepth bounds the nesting of parentheses and NOT.
+const MaxDepth = 100
+
+// Condition is not yet bound to a table. It never changes.
+type Condition struct {
+	// operator is AND, OR or NOT, which have terms. Or it is IN or a comparison, which have operands.
+	operator string
+	terms    []*Condition
+	operands []token
+}
+
+// Parse reads comparisons, IN, IS NULL, AND, OR and NOT.
+func Parse(source string) (*Condition, error) {
+	p := &parser{rest: source}
+	p.advance()
+	c := p.either(0)
+	if p.next.kind != end {
+		p.fail("AND, OR or the end")
+	}
+	return c, p.err
+}
+
+// Columns returns the names that it uses, perhaps with repeats.
+func (c *Condition) Columns() (names []string) {
+	for _, term := range c.terms {
+		names = append(names, term.Columns()...)
+	}
+	for _, operand := range c.operands {
+		if operand.kind == name {
+			names = append(names, operand.value)
+		}
+	}
+	return names
+}
+
+// parser finds no further token after its first error.
+type parser struct {
+	next token
+	// at is the source from next on, and rest what follows that.
+	at, rest string
+	err      error
+}
+
+func (p *parser) advance() {
+	p.at = strings.TrimSpace(p.rest)
+	p.next, p.rest = cutToken(p.at)
+}
+
+func (p *parser) fail(expected string) {
+	place := fmt.Sprintf("%.30q", p.at)
+	if p.at == "" {
+		place = "the end"
+	}
+	p.stop(fmt.Errorf("expected %s at %s; a condition has only comparisons, IN, IS NULL, AND, OR and NOT", expected, place))
+}
+
+func (p *parser) stop(err error) {
+	if p.err == nil {
+		p.err, p.next, p.rest = err, token{}, ""
+	}
+}
+
+func (p *parser) take(keyword string) bool {
+	found := (p.next.kind == word || p.next.kind == symbol) && strings.EqualFold(p.next.value, keyword)
+	if found {
+		p.advance()
+	}
+	return found
+}
+
+func (p *parser) expect(keyword string) {
+	if !p.take(keyword) {
+		p.fail(keyword)
+	}
+}
+
+func (p *parser) either(depth int) *Condition {
+	return p.joined("OR", func() *Condition { return p.joined("AND", func() *Condition { return p.term(depth) }) })
+}
+
+func (p *parser) joined(operator string, term func() *Condition) *Condition {
+	terms := []*Condition{term()}
+	for p.take(operator) {
+		terms = append(terms, term())
+	}
+	if len(terms) == 1 {
+		return terms[0]
+	}
+	return &Condition{operator: operator, terms: terms}
+}
+
+func (p *parser) term(depth int) *Condition {
+	switch {
+	case depth > MaxDepth:
+		p.stop(fmt.Errorf("it is nested deeper than the limit of %d", MaxDepth))
+	case p.take("NOT"):
+		return negateIf(true, p.term(depth+1))
+	case p.take("("):
+		defer p.expect(")")
+		return p.either(depth + 1)
+	}
+	return p.predicate()
+}
+
+func negateIf(negated bool, c *Condition) *Condition {
+	if negated {
+		return &Condition{operator: "NOT", terms: []*Condition{c}}
+	}
+	return c
+}
+
+func (p *parser) predicate() *Condition {
+	c, negated := &Condition{operands: []token{p.operand()}}, false
+	switch _, compares := comparisons[p.next.value]; {
+	case compares && p.next.kind == symbol:
+		c.operator = p.next.value
+		p.advance()
+		c.operands = append(c.operands, p.operand())
+	case p.take("IS"):
+		negated = p.take("NOT")
+		p.expect("NULL")
+		c.operator, c.operands = "<=>", append(c.operands, token{kind: null})
+	default:
+		if c.operator, negated = "IN", p.take("NOT"); !p.take("IN") {
+			p.fail("a comparison")
+		}
+		p.expect("(")
+		for more := true; more; more = p.take(",") {
+			c.operands = append(c.operands, p.operand())
+		}
+		p.expect(")")
+	}
+	if !slices.ContainsFunc(c.operands, func(operand token) bool { return operand.kind == name }) {
+		p.stop(errors.New("a comparison has no column; quote a column's name with backticks"))
+	}
+	return negateIf(negated, c)
+}
+
+var constants = map[string]token{"NULL": {kind: null}, "TRUE": {number, "1"}, "FALSE": {number, "0"}}
+
+func (p *parser) operand() token {
+	operand, upper := p.next, strings.ToUpper(p.next.value)
+	switch constant, isConstant := constants[upper]; {
+	case operand.kind == word && isConstant:
+		operand = constant
+	case operand.kind == word && !slices.Contains([]string{"AND", "OR", "NOT", "IN", "IS"}, upper):
+		operand.kind = name
+	case operand.kind < name || operand.kind > hexadecimal:
+		p.fail("a column or a constant")
+	}
+	p.advance()
+	return operand
+}

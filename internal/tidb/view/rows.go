@@ -1,0 +1,76 @@
+package view
+
+import (
+	"errors"
+	"slices"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+var errUnreadable = errors.New("its value cannot be read, so --where cannot be tested")
+
+// rows narrows those of one version of a table.
+type rows struct {
+	table *fairfeedv1.Table
+	// kept is the ids of the columns that are, ascending.
+	kept []int64
+	// decoder reads just the columns that tests take.
+	decoder *row.Decoder
+	tests   []func([]row.Value) bool
+}
+
+func (v view) bind() (tests []func([]row.Value) bool, _ error) {
+	tested := v.tested()
+	for _, r := range v.rules {
+		if r.where == nil {
+			continue
+		}
+		test, err := r.where.Bind(tested)
+		if err != nil {
+			return nil, v.errorf("%w, so it does not suit --where %.100q", err, r.text)
+		}
+		tests = append(tests, test)
+	}
+	return tests, nil
+}
+
+func (v view) rows() (r *rows, err error) {
+	r = &rows{table: v.table}
+	for _, column := range v.table.Columns {
+		if v.keeps(column.Name) {
+			r.kept = append(r.kept, column.Id)
+		}
+	}
+	slices.Sort(r.kept)
+	if r.tests, err = v.bind(); len(r.tests) > 0 {
+		t := v.table
+		r.decoder, err = row.NewDecoder(&fairfeedv1.Table{Database: t.Database, Name: t.Name, Handle: t.Handle, Indexes: t.Indexes, Columns: v.tested()})
+	}
+	return r, err
+}
+
+// matches is false of no row at all.
+func (r *rows) matches(buffer *row.Buffer, key, value []byte) (bool, error) {
+	if len(value) == 0 {
+		return false, nil
+	}
+	buffer.Reset()
+	values, err := r.decoder.Decode(buffer, key, value)
+	if failure, ok := errors.AsType[*row.Error](err); ok {
+		failure.Err = errUnreadable // The decoder's own words may have the value.
+	}
+	return err == nil && !slices.ContainsFunc(r.tests, func(test func([]row.Value) bool) bool { return !test(values) }), err
+}
+
+// narrow may overwrite space.
+func (r *rows) narrow(space, key, value []byte) ([]byte, error) {
+	if len(value) == 0 {
+		return space[:0], nil
+	}
+	narrowed, err := row.AppendNarrowed(space[:0], value, r.kept)
+	if err != nil {
+		return nil, &row.Error{Database: r.table.Database, Table: r.table.Name, Key: key, Err: err}
+	}
+	return narrowed, nil
+}

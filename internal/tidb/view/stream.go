@@ -1,0 +1,111 @@
+package view
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// Stream narrows the definitions and the changes of one stream. Those stay in TiDB's format, so that what follows need not know.
+type Stream struct {
+	rules *Rules
+	// tables is by physical id.
+	tables map[int64]*followed
+
+	buffer          row.Buffer
+	value, previous []byte
+}
+
+// followed gets its rows at the first, since most tables of a large subscription are quiet.
+type followed struct {
+	view
+	rows *rows
+}
+
+// NewStream returns one that knows no table.
+func NewStream(rules *Rules) *Stream {
+	return &Stream{rules: rules, tables: make(map[int64]*followed)}
+}
+
+// Alter takes one commit's changes of whole tables, which Rules.Amend has seen. It returns those that can still be told, narrowed.
+func (s *Stream) Alter(changes []*fairfeedv1.TableChange) (visible []*fairfeedv1.TableChange, _ error) {
+	for _, c := range changes {
+		for _, id := range schema.PhysicalIDs(c.Before) {
+			delete(s.tables, id)
+		}
+	}
+	for _, c := range changes {
+		narrowed, err := s.alter(c)
+		if err != nil {
+			return nil, err
+		}
+		if c.Snapshot || !proto.Equal(narrowed.Before, narrowed.After) {
+			visible = append(visible, narrowed)
+		}
+	}
+	return visible, nil
+}
+
+func (s *Stream) alter(c *fairfeedv1.TableChange) (narrowed *fairfeedv1.TableChange, err error) {
+	narrowed = &fairfeedv1.TableChange{Emptied: c.Emptied, EmptiedPartitions: c.EmptiedPartitions, Snapshot: c.Snapshot}
+	if c.Before != nil {
+		narrowed.Before, err = s.rules.of(c.Before).narrowed()
+	}
+	if c.After == nil || err != nil {
+		return narrowed, err
+	}
+	after := &followed{view: s.rules.of(c.After)}
+	for _, id := range schema.PhysicalIDs(c.After) {
+		s.tables[id] = after
+	}
+	if narrowed.After, err = after.narrowed(); c.Before != nil {
+		err = cmp.Or(checkCrossings(s.rules.of(c.Before), after.view), err)
+	}
+	return narrowed, err
+}
+
+// Narrow takes encoded changes of the stream's tables.
+func (s *Stream) Narrow(encoded []byte) (narrowed []byte, err error) {
+	for c := range change.All(encoded) {
+		id, _, _ := row.SplitKey(c.Key)
+		table := s.tables[id]
+		if table.rows == nil {
+			if table.rows, err = table.view.rows(); err != nil {
+				return nil, err
+			}
+		}
+		switch sent, err := s.narrow(&c, table.rows); {
+		case err != nil:
+			return nil, err
+		case sent && narrowed == nil:
+			narrowed = change.Append(make([]byte, 0, len(encoded)/2), &c)
+		case sent:
+			narrowed = change.Append(narrowed, &c)
+		}
+	}
+	return narrowed, nil
+}
+
+func (s *Stream) narrow(c *change.Change, r *rows) (sent bool, err error) {
+	if len(r.tests) > 0 {
+		was, wasErr := r.matches(&s.buffer, c.Key, c.PreviousValue)
+		switch is, err := r.matches(&s.buffer, c.Key, c.Value); {
+		case err != nil || wasErr != nil || !was && !is:
+			return false, cmp.Or(wasErr, err)
+		case !was:
+			c.PreviousValue = nil
+		case !is:
+			c.Op, c.Value = fairfeedv1.Change_DELETE, nil
+		}
+	}
+	if s.value, err = r.narrow(s.value, c.Key, c.Value); err == nil {
+		s.previous, err = r.narrow(s.previous, c.Key, c.PreviousValue)
+	}
+	c.Value, c.PreviousValue = s.value, s.previous
+	return true, err
+}

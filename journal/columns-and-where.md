@@ -1,0 +1,33 @@
+# Columns and conditions
+
+A fraud team may see orders and no card numbers, and a cache wants only the open ones. So `--columns` is a boundary of trust, and `--where` must leave a right copy. The options below were weighed on paper, and only the chosen ones built.
+
+## Where rows are narrowed
+
+| Option | Why not, or at what cost |
+|---|---|
+| In each leg | Would save the links between pullers too. But a leg's rows run ahead of the schema, so it cannot yet know which column an id is |
+| In the reader's pipeline | Free for the pullers, but the Go client and gateways would get whole rows |
+| **After a puller's merge** | Each part's whole rows pass through one puller, and a failure of that one is a new `Opened` |
+
+A narrowed row stays in TiDB's format, with only the kept ids copied. So the client, the gateway and every sink decode it as ever, against a narrowed definition, and the puller decodes no kept value.
+Copying what is kept, and not removing what is not, also drops the hidden twin that `MODIFY COLUMN` writes, and the checksum.
+
+`go test ./internal/tidb/view -bench Narrow`, on one core of a busy 2.8 GHz Xeon, for rows of two integers in format 1, three runs: 196 to 211 ns a row for columns alone, and 559 to 621 ns with two comparisons.
+
+## Names, not ids
+
+Pinning rules to column ids at `create` would follow renames. But a DDL would then need a write to the catalog, since a conversion changes the id, and a table that appears later has no ids yet.
+So a view is a function of the rules and one definition, and any stream at any position agrees on it. The price is that `!ssn` says nothing of `tax_id`.
+A stream that passes such a rename sees both definitions, and stops. One that is sought past it cannot, so the manual asks for a list of the kept columns where that matters.
+
+A condition that no longer suits its table fails at the next row, and not at the DDL. The first design failed at the DDL, and had no way out: the position is then before the rename, where the corrected condition does not suit.
+The test of that way out failed too, since `consume --ack` dropped its last acknowledgement at an error, and so replayed rows from before the rename. It now stores it.
+
+A change in place uses the edit of `--add-table`, which is resolved at each stream's own position. A rescan was the smaller change, but it would have left rows of the old shape under the new definition until the edition.
+
+## Comparing
+
+Each family of types gives its values keys whose bytes compare alike, so there is one comparison, and `IN` is a map. TiDB's own expression code could not be used.
+`tables.TestConditionsPickTheRowsThatMySQLDoes` compares 3,000 random conditions with MySQL 8.4. Its first run differed in two ways, both for `TIME`, and the test now avoids them:
+MySQL finds no time in an `IN` list that has `NULL`, and it rounds a constant to the column's digits. fairfeed compares the constant as written.

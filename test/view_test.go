@@ -1,0 +1,33 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/base/version"
+)
+
+func TestAConsumersTokenReadsNoLegOfANarrowedSubscription(t *testing.T) {
+	t.Parallel()
+	for _, tool := range []string{"openssl", "grpcurl"} {
+		testtool.Find(t, tool)
+	}
+	sh := (&lab{bin: demo.bin}).shell(t)
+	sh.ok(shellBlock.FindStringSubmatch(readPage(t, "docs/security.md"))[2])
+	plainPD, _ := startStoreBehindTLS(t, sh.dir)
+	_, puller := startServer(sh, `fairfeed serve --pd `+plainPD+` --listen 127.0.0.1:0 --data-dir data `+
+		`--tls-cert feed1.pem --tls-key feed1.key --tls-ca ca.pem --access-file access.txt`)
+	as := ` -s ` + puller + ` --ca ca.pem --token-file `
+	sh.ok(`fairfeed subscription create orders --table 'shop.*' --columns '!card'` + as + `admin.token`)
+	sh.prints(`fairfeed consume orders --until now --watermarks`+as+`consumer.token`, "watermark")
+
+	call := func(method, request string) string {
+		return fmt.Sprintf(`grpcurl -max-time 60 -cacert ca.pem -H "authorization: Bearer $(cat consumer.token)" -H 'fairfeed-protocol: %d' -d '%s' %s fairfeed.puller.v1.Puller/%s`,
+			version.Protocol, request, puller, method)
+	}
+	var plan struct{ Reader json.RawMessage }
+	check(t, json.Unmarshal([]byte(sh.ok(call("Open", `{"name": "orders", "peek": true}`))), &plan))
+	sh.fails(call("Read", fmt.Sprintf(`{"leg": {"reader": %s}, "from_puller": true}`, plan.Reader)), "only a puller may read its legs")
+}
