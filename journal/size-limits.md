@@ -38,4 +38,4 @@ The Kafka client's limit on a batch is fixed, and counts bytes before compressio
 ## What stays apart
 
 A webhook's short requests during a snapshot bound a delay, and not a size. They use a `Pace` of their own.
-A marker cannot be divided. And one row that fails with an answer that does not name its size or content is retried for ever, since an outage looks the same.
+Markers have [one too](bugs/marker-over-proxys-limit.md). One row that fails with an answer that does not name its size or content is retried for ever, since an outage looks the same.

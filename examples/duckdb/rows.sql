@@ -2,6 +2,7 @@
 --
 --   duckdb -c "SET VARIABLE place = 'files/stock'" -c ".read rows.sql" -c "FROM rows"
 --
+-- For a subscription to tables, read each with FROM table_rows('shop', 'orders'). The view "tables" lists them.
 -- It gives every row, or an error that says what is missing. The view "partial_rows" gives the rows that there are all the same,
 -- and "left_out" the keys whose rows were refused. Read this file again to see later changes.
 -- It follows the readers' rule of docs/sinks.md. With key-format=base64, write from_base64 for encode below.
@@ -9,6 +10,7 @@
 -- DuckDB goes on after a statement that fails. The views of an earlier reading must then fail too.
 DROP TABLE IF EXISTS temp.stored_markers;
 DROP TABLE IF EXISTS temp.markers;
+SET VARIABLE tables = NULL;
 
 CREATE OR REPLACE TEMP MACRO key_bytes(key) AS if(typeof(key) = 'BLOB', key::BLOB, encode(key::VARCHAR));
 
@@ -26,7 +28,8 @@ CREATE TEMP TABLE stored_markers AS
 SELECT * REPLACE (coalesce(epoch, rank() OVER (ORDER BY epoch NULLS FIRST, generation, session, sequence)::UBIGINT) AS epoch), epoch IS NOT NULL AS has_epoch
 FROM read_json(getvariable('marker_paths'), hive_partitioning = false, maximum_object_size = getvariable('marker_bytes').most, columns = {
     part: 'BIGINT', parts: 'BIGINT', generation: 'UBIGINT', session: 'UBIGINT', sequence: 'BIGINT', epoch: 'UBIGINT',
-    files: 'STRUCT(path VARCHAR)[]', clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]',
+    files: 'STRUCT(path VARCHAR, physical_id BIGINT)[]', schema: 'STRUCT(whole BOOLEAN, files STRUCT(path VARCHAR)[])',
+    clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]',
     left_out: 'STRUCT(key VARCHAR, commit_ts BIGINT)[]', watermark: 'UBIGINT', partial: 'BOOLEAN', clears_all: 'BOOLEAN',
     ended_parts: 'STRUCT(part BIGINT, sequence BIGINT, epoch UBIGINT)[]',
     takeovers: 'STRUCT(sequence BIGINT, session UBIGINT, trial_since UBIGINT)[]'});
@@ -39,25 +42,40 @@ WITH cleared AS (
 chains AS (
     SELECT part, coalesce(max(sequence) FILTER (m.epoch = cleared.epoch AND clears_all), max(sequence + 1) FILTER (m.epoch < cleared.epoch), 1) AS first_needed
     FROM temp.stored_markers m, cleared GROUP BY part)
-SELECT m.*, first_needed, cleared.epoch AS first_epoch, watermark IS NULL AND clear IS NULL AND left_out IS NULL AND files = [] AS is_empty
+SELECT m.*, first_needed, cleared.epoch AS first_epoch, watermark IS NULL AND clear IS NULL AND left_out IS NULL AND schema IS NULL AND files = [] AS is_empty
 FROM temp.stored_markers m JOIN chains USING (part), cleared WHERE sequence >= first_needed;
 
 -- Lists are unnested in the SELECT. In a FROM, DuckDB would copy the whole list for each of its elements.
 CREATE OR REPLACE TEMP VIEW files AS
-SELECT file.path AS path, epoch FROM (SELECT epoch, unnest(files) AS file FROM markers);
+SELECT file.path AS path, file.physical_id AS physical_id, epoch FROM (SELECT epoch, unnest(files) AS file FROM markers);
 
 CREATE OR REPLACE TEMP VIEW clears AS
 SELECT from_base64(r.start) AS start_key, from_base64(r."end") AS end_key, coalesce(r.hashed, false) AS hashed, part, parts,
     {epoch: epoch, ts: coalesce(r.before_ts, 0)} AS version
 FROM (SELECT part, parts, epoch, unnest(clear) AS r FROM markers);
 
+SET VARIABLE of_tables = (SELECT count(schema) > 0 FROM markers);
+CREATE OR REPLACE TEMP MACRO table_path(file) AS regexp_extract(file, 'tables/[^/]+/[^/]+/part-[0-9]+/[0-9]+/[^/]+$');
+CREATE OR REPLACE TEMP MACRO field(name, type, absent) AS {name: name, type: type, default_value: absent::VARCHAR};
+CREATE OR REPLACE TEMP MACRO own_fields() AS MAP {
+    2000000001: field('_fairfeed_op', 'VARCHAR', NULL), 2000000002: field('_fairfeed_commit_ts', 'BIGINT', NULL), 2000000004: field('_fairfeed_key', 'BLOB', NULL)};
+
 -- read_parquet refuses an empty list, which a subscription with no rows has. It may spell the place in another way.
 SET VARIABLE paths = (SELECT list(getvariable('place') || '/' || path) FROM files);
 CREATE OR REPLACE TEMP VIEW changes AS
-FROM query(if(getvariable('paths') IS NULL,
-    $$SELECT '' AS path, '' AS op, '' AS key, '' AS value, 0::BIGINT AS commit_ts LIMIT 0$$,
+FROM query(CASE WHEN getvariable('paths') IS NULL THEN
+    $$SELECT '' AS path, '' AS op, '' AS key, '' AS value, 0::BIGINT AS commit_ts LIMIT 0$$
+WHEN getvariable('of_tables') THEN
+    $$SELECT table_path(_fairfeed_file) AS path, _fairfeed_op AS op, _fairfeed_key AS key, '' AS value, _fairfeed_commit_ts AS commit_ts
+      FROM read_parquet(getvariable('paths'), schema = own_fields(), filename = '_fairfeed_file', hive_partitioning = false)$$
+ELSE
     $$SELECT regexp_extract(filename, 'part-[0-9]+/[0-9]+/[^/]+$') AS path, *
-      FROM read_parquet(getvariable('paths'), filename = true, hive_partitioning = false)$$));
+      FROM read_parquet(getvariable('paths'), filename = true, hive_partitioning = false)$$ END);
+
+CREATE OR REPLACE TEMP MACRO is_cleared(key_of_row, version_of_row) AS EXISTS (
+    FROM clears WHERE clears.version > version_of_row
+        AND key_of_row >= start_key AND (end_key = ''::BLOB OR key_of_row < end_key)
+        AND (NOT hashed OR crc32(key_of_row) % parts = part));
 
 -- A change that was left out counts as one with no value. A row of the same version is one that a later try did deliver.
 CREATE OR REPLACE TEMP VIEW latest AS
@@ -69,10 +87,7 @@ newest AS (
     SELECT bytes, key, op, value, {epoch: epoch, ts: commit_ts} AS version FROM versions
     QUALIFY row_number() OVER (PARTITION BY bytes ORDER BY epoch DESC, commit_ts DESC, op = 'left out') = 1)
 SELECT bytes, key, op, value FROM newest
-WHERE op != 'delete' AND NOT EXISTS (
-    FROM clears WHERE clears.version > newest.version
-        AND bytes >= start_key AND (end_key = ''::BLOB OR bytes < end_key)
-        AND (NOT hashed OR crc32(bytes) % parts = part));
+WHERE op != 'delete' AND NOT is_cleared(bytes, newest.version);
 
 CREATE OR REPLACE TEMP VIEW partial_rows AS SELECT key, value FROM latest WHERE op != 'left out';
 CREATE OR REPLACE TEMP VIEW left_out AS SELECT bytes AS key FROM latest WHERE op = 'left out';
@@ -94,7 +109,7 @@ CREATE OR REPLACE TEMP VIEW current_markers AS FROM markers QUALIFY rank() OVER 
 
 CREATE OR REPLACE TEMP VIEW unfinished_parts AS
 SELECT unnest(range(arg_max(parts, epoch))) AS part FROM current_markers
-EXCEPT SELECT part FROM current_markers GROUP BY part HAVING arg_max(watermark IS NOT NULL, sequence) FILTER (watermark IS NOT NULL OR clear IS NOT NULL);
+EXCEPT SELECT part FROM current_markers GROUP BY part HAVING arg_max(watermark IS NOT NULL, sequence) FILTER (watermark IS NOT NULL OR clear IS NOT NULL OR NOT schema.whole);
 
 -- This spares a reading of the files where no row was ever left out.
 SET VARIABLE refused = (SELECT if(count(left_out) > 0, 'FROM left_out', 'FROM range(0)') FROM markers);
@@ -106,9 +121,57 @@ UNION ALL SELECT 3, format('part {} has no watermark yet, as during a snapshot o
 UNION ALL SELECT 4, 'the subscription has skipped rows or changes. Seek it with a snapshot' FROM current_markers WHERE partial
 UNION ALL SELECT 5, 'the rows of the keys in the view left_out were refused. Write or delete those keys' FROM query(getvariable('refused'));
 
+-- Each part's chain has the definitions: all of them at its last whole schema, and then those that have changed.
+CREATE OR REPLACE TEMP VIEW definition_files AS
+SELECT part, sequence, unnest(schema.files).path AS path
+FROM (FROM current_markers QUALIFY sequence >= max(sequence) FILTER (schema.whole) OVER (PARTITION BY part));
+
+SET VARIABLE definition_paths = (SELECT list(getvariable('place') || '/' || path) FROM definition_files);
+CREATE OR REPLACE TEMP VIEW definitions AS
+WITH lines AS (FROM query(if(getvariable('definition_paths') IS NULL, $$SELECT '' AS filename, NULL::JSON AS json LIMIT 0$$,
+    $$FROM read_ndjson_objects(getvariable('definition_paths'), filename = true, hive_partitioning = false)$$))),
+parsed AS (
+    SELECT regexp_extract(filename, 'part-[0-9]+/[0-9]+/[^/]+$') AS path, unnest(from_json(json, '{"id": "BIGINT", "database": "VARCHAR", "name": "VARCHAR", "physical_ids": ["BIGINT"],
+        "columns": [{"id": "INTEGER", "name": "VARCHAR", "type": "VARCHAR", "default": "VARCHAR"}]}')) FROM lines)
+SELECT part, id, database, name, physical_ids, columns FROM parsed JOIN definition_files USING (path)
+QUALIFY sequence = max(sequence) OVER (PARTITION BY part, id) AND name IS NOT NULL;
+
+-- It leaves out a table while some parts have come to a change of it, and others have not.
+CREATE OR REPLACE TEMP VIEW tables AS
+SELECT database, name, id, physical_ids, columns FROM definitions GROUP BY ALL HAVING count(*) = (SELECT arg_max(parts, epoch) FROM current_markers);
+
+-- Columns are found by their ids, which stay through a rename. A file from before a column was added gives its default.
+SET VARIABLE tables = (
+    SELECT coalesce(map_from_entries(list(([database, name], {paths: paths,
+        no_rows: 'SELECT ' || array_to_string([format('NULL::{} AS "{}"', c.type, replace(c.name, '"', '""')) FOR c IN columns], ', ') || ' LIMIT 0',
+        fields: map_concat(map_from_entries([(c.id, field(c.name, c.type, if(c.type = 'BLOB', from_base64(c.default)::VARCHAR, c.default))) FOR c IN columns]), own_fields())
+    }))), MAP {})
+    FROM tables LEFT JOIN (
+        SELECT id, list(getvariable('place') || '/' || path) AS paths
+        FROM (SELECT id, unnest(physical_ids) AS physical_id FROM tables) JOIN files USING (physical_id) GROUP BY id) USING (id));
+
+CREATE OR REPLACE TEMP MACRO newest_rows(t) AS TABLE
+SELECT * EXCLUDE (_fairfeed_op, _fairfeed_commit_ts, _fairfeed_key, _fairfeed_file, _fairfeed_path, _fairfeed_epoch) FROM (
+    FROM read_parquet(t['paths'], schema = t['fields'], filename = '_fairfeed_file', hive_partitioning = false)
+    JOIN (SELECT path AS _fairfeed_path, epoch AS _fairfeed_epoch FROM files) ON _fairfeed_path = table_path(_fairfeed_file)
+    QUALIFY row_number() OVER (PARTITION BY _fairfeed_key ORDER BY _fairfeed_epoch DESC, _fairfeed_commit_ts DESC) = 1)
+WHERE _fairfeed_op != 'delete' AND NOT is_cleared(_fairfeed_key, {epoch: _fairfeed_epoch, ts: _fairfeed_commit_ts});
+
+CREATE OR REPLACE TEMP MACRO literal(text) AS $$'$$ || replace(text, $$'$$, $$''$$) || $$'$$;
+CREATE OR REPLACE TEMP MACRO table_query(db, name) AS CASE
+    WHEN getvariable('tables')[[db, name]] IS NULL THEN error('the view "tables" has no such table. If it has just changed, read rows.sql again')
+    WHEN getvariable('tables')[[db, name]]['paths'] IS NULL THEN getvariable('tables')[[db, name]]['no_rows']
+    ELSE format($$FROM newest_rows(getvariable('tables')[[{}, {}]])$$, literal(db), literal(name)) END;
+CREATE OR REPLACE TEMP MACRO partial_table_rows(db, name) AS TABLE FROM query(table_query(db, name));
+
 -- The error is raised while a query is planned, since no filter or limit can skip that.
 SET VARIABLE problem = NULL;
+SET VARIABLE wrong_view = NULL;
+CREATE OR REPLACE TEMP MACRO if_whole(statement, others) AS
+if(getvariable('problem') IS NULL, statement, error('rows may be missing: ' || getvariable('problem') || '. ' || others || ' has the others'));
 CREATE OR REPLACE TEMP VIEW rows AS
-FROM query(if(getvariable('problem') IS NULL, 'FROM partial_rows', error('rows may be missing: ' || getvariable('problem') || '. The view partial_rows has the others')));
+FROM query(if(getvariable('wrong_view'), error($$the place has tables. Read each with table_rows('DATABASE', 'NAME')$$), if_whole('FROM partial_rows', 'The view partial_rows')));
+CREATE OR REPLACE TEMP MACRO table_rows(db, name) AS TABLE FROM query(if_whole(table_query(db, name), 'partial_table_rows'));
+SET VARIABLE wrong_view = getvariable('of_tables');
 SET VARIABLE problem = 'the check of the markers has failed';
 SET VARIABLE problem = (SELECT problem FROM problems ORDER BY ALL LIMIT 1);

@@ -188,7 +188,8 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 	if d.Tables {
 		p.strays, p.reachedTS = client.Keys{}, cmp.Or(from.ResumeTS, turn.AckedTS)
 		p.tables = &tables{writer: p.writer.(destination.TableWriter), previousValues: d.PreviousValues || traits.PreviousRows}
-		if traits.SharedTables && d.Parts > 1 {
+		// Even a lone part must not repeat rows from before a schema change that its destination has seen.
+		if _, exact := p.writer.(destination.Committer); traits.SharedTables && (d.Parts > 1 || !exact) {
 			p.tables.barrier = &barrier{
 				ctx: ctx, part: d.part, epoch: turn.Epoch, explain: d.recordError,
 				standing:    func() (Standing, error) { return d.host.Catalog.Standing(d.Sink, d.part, turn.Session) },
@@ -217,6 +218,9 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 
 // stamp puts a stamper between a pump and its committer.
 func stamp(ctx context.Context, turn Turn, stream acker, committer destination.Committer, p *pump) {
+	if chain, numbered := committer.(destination.Chain); numbered {
+		p.full = chain.Full
+	}
 	flushed := p.flushed
 	stamper := newStamper(committer)
 	if !turn.holdsOwn(committer) {

@@ -25,6 +25,8 @@ type pump struct {
 	flushed func(checkpoint destination.Checkpoint, changes int)
 	// report is told what keeps a flush from coming.
 	report func(error)
+	// full, unless nil, is asked at each checkpoint whether to flush at once.
+	full func() bool
 	// empty is nil unless the writer needs previous values.
 	empty *emptyValues
 	// strays is deleted before anything else is written.
@@ -248,10 +250,12 @@ func (p *pump) batches(batches interface {
 		if err = cmp.Or(err, readErr); err != nil {
 			return err
 		}
-		if err := p.reach(); err != nil || !endsSplit {
-			return err
+		if !p.split && p.full != nil && p.full() || endsSplit { // The stream may end with a split.
+			if err := p.flush(); err != nil {
+				return err
+			}
 		}
-		return p.flush() // The stream may end here.
+		return p.reach()
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 type tables struct {
 	writer         destination.TableWriter
 	previousValues bool
-	// barrier is nil unless several parts share the tables.
+	// barrier is nil unless schema changes must wait for acknowledgements.
 	barrier *barrier
 	// altered, unless nil, is told of each schema change and clear.
 	altered func(cleared bool)

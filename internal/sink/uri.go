@@ -44,7 +44,7 @@ type Target struct {
 func (t Target) accepts(source destination.Source) error {
 	switch traits := t.Traits(); {
 	case source.Tables && !traits.Tables:
-		return destination.Permanentf("this sink takes only keys, and the subscription follows tables")
+		return destination.Permanentf("the subscription follows tables, and with these parameters the sink takes only keys")
 	case !source.Tables && !traits.Keys:
 		return destination.Permanentf("this sink takes only tables; choose them with --table, or for raw keys give a postgres:// URI a table=NAME")
 	}

@@ -445,6 +445,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Each stuck connection stopped a PostgreSQL sink for twice as long as the last](postgres-patience-only-doubles.md)
 - [In files, the write or delete that mends a refused row was refused too](previous-value-refuses-the-cure.md)
 - [A file that a proxy would not pass was sent again for ever](proxy-cuts-long-uploads.md)
+- [A marker over a proxy's limit on size was sent again for ever](marker-over-proxys-limit.md)
 - [A file sink that kept restarting within its interval made no progress](restart-before-first-marker.md)
 - [rows.sql needed memory by the square of a clear's ranges](rows-sql-out-of-memory.md)
 - [A table that was asked to skip rows read as whole](skipped-rows-read-as-whole.md)

@@ -129,6 +129,9 @@ func (f *front) runAhead(s *session, statements string) {
 	s.landed()
 }
 
+// exactForms is by type. A plain SELECT rounds a FLOAT to six digits, and pads for ZEROFILL.
+var exactForms = map[string]string{"FLOAT": "CAST(%s AS DOUBLE)", "BIT": "%s + 0", "YEAR": "%s + 0", "INT": "%s + 0", "DECIMAL": "%s + 0"}
+
 // dump has a line for each column, each part of an index, each partition and each row in the database.
 func (s *session) dump() (lines []string) {
 	const its = " WHERE table_schema = DATABASE() AND table_name = ?"
@@ -140,9 +143,7 @@ func (s *session) dump() (lines []string) {
 			if lines = append(lines, line(name, "column", c[:4]...)); strings.Contains(c[4], "VIRTUAL") {
 				continue
 			}
-			// SELECT rounds a FLOAT to six digits, and pads for ZEROFILL.
-			form := map[string]string{"FLOAT": "CAST(%s AS DOUBLE)", "BIT": "%s + 0", "YEAR": "%s + 0", "INT": "%s + 0", "DECIMAL": "%s + 0"}[c[2]]
-			selected, types = append(selected, fmt.Sprintf(cmp.Or(form, "%s"), quote(c[1]))), append(types, c[2])
+			selected, types = append(selected, fmt.Sprintf(cmp.Or(exactForms[c[2]], "%s"), quote(c[1]))), append(types, c[2])
 		}
 		for _, part := range s.query("SELECT index_name, IF(non_unique, 'false', 'true'), seq_in_index - 1, IFNULL(column_name, '') FROM information_schema.statistics"+its, name) {
 			lines = append(lines, line(name, "index", part...))

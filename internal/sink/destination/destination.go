@@ -89,6 +89,8 @@ type Chain interface {
 	Committer
 	// Sequence returns the highest number that the part has used, even if the destination has lost it.
 	Sequence() uint64
+	// Full is asked at each checkpoint, and brings the Flush forward to it.
+	Full() bool
 }
 
 // Holdings is how far a Committer's parts have come.

@@ -51,7 +51,9 @@ func (p *Params) Err() error {
 
 // Text returns a parameter as it is, or "".
 func (p *Params) Text(name string) string {
-	p.known = append(p.known, name)
+	if !slices.Contains(p.known, name) {
+		p.known = append(p.known, name)
+	}
 	if len(p.values[name]) > 1 {
 		p.Failf("%s is given twice", name)
 	}

@@ -4,6 +4,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // TableWriter is what Open returns for a subscription to tables. It may be a Committer too.
@@ -27,4 +28,16 @@ type Schema struct {
 	Decoder *row.Tables
 	// Lead says that this part is the one to change or announce the tables. With Traits.SharedTables only part 0 is.
 	Lead bool
+}
+
+// Voided returns the part's keys whose rows a schema change empties or replaces, for readers that go by versions.
+func (p Part) Voided(s Schema) (keys.Share, error) {
+	var ids []int64
+	for _, c := range s.Changes {
+		if ids = append(append(ids, c.EmptiedPartitions...), schema.Scanned(c)...); c.Emptied {
+			ids = append(ids, schema.PhysicalIDs(c.Before)...)
+		}
+	}
+	scope, err := p.Scope()
+	return scope.Territory.Intersect(row.Ranges(ids)), err
 }

@@ -26,12 +26,25 @@ type Notice struct {
 	ClearOwn []Range `json:"clear_own,omitempty"`
 	// LeftOut lists changes that were refused, and that the sink has gone on without.
 	LeftOut []LeftOut `json:"left_out,omitempty"`
+	// Schema is for a webhook. A marker has its own.
+	Schema *Schema `json:"schema,omitempty"`
+}
+
+// Schema has either every table as of TS, or the changes of tables at TS, as the API has them.
+type Schema struct {
+	TS      uint64            `json:"ts,string"`
+	Tables  []json.RawMessage `json:"tables,omitzero"`
+	Changes []json.RawMessage `json:"changes,omitzero"`
+	// More says that the list goes on in the next notice.
+	More bool `json:"more,omitempty"`
 }
 
 // LeftOut names a change. Its key is in base64 whatever the keys' format, which it may not fit.
 type LeftOut struct {
 	Key      []byte `json:"key"`
 	CommitTS uint64 `json:"commit_ts,string"`
+	// PhysicalID is set in the markers of tables.
+	PhysicalID int64 `json:"physical_id,omitempty,string"`
 }
 
 // LeavingOut returns the notice that stands in for c. It shortens a long key, for which c may have been refused.
@@ -75,11 +88,24 @@ func (n Notice) Clearing(cleared keys.Share, beforeTS uint64) (notices []Notice)
 	return notices
 }
 
-// Halves divides a clear between two notices.
+// Items counts what Halves divides.
+func (n Notice) Items() int {
+	if n.Schema != nil {
+		return len(n.Schema.Tables) + len(n.Schema.Changes)
+	}
+	return len(n.Clear) + len(n.ClearOwn)
+}
+
+// Halves divides a clear or a schema between two notices.
 func (n Notice) Halves() [2]Notice {
 	first, second := n, n
 	first.Clear, second.Clear = n.Clear[:len(n.Clear)/2], n.Clear[len(n.Clear)/2:]
 	first.ClearOwn, second.ClearOwn = n.ClearOwn[:len(n.ClearOwn)/2], n.ClearOwn[len(n.ClearOwn)/2:]
+	if s := n.Schema; s != nil {
+		tables, changes := len(s.Tables)/2, len(s.Changes)/2
+		first.Schema = &Schema{s.TS, s.Tables[:tables], s.Changes[:changes], true}
+		second.Schema = &Schema{s.TS, s.Tables[tables:], s.Changes[changes:], s.More}
+	}
 	return [2]Notice{first, second}
 }
 

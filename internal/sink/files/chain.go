@@ -47,6 +47,19 @@ type marker struct {
 	// Takeovers is empty only if the writer was of a release that left no intents.
 	Takeovers []takeover `json:"takeovers"`
 	coverage
+	Schema *markerSchema `json:"schema,omitempty"`
+}
+
+// allFiles has those with definitions too.
+func (m marker) allFiles() []listed {
+	if m.Schema == nil {
+		return m.Files
+	}
+	return slices.Concat(m.Schema.Files, m.Files)
+}
+
+func (m marker) isEmpty() bool {
+	return len(m.Files)+len(m.Clear)+len(m.LeftOut) == 0 && m.Schema == nil
 }
 
 type listed struct {
@@ -54,12 +67,16 @@ type listed struct {
 	Path  string `json:"path"`
 	Rows  int64  `json:"rows"`
 	Bytes int64  `json:"bytes"`
+	// PhysicalID is that of the partition, or of the table if it has none.
+	PhysicalID int64 `json:"physical_id,omitempty,string"`
 }
 
 // chain is one part's markers. Each lies beside its files, whose names begin with its number.
 type chain struct {
 	place place
 	part  int
+	// ofTables says that its rows lie in their tables' folders instead, under the same paths.
+	ofTables bool
 	// restoredBefore is the last session to have found the chain behind, or 0. Only the chain's own writer reads it.
 	restoredBefore uint64
 }
@@ -207,10 +224,16 @@ func (c chain) sweep(ctx context.Context, sequence uint64) error {
 		return err
 	}
 	keep := map[string]bool{c.name(sequence): true}
-	for _, file := range winner.Files {
+	for _, file := range winner.allFiles() {
 		keep[file.Path] = true
 	}
-	paths, err := c.paths(ctx, sequence)
+	var tables []string
+	if c.ofTables {
+		if tables, err = tableFolders(ctx, c.place); err != nil {
+			return err
+		}
+	}
+	paths, err := c.paths(ctx, sequence, append(tables, ""))
 	for _, name := range paths {
 		if err == nil && !keep[name] && !c.mayBeRestored(name, sequence) {
 			err = c.place.Remove(ctx, name)
@@ -219,12 +242,21 @@ func (c chain) sweep(ctx context.Context, sequence uint64) error {
 	return err
 }
 
-// paths returns, in order, those of a marker and of the files that were written for it.
-func (c chain) paths(ctx context.Context, sequence uint64) ([]string, error) {
-	folder, prefix := path.Split(c.stem(sequence))
-	names, err := c.place.List(ctx, folder, prefix)
-	for i, name := range names {
-		names[i] = folder + name
+// paths returns, in order, those that begin with a marker's number in some tables' folders. The folder "" is the chain's own.
+func (c chain) paths(ctx context.Context, sequence uint64, tables []string) ([]string, error) {
+	var listing errgroup.Group
+	listing.SetLimit(concurrentReads)
+	found := make([][]string, len(tables))
+	for i, table := range tables {
+		listing.Go(func() error {
+			folder, prefix := path.Split(path.Join(table, c.stem(sequence)))
+			names, err := c.place.List(ctx, folder, prefix)
+			for _, name := range names {
+				found[i] = append(found[i], folder+name)
+			}
+			return err
+		})
 	}
-	return names, err
+	err := listing.Wait()
+	return slices.Sorted(slices.Values(slices.Concat(found...))), err
 }

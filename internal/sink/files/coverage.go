@@ -41,7 +41,9 @@ func (w *writer) describeCoverage() error {
 	for _, cleared := range w.cleared {
 		kept = kept.Subtract(cleared.Bounds())
 	}
-	w.next.coverage = coverage{Partial: scope.Skipped, ClearsAll: len(kept) == 0}
+	// A reader of tables can begin only at a marker that lists them all.
+	mayBegin := !w.part.Tables || w.next.Schema != nil && w.next.Schema.Whole
+	w.next.coverage = coverage{Partial: scope.Skipped, ClearsAll: len(kept) == 0 && mayBegin}
 	if continues || w.part.Number > 0 {
 		return nil
 	}

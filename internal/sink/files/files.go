@@ -52,6 +52,8 @@ type files struct {
 	encoding                    encoding.Options
 	fileBytes                   int
 	flushInterval, idleInterval time.Duration
+	// markers outlives the writers, and sizes their markers.
+	markers destination.Pace
 }
 
 // Parse reads a file or s3 URI.
@@ -66,6 +68,7 @@ func Parse(uri *url.URL, params *destination.Params) (_ destination.Destination,
 	if f.format == parquetFormat && f.encoding.Debezium {
 		params.Failf("Parquet has columns in place of an envelope, so protocol=debezium needs format=ndjson")
 	}
+	f.markers.Start(unlimitedMarker, unlimitedMarker)
 	f.connect, err = parsePlace(uri, params)
 	return f, err
 }
@@ -78,7 +81,7 @@ func parsePlace(uri *url.URL, params *destination.Params) (connector, error) {
 }
 
 func (f *files) Traits() destination.Traits {
-	return destination.Traits{FlushInterval: f.flushInterval, Keys: true, PreviousValues: true}
+	return destination.Traits{FlushInterval: f.flushInterval, Keys: true, Tables: f.encoding == encoding.Options{}, PreviousValues: true}
 }
 
 // Check tries each thing that a writer does. It leaves only the files that a new place gets with its name.

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -24,11 +26,13 @@ func (c chain) has(ctx context.Context, m marker) (bool, error) {
 }
 
 func (c chain) hasFilesOf(ctx context.Context, m marker) (bool, error) {
-	if len(m.Files) == 0 {
-		return true, nil
+	folders := make(map[string]bool)
+	for _, file := range m.allFiles() {
+		table, _, _ := strings.Cut(file.Path, c.stem(m.Sequence))
+		folders[table] = true
 	}
-	paths, err := c.paths(ctx, m.Sequence)
-	return !slices.ContainsFunc(m.Files, func(file listed) bool {
+	paths, err := c.paths(ctx, m.Sequence, slices.Collect(maps.Keys(folders)))
+	return !slices.ContainsFunc(m.allFiles(), func(file listed) bool {
 		_, found := slices.BinarySearch(paths, file.Path)
 		return !found
 	}), err

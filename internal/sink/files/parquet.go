@@ -6,22 +6,8 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/model/change"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
-	"github.com/fairfeed/fairfeed/internal/sink/encoding"
-)
-
-// The columns, in the order of their names, which is how parquet.Group stores them.
-const (
-	commitTimeColumn = iota
-	commitTSColumn
-	keyColumn
-	opColumn
-	previousColumn
-	valueColumn
-	columnCount
 )
 
 const (
@@ -31,18 +17,25 @@ const (
 	// until the file ends, so large rows need few groups. Within these sizes, it is groupRows times its largest row.
 	minGroupBytes, maxGroupBytes = 4 << 20, 16 << 20
 	groupRows                    = 512
-	// rowOverheadBytes stands for the columns of fixed size.
-	rowOverheadBytes = 16
+	// The columns share allPagesBytes for the pages that they are filling.
+	leastPageBytes, allPagesBytes = 1 << 10, 1536 << 10
 )
+
+// layout turns changes into the rows of a file.
+type layout interface {
+	columns() parquet.Node
+	// add appends a value to each column of run, unless it fails. They are valid until release, and may point into c.
+	add(run [][]parquet.Value, c *change.Change) (rowBytes int, _ error)
+	release()
+}
 
 // parquetWriter fills the columns itself. Given structs, parquet-go v0.32 is faster, but writes some nil slices as empty values.
 type parquetWriter struct {
-	encoder *encoding.Encoder
-	writer  *parquet.GenericWriter[any]
-	out     countingWriter
-	ops     map[fairfeedv1.Change_Op]parquet.Value
+	layout layout
+	writer *parquet.GenericWriter[any]
+	out    countingWriter
 
-	run [columnCount][]parquet.Value
+	run [][]parquet.Value
 	// These count the rows' bytes before compression.
 	runBytes, groupBytes, largestRowBytes int
 }
@@ -58,37 +51,24 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 	return n, err
 }
 
-func newParquetWriter(encoder *encoding.Encoder) *parquetWriter {
-	w := &parquetWriter{encoder: encoder.WithWholeCharacters(), ops: map[fairfeedv1.Change_Op]parquet.Value{}}
-	for op := range fairfeedv1.Change_Op_name {
-		w.ops[fairfeedv1.Change_Op(op)] = parquet.ValueOf(encoding.OpName(fairfeedv1.Change_Op(op))).Level(0, 0, opColumn)
-	}
-	schema := parquet.NewSchema("change", parquet.Group{
-		"commit_time":    parquet.Timestamp(parquet.Millisecond),
-		"commit_ts":      parquet.Int(64),
-		"key":            leaf(encoder.Keys),
-		"op":             parquet.Encoded(parquet.String(), &parquet.RLEDictionary),
-		"previous_value": parquet.Optional(leaf(encoder.Values)),
-		"value":          parquet.Optional(leaf(encoder.Values)),
-	})
-	w.writer = parquet.NewGenericWriter[any](&w.out, schema,
-		parquet.Compression(&parquet.Snappy), parquet.CreatedBy("fairfeed", version.String(), ""), parquet.WriteBufferSize(writeBytes),
+// newLayoutWriter sizes its buffers for files of about so many bytes, since a table may have very few rows, or very many columns.
+func newLayoutWriter(l layout, expectedBytes int) *parquetWriter {
+	schema := parquet.NewSchema("change", l.columns())
+	columns := schema.Columns()
+	w := &parquetWriter{layout: l, run: make([][]parquet.Value, len(columns))}
+	options := []parquet.WriterOption{
+		schema, parquet.Compression(&parquet.Snappy), parquet.CreatedBy("fairfeed", version.String(), ""),
+		parquet.WriteBufferSize(min(max(expectedBytes, leastPageBytes), writeBytes)),
+		parquet.PageBufferSize(max(min(expectedBytes, allPagesBytes)/len(columns), leastPageBytes)),
 		// Spark 3 cannot read the library's default encoding for bytes.
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain),
-		// Page bounds must stay. SkipPageBounds still writes an index, with empty bounds, and Spark then skips every page.
-		parquet.SkipPageStatistics("value"), parquet.SkipPageStatistics("previous_value"))
-	return w
-}
-
-func leaf(format encoding.Format) parquet.Node {
-	switch format {
-	case encoding.Bytes:
-		return parquet.Leaf(parquet.ByteArrayType)
-	case encoding.JSON:
-		return parquet.JSON()
-	default:
-		return parquet.String()
 	}
+	// Page bounds must stay. SkipPageBounds still writes an index, with empty bounds, and Spark then skips every page.
+	for _, column := range columns {
+		options = append(options, parquet.SkipPageStatistics(column...))
+	}
+	w.writer = parquet.NewGenericWriter[any](&w.out, options...)
+	return w
 }
 
 func (w *parquetWriter) begin(out io.Writer) {
@@ -100,26 +80,18 @@ func (w *parquetWriter) setTime(time.Time) {}
 func (w *parquetWriter) size() int64       { return w.out.written + int64(w.groupBytes+w.runBytes) }
 
 func (w *parquetWriter) write(c *change.Change) error {
-	fields, err := w.encoder.Fields(c)
+	rowBytes, err := w.layout.add(w.run, c)
 	if err != nil {
 		return misfitError{err}
 	}
-	row := [columnCount]parquet.Value{
-		commitTimeColumn: parquet.Int64Value(tso.Time(c.CommitTS).UnixMilli()).Level(0, 0, commitTimeColumn),
-		commitTSColumn:   parquet.Int64Value(int64(c.CommitTS)).Level(0, 0, commitTSColumn),
-		keyColumn:        parquet.ByteArrayValue(fields.Key).Level(0, 0, keyColumn),
-		opColumn:         w.ops[c.Op],
-		previousColumn:   optional(fields.Previous, previousColumn),
-		valueColumn:      optional(fields.Value, valueColumn),
-	}
-	for column := range row {
-		w.run[column] = append(w.run[column], row[column])
-	}
-	rowBytes := len(fields.Key) + len(fields.Value) + len(fields.Previous) + rowOverheadBytes
 	w.runBytes, w.largestRowBytes = w.runBytes+rowBytes, max(w.largestRowBytes, rowBytes)
-	if len(w.run[keyColumn]) < runRows && w.runBytes < writeBytes {
+	if len(w.run[0]) < runRows && w.runBytes < writeBytes {
 		return nil
 	}
+	return w.settle()
+}
+
+func (w *parquetWriter) settle() error {
 	if err := w.endRun(); err != nil || w.groupBytes < min(max(groupRows*w.largestRowBytes, minGroupBytes), maxGroupBytes) {
 		return err
 	}
@@ -135,7 +107,7 @@ func optional(data []byte, column int) parquet.Value {
 }
 
 func (w *parquetWriter) endRun() error {
-	if len(w.run[keyColumn]) == 0 {
+	if len(w.run[0]) == 0 {
 		return nil
 	}
 	for column, writer := range w.writer.ColumnWriters() {
@@ -145,6 +117,7 @@ func (w *parquetWriter) endRun() error {
 		clear(w.run[column])
 		w.run[column] = w.run[column][:0]
 	}
+	w.layout.release()
 	w.groupBytes, w.runBytes = w.groupBytes+w.runBytes, 0
 	return nil
 }

@@ -66,7 +66,7 @@ func (w *writer) mayBeIntact() bool {
 
 // isFiller reports whether m tells a reader nothing.
 func (m marker) isFiller() bool {
-	return len(m.Files)+len(m.Clear)+len(m.LeftOut) == 0 && m.Watermark == 0
+	return m.isEmpty() && m.Watermark == 0
 }
 
 // mayEndUnfinishedFill reports whether m's writer may have died while it filled the numbers that a restore had lost.

@@ -25,6 +25,8 @@ type rowWriter interface {
 	// size is an estimate until the file's end, and then exact.
 	size() int64
 	end() error
+	// settle lets go of the bytes of the changes so far.
+	settle() error
 }
 
 // misfitError says that a row cannot be encoded.
@@ -39,7 +41,7 @@ func newRowWriter(format string, encoder *encoding.Encoder) rowWriter {
 
 // lineWriter writes a JSON object on each line.
 type lineWriter struct {
-	encoder *encoding.Encoder
+	encoder encoding.JSONEncoder
 	out     io.Writer
 	buffer  []byte
 	written int64
@@ -48,6 +50,7 @@ type lineWriter struct {
 func (w *lineWriter) begin(out io.Writer)   { w.out, w.written = out, 0 }
 func (w *lineWriter) setTime(now time.Time) { w.encoder.SetTime(now) }
 func (w *lineWriter) size() int64           { return w.written + int64(len(w.buffer)) }
+func (w *lineWriter) settle() error         { return nil }
 func (w *lineWriter) end() error            { return w.flush() }
 
 func (w *lineWriter) write(c *change.Change) error {

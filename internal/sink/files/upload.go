@@ -12,62 +12,105 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
-// This file cuts the rows of a marker into files that the place takes.
+// cutter cuts rows of one layout into files that the place takes. Several may work for one writer at once.
+type cutter struct {
+	to *writer
+	// into lists the files and the rows that are left out. Its last file is current, unless that is nil.
+	into *marker
+	// name returns the next file, with no rows yet.
+	name    func() listed
+	newRows func(omitPrevious bool) rowWriter
+	rows    rowWriter
 
-func (w *writer) write(c *change.Change) error {
+	current upload
+	// currentLimit is the size at which current ends.
+	currentLimit int64
+}
+
+// writeAll takes rows as change.Append writes them, and keeps none of their bytes.
+func (w *cutter) writeAll(rows []byte) error {
+	var c change.Change
+	for len(rows) > 0 {
+		rows = rows[change.Next(rows, &c):]
+		if err := w.write(&c); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(w.rows.settle(), context.Cause(w.to.ctx))
+}
+
+// end rolls the last file, or after a failure abandons it.
+func (w *cutter) end(err error) error {
+	if err == nil {
+		err = w.roll()
+	}
+	if w.current != nil {
+		w.current.Abandon()
+	}
+	return err
+}
+
+func (w *cutter) write(c *change.Change) error {
 	// Once the bucket has shown a limit, a row that might take its file far past that goes alone.
-	if size, pace := 4*change.Size(c), w.part.Pace; int64(size) > w.currentLimit && size > pace.Size() && pace.Ceiling() < w.fileBytes {
+	if size, pace := 4*change.Size(c), w.to.part.Pace; int64(size) > w.currentLimit && size > pace.Size() && pace.Ceiling() < w.to.fileBytes {
 		return w.writeAlone(c)
 	}
 	err := w.addRow(w.rows, c)
 	if misfit, refused := errors.AsType[misfitError](err); refused {
 		return w.refuse(c, misfit.error)
 	}
-	if err != nil || w.rows.size() < w.currentLimit && !w.current.Full() {
+	if err != nil {
 		return err
+	}
+	return w.rollIfFull()
+}
+
+func (w *cutter) rollIfFull() error {
+	if w.rows.size() < w.currentLimit && !w.current.Full() {
+		return nil
 	}
 	return w.roll()
 }
 
 // addRow begins a file if there is none.
-func (w *writer) addRow(rows rowWriter, c *change.Change) (err error) {
+func (w *cutter) addRow(rows rowWriter, c *change.Change) (err error) {
 	if w.current == nil {
-		name := fmt.Sprintf("%s-%d-%05d.%s", w.chain.stem(w.next.Sequence), w.part.Session, len(w.next.Files), w.format)
-		if w.current, err = w.chain.place.Begin(name); err != nil {
+		file := w.name()
+		if w.current, err = w.to.chain.place.Begin(file.Path); err != nil {
 			return err
 		}
-		w.next.Files = append(w.next.Files, listed{Path: name})
-		w.currentLimit = int64(w.part.Pace.Size())
+		w.into.Files = append(w.into.Files, file)
+		w.currentLimit = int64(w.to.part.Pace.Size())
 		rows.begin(w.current)
 	}
 	if err = rows.write(c); err == nil {
-		w.next.Files[len(w.next.Files)-1].Rows++
+		w.into.Files[len(w.into.Files)-1].Rows++
 	}
 	return err
 }
 
-func (w *writer) refuse(c *change.Change, reason error) error {
-	w.next.LeftOut = append(w.next.LeftOut, encoding.LeftOut{Key: append([]byte{}, c.Key...), CommitTS: c.CommitTS})
-	return w.part.Refuse(new(*c), reason)
+func (w *cutter) refuse(c *change.Change, reason error) error {
+	w.into.LeftOut = append(w.into.LeftOut, encoding.LeftOut{Key: append([]byte{}, c.Key...), CommitTS: c.CommitTS})
+	return w.to.part.Refuse(new(*c), reason)
 }
 
 // writeAlone waits for a file of one row, so that a refusal of its size is that row's.
-func (w *writer) writeAlone(c *change.Change) error {
+func (w *cutter) writeAlone(c *change.Change) error {
 	if err := w.roll(); err != nil {
 		return err
 	}
 	err := w.storeAlone(w.rows, c)
 	if errors.Is(err, errTooLarge) && len(c.PreviousValue) > 0 {
-		err = w.storeAlone(newRowWriter(w.format, encoding.New(w.encoding, w.part.Source).WithoutPrevious()), c)
+		err = w.storeAlone(w.newRows(true), c)
 	}
-	if errors.Is(err, errTooLarge) && w.ctx.Err() == nil && probe(w.ctx, w.chain.place) == nil || errors.As(err, new(misfitError)) {
+	if errors.Is(err, errTooLarge) && w.to.ctx.Err() == nil && probe(w.to.ctx, w.to.chain.place) == nil || errors.As(err, new(misfitError)) {
 		return w.refuse(c, err)
 	}
 	return err
 }
 
-func (w *writer) storeAlone(rows rowWriter, c *change.Change) error {
-	at := len(w.next.Files)
+func (w *cutter) storeAlone(rows rowWriter, c *change.Change) error {
+	at := len(w.into.Files)
 	err := w.addRow(rows, c)
 	file := w.current
 	if file == nil {
@@ -76,17 +119,17 @@ func (w *writer) storeAlone(rows rowWriter, c *change.Change) error {
 	if w.current, err = nil, cmp.Or(err, rows.end()); err != nil {
 		file.Abandon()
 	} else {
-		w.next.Files[at].Bytes = rows.size()
-		err = w.finish(file, rows.size(), int(rows.size()))
+		w.into.Files[at].Bytes = rows.size()
+		err = w.to.finish(file, rows.size(), int(rows.size()))
 	}
 	if err != nil {
-		w.next.Files = w.next.Files[:at]
+		w.into.Files = w.into.Files[:at]
 	}
 	return err
 }
 
 // roll ends the current file, if there is one, and finishes it in the background.
-func (w *writer) roll() error {
+func (w *cutter) roll() error {
 	file := w.current
 	if file == nil {
 		return nil
@@ -96,15 +139,15 @@ func (w *writer) roll() error {
 		return err
 	}
 	size := w.rows.size()
-	w.current, w.next.Files[len(w.next.Files)-1].Bytes = nil, size
-	w.finishing.Go(func() error {
-		err := w.finish(file, size, estimate)
+	w.current, w.into.Files[len(w.into.Files)-1].Bytes = nil, size
+	w.to.finishing.Go(func() error {
+		err := w.to.finish(file, size, estimate)
 		if err != nil {
-			w.fail(err)
+			w.to.fail(err)
 		}
 		return err
 	})
-	return context.Cause(w.ctx)
+	return context.Cause(w.to.ctx)
 }
 
 // finish outlasts an outage of the bucket. Starting again would lose all of the marker's

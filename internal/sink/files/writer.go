@@ -35,7 +35,8 @@ type writer struct {
 	identity destination.Identity
 	chain    chain
 	part     destination.Part
-	rows     rowWriter
+	// cutter takes the rows of keys.
+	cutter
 	// found is the marker that was last at Open, and last the one that is now.
 	found, last marker
 	// fillers are the void ones that lie above last, in order.
@@ -48,13 +49,11 @@ type writer struct {
 	fail      context.CancelCauseFunc
 	finishing errgroup.Group
 
-	// next is the marker being built. Its last file is current, unless that is nil.
-	next    marker
-	current upload
+	// next is the marker being built. It has taken in so many checkpoints.
+	next        marker
+	checkpoints int
 	// cleared has the keys of next's clears.
 	cleared []keys.Share
-	// currentLimit is the size at which current ends.
-	currentLimit int64
 	// offered says that next may have been stored, so that its files must stay.
 	offered bool
 }
@@ -67,7 +66,8 @@ func (f *files) Open(ctx context.Context, env destination.Environment, part dest
 	if folder, local := place.(*directory); local {
 		folder.report = part.Report
 	}
-	w := &writer{files: f, chain: chain{place: place, part: part.Number}, part: part, rows: newRowWriter(f.format, encoding.New(f.encoding, part.Source))}
+	w := &writer{files: f, chain: chain{place: place, part: part.Number, ofTables: part.Tables}, part: part}
+	w.cutter = cutter{to: w, into: &w.next, name: w.nameKeyFile, newRows: w.newKeyRows, rows: w.newKeyRows(false)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.finishing.SetLimit(concurrentFinishes)
 	part.Pace.Start(f.fileBytes, f.fileBytes)
@@ -84,7 +84,22 @@ func (f *files) Open(ctx context.Context, env destination.Environment, part dest
 	}
 	w.last = w.found
 	w.beginMarker(w.found.Sequence + 1)
+	if part.Tables {
+		return newTableWriter(w), nil
+	}
 	return w, nil
+}
+
+func (w *writer) nameKeyFile() listed {
+	return listed{Path: fmt.Sprintf("%s-%d-%05d.%s", w.chain.stem(w.next.Sequence), w.part.Session, len(w.next.Files), w.format)}
+}
+
+func (w *writer) newKeyRows(omitPrevious bool) rowWriter {
+	encoder := encoding.New(w.encoding, w.part.Source)
+	if omitPrevious {
+		encoder = encoder.WithoutPrevious()
+	}
+	return newRowWriter(w.format, encoder)
 }
 
 func (w *writer) Identity() destination.Identity { return w.identity }
@@ -103,7 +118,7 @@ func (w *writer) Held() (destination.Holdings, error) {
 
 func (w *writer) beginMarker(sequence uint64) {
 	w.next = marker{Version: markerVersion, Sequence: sequence, Notice: encoding.NewNotice(w.part), SubscriptionID: w.part.ID, Files: []listed{}}
-	w.offered, w.cleared = false, nil
+	w.offered, w.cleared, w.checkpoints = false, nil, 0
 }
 
 func (w *writer) Begin(epoch uint64) { w.epoch = epoch }
@@ -128,14 +143,14 @@ func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
 	}
 	w.next.Clear = append(w.next.Clear, encoding.Ranges(cleared, beforeTS)...)
 	w.cleared = append(w.cleared, cleared)
-	return nil
+	return w.shedClears()
 }
 
 // isIdle reports whether a marker for checkpoint would say nothing but a watermark, and that too soon after the last.
 func (w *writer) isIdle(checkpoint destination.Checkpoint) bool {
 	receipt, _ := position.ReceiptOf(checkpoint.Position)
 	stored, _ := position.ReceiptOf(w.last.Position)
-	return len(w.next.Files)+len(w.next.Clear)+len(w.next.LeftOut) == 0 && receipt == stored && w.last.Epoch == w.epoch && w.last.Watermark != 0 &&
+	return w.next.isEmpty() && receipt == stored && w.last.Epoch == w.epoch && w.last.Watermark != 0 &&
 		checkpoint.Watermark >= w.last.Watermark && tso.Sub(checkpoint.Watermark, w.last.Watermark) < w.idleInterval
 }
 
@@ -144,6 +159,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		return err
 	}
 	if w.isIdle(checkpoint) {
+		w.checkpoints = 0
 		return nil
 	}
 	if err := w.roll(); err != nil {
@@ -181,7 +197,7 @@ func (w *writer) addNext(checkpoint destination.Checkpoint) error {
 	w.next.Position, w.next.ResumeTS, w.next.Watermark = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark
 	w.next.Time, w.offered = time.Now().UTC(), true
 	w.next.Takeovers, w.numbers.used = w.takeovers(w.next.Time), sequence
-	switch err := w.chain.add(w.ctx, w.next); {
+	switch err := w.offerNext(); {
 	case errors.Is(err, fs.ErrExist):
 		return errors.Join(fmt.Errorf("another writer has added marker %d", sequence), w.chain.sweep(w.ctx, sequence))
 	case err != nil:
@@ -210,7 +226,7 @@ func (w *writer) Close() {
 	if w.offered {
 		_ = w.withdrawStray(ctx)
 	}
-	for _, file := range w.next.Files {
+	for _, file := range w.next.allFiles() {
 		if w.offered || w.chain.place.Remove(ctx, file.Path) != nil {
 			break
 		}

@@ -31,24 +31,27 @@ func (w *writer) apply(changes []*change.Change) error {
 // applyByHalves finds the rows that the server refuses, since its error does not name them.
 // It writes a snapshot's rows as it does puts, which succeeds even where load missed a key that is present.
 func (w *writer) applyByHalves(changes []*change.Change) error {
-	refused, err := w.try(changes, w.table.upsert)
-	var evicted bool
-	if refused != nil && refused.fault == inRival {
-		evicted, err = w.evict(changes)
+	var sifter destination.Sifter
+	for len(changes) > 0 {
+		piece := changes[:sifter.Limit(len(changes))]
+		refused, err := w.try(piece, w.table.upsert)
+		var evicted bool
+		if refused != nil && refused.fault == inRival {
+			evicted, err = w.evict(piece)
+		}
+		switch {
+		case err != nil || evicted:
+		case refused == nil:
+			sifter.Taken(len(piece))
+			changes = changes[len(piece):]
+		case sifter.Refused(len(piece)):
+			changes, err = changes[1:], w.refuse(piece[0], refused)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	switch {
-	case refused == nil || err != nil:
-		return err
-	case evicted:
-		return w.applyByHalves(changes)
-	case len(changes) == 1:
-		return w.refuse(changes[0], refused)
-	}
-	half := len(changes) / 2
-	if err := w.applyByHalves(changes[:half]); err != nil {
-		return err
-	}
-	return w.applyByHalves(changes[half:])
+	return nil
 }
 
 // refuse deals with a change that has failed alone.

@@ -5,53 +5,75 @@ import (
 	"net/http"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
 // sender cuts one lane's rows into the batches that the receiver can take.
 type sender struct {
 	*writer
-	encoder *encoding.Encoder
+	keys   *encoding.Encoder
+	tables encoding.RowEncoder
+	// These are for transactions: the number of the last batch, and memory for rows.
+	sequence int
+	gathered []byte
+}
+
+func (s *sender) encoder(omitPrevious bool) encoding.JSONEncoder {
+	switch {
+	case s.part.Tables:
+		s.tables.Tables, s.tables.OmitPrevious = s.decoder, omitPrevious
+		return &s.tables
+	case omitPrevious:
+		return s.keys.WithoutPrevious()
+	}
+	return s.keys
 }
 
 // sendAll returns once each of rows has been accepted, or is on record as refused.
 func (s *sender) sendAll(rows []byte) error {
-	for maxRows, nextRows := s.batchRows, s.batchRows; len(rows) > 0; {
-		within := bounds{maxRows: min(maxRows, nextRows), maxBytes: s.part.Pace.Ceiling(), enoughBytes: s.part.Pace.Size()}
-		nextRows = s.batchRows
-		b, err := newBatch(s.notice, s.encoder, rows, within)
+	_, err := s.sendAllBut(rows, 0, 0)
+	return err
+}
+
+// sendAllBut returns the last keptBytes of rows unsent, and up to slackBytes before them.
+func (s *sender) sendAllBut(rows []byte, keptBytes, slackBytes int) (rest []byte, _ error) {
+	var sifter destination.Sifter
+	for nextRows := s.batchRows; len(rows) > keptBytes+slackBytes; {
+		within := bounds{maxRows: sifter.Limit(nextRows), maxBytes: s.part.Pace.Ceiling(), enoughBytes: s.part.Pace.Size()}
+		if nextRows = s.batchRows; s.transactions {
+			within.transactions, within.keptBytes, within.maxBytes = true, keptBytes, within.maxBytes-orderBytes
+		}
+		b, err := newBatch(s.notice, s.encoder(false), rows, within)
 		if err != nil {
 			if rows, err = s.refuseFirst(rows, err); err != nil {
-				return err
+				return nil, err
 			}
 			continue
 		}
-		err = s.send(b)
+		err = s.send(s.numbered(b))
 		if _, refused := errors.AsType[refusal](err); refused && b.rows == 1 {
 			err = s.sendWithoutPrevious(rows, err)
 		}
 		answer, refused := errors.AsType[refusal](err)
 		switch {
 		case err == nil:
+			sifter.Taken(b.rows)
 			rows = rows[b.takenBytes:]
 		case errors.Is(err, errCut):
 			// The pace has fallen, but a last row may pass that, and the same body must not come under another id.
 			nextRows = b.rows - 1
 		case !refused:
-			return err
-		case b.rows == 1:
-			if rows, err = s.refuseFirst(rows, err); err != nil {
-				return err
-			}
-			maxRows = s.batchRows
-		case answer.code == http.StatusRequestEntityTooLarge:
+			return nil, err
+		case b.rows > 1 && answer.code == http.StatusRequestEntityTooLarge:
 			s.part.Pace.TooLarge(len(b.body))
-		default:
-			// The answer does not say which row is at fault, so halving finds it.
-			maxRows = b.rows / 2
+		case sifter.Refused(b.rows):
+			if rows, err = s.refuseFirst(rows, err); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return nil
+	return rows, nil
 }
 
 // sendWithoutPrevious tries the first of rows again, in case its previous value was at fault. If it has none, refused stands.
@@ -60,20 +82,22 @@ func (s *sender) sendWithoutPrevious(rows []byte, refused error) error {
 	if change.Next(rows, &c); len(c.PreviousValue) == 0 {
 		return refused
 	}
-	b, err := newBatch(s.notice, s.encoder.WithoutPrevious(), rows, bounds{})
+	b, err := newBatch(s.notice, s.encoder(true), rows, bounds{transactions: s.transactions})
 	if err != nil {
 		return err
 	}
-	return s.send(b)
+	return s.send(s.numbered(b))
 }
 
 // refuseFirst gives up on the first of rows, and returns the others.
 func (s *sender) refuseFirst(rows []byte, reason error) ([]byte, error) {
 	var c change.Change
 	size := change.Next(rows, &c)
-	if err := s.part.Refuse(&c, reason); err != nil || !s.watermarks {
+	if err := s.part.Refuse(&c, reason); err != nil || !s.watermarks && !s.transactions {
 		return rows[size:], err
 	}
-	// Later watermarks would otherwise say that the copy has this change.
-	return rows[size:], s.send(emptyBatch(s.notice.LeavingOut(&c)))
+	// Later watermarks would otherwise say that the copy has this change, and its transaction might never end.
+	b := emptyBatch(s.notice.LeavingOut(&c))
+	b.more = continues(&c, rows[size:])
+	return rows[size:], s.send(s.numbered(b))
 }

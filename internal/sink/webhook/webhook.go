@@ -22,7 +22,7 @@ type webhook struct {
 
 	concurrency, batchRows, batchBytes int
 	timeout, flushInterval             time.Duration
-	watermarks                         bool
+	watermarks, transactions           bool
 }
 
 // Parse reads an http or https URI, whose scheme may begin with "webhook-".
@@ -44,6 +44,14 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		timeout:       params.Duration("timeout", 15*time.Second, 5*time.Minute),
 		flushInterval: params.Duration("flush-interval", time.Second, time.Hour),
 		watermarks:    params.Bool("watermarks", false),
+		// This lets a receiver apply whole transactions. It is off because it leaves one request
+		// in flight, and has each change wait for its watermark. See journal/tables-to-sinks.md.
+		transactions: params.Bool("transactions", false),
+	}
+	if w.transactions {
+		if w.concurrency = 1; params.Text("concurrency") != "" {
+			params.Failf("transactions=true sends one request at a time, so leave out concurrency")
+		}
 	}
 	params.Text("receiver") // The catalog reads it, to tell which webhooks may share keys.
 	if w.url.Scheme == "http" && w.tls != (destination.TLS{}) {
@@ -56,7 +64,10 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 }
 
 func (w *webhook) Traits() destination.Traits {
-	return destination.Traits{FlushInterval: w.flushInterval, Keys: true, PreviousValues: true}
+	return destination.Traits{
+		FlushInterval: w.flushInterval, Keys: true, PreviousValues: true,
+		Tables: w.encoding == encoding.Options{}, SharedTables: true, Transactions: w.transactions, KeyTransactions: w.transactions,
+	}
 }
 
 // identity has the shape in its place, since a receiver stores nothing of ours: with another format it is another destination.

@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // firstBatchBytes is where the pace begins, so that a slow receiver need not time out before it is known to be slow.
@@ -37,6 +38,10 @@ type writer struct {
 	part     destination.Part
 	// notice is what every request says besides its rows. It changes only while the lanes are drained.
 	notice encoding.Notice
+	// decoder is that of tables, and changes only then too.
+	decoder *row.Tables
+	// inOrder is nil unless it takes the place of the lanes.
+	inOrder *sender
 
 	// ctx ends with the first error that is not retried.
 	ctx     context.Context
@@ -63,8 +68,13 @@ func (w *webhook) Open(ctx context.Context, env destination.Environment, part de
 	wr.quietUntil.Store(new(time.Time))
 	wr.tookRowsAt.Store(new(time.Time))
 	part.Pace.Start(firstBatchBytes, w.batchBytes)
+	newSender := func() *sender { return &sender{writer: wr, keys: encoding.New(w.encoding, part.Source)} }
+	if w.transactions {
+		wr.inOrder = newSender()
+		return wr, nil
+	}
 	for range w.concurrency {
-		l, s := newLane(wr.ctx, w.batchBytes), &sender{writer: wr, encoder: encoding.New(w.encoding, part.Source)}
+		l, s := newLane(wr.ctx, w.batchBytes), newSender()
 		wr.lanes = append(wr.lanes, l)
 		wr.senders.Go(func() { wr.fail(l.run(s.sendAll)) })
 	}
@@ -76,6 +86,9 @@ func (w *writer) Identity() destination.Identity { return w.identity() }
 func (w *writer) Begin(epoch uint64) { w.notice.Epoch = epoch }
 
 func (w *writer) Write(changes iter.Seq[change.Change]) error {
+	if w.inOrder != nil {
+		return w.inOrder.sendInOrder(changes)
+	}
 	for c := range changes {
 		maxRows := w.batchRows
 		if c.Op == fairfeedv1.Change_SNAPSHOT {
@@ -124,8 +137,15 @@ func (w *writer) announce(notice encoding.Notice) error {
 	if err := w.drain(); err != nil {
 		return err
 	}
-	err := w.send(emptyBatch(notice))
-	if errors.Is(err, errCut) || errors.As(err, new(refusal)) {
+	err := errCut
+	if b := emptyBatch(notice); !b.divisible() || len(b.body) <= w.batchBytes {
+		err = w.send(b)
+	}
+	refused := errors.As(err, new(refusal))
+	if refused && notice.Items() == 1 {
+		return destination.Permanentf("the receiver refuses a notice of %d bytes that has the definition of one table: %w; have it take that", len(notice.JSON()), err)
+	}
+	if refused || errors.Is(err, errCut) {
 		for _, half := range notice.Halves() {
 			if err = w.announce(half); err != nil {
 				break
@@ -158,7 +178,7 @@ func (w *writer) send(b *batch) error {
 			continue
 		case destination.IsPermanent(err):
 			return err
-		case (b.rows > 0 || b.divisible()) && errors.As(err, new(refusal)):
+		case (b.rows > 0 || b.hasTables || b.divisible()) && errors.As(err, new(refusal)):
 			// A receiver that refuses everything blames no row. Nor does one that has only recovered between the two requests.
 			switch emptyErr := w.tryEmptyBatch(verdictRetries); {
 			case emptyErr == nil && blames > 0:

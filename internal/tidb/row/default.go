@@ -50,6 +50,16 @@ func SetAddedValues(change *fairfeedv1.TableChange) error {
 	return nil
 }
 
+// Describe returns the kind of a column's values, and the one that it has in rows from before it was added.
+// What it cannot tell is Null, and is an error when such a row is decoded.
+func Describe(definition *fairfeedv1.Column) (_ Kind, absent Value) {
+	c, _ := newColumn(0, definition)
+	if c.errAbsent != nil {
+		return c.kind, Value{}
+	}
+	return c.kind, c.absent
+}
+
 // originalDefault returns the column's value in rows that were written before it was added.
 func (c *column) originalDefault() (Value, error) {
 	text := c.definition.GetOriginalDefault()

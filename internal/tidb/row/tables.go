@@ -23,8 +23,8 @@ type Row struct {
 
 // lazyDecoder is made at its first use, since most tables of a large subscription are quiet.
 type lazyDecoder struct {
-	tableID int64
-	get     func() (*Decoder, error)
+	table *fairfeedv1.Table
+	get   func() (*Decoder, error)
 }
 
 // Tables decodes the changes at one point of a stream. It never changes.
@@ -32,6 +32,12 @@ type Tables struct {
 	// decoders is by physical id.
 	decoders       *btree.Map[int64, lazyDecoder]
 	previousValues bool
+}
+
+// Table returns the one that has a physical id, or nil.
+func (t *Tables) Table(id int64) *fairfeedv1.Table {
+	decoder, _ := t.decoders.Get(id)
+	return decoder.table
 }
 
 // Decode fills in r, whose values point into c's bytes and b.
@@ -101,7 +107,7 @@ func (t *Tracker) Change(changes []*fairfeedv1.TableChange) {
 	for _, change := range changes {
 		// An id may have gone to a table that is listed earlier.
 		for _, id := range schema.PhysicalIDs(change.Before) {
-			if decoder, _ := t.decoders.Get(id); decoder.tableID == change.Before.Id {
+			if decoder, _ := t.decoders.Get(id); decoder.table.GetId() == change.Before.Id {
 				t.decoders.Delete(id)
 			}
 		}
@@ -110,7 +116,7 @@ func (t *Tracker) Change(changes []*fairfeedv1.TableChange) {
 }
 
 func (t *Tracker) add(table *fairfeedv1.Table) {
-	decoder := lazyDecoder{table.GetId(), sync.OnceValues(func() (*Decoder, error) { return NewDecoder(table) })}
+	decoder := lazyDecoder{table, sync.OnceValues(func() (*Decoder, error) { return NewDecoder(table) })}
 	for _, id := range schema.PhysicalIDs(table) {
 		t.decoders.Set(id, decoder)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/jsontext"
 )
 
@@ -96,6 +97,18 @@ func (v Value) AppendJSON(dst []byte) []byte {
 		return append(base64.StdEncoding.AppendEncode(append(dst, `{"base64":"`...), v.text), `"}`...)
 	}
 	return jsontext.AppendString(dst, v.text)
+}
+
+// AppendObject appends a row's values as a JSON object, by their columns' names.
+func AppendObject(dst []byte, table *fairfeedv1.Table, values []Value) []byte {
+	dst = append(dst, '{')
+	for i, v := range values {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = v.AppendJSON(append(jsontext.AppendString(dst, []byte(table.Columns[i].Name)), ':'))
+	}
+	return append(dst, '}')
 }
 
 // AppendSQL appends the value as SQL prints it, but a Bit as a number.

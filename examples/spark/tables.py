@@ -1,0 +1,177 @@
+"""Reads the current rows of the tables that a file sink writes in Parquet.
+
+    place = Place(spark, "s3a://lake/shop")
+    place.rows("shop", "orders").show()
+
+Or from the shell: spark-submit tables.py PLACE DATABASE TABLE
+
+It gives every row, or an error that says what is missing. Make a new Place to see later changes.
+"""
+
+import base64
+import json
+import sys
+from collections import defaultdict
+from functools import reduce
+from typing import Any
+
+from pyspark.sql import Column, DataFrame, SparkSession, Window
+from pyspark.sql import functions as F
+from pyspark.sql.types import StructField, StructType
+
+Json = dict[str, Any]
+# The ids and types of a file's columns.
+Layout = tuple[tuple[int, str], ...]
+
+SPARK_TYPES = {"UBIGINT": "decimal(20,0)", "VARCHAR": "string", "BLOB": "binary", "TIMESTAMP": "timestamp_ntz", "TIMESTAMPTZ": "timestamp_ltz"}
+OP, COMMIT_TS, KEY = "c2000000001", "c2000000002", "c2000000004"
+OWN_COLUMNS = ((2000000001, "VARCHAR"), (2000000002, "BIGINT"), (2000000004, "BLOB"))
+
+
+class RowsMayBeMissing(Exception):
+    """The markers do not show that the files have every row."""
+
+
+class Place:
+    """A folder or a bucket's prefix, as of each part's newest marker."""
+
+    def __init__(self, spark: SparkSession, path: str) -> None:
+        self.spark, self.path = spark, path.rstrip("/")
+        self.markers = needed([json.loads(line.value) for line in spark.read.text(f"{self.path}/part-*/*/*.json").collect()])
+        check_chains(self.markers)
+        # The files by physical id, and then by epoch and layout.
+        self.files: dict[str, dict[tuple[int, Layout], list[str]]] = defaultdict(lambda: defaultdict(list))
+        by_part: dict[int, dict[str, Json]] = defaultdict(dict)
+        layouts: dict[str, Layout] = {}
+        definitions = self._read_definitions()
+        for marker in self.markers:
+            tables = by_part[marker["part"]]
+            if marker.get("schema", {}).get("whole"):
+                tables.clear()
+            for file in marker.get("schema", {}).get("files", []):
+                for table in definitions[file["path"]]:
+                    tables[table["id"]] = table
+                    for physical_id in table.get("physical_ids", []):
+                        layouts[physical_id] = tuple((c["id"], c["type"]) for c in table["columns"])
+            for file in marker["files"]:
+                self.files[file["physical_id"]][int(marker["epoch"]), layouts[file["physical_id"]]].append(f"{self.path}/{file['path']}")
+        others = [by_part[part] for part in range(1, current(self.markers)[0]["parts"])]
+        # A table is left out while some parts have come to a change of it, and others have not.
+        self.tables = {(t["database"], t["name"]): t for t in by_part[0].values() if "name" in t and all(o.get(t["id"]) == t for o in others)}
+
+    def _read_definitions(self) -> dict[str, list[Json]]:
+        paths = [f"{self.path}/{file['path']}" for m in self.markers for file in m.get("schema", {}).get("files", [])]
+        found: dict[str, list[Json]] = defaultdict(list)
+        for line, path in self.spark.read.text(paths).select("value", F.input_file_name()).collect() if paths else []:
+            found["/".join(path.split("/")[-3:])].append({**json.loads(line), "source": None})
+        return found
+
+    def rows(self, database: str, name: str) -> DataFrame:
+        """Returns a table's current rows. A query fails if it comes to one that the sink has left out."""
+        table = self.tables[database, name]
+        columns = table["columns"]
+        alike: dict[tuple[int, Layout], list[str]] = defaultdict(list)
+        for physical_id in table["physical_ids"]:
+            for kind, paths in self.files[physical_id].items():
+                alike[kind] += paths
+        changes = [self._changes(columns, epoch, layout, paths) for (epoch, layout), paths in alike.items()]
+        left_out = self._left_out(table)
+        if left_out:
+            changes.append(self.spark.createDataFrame(left_out, f"{KEY} binary, epoch long, {COMMIT_TS} long, {OP} string"))
+        nothing = self.spark.range(0).select(*(F.lit(None).cast(spark_type(c["type"])).alias(f"c{c['id']}") for c in columns))
+        newest = reduce(lambda a, b: a.unionByName(b, allowMissingColumns=True), changes, nothing)
+        if changes:
+            by_version = Window.partitionBy(KEY).orderBy(F.desc("epoch"), F.desc(COMMIT_TS), F.col(OP) == "left out")
+            newest = self._delete_cleared(newest.withColumn("rank", F.row_number().over(by_version)).where("rank = 1"))
+            newest = newest.where(F.when(F.col(OP) == "left out", F.raise_error("a row was refused; write or delete it")).otherwise(F.col(OP) != "delete"))
+        return newest.select(*(F.col(f"c{c['id']}").alias(c["name"]) for c in columns))
+
+    def _changes(self, columns: list[Json], epoch: int, layout: Layout, paths: list[str]) -> DataFrame:
+        """Reads files of one layout by their columns' ids, and gives their rows the present columns."""
+        self.spark.conf.set("spark.sql.parquet.fieldId.read.enabled", "true")
+        stored = layout + OWN_COLUMNS
+        typed = self.spark.range(0).select(*(F.lit(None).cast(spark_type(kind)) for _, kind in stored)).schema
+        schema = StructType([StructField(f"c{number}", field.dataType, metadata={"parquet.field.id": number}) for (number, _), field in zip(stored, typed)])
+        files = self.spark.read.schema(schema).option("datetimeRebaseMode", "CORRECTED").parquet(*paths)
+        present = dict(layout)
+        values = ((F.col(f"c{c['id']}") if c["id"] in present else default(c)).cast(spark_type(c["type"])).alias(f"c{c['id']}") for c in columns)
+        return files.select(*values, OP, COMMIT_TS, KEY, F.lit(epoch).cast("long").alias("epoch"))
+
+    def _left_out(self, table: Json) -> list[tuple[bytes, int, int, str]]:
+        changes = ((m, c) for m in self.markers for c in m.get("left_out", []) if c["physical_id"] in table["physical_ids"])
+        return [(base64.b64decode(c["key"]), int(m["epoch"]), int(c["commit_ts"]), "left out") for m, c in changes]
+
+    def _delete_cleared(self, rows: DataFrame) -> DataFrame:
+        ranges = [
+            (base64.b64decode(r["start"]), base64.b64decode(r["end"]), *((m["part"], m["parts"]) if r.get("hashed") else (0, 1)), int(m["epoch"]), int(r["before_ts"]))
+            for m in self.markers
+            for r in m.get("clear", [])
+        ]
+        clears = self.spark.createDataFrame(ranges, "first binary, last binary, part int, parts int, clear_epoch long, before_ts long")
+        covers = f"""{KEY} >= first AND (length(last) = 0 OR {KEY} < last) AND crc32({KEY}) % parts = part
+            AND (epoch < clear_epoch OR epoch = clear_epoch AND {COMMIT_TS} < before_ts)"""
+        joined = rows.join(F.broadcast(clears), F.expr(covers), "left")
+        return joined.withColumn(OP, F.when(F.col("parts").isNull(), F.col(OP)).otherwise("delete"))
+
+
+def spark_type(stored: str) -> str:
+    return SPARK_TYPES.get(stored, stored)
+
+
+def default(column: Json) -> Column:
+    text = F.lit(column["default"]).cast("string")
+    return F.unbase64(text) if column["type"] == "BLOB" else text
+
+
+def current(markers: list[Json]) -> list[Json]:
+    epoch = max(int(m["epoch"]) for m in markers)
+    return [m for m in markers if int(m["epoch"]) == epoch]
+
+
+def needed(markers: list[Json]) -> list[Json]:
+    """Sorts the markers, and drops those from before the last time that every part cleared all its keys."""
+    markers.sort(key=lambda m: (m["part"], m["sequence"]))
+    cleared: dict[tuple[int, int], dict[int, int]] = defaultdict(dict)
+    for m in markers:
+        if m.get("clears_all"):
+            cleared[int(m["epoch"]), m["parts"]][m["part"]] = m["sequence"]
+    epoch, first = max(((e, starts) for (e, parts), starts in cleared.items() if len(starts) == parts), key=lambda pair: pair[0], default=(0, {}))
+    following = {m["part"]: m["sequence"] + 1 for m in markers if int(m["epoch"]) < epoch} | first
+    markers = [m for m in markers if m["sequence"] >= following.get(m["part"], 1)]
+    for m in markers:
+        if m["sequence"] != following.get(m["part"], 1):
+            raise RowsMayBeMissing(f"marker {m['sequence'] - 1} of part {m['part']} is missing")
+        following[m["part"]] = m["sequence"] + 1
+    for ended in (ended for m in markers for ended in m.get("ended_parts", [])):
+        if int(ended["epoch"]) >= epoch and ended["sequence"] >= following.get(ended["part"], 1):
+            raise RowsMayBeMissing(f"marker {ended['sequence']} of part {ended['part']} is missing")
+    return markers
+
+
+def check_chains(markers: list[Json]) -> None:
+    """Fails during a restore or a snapshot, and if the subscription has skipped rows."""
+    sessions = {(m["part"], m["sequence"]): m["session"] for m in markers}
+    least_later: dict[int, int] = {}
+    for m in reversed(markers):
+        part, least = m["part"], least_later.get(m["part"], m["session"])
+        if m["files"] or m.keys() & {"watermark", "clear", "left_out", "schema"}:
+            least_later[part] = min(least, m["session"])
+            misplaced = any(sessions.get((part, t["sequence"]), t["session"]) < t.get("trial_since", t["session"]) for t in m["takeovers"])
+        else:
+            misplaced = "trial_since" in m["takeovers"][-1] and m["session"] > least
+        if misplaced:
+            raise RowsMayBeMissing(f"part {part} has markers of both a backup and the sink; wait for the restore to end")
+    newest = current(markers)
+    finished: dict[int, bool] = {}
+    for m in newest:
+        if m.get("partial"):
+            raise RowsMayBeMissing("the subscription has skipped rows or changes; seek it with a snapshot")
+        if m.keys() & {"watermark", "clear"} or not m.get("schema", {}).get("whole", True):
+            finished[m["part"]] = "watermark" in m
+    for part in range(newest[0]["parts"]):
+        if not finished.get(part):
+            raise RowsMayBeMissing(f"part {part} has no watermark yet, as during a snapshot")
+
+
+if __name__ == "__main__":
+    Place(SparkSession.builder.getOrCreate(), sys.argv[1]).rows(sys.argv[2], sys.argv[3]).show()

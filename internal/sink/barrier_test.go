@@ -1,0 +1,68 @@
+package sink
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Every tenth timestamp is a truncation, and each other one has a row for every part. Parts stall and crash at random.
+func TestNoRowIsLostAtASharedTablesTruncation(t *testing.T) {
+	const parts, end = 3, 59
+	for seed := range uint64(30) {
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			acked, table := make([]PartStanding, parts), map[[2]uint64]bool{}
+			locked := func(do func()) {
+				mu.Lock()
+				defer mu.Unlock()
+				do()
+			}
+			var running sync.WaitGroup
+			for part := range parts {
+				running.Go(func() {
+					random, reached := rand.New(rand.NewPCG(seed, uint64(part))), uint64(0)
+					b := &barrier{ctx: t.Context(), part: part, explain: func(error) {}}
+					b.standing = func() (s Standing, _ error) {
+						locked(func() { s.Parts = slices.Clone(acked) })
+						return s, nil
+					}
+					b.acknowledge = func() error {
+						locked(func() { acked[part].TS = reached })
+						return nil
+					}
+					for reached < end {
+						if ts := reached + 1; ts%10 != 0 {
+							locked(func() { table[[2]uint64{uint64(part), ts}] = true })
+						} else if b.awaitChange(ts) == nil && b.leads() {
+							locked(func() { clear(table) })
+						}
+						if time.Sleep(time.Duration(random.IntN(1 << random.IntN(34)))); random.IntN(8) == 0 {
+							locked(func() { reached, b.awaited = acked[part].TS, false })
+							continue
+						}
+						reached++
+						_ = b.release(func() error { return nil })
+					}
+				})
+			}
+			if running.Wait(); len(table) != parts*9 {
+				t.Fatalf("with seed %d, the table ends with %d rows", seed, len(table))
+			}
+		})
+	}
+}
+
+func TestAPartStopsWaitingOnceTheOthersAreInALaterEpoch(t *testing.T) {
+	b := &barrier{ctx: t.Context(), epoch: 1, acknowledge: func() error { return nil }}
+	b.standing = func() (Standing, error) { return Standing{Epoch: 2, Parts: []PartStanding{{TS: 9}, {TS: 5}}}, nil }
+	if err := b.awaitChange(10); status.Code(err) != codes.Aborted {
+		t.Error(err)
+	}
+}

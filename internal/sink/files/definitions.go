@@ -1,0 +1,104 @@
+package files
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// markerSchema says which tables a marker's rows, and the later ones, belong to.
+type markerSchema struct {
+	TS uint64 `json:"ts,string"`
+	// Whole says that Files have every table, and not only those that have changed.
+	Whole bool `json:"whole"`
+	// Files have a definition on each line. In the marker, those of many tables would make it too large.
+	Files []listed `json:"files"`
+}
+
+// definition is a stored format, which docs/table-sinks.md describes.
+type definition struct {
+	ID          int64           `json:"id,string"`
+	Dropped     bool            `json:"dropped,omitempty"`
+	Database    string          `json:"database,omitempty"`
+	Name        string          `json:"name,omitempty"`
+	PhysicalIDs []string        `json:"physical_ids,omitempty"`
+	Columns     []storedColumn  `json:"columns,omitempty"`
+	Source      json.RawMessage `json:"source,omitempty"`
+}
+
+type storedColumn struct {
+	ID   int64  `json:"id"`
+	Name string `json:"name"`
+	Type string `json:"type"`
+	// Default is its value in files that lack it.
+	Default *string `json:"default"`
+}
+
+func define(table *fairfeedv1.Table) definition {
+	d := definition{ID: table.Id, Database: table.Database, Name: table.Name, Source: encoding.APIJSON(table)}
+	for _, id := range schema.PhysicalIDs(table) {
+		d.PhysicalIDs = append(d.PhysicalIDs, fmt.Sprint(id))
+	}
+	for _, c := range table.Columns {
+		kind, absent := row.Describe(c)
+		stored := typeOf(c, kind)
+		d.Columns = append(d.Columns, storedColumn{c.Id, storedName(c.Name), stored.name, stored.spell(absent)})
+	}
+	return d
+}
+
+// definitions has each id once, though a table may take another's.
+func definitions(schema destination.Schema) (all []definition) {
+	present, kept := schema.Listed, make(map[int64]bool)
+	for _, c := range schema.Changes {
+		if c.After != nil {
+			present, kept[c.After.Id] = append(present, c.After), true
+		}
+	}
+	for _, c := range schema.Changes {
+		if c.Before != nil && !kept[c.Before.Id] {
+			all = append(all, definition{ID: c.Before.Id, Dropped: true})
+		}
+	}
+	for _, table := range present {
+		all = append(all, define(table))
+	}
+	return all
+}
+
+// verbatim writes a change's value as it is.
+type verbatim struct{}
+
+func (verbatim) SetTime(time.Time) {}
+
+func (verbatim) AppendJSON(dst []byte, c *change.Change) ([]byte, error) {
+	return append(dst, c.Value...), nil
+}
+
+// storeDefinitions gives the next marker its schema.
+func (w *writer) storeDefinitions(schema destination.Schema) (err error) {
+	stored := marker{Files: []listed{}}
+	lines := cutter{to: w, into: &stored, rows: &lineWriter{encoder: verbatim{}}, name: func() listed {
+		return listed{Path: fmt.Sprintf("%s-%d-%05d.tables.jsonl", w.chain.stem(w.next.Sequence), w.part.Session, len(stored.Files))}
+	}}
+	for _, d := range definitions(schema) {
+		line, encodeErr := json.Marshal(d)
+		if err = cmp.Or(encodeErr, lines.addRow(lines.rows, &change.Change{Value: line})); err == nil {
+			err = lines.rollIfFull()
+		}
+		if err != nil {
+			break
+		}
+	}
+	err = lines.end(err)
+	w.next.Schema = &markerSchema{TS: schema.TS, Whole: schema.Listed != nil, Files: stored.Files}
+	return err
+}

@@ -1,0 +1,259 @@
+package tables
+
+import (
+	"cmp"
+	"encoding/json"
+	"hash/crc32"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+)
+
+// jsonRow is a table's row in a webhook's request, or in NDJSON.
+type jsonRow struct {
+	Op, Database, Table string
+	CommitTS            uint64 `json:"commit_ts,string"`
+	StartTS             uint64 `json:"start_ts,string"`
+	TableID             int64  `json:"table_id,string"`
+	PartitionID         int64  `json:"partition_id,string"`
+	Key                 []byte
+	Row                 map[string]json.RawMessage
+}
+
+// jsonCopy applies rows and schema changes in the order of their arrival. It keeps no versions, so any on the wrong side of another shows.
+type jsonCopy struct {
+	t      *testing.T
+	tables map[int64]*jsonTable
+}
+
+type jsonTable struct {
+	*fairfeedv1.Table
+	// rows is by key. added has the value of each column in the rows that lack it.
+	rows  map[string]storedRow
+	added cells
+}
+
+type storedRow struct {
+	partition int64
+	cells
+}
+
+func jsonCell(raw json.RawMessage) string {
+	var text *string
+	var notUTF8 struct{ Base64 []byte }
+	switch {
+	case json.Unmarshal(raw, &text) == nil:
+		return *cmp.Or(text, new(null))
+	case json.Unmarshal(raw, &notUTF8) == nil:
+		return string(notUTF8.Base64)
+	}
+	return string(raw)
+}
+
+// redefine gives a table the rows of former, unless that is nil.
+func (c *jsonCopy) redefine(table *fairfeedv1.Table, former *jsonTable) *jsonTable {
+	kept := cmp.Or(former, &jsonTable{rows: map[string]storedRow{}, added: cells{}})
+	kept.Table, c.tables[table.Id] = table, kept
+	for _, column := range table.Columns {
+		if column.AddedValue == nil {
+			continue
+		}
+		var fields map[string]json.RawMessage
+		must(0, json.Unmarshal(must(protojson.Marshal(column.AddedValue)), &fields))
+		kept.added[column.Id] = null
+		for _, value := range fields {
+			kept.added[column.Id] = jsonCell(value)
+		}
+	}
+	return kept
+}
+
+func (c *jsonCopy) alter(schema encoding.Schema) {
+	before, changes := maps.Clone(c.tables), make([]fairfeedv1.TableChange, len(schema.Changes))
+	if schema.Tables != nil {
+		clear(c.tables)
+	}
+	for _, text := range schema.Tables {
+		table := new(fairfeedv1.Table)
+		must(0, protojson.Unmarshal(text, table))
+		c.redefine(table, before[table.Id])
+	}
+	for i, text := range schema.Changes {
+		must(0, protojson.Unmarshal(text, &changes[i]))
+		delete(c.tables, changes[i].Before.GetId())
+	}
+	for i := range changes {
+		if change := &changes[i]; change.After != nil {
+			maps.DeleteFunc(c.redefine(change.After, before[change.Before.GetId()]).rows, func(_ string, row storedRow) bool {
+				return change.Emptied || slices.Contains(change.EmptiedPartitions, row.partition)
+			})
+		}
+	}
+}
+
+func (c *jsonCopy) clear(notice encoding.Notice) {
+	for _, r := range notice.Clear {
+		for _, table := range c.tables {
+			maps.DeleteFunc(table.rows, func(key string, _ storedRow) bool {
+				return key >= string(r.Start) && key < string(r.End) && (!r.Hashed || int(crc32.ChecksumIEEE([]byte(key)))%notice.Parts == notice.Part)
+			})
+		}
+	}
+}
+
+func (c *jsonCopy) apply(row jsonRow) {
+	table, stored := c.tables[row.TableID], storedRow{row.PartitionID, cells{}}
+	if table == nil || table.Database != row.Database || table.Name != row.Table {
+		c.t.Errorf("a row of %s.%s comes while no table has that name and its id", row.Database, row.Table)
+		return
+	}
+	for _, column := range table.Columns {
+		if value, present := row.Row[column.Name]; present {
+			stored.cells[column.Id] = jsonCell(value)
+		}
+	}
+	if len(stored.cells) != len(table.Columns) || len(row.Row) != len(table.Columns) {
+		c.t.Errorf("a row of %s.%s comes while the table has other columns", row.Database, row.Table)
+	}
+	if table.rows[string(row.Key)] = stored; row.Op == "delete" {
+		delete(table.rows, string(row.Key))
+	}
+}
+
+func (c *jsonCopy) mustEqual(what string, want []selected) {
+	c.t.Helper()
+	copied := map[string][]map[string]string{}
+	for _, table := range c.tables {
+		rows := []map[string]string{}
+		for _, row := range table.rows {
+			values, byName := maps.Clone(table.added), map[string]string{}
+			maps.Copy(values, row.cells)
+			for _, column := range table.Columns {
+				byName[column.Name] = values[column.Id]
+			}
+			rows = append(rows, byName)
+		}
+		copied[table.Database+"."+table.Name] = rows
+	}
+	mustAllEqual(c.t, what, copied, want)
+}
+
+func mustAllEqual(t *testing.T, what string, copied map[string][]map[string]string, want []selected) {
+	t.Helper()
+	for _, table := range want {
+		if copied[table.fullName()] == nil {
+			t.Errorf("%s lacks %s", what, table.fullName())
+		}
+		table.mustEqual(t, what, copied[table.fullName()])
+	}
+	if len(copied) != len(want) || len(want) == 0 {
+		t.Errorf("%s has %d tables, want %d", what, len(copied), len(want))
+	}
+}
+
+// tableHook is a webhook's receiver with one copy for all the parts.
+type tableHook struct {
+	url string
+
+	mu sync.Mutex
+	jsonCopy
+	// schema and rows wait for the rest of their list and their transaction.
+	schema encoding.Schema
+	rows   []jsonRow
+	// newest is the last request of each part of the highest epoch, and applied the last row of a whole transaction.
+	newest   map[int]hookRequest
+	epoch    uint64
+	applied  jsonRow
+	schemaTS uint64
+}
+
+type hookRequest struct {
+	encoding.Notice
+	Payload  []jsonRow
+	Sequence int
+	More     bool
+}
+
+func newTableHook(t *testing.T) *tableHook {
+	h := &tableHook{jsonCopy: jsonCopy{t, map[int64]*jsonTable{}}}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request hookRequest
+		if json.NewDecoder(r.Body).Decode(&request) != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.take(request)
+	}))
+	t.Cleanup(server.Close)
+	h.url = server.URL + "/?watermarks=true&flush-interval=200ms&timeout=5m"
+	return h
+}
+
+func (h *tableHook) take(request hookRequest) {
+	if request.Epoch > h.epoch {
+		h.epoch, h.schemaTS, h.newest = request.Epoch, 0, map[int]hookRequest{}
+	}
+	last := h.newest[request.Part]
+	if request.Epoch == 0 || request.Epoch < h.epoch || request.Session < last.Session {
+		return
+	}
+	if request.Session > last.Session && request.Part == 0 {
+		h.schema, h.rows, h.applied = encoding.Schema{}, nil, jsonRow{}
+	}
+	request.Watermark = max(request.Watermark, last.Watermark)
+	h.newest[request.Part] = request
+	if s := request.Schema; s != nil && s.TS > h.schemaTS {
+		if s.Tables != nil {
+			h.schema.Tables = append(s.Tables, h.schema.Tables...)
+		}
+		if h.schema.Changes = append(h.schema.Changes, s.Changes...); !s.More {
+			h.alter(h.schema)
+			h.schema, h.schemaTS = encoding.Schema{}, s.TS
+		}
+	}
+	h.clear(request.Notice)
+	if request.Sequence == 0 {
+		for _, row := range request.Payload {
+			h.apply(row)
+		}
+	} else if h.rows = append(h.rows, request.Payload...); !request.More {
+		h.applyTransactions()
+	}
+}
+
+// applyTransactions demands that they are in commit order, and that none has had rows before.
+func (h *tableHook) applyTransactions() {
+	for i, row := range h.rows {
+		if h.apply(row); row.Op == "snapshot" {
+			continue
+		}
+		if order := cmp.Or(cmp.Compare(row.CommitTS, h.applied.CommitTS), cmp.Compare(row.StartTS, h.applied.StartTS)); order < 0 || order == 0 && i == 0 {
+			h.t.Errorf("the transaction of %d, begun at %d, is split or out of order", row.CommitTS, row.StartTS)
+		}
+		h.applied = row
+	}
+	h.rows = nil
+}
+
+func (h *tableHook) mustEqualAt(ts uint64, what string, want []selected) {
+	h.t.Helper()
+	await(h.t, what+" has a watermark", func() bool {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		all := slices.Collect(maps.Values(h.newest))
+		return len(all) > 0 && len(all) == all[0].Parts && !slices.ContainsFunc(all, func(r hookRequest) bool { return r.Watermark < ts })
+	})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.mustEqual(what, want)
+}
