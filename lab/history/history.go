@@ -21,6 +21,7 @@ import (
 	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
 	"github.com/fairfeed/fairfeed/lab/history/rig"
+	"github.com/fairfeed/fairfeed/lab/history/tidb"
 	"github.com/fairfeed/fairfeed/lab/history/verify"
 	"github.com/fairfeed/fairfeed/lab/history/writers"
 )
@@ -189,6 +190,9 @@ func (r *run) disturb(ctx, faults context.Context, fleet *consumers.Fleet) {
 	if r.Extras.Has(extras.Gateway) {
 		disturbing.Go(func() { r.rig.RunGateway(ctx, faults, r.note) })
 	}
+	if r.Extras.Has(extras.Tables) {
+		disturbing.Go(func() { r.rig.DisturbTables(faults, r.note) })
+	}
 	if r.hasSmallPullers() {
 		disturbing.Go(func() { r.store.Overfill(faults, r.Seed, r.note) })
 	}
@@ -238,6 +242,8 @@ func (r *run) load(ctx context.Context) error {
 			return err
 		}
 	}
+	stopTiDB := r.startTiDB(ctx, faults)
+	defer func() { _ = stopTiDB() }()
 	fleet.AddExtras(faults)
 
 	recovery, giveUp := context.WithCancel(ctx)
@@ -254,7 +260,10 @@ func (r *run) load(ctx context.Context) error {
 	if <-faults.Done(); ctx.Err() == nil && lossErr != nil {
 		return fmt.Errorf("the loss of etcd: %w", lossErr)
 	}
-	await(recovery, func() bool { return fleet.Progress().Calm })
+	await(recovery, func() bool {
+		p := fleet.Progress()
+		return p.Calm || p.Failed
+	})
 	r.log.Info("the last fault is over", "at", record.Now())
 	calm := time.Now()
 	r.report.Fresh = await(recovery, func() bool {
@@ -263,6 +272,9 @@ func (r *run) load(ctx context.Context) error {
 	})
 	r.report.FreshAfter = time.Since(calm)
 	stopWriting()
+	if err := stopTiDB(); err != nil {
+		return fmt.Errorf("write TiDB's tables: %w", err)
+	}
 
 	draining, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -274,6 +286,23 @@ func (r *run) load(ctx context.Context) error {
 		return p.Watermark >= r.history.EndTS && !p.Lingering
 	})
 	return ctx.Err()
+}
+
+// startTiDB returns what ends the writes to tables, once the outcome of each is known.
+func (r *run) startTiDB(ctx, faults context.Context) (stop func() error) {
+	ctx, giveUp := context.WithCancel(ctx)
+	var err error
+	stopWriting := background(ctx, func(writing context.Context) {
+		if r.Extras.Has(extras.Tables) {
+			err = tidb.Run(ctx, writing, faults, tidb.Config{Seed: r.Seed, Store: r.store, Rig: r.rig, Note: r.note}, &r.history)
+		}
+	})
+	return func() error {
+		defer giveUp()
+		defer time.AfterFunc(patience, giveUp).Stop()
+		stopWriting()
+		return err
+	}
 }
 
 func (r *run) countGaps(ctx context.Context) { r.report.Gaps = r.rig.CountGaps(ctx) }

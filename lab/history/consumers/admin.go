@@ -49,6 +49,9 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 		}
 	}
 	switch kind := s.index % 5; {
+	case s.byName:
+		s.rules = s.drawRules()
+		spec.Tables = s.rules
 	case s.extra == extras.RKeys:
 		// Only the first two have keys that do not begin with r.
 		other := keys[len(keys)/2][:4]
@@ -58,7 +61,7 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 	case s.extra == extras.Flapping:
 		spec.Ranges, spec.Parts = []*fairfeedv1.KeyRange{{}}, 1
 	case s.extra == extras.Edits:
-		s.bands = drawBands(s.random, keys)
+		s.bands = s.fleet.drawBands(s.random)
 		spec.Ranges = s.bands.followed()
 	case kind == 1:
 		add(2, len(keys)/2)
@@ -74,6 +77,7 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 	if s.random.IntN(2) == 0 || s.extra == extras.Rolling || s.extra == extras.Skips {
 		spec.ScanRowsPerSecond = s.fleet.drawRate(s.random)
 	}
+	spec.Ranges = s.fleet.besideTiDB(spec.Ranges...)
 	ranges := rangesOf(spec.Ranges)
 	for _, prefix := range spec.Prefixes {
 		ranges = append(ranges, record.Range{Start: prefix, End: []byte(string(prefix) + "\xff")}) // keys are UTF-8, so none holds 0xff

@@ -17,16 +17,18 @@ type batchFeed struct {
 	// opened is the event that batches hide, as the consumer expects it. It is recorded with the first batch.
 	opened []event
 	queue  []event
+	// lastTS is that of the last batch. A schema change comes just above it.
+	lastTS uint64
 }
 
-func openBatches(ctx context.Context, c *client.Client, random *rand.Rand, r *fairfeedv1.SubscribeRequest, opened record.Event) (feed, error) {
-	f, err := openClient(ctx, c, r, random.IntN(2) == 0, false)
+func openBatches(ctx context.Context, c *client.Client, random *rand.Rand, r *fairfeedv1.SubscribeRequest, opened record.Event, typed bool) (feed, error) {
+	f, err := openClient(ctx, c, r, random.IntN(2) == 0, false, typed)
 	if err != nil {
 		return nil, err
 	}
 	// The lower limit sends most changes through the disk.
 	batches := f.stream.Batches(client.BatchOptions{MemoryBytes: chance.Pick[int64](random, 0, 16<<10), AllowRepeats: true})
-	return &batchFeed{clientFeed: f, batches: batches, opened: []event{{Event: opened}}}, nil
+	return &batchFeed{clientFeed: f, batches: batches, opened: []event{{Event: opened}}, lastTS: opened.TS}, nil
 }
 
 func (f *batchFeed) next() (event, error) {
@@ -49,21 +51,24 @@ func (f *batchFeed) fill() error {
 	if err != nil {
 		return err
 	}
-	rows := record.Event{Kind: record.Rows, Asked: asked}
-	for c, err := range batch.Changes() {
-		if err != nil {
-			return err
-		}
-		rows.Rows = append(rows.Rows, clientRow(c))
+	rows, err := f.rowsOf(batch)
+	if err != nil {
+		return err
 	}
-	f.queue, f.opened = f.opened, nil
+	rows.Asked, f.queue, f.opened = asked, f.opened, nil
+	if batch.Tables != nil {
+		f.queue = append(f.queue, event{Event: record.Event{Kind: record.Tables, Asked: asked, Tables: each(batch.Tables, definitionOf)}})
+	}
 	if batch.Reassigned != nil {
 		f.queue = append(f.queue, event{Event: record.Event{Kind: record.Reassigned, Asked: asked, Keys: shareOf(batch.Reassigned.Proto())}})
 	}
 	for _, keys := range batch.Clear {
-		f.queue = append(f.queue, event{Event: record.Event{Kind: record.Clear, Asked: asked, TS: batch.ClearTS, Keys: shareOf(keys.Proto())}})
+		f.queue = append(f.queue, event{Event: record.Event{Kind: record.Clear, Asked: asked, TS: batch.ClearTS, Keys: shareOf(keys.Proto()), IDs: batch.ClearedIDs}})
 	}
-	if len(rows.Rows) > 0 {
+	if len(batch.TableChanges) > 0 {
+		f.queue = append(f.queue, event{Event: record.Event{Kind: record.SchemaChange, Asked: asked, TS: f.lastTS + 1, TableChanges: each(batch.TableChanges, tableChangeOf)}})
+	}
+	if f.lastTS = batch.TS; len(rows.Rows)+len(rows.TypedRows) > 0 {
 		f.queue = append(f.queue, event{Event: rows})
 	}
 	f.queue = append(f.queue, event{Event: record.Event{Kind: record.Checkpoint, TS: batch.TS, Watermark: batch.Watermark}, position: batch.Position})
@@ -71,6 +76,20 @@ func (f *batchFeed) fill() error {
 		f.queue[i].Epoch = batch.Epoch
 	}
 	return nil
+}
+
+func (f *batchFeed) rowsOf(batch *client.Batch) (rows record.Event, err error) {
+	if rows.Kind = record.Rows; f.typed {
+		rows.TypedRows, err = clientTypedRows(batch.Rows())
+		return rows, err
+	}
+	for c, err := range batch.Changes() {
+		if err != nil {
+			return rows, err
+		}
+		rows.Rows = append(rows.Rows, clientRow(c))
+	}
+	return rows, nil
 }
 
 func (f *batchFeed) close() { f.batches.Close() }

@@ -178,9 +178,9 @@ func (c *consumer) open(ctx context.Context, request *fairfeedv1.SubscribeReques
 		return openPlain(ctx, c.fleet.plain, c.random, request)
 	case record.Batched:
 		opened := record.Event{Kind: record.Opened, Edition: c.generation.Edition, TS: max(c.latest.ts, c.generation.StartTS), Snapshot: c.generation.Snapshot}
-		return openBatches(ctx, c.fleet.client.Load(), c.random, request, opened)
+		return openBatches(ctx, c.fleet.client.Load(), c.random, request, opened, c.byName)
 	default:
-		return openClient(ctx, c.fleet.client.Load(), request, c.via == record.Gateway, c.slow())
+		return openClient(ctx, c.fleet.client.Load(), request, c.via == record.Gateway, c.slow(), c.byName)
 	}
 }
 

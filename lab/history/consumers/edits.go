@@ -24,11 +24,12 @@ const (
 type bands []band
 
 type band struct {
-	keys *fairfeedv1.KeyRange
+	keys []*fairfeedv1.KeyRange
 	on   bool
 }
 
-func drawBands(random *rand.Rand, keys []string) (b bands) {
+func (f *Fleet) drawBands(random *rand.Rand) (b bands) {
+	keys := f.Keys
 	cuts := slices.Sorted(slices.Values(random.Perm(len(keys))[:bandCount-1]))
 	var start []byte
 	for i := range bandCount {
@@ -36,7 +37,7 @@ func drawBands(random *rand.Rand, keys []string) (b bands) {
 		if i < len(cuts) {
 			end = []byte(keys[cuts[i]])
 		}
-		b, start = append(b, band{&fairfeedv1.KeyRange{Start: start, End: end}, random.IntN(2) == 0}), end
+		b, start = append(b, band{f.besideTiDB(&fairfeedv1.KeyRange{Start: start, End: end}), random.IntN(2) == 0}), end
 	}
 	random.Shuffle(len(b), func(i, j int) { b[i], b[j] = b[j], b[i] })
 	b[0].on = true
@@ -46,7 +47,7 @@ func drawBands(random *rand.Rand, keys []string) (b bands) {
 func (b bands) followed() (ranges []*fairfeedv1.KeyRange) {
 	for _, band := range b {
 		if band.on {
-			ranges = append(ranges, band.keys)
+			ranges = append(ranges, band.keys...)
 		}
 	}
 	return ranges
@@ -63,7 +64,7 @@ func (s *subscription) keys() record.Ranges {
 // edit changes the subscription a few times, often before its consumers have taken in the last change.
 func (s *subscription) edit(ctx, faults context.Context) error {
 	for range 1 + s.random.IntN(3) {
-		before := slices.Clone(s.bands)
+		bands, rules := slices.Clone(s.bands), s.rules
 		var err error
 		switch n := s.random.IntN(12); {
 		case s.current().Retried:
@@ -76,10 +77,10 @@ func (s *subscription) edit(ctx, faults context.Context) error {
 			err = s.seek(ctx, s.drawStart(s.random.IntN(4)))
 		}
 		if s.fleet.outlivedHistory(err) {
-			s.bands = before
+			s.bands, s.rules = bands, rules
 			err = s.recoverFromRefusal(ctx)
 		}
-		if err != nil {
+		if err != nil && !findsNoTables(err) {
 			return err
 		}
 		chance.Sleep(faults, chance.Between(s.random, 0, 1500*time.Millisecond))
@@ -105,25 +106,28 @@ func (s *subscription) recoverFromRefusal(ctx context.Context) error {
 
 // drawChangeOfKeys adds, removes or rescans one or two bands, and returns the request that says so.
 func (s *subscription) drawChangeOfKeys() *fairfeedv1.ChangeSubscriptionRequest {
+	if s.byName {
+		return s.drawChangeOfTables()
+	}
 	request := &fairfeedv1.ChangeSubscriptionRequest{Name: s.name}
 	for _, i := range s.random.Perm(len(s.bands))[:1+s.random.IntN(2)] {
 		b := &s.bands[i]
 		switch {
 		case !b.on:
-			b.on, request.Add, request.ChangesOnly = true, withRange(request.Add, b.keys), s.random.IntN(6) == 0
+			b.on, request.Add, request.ChangesOnly = true, withRange(request.Add, b.keys...), s.random.IntN(6) == 0
 		case i == 0 || s.random.IntN(3) == 0:
-			request.Rescan = withRange(request.Rescan, b.keys)
+			request.Rescan = withRange(request.Rescan, b.keys...)
 		default:
-			b.on, request.Remove = false, withRange(request.Remove, b.keys)
+			b.on, request.Remove = false, withRange(request.Remove, b.keys...)
 		}
 	}
 	return request
 }
 
-// drawChangeOfParts asks for any other number of parts.
+// drawChangeOfParts asks for any other number of parts. Those of tables cannot share a copy, and so need the scan.
 func (s *subscription) drawChangeOfParts(parts int) *fairfeedv1.ChangeSubscriptionRequest {
 	parts = (parts+s.random.IntN(mostParts-1))%mostParts + 1
-	return &fairfeedv1.ChangeSubscriptionRequest{Name: s.name, Parts: uint32(parts), ChangesOnly: s.random.IntN(4) == 0}
+	return &fairfeedv1.ChangeSubscriptionRequest{Name: s.name, Parts: uint32(parts), ChangesOnly: s.random.IntN(4) == 0 && !s.byName}
 }
 
 func (s *subscription) changeKeys(ctx context.Context) error {
@@ -136,8 +140,8 @@ func (s *subscription) changeKeys(ctx context.Context) error {
 	return err
 }
 
-func withRange(keys *fairfeedv1.Keys, r *fairfeedv1.KeyRange) *fairfeedv1.Keys {
-	return &fairfeedv1.Keys{Ranges: append(keys.GetRanges(), r)}
+func withRange(keys *fairfeedv1.Keys, ranges ...*fairfeedv1.KeyRange) *fairfeedv1.Keys {
+	return &fairfeedv1.Keys{Ranges: append(keys.GetRanges(), ranges...)}
 }
 
 func (s *subscription) changeParts(ctx context.Context) error {
@@ -159,8 +163,8 @@ func (s *subscription) changeParts(ctx context.Context) error {
 }
 
 func (s *subscription) change(ctx context.Context, request *fairfeedv1.ChangeSubscriptionRequest) (edit record.Edit, answer *fairfeedv1.Subscription, err error) {
-	request.Snapshot = !request.ChangesOnly && s.fleet.isUpgraded()
-	edit = record.Edit{Period: record.Period{Began: record.Now()}, Keys: s.keys(), Rescan: rangesOf(request.Rescan.GetRanges()), ChangesOnly: request.ChangesOnly}
+	request.Snapshot = !request.ChangesOnly && len(request.AddTables) == 0 && s.fleet.isUpgraded()
+	edit = record.Edit{Period: record.Period{Began: record.Now()}, Keys: s.keys(), Tables: s.rules, Rescan: rangesOf(request.Rescan.GetRanges()), ChangesOnly: request.ChangesOnly}
 	before, err := s.fleet.Now(ctx)
 	if err != nil {
 		return edit, nil, err
@@ -169,8 +173,8 @@ func (s *subscription) change(ctx context.Context, request *fairfeedv1.ChangeSub
 		answer, err = api.ChangeSubscription(ctx, request)
 		return err
 	})
-	// A repeat may find the history gone, although an earlier try took effect.
-	if edit.Retried && s.fleet.outlivedHistory(err) {
+	// A repeat may find the history or the tables gone, although an earlier try took effect.
+	if edit.Retried && (s.fleet.outlivedHistory(err) || findsNoTables(err)) {
 		if now, _ := s.describe(ctx); now.GetEdition() > before {
 			answer, err = now, nil
 		}

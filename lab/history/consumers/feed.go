@@ -36,6 +36,8 @@ type feed interface {
 type clientFeed struct {
 	ctx    context.Context
 	stream *client.Stream
+	// typed says that it follows tables.
+	typed bool
 	// singly makes an event of each row, which the client is asked for only when the consumer wants it.
 	singly   bool
 	nextRow  func() (client.Change, bool)
@@ -44,19 +46,19 @@ type clientFeed struct {
 	epoch uint64
 }
 
-func openClient(ctx context.Context, c *client.Client, r *fairfeedv1.SubscribeRequest, gateway, singly bool) (*clientFeed, error) {
+func openClient(ctx context.Context, c *client.Client, r *fairfeedv1.SubscribeRequest, gateway, singly, typed bool) (*clientFeed, error) {
 	stream, err := c.Subscribe(ctx, r.Name, client.Options{Part: r.Part, Position: r.Position, LastWatermark: r.LastWatermark, Peek: r.Peek, Gateway: gateway})
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, stream.Close)
-	return &clientFeed{ctx: ctx, stream: stream, singly: singly}, nil
+	return &clientFeed{ctx: ctx, stream: stream, singly: singly, typed: typed}, nil
 }
 
 var clientKinds = map[client.Kind]record.Kind{
 	client.Opened: record.Opened, client.Rows: record.Rows, client.Checkpoint: record.Checkpoint,
 	client.SnapshotFinished: record.SnapshotFinished, client.Rewind: record.Rewind, client.Heartbeat: record.Heartbeat,
-	client.Clear: record.Clear, client.Reassigned: record.Reassigned,
+	client.Clear: record.Clear, client.Reassigned: record.Reassigned, client.Tables: record.Tables, client.SchemaChange: record.SchemaChange,
 }
 
 func (f *clientFeed) next() (event, error) {
@@ -75,7 +77,13 @@ func (f *clientFeed) next() (event, error) {
 		return f.next()
 	}
 	got := record.Event{Kind: clientKinds[e.Kind], TS: e.TS, Watermark: e.Watermark, Snapshot: e.Snapshot, Ranges: rangesOf(e.Ranges), WaitingFor: e.WaitingFor}
-	got.Rows, got.Edition, got.Epoch = rowsOf(e.Changes(), clientRow), e.Edition, e.Epoch
+	got.Edition, got.Epoch = e.Edition, e.Epoch
+	got.Tables, got.TableChanges, got.IDs = each(e.Tables, definitionOf), each(e.TableChanges, tableChangeOf), e.ClearedIDs
+	if !f.typed {
+		got.Rows = rowsOf(e.Changes(), clientRow)
+	} else if e.Kind == client.Rows {
+		got.TypedRows, err = clientTypedRows(e.Rows())
+	}
 	if e.Keys != nil {
 		got.Keys = shareOf(e.Keys.Proto())
 	}
@@ -129,7 +137,13 @@ func (f *plainFeed) next() (event, error) {
 		e.Kind, e.TS, e.Snapshot, e.Generation, e.session = record.Opened, r.Opened.ResumeTs, r.Opened.Snapshot, r.Opened.Generation, r.Opened.Session
 		e.Edition, e.Epoch = r.Opened.Edition, r.Opened.Epoch
 	case *fairfeedv1.SubscribeResponse_Clear:
-		e.Kind, e.Keys, e.TS = record.Clear, shareOf(r.Clear), r.Clear.BeforeTs
+		e.Kind, e.Keys, e.TS, e.IDs = record.Clear, shareOf(r.Clear), r.Clear.BeforeTs, r.Clear.Ids
+	case *fairfeedv1.SubscribeResponse_Tables:
+		e.Kind, e.Tables = record.Tables, each(r.Tables.Tables, definitionOf)
+	case *fairfeedv1.SubscribeResponse_SchemaChange:
+		e.Kind, e.TS, e.TableChanges = record.SchemaChange, r.SchemaChange.Ts, each(r.SchemaChange.Tables, tableChangeOf)
+	case *fairfeedv1.SubscribeResponse_Rows:
+		e.Kind, e.TypedRows = record.Rows, each(r.Rows.Rows, plainTypedRow)
 	case *fairfeedv1.SubscribeResponse_Reassigned:
 		e.Kind, e.Keys = record.Reassigned, shareOf(r.Reassigned)
 	case *fairfeedv1.SubscribeResponse_Changes:

@@ -153,6 +153,9 @@ func (f *Fleet) AddExtras(faults context.Context) {
 	}
 	f.addSkippers(faults)
 	f.addRestorers(faults)
+	if f.Extras.Has(extras.Tables) {
+		f.addTables(faults)
+	}
 	for offset, extra := range extras.All() {
 		if !f.Extras.Has(extra) || specialties[extra] == nil {
 			continue
@@ -260,14 +263,19 @@ type Progress struct {
 	Watermark uint64
 	// Lingering says that a replaced consumer has not yet been cut off.
 	Lingering bool
+	// Failed says that some operator has given up, so that the run cannot pass.
+	Failed bool
 }
 
 // Progress is cheap enough to poll.
 func (f *Fleet) Progress() Progress {
 	p := Progress{Calm: true, Watermark: math.MaxUint64}
+	f.mu.Lock()
+	p.Failed = len(f.mishaps) > 0
+	f.mu.Unlock()
 	for _, s := range f.subscriptions {
 		watermark, lingering := s.progress()
-		p = Progress{p.Calm && s.calm.Load(), min(p.Watermark, watermark), p.Lingering || lingering}
+		p.Calm, p.Watermark, p.Lingering = p.Calm && s.calm.Load(), min(p.Watermark, watermark), p.Lingering || lingering
 	}
 	for _, s := range f.sinks {
 		p.Calm, p.Watermark = p.Calm && s.calm.Load(), min(p.Watermark, s.watermark())

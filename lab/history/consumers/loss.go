@@ -32,6 +32,7 @@ type saved struct {
 	export *fairfeedv1.Export
 	taken  record.Export
 	bands  bands
+	rules  []string
 	// epoch indexes a sink's.
 	epoch int
 }
@@ -122,7 +123,7 @@ func (f *Fleet) forEach(visit func(*subscription, *sink) error) {
 }
 
 func (s *subscription) save(ctx context.Context, sink *sink) (_ *saved, err error) {
-	state := &saved{bands: slices.Clone(s.bands), taken: record.Export{Generation: len(s.generations) - 1, Edits: len(s.current().Edits)}}
+	state := &saved{bands: slices.Clone(s.bands), rules: s.rules, taken: record.Export{Generation: len(s.generations) - 1, Edits: len(s.current().Edits)}}
 	if sink != nil {
 		state.epoch = len(sink.recorded.Epochs) - 1
 	}
@@ -185,7 +186,7 @@ func (s *subscription) recover(ctx context.Context, loss rig.Loss, lostTS uint64
 	if s.fleet.count(createdAfresh, state == nil); state == nil {
 		return nil, nil
 	}
-	s.bands = state.bands
+	s.bands, s.rules = state.bands, state.rules
 	if err := s.awaitNewEpoch(ctx, state, lostTS); err != nil {
 		return nil, err
 	}
@@ -283,9 +284,7 @@ func (s *subscription) survive(ctx, faults context.Context, loss rig.Loss, lostT
 	}
 	// Its history is gone, or the record cannot say which try of a seek was saved.
 	g.EarliestTS, g.LatestTS = g.StartTS, g.StartTS
-	s.mu.Lock()
-	s.generations = append(s.generations, g)
-	s.mu.Unlock()
+	s.addGeneration(g)
 	if answer.State == fairfeedv1.Subscription_FAILED && !s.fleet.HoldsLapse {
 		s.fleet.mishap(s.name, fmt.Errorf("it failed, although the store has all its history: %s", answer.StateReason))
 	}

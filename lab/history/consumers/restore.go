@@ -134,8 +134,9 @@ func (s *subscription) restore(ctx, faults context.Context, backup *fairfeedv1.E
 	old := s.generations[taken.Generation]
 	g := &record.Generation{
 		Subscription: s.name, Keys: old.Keys, Snapshot: old.Snapshot, Rolling: old.Rolling, PreviousValues: old.PreviousValues,
-		EarliestTS: old.StartTS, LatestTS: old.StartTS, Restores: &taken,
+		EarliestTS: old.StartTS, LatestTS: old.StartTS, Restores: &taken, KeepsCopies: s.byName,
 	}
+	s.rules = old.Tables
 	noteAnswer(g, answer)
 	s.begin(ctx, g)
 	return true, nil

@@ -78,7 +78,8 @@ func (s *sink) openDestination(faults context.Context, place string) (*destinati
 // drawSinkSpec gives two sinks in three keys that can be added and removed.
 func (s *sink) drawSinkSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) {
 	if s.name == bankTable || s.recorded.Destination == record.Consume {
-		return &fairfeedv1.SubscriptionSpec{Name: s.name, Ranges: []*fairfeedv1.KeyRange{{}}}, record.Ranges{{}}
+		everything := s.fleet.besideTiDB(new(fairfeedv1.KeyRange))
+		return &fairfeedv1.SubscriptionSpec{Name: s.name, Ranges: everything}, rangesOf(everything)
 	}
 	if s.random.IntN(3) > 0 || s.role != "" {
 		s.extra = extras.Edits

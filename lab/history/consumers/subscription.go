@@ -28,6 +28,9 @@ type subscription struct {
 	random  *rand.Rand
 	// bands are the keys that the edits extra adds and removes.
 	bands bands
+	// byName says that it follows TiDB's tables. It then has rules in place of keys.
+	byName bool
+	rules  []string
 	// owesCopy says that it has yet to take the changelog's step, and say whose rows its copy holds.
 	owesCopy bool
 	// lost is the last generation whose history a consumer found gone.
@@ -138,11 +141,15 @@ func (s *subscription) active() []*consumer {
 	return slices.DeleteFunc(slices.Clone(s.consumers), func(c *consumer) bool { return c.retired.Load() })
 }
 
+func (s *subscription) addGeneration(g *record.Generation) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g.Tables, s.generations = s.rules, append(s.generations, g)
+}
+
 // begin starts a generation's consumers. Nine subscriptions cover every way of reading with every habit.
 func (s *subscription) begin(ctx context.Context, g *record.Generation) {
-	s.mu.Lock()
-	s.generations = append(s.generations, g)
-	s.mu.Unlock()
+	s.addGeneration(g)
 	turn, vias, habits := s.index+int(s.fleet.Seed%9), s.vias(), []habit{keeper, truster, amnesiac}
 	if s.extra != "" {
 		turn = s.random.IntN(9)

@@ -33,6 +33,7 @@ const (
 	Skips       Name = "skips"
 	Restores    Name = "restores"
 	Etcd        Name = "etcd"
+	Tables      Name = "tables"
 )
 
 // Set is some extras. It is a flag.Value.
@@ -40,12 +41,12 @@ type Set []Name
 
 // All returns every extra.
 func All() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Pessimistic, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores, Etcd}
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Pessimistic, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores, Etcd, Tables}
 }
 
 // Default leaves out the extras that cost most.
 func Default() Set {
-	return slices.DeleteFunc(All(), Set{Flapping, Edits, Batches, Sinks, Postgres, Skips, Restores, Etcd}.Has)
+	return slices.DeleteFunc(All(), Set{Flapping, Edits, Batches, Sinks, Postgres, Skips, Restores, Etcd, Tables}.Has)
 }
 
 // Has reports whether the set holds an extra.

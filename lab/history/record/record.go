@@ -19,6 +19,9 @@ type History struct {
 	// Accounts are the keys between which money moves. Their balances start at 0.
 	Accounts     []string
 	Transactions []Transaction
+	// Schemas and RowWrites are what was done to TiDB's tables. The first ascend.
+	Schemas   []Schema
+	RowWrites []RowWrite
 	// Generations are in order within each subscription.
 	Generations []*Generation
 	Sinks       []*Sink
@@ -101,6 +104,8 @@ type Edit struct {
 	// Keys are all that are to be followed from now on.
 	Keys, Rescan Ranges
 	ChangesOnly  bool
+	// Tables has all the rules, in place of Keys.
+	Tables []string `json:",omitempty"`
 	// Retried says that a call got no answer, so it may have made an edition too.
 	Retried bool
 	// Edition and Parts are the answer.
@@ -144,6 +149,8 @@ type Generation struct {
 	// Keys, Snapshot, Rolling and PreviousValues are what was asked for. A rolling snapshot has both of its flags.
 	Keys                              Ranges
 	Snapshot, Rolling, PreviousValues bool
+	// Tables has the rules of a subscription to TiDB's tables, in place of Keys.
+	Tables []string `json:",omitempty"`
 	// OwnsCopy says that it was created with a copy that has no other rows, or told so later.
 	OwnsCopy bool
 	// Restores is set if an import began it.
@@ -241,6 +248,8 @@ const (
 	Heartbeat        Kind = "heartbeat"
 	Clear            Kind = "clear"
 	Reassigned       Kind = "reassigned"
+	Tables           Kind = "tables"
+	SchemaChange     Kind = "schema change"
 )
 
 // Event is one step of a stream.
@@ -260,6 +269,12 @@ type Event struct {
 	Rows       []Row  `json:",omitempty"`
 	Ranges     Ranges `json:",omitempty"`
 	WaitingFor string `json:",omitempty"`
+
+	// These are for TiDB's tables. IDs are those of a Clear.
+	TypedRows    []TypedRow    `json:",omitempty"`
+	Tables       []*Definition `json:",omitempty"`
+	TableChanges []TableChange `json:",omitempty"`
+	IDs          []int64       `json:",omitempty"`
 }
 
 // Op is the name of a row's operation in the API.

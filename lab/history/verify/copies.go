@@ -17,6 +17,9 @@ type copies struct {
 	versioned *versionedCopy
 	// spoiled says that a replaced consumer has applied something, so that no watermark can be taken on trust.
 	spoiled bool
+	// typed has each part's copies of TiDB's tables. They must have the rows that changed or arrived above typedSince.
+	typed      []*typedCopies
+	typedSince uint64
 }
 
 type replica struct {
@@ -52,6 +55,7 @@ func (g *generation) makeCopies() {
 		c.forgetful = append(c.forgetful, newReplica("a copy that keeps only what its position covers", true))
 	}
 	g.copies = copies{eager: c.eager[:len(g.Parts)], forgetful: c.forgetful[:len(g.Parts)], shared: c.shared, versioned: c.versioned}
+	g.makeTypedCopies(c)
 }
 
 func (c *copies) of(part int) []*replica {

@@ -54,7 +54,7 @@ func (p *part) overlaps(other *part) bool {
 }
 
 func (g *generation) makeEditions() {
-	switch first := (record.Edit{Keys: g.Keys, Edition: g.Edition, Parts: g.Parts}); {
+	switch first := (record.Edit{Keys: g.Keys, Tables: g.Tables, Edition: g.Edition, Parts: g.Parts}); {
 	case g.Divides != nil:
 		g.addEdition(*g.Divides, g.previous().lastEdition())
 	case g.LostTS != 0:
@@ -188,7 +188,7 @@ func (g *generation) laterRefill(ts uint64) *edition {
 		if hadSnapshot && later.Edition == ts && later.Restores != nil && record.Original(own, later) == record.Original(own, g.Generation) {
 			refilled := *g
 			refilled.editions = slices.Clip(g.editions)
-			refilled.addEdition(record.Edit{Keys: later.Keys, Rescan: later.Keys, Edition: ts, Parts: later.Parts}, g.lastEdition())
+			refilled.addEdition(record.Edit{Keys: later.Keys, Tables: later.Tables, Rescan: later.Keys, Edition: ts, Parts: later.Parts}, g.lastEdition())
 			return refilled.lastEdition()
 		}
 	}

@@ -40,6 +40,7 @@ type checkpoint struct {
 	edition, whole *edition
 	// applied is how much had been done to its part's forgetful copy.
 	applied int
+	typed   *applied
 }
 
 func (g *generation) checkpoint(p record.Place) *checkpoint {

@@ -44,6 +44,8 @@ type stream struct {
 	whole *edition
 	// compared says that there has been a watermark since Opened.
 	compared bool
+	// typed is set if it follows TiDB's tables.
+	typed *typedStream
 }
 
 // lastRow is what a key's next row is ordered against.
@@ -72,6 +74,10 @@ func (s *stream) receive(index int) {
 	// While etcd is away it may get as far as its Opened event.
 	if s.stale && (e.Kind == record.Rows || e.Kind == record.Checkpoint) {
 		s.fail(Fenced, "a session that reconnected after another had taken over was served")
+	}
+	if s.typed != nil && e.Kind != record.Opened {
+		s.typed.receive(e)
+		return
 	}
 	switch e.Kind {
 	case record.Opened:
@@ -105,7 +111,9 @@ func (s *stream) open(e *record.Event) {
 	s.checkEpoch(e.Epoch)
 	s.scanned = scan{ahead: map[int]uint64{}}
 	s.checkResume(e)
-	s.forget(e)
+	if s.forget(e); s.g.Tables != nil {
+		s.openTyped(e)
+	}
 	s.scanning, s.compared, s.settled = true, false, e.TS
 	s.owed = changesAbove(s.part.changes, e.TS)
 	s.buffered, s.last, s.balances = map[change]record.Value{}, map[string]lastRow{}, map[string]int{}

@@ -35,19 +35,27 @@ func (s *stream) successorsFirstRow() record.Time {
 }
 
 func firstRow(s *record.Stream) record.Time {
-	if i := slices.IndexFunc(s.Events, func(e record.Event) bool { return len(e.Rows) > 0 || e.Keys != nil }); i >= 0 {
+	if i := slices.IndexFunc(s.Events, func(e record.Event) bool {
+		return len(e.Rows)+len(e.TypedRows) > 0 || e.Keys != nil || e.Kind == record.Tables
+	}); i >= 0 {
 		return s.Events[i].At
 	}
 	return never
 }
 
-// handOut checks that the Go client gave nothing to a replaced consumer, and applies an event to the copies.
-func (s *stream) handOut(e *record.Event) {
-	s.applyVersioned(e)
-	late := e.Asked > s.succeeded && s.Via != record.GRPC
+// checkHandedOut checks that the Go client gave nothing to a replaced consumer.
+func (s *stream) checkHandedOut(e *record.Event) (late bool) {
+	late = e.Asked > s.succeeded && s.Via != record.GRPC
 	if late {
 		s.fail(Takeover, "it was handed %s %v, %s after its successor began", e.Kind, e.Rows[:min(len(e.Rows), 1)], e.Asked-s.succeeded)
 	}
+	return late
+}
+
+// handOut applies an event to the copies.
+func (s *stream) handOut(e *record.Event) {
+	s.applyVersioned(e)
+	late := s.checkHandedOut(e)
 	// A process can freeze with an event in its hands, and plain gRPC buffers. The manual leaves those to the consumer.
 	if late || s.holdsCopies(e) {
 		s.g.copies.apply(s.Part, e)

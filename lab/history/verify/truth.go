@@ -44,10 +44,11 @@ type truth struct {
 	keys     []string
 	numbers  map[string]int
 	accounts map[string]bool
+	sql      *sql
 }
 
 func newTruth(h *record.History, result *Result) *truth {
-	t := &truth{versions: map[string][]version{}, numbers: map[string]int{}, accounts: map[string]bool{}}
+	t := &truth{versions: map[string][]version{}, numbers: map[string]int{}, accounts: map[string]bool{}, sql: newSQL(h, result)}
 	for _, key := range h.Accounts {
 		t.accounts[key], t.versions[key] = true, []version{{}} // one that is never written still counts towards the whole bank
 	}

@@ -36,6 +36,8 @@ const (
 	Positions Promise = "positions"
 	Errors    Promise = "errors"
 	Delivered Promise = "delivered"
+	Schemas   Promise = "schemas"
+	Unfed     Promise = "unfed"
 	// Store is the store's promise and not fairfeed's. If it fails, the other verdicts mean little.
 	Store Promise = "store"
 )
@@ -57,6 +59,8 @@ type Counts struct {
 	Imports, Edits, Trials, RollingRows               int
 	SinkRows, SinkEpochs, SinkClears, OutOfTurn       int
 	TableReads, TableTotals                           int
+	RowChanges, TypedRows, TypedSnapshotRows          int
+	SchemaChanges, TypedCopies                        int
 }
 
 // Result is the verdict on a record.

@@ -113,7 +113,7 @@ func (s *Store) Now(ctx context.Context) (uint64, error) {
 	}
 }
 
-// read returns every row as it is now. It resolves the locks in its way.
+// read returns every row as it is now, but for TiDB's. It resolves the locks in its way.
 func (s *Store) read(ctx context.Context) (rows map[string]record.Value, now uint64, err error) {
 	if now, err = s.Now(ctx); err != nil {
 		return nil, 0, err
@@ -148,6 +148,7 @@ func (s *Store) read(ctx context.Context) (rows map[string]record.Value, now uin
 	if err := reads.Wait(); err != nil {
 		return nil, 0, fmt.Errorf("read the store: %w", err)
 	}
+	maps.DeleteFunc(rows, func(key string, _ record.Value) bool { return record.TiDBKeys.Contain(key) })
 	return rows, now, nil
 }
 

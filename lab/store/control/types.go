@@ -38,6 +38,8 @@ type Change struct {
 	Range  scenario.Range
 	Shards int
 	Parts  int
+	// OfTables picks from the shards that SplitTables has made, in place of those in Range.
+	OfTables bool
 	// Rows is how many an ingest adds to each shard.
 	Rows int
 	// For, if not 0, ends a silence after that time by failing the registrations that are still silent.

@@ -71,7 +71,9 @@ func (s *server) start(rpc.None) (uint64, error) {
 
 func (s *server) change(c control.Change) (int, error) {
 	span := s.workload.Span(c.Range)
-	if c.Range[0] < 0 || c.Range[0] >= c.Range[1] || c.Shards < 0 {
+	if c.OfTables {
+		span = workload.Span{Lo: s.workload.Rows(), Hi: s.workload.End()}
+	} else if c.Range[0] < 0 || c.Range[0] >= c.Range[1] || c.Shards < 0 {
 		return 0, fmt.Errorf("%s: no %d shards in range %v", c.Do, c.Shards, c.Range)
 	}
 	if c.Do == scenario.RepeatCommit || c.Do == scenario.InvertCommits {

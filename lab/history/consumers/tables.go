@@ -1,0 +1,74 @@
+package consumers
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/history/extras"
+	"github.com/fairfeed/fairfeed/lab/history/record"
+	"github.com/fairfeed/fairfeed/lab/history/tidb"
+)
+
+// addTables adds the subscriptions by name. Each is treated as those of one of the other extras are.
+func (f *Fleet) addTables(faults context.Context) {
+	for i, extra := range []extras.Name{"", extras.Edits, extras.Edits, extras.Imports, extras.Rolling, extras.Batches, extras.Backups} {
+		f.add(f.open, faults, &subscription{index: i, name: fmt.Sprint("tables-", extra, i), extra: extra, byName: true}, extra == "")
+	}
+}
+
+func (s *subscription) drawRule() string {
+	return chance.Pick(s.random, "", "", "!") + chance.Pick(s.random, tidb.Patterns...)
+}
+
+func (s *subscription) drawRules() []string {
+	rules := []string{chance.Pick(s.random, "*.*", "shop.*", "shop.*")}
+	for range s.random.IntN(3) {
+		rules = append(rules, s.drawRule())
+	}
+	return rules
+}
+
+// drawChangeOfTables adds a rule, or rescans some tables.
+func (s *subscription) drawChangeOfTables() *fairfeedv1.ChangeSubscriptionRequest {
+	request := &fairfeedv1.ChangeSubscriptionRequest{Name: s.name}
+	if s.random.IntN(4) > 0 {
+		request.AddTables = []string{s.drawRule()}
+		s.rules = slices.Concat(s.rules, request.AddTables)
+	} else {
+		request.RescanTables = []string{chance.Pick(s.random, tidb.Patterns...)}
+	}
+	return request
+}
+
+// findsNoTables reports whether a rescan was refused since its rule picks none that are followed.
+func findsNoTables(err error) bool {
+	return status.Code(err) == codes.InvalidArgument && strings.Contains(err.Error(), "follows none of the tables")
+}
+
+// besideTiDB takes TiDB's keys out of ranges. The record has them only as tables.
+func (f *Fleet) besideTiDB(ranges ...*fairfeedv1.KeyRange) []*fairfeedv1.KeyRange {
+	if !f.Extras.Has(extras.Tables) {
+		return ranges
+	}
+	for _, hole := range record.TiDBKeys {
+		var rest []*fairfeedv1.KeyRange
+		for _, r := range ranges {
+			endsAbove := func(key []byte) bool { return len(r.End) == 0 || string(r.End) > string(key) }
+			if !endsAbove(hole.Start) || string(r.Start) >= string(hole.End) {
+				rest = append(rest, r)
+				continue
+			}
+			// No range begins or ends in a hole, since no other key lies there.
+			rest = append(rest, &fairfeedv1.KeyRange{Start: r.Start, End: hole.Start}, &fairfeedv1.KeyRange{Start: hole.End, End: r.End})
+		}
+		ranges = rest
+	}
+	return ranges
+}

@@ -1,0 +1,44 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/fairfeed/fairfeed/lab/history/chance"
+	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/control"
+)
+
+// SplitTables gives some tables or partitions shards of their own, unless placement is down.
+func (r *Rig) SplitTables(ctx context.Context, ids []int64) { _ = r.control.SplitTables(ctx, ids...) }
+
+// Ingest puts rows under keys that have had none, with no word to the feeds. It waits out failures while ctx lasts.
+func (r *Rig) Ingest(ctx context.Context, ts uint64, rows map[string][]byte) error {
+	for key, value := range rows {
+		for {
+			err := r.control.Ingest(ctx, ts, map[string]string{key: string(value)})
+			if err == nil || strings.Contains(err.Error(), "has a later version") { // from a try that got no answer
+				break
+			}
+			if !chance.Sleep(ctx, 100*time.Millisecond) {
+				return fmt.Errorf("ingest: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// DisturbTables merges, moves and silences the shards of TiDB's tables until faults ends. They lie beyond those that Disturb picks from.
+func (r *Rig) DisturbTables(faults context.Context, note func(kind string, args ...any)) {
+	random := chance.New(r.config.Seed, "tables' shards")
+	for chance.Sleep(faults, chance.Between(random, 0, 8*time.Second)) {
+		change := control.Change{
+			Do: chance.Pick(random, scenario.Merge, scenario.ChangeLeaders, scenario.Move, scenario.SilenceShards), OfTables: true, Shards: 2 + random.IntN(8), Parts: 2,
+		}
+		if hit, _ := r.control.Change(faults, change, 0); hit > 0 {
+			note(change.Do+" of tables", "shards", hit)
+		}
+	}
+}
