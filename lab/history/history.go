@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -108,9 +107,6 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		return nil, err
 	}
 	defer log.Close()
-	if o.UpgradeFrom != "" { // The last release gets their previous values wrong.
-		o.Extras = slices.DeleteFunc(slices.Clone(o.Extras), extras.Set{extras.Pessimistic}.Has)
-	}
 	setting := o.setting()
 	r := &run{Options: o, setting: setting, log: slog.New(slog.NewTextHandler(log, nil))}
 	r.report = Report{History: &r.history, Faults: map[string]int{}, Setting: fmt.Sprintf("store clock %+.0f s, holds up to %s, pullers %s, extras %s", setting.ClockOffset.Seconds(), setting.Hold, setting.PullerFlags, o.Extras)}
@@ -170,7 +166,7 @@ func (r *run) fleetConfig() consumers.Config {
 	return config
 }
 
-func (r *run) upgrade(ctx context.Context, fleet *consumers.Fleet) error {
+func (r *run) upgrade(ctx context.Context, fleet *consumers.Fleet) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	if err := r.rig.Upgrade(ctx, r.note); err != nil {
@@ -178,7 +174,8 @@ func (r *run) upgrade(ctx context.Context, fleet *consumers.Fleet) error {
 	}
 	r.log.Info("the upgrade is over", "at", record.Now())
 	fleet.FinishUpgrade()
-	return nil
+	r.history.UpgradedTS, err = r.store.Now(ctx)
+	return err
 }
 
 // disturb makes processes, links and shards fail until faults ends, and returns when all are back.

@@ -122,7 +122,9 @@ type Trace struct {
 	Standing     bool
 	// Snapshot is set for a Rolling one too.
 	Snapshot, Rolling bool
-	Spans             []workload.Span
+	// Spans are the rows that it follows throughout, and Terms those that a DDL brings or takes.
+	Spans []workload.Span
+	Terms []Term
 	// StartTS is the timestamp after which it is owed changes.
 	StartTS uint64
 
@@ -145,6 +147,12 @@ type Trace struct {
 	PageWaitS float64
 	// Burdens holds, by node, the shards that had had no page when the last fault ended.
 	Burdens map[int]control.Burden
+}
+
+// Term is some rows, and the times between which they are in use.
+type Term struct {
+	Span        workload.Span
+	From, Until float64
 }
 
 // Name identifies the consumer in messages.

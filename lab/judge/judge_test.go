@@ -117,6 +117,10 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 		"rescan_share, subs: [new], max_share: 0.05": func(e *Evidence) { e.Traces[1].Tally.SnapshotRepeats = 6 },
 		"released, window_s: [10, 12]":               fillSlots,
 		"gc_hold, under_s: 4":                        func(e *Evidence) { e.Store.Load[50].OldestHold = zero },
+		"task_wait, under_s: 22": func(e *Evidence) {
+			added := workload.Span{Lo: 100, Hi: 101}
+			e.Traces[0].Terms, e.Store.OpenWaits = []Term{{added, 10, 40}}, []control.Wait{{Span: added, Since: zero}}
+		},
 		"no_silent_stall, within_s: 6": func(e *Evidence) {
 			change(&e.Traces[1], Window{1, 8}, func(s *Sample) { s.SnapshotRows, s.LacksOnlyRows = 0, true })
 		},

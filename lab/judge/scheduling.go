@@ -36,6 +36,11 @@ func (j *judge) longestWait(t *Trace) float64 {
 		if follows(w) {
 			longest = max(longest, end-max(j.at(w.Since), t.Answered))
 		}
+		for _, term := range t.Terms {
+			if !term.Span.Intersect(w.Span).Empty() {
+				longest = max(longest, min(end, term.Until)-max(j.at(w.Since), t.Answered, term.From))
+			}
+		}
 	}
 	return longest
 }

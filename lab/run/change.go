@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -41,6 +42,26 @@ func (m *machine) spansKept(keys check.Keys, changes []scenario.Event) (kept []w
 		}
 	}
 	return kept
+}
+
+// termsOf returns the rows of some keys that a DDL brings or takes.
+func (m *machine) termsOf(keys check.Keys) (terms []judge.Term) {
+	spans := check.Spans(m.workload.Layout, keys.Cover())
+	for _, p := range slices.DeleteFunc(slices.Clone(m.workload.Physicals), (*workload.Physical).Lasts) {
+		from, until := -math.MaxFloat32, math.MaxFloat32
+		if p.CreatedBy != nil {
+			from = p.CreatedBy.Seconds()
+		}
+		if p.DroppedBy != nil {
+			until = p.DroppedBy.Seconds()
+		}
+		for _, span := range spans {
+			if both := span.Intersect(p.Span); !both.Empty() {
+				terms = append(terms, judge.Term{Span: both, From: from, Until: until})
+			}
+		}
+	}
+	return terms
 }
 
 // planChange adds the readers of any new parts, and returns the step that makes the change.

@@ -195,12 +195,9 @@ func (r *consumerRole) longestPageWait(t *judge.Trace, pages []control.Page) (lo
 	if t.Error != "" {
 		end = t.ErrorAt
 	}
-	for _, span := range t.Spans {
-		next := span.Lo
-		for len(pages) > 0 && pages[0].Span.Hi <= span.Lo {
-			pages = pages[1:]
-		}
-		for _, page := range pages {
+	for _, term := range snapshotTerms(t, r.since(t.StartTS), end) {
+		span, next, end := term.Span, term.Span.Lo, term.Until
+		for _, page := range pages[sort.Search(len(pages), func(i int) bool { return pages[i].Span.Hi > span.Lo }):] {
 			if page.Span.Lo >= span.Hi {
 				break
 			}
@@ -208,7 +205,7 @@ func (r *consumerRole) longestPageWait(t *judge.Trace, pages []control.Page) (lo
 				waited(next, end)
 			}
 			if page.Span.Hi > next {
-				waited(max(next, page.Span.Lo), r.since(page.At))
+				waited(max(next, page.Span.Lo), min(r.since(page.At), end))
 				next = page.Span.Hi
 			}
 		}
@@ -217,6 +214,23 @@ func (r *consumerRole) longestPageWait(t *judge.Trace, pages []control.Page) (lo
 		}
 	}
 	return longest
+}
+
+// snapshotTerms returns the rows that are in use at a snapshot's start, each with the time until which it is owed a page.
+func snapshotTerms(t *judge.Trace, start, end float64) (terms []judge.Term) {
+	for _, span := range t.Spans {
+		terms = append(terms, judge.Term{Span: span, Until: end})
+	}
+	for _, term := range t.Terms {
+		if term.From > start || term.Until <= start {
+			continue
+		}
+		if !t.Rolling || term.Until > end { // Only a rolling one can do without a table that is truncated meanwhile.
+			term.Until = end
+		}
+		terms = append(terms, term)
+	}
+	return terms
 }
 
 func spansContain(spans []workload.Span, row workload.Row) bool {

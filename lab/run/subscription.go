@@ -148,8 +148,8 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 	for _, c := range s.readers[:min(len(s.readers), s.Parts)] {
 		config := s.checking
 		config.Keys = parts[c.trace.Part]
-		// The store's waits count only for keys that it follows throughout.
-		c.trace.Spans = r.spansKept(config.Keys, changes)
+		// The store's waits do not count for keys that a change in place adds or removes.
+		c.trace.Spans, c.trace.Terms = r.spansKept(config.Keys, changes), r.termsOf(config.Keys)
 		r.open(c, config, created)
 	}
 	if s.snapshot() {

@@ -33,6 +33,9 @@ type Schema struct {
 	afterZero uint64
 }
 
+// Seconds returns when its DDL commits, counted from time 0.
+func (s *Schema) Seconds() float64 { return float64(s.afterZero) / float64(Second) }
+
 // Physical is a partition, or a table that has none: the rows whose keys have one id.
 type Physical struct {
 	Span

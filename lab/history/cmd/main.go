@@ -19,7 +19,9 @@ import (
 
 	"github.com/fairfeed/fairfeed/lab/history"
 	"github.com/fairfeed/fairfeed/lab/history/extras"
+	"github.com/fairfeed/fairfeed/lab/history/record"
 	"github.com/fairfeed/fairfeed/lab/history/rig"
+	"github.com/fairfeed/fairfeed/lab/history/verify"
 )
 
 func main() {
@@ -39,6 +41,7 @@ func main() {
 	flag.BoolVar(&o.HotStandby, "hot-standby", false, "start the pullers with --hot-standby")
 	flag.Var(&o.Extras, "extras", "workloads to add to the basic one: all, none, or some of these `names`: "+extras.All().String())
 	keep := flag.Bool("keep", false, "keep the logs and the record of a run that passes too")
+	saved := flag.String("record", "", "play nothing, and judge this history.json `file` of an earlier run")
 	var seeds seedRange
 	flag.Var(&seeds, "seeds", "play the seeds `FIRST-LAST`, and print a line for each")
 	parallel := flag.Int("parallel", 1, "how many of --seeds to play at once")
@@ -51,6 +54,10 @@ func main() {
 			refuse("give --seed or --seeds, not both")
 		}
 	})
+	if *saved != "" {
+		judgeSaved(*saved)
+		return
+	}
 	if _, err := exec.LookPath(o.PullerBin); err != nil {
 		refuse("--puller-bin: " + err.Error())
 	}
@@ -68,6 +75,24 @@ func main() {
 func refuse(reason string) {
 	fmt.Fprintln(os.Stderr, "error:", reason)
 	os.Exit(2)
+}
+
+func judgeSaved(file string) {
+	var h record.History
+	text, err := os.ReadFile(file)
+	if err == nil {
+		err = json.Unmarshal(text, &h)
+	}
+	if err != nil {
+		refuse("--record: " + err.Error())
+	}
+	violations := verify.Check(&h).Violations
+	for _, v := range violations {
+		fmt.Println(v)
+	}
+	if len(violations) > 0 {
+		os.Exit(1)
+	}
 }
 
 // checkSeed ends its output with the verdict, on one line.

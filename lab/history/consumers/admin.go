@@ -109,7 +109,9 @@ func (s *subscription) changeRates(ctx, faults context.Context) {
 
 func (s *subscription) create(ctx, faults context.Context) error {
 	spec, keys := s.drawSpec()
-	g := &record.Generation{Subscription: s.name, Keys: keys, PreviousValues: spec.PreviousValues, OwnsCopy: spec.Parts > 1 || s.extra == extras.Edits}
+	g := &record.Generation{Subscription: s.name, Keys: keys, PreviousValues: spec.PreviousValues}
+	s.copyUnsaid = chance.New(s.fleet.Seed, s.name+" copy").IntN(2) == 0
+	g.OwnsCopy = !s.copyUnsaid && (spec.Parts > 1 || s.extra == extras.Edits)
 	if s.owesCopy = g.OwnsCopy; s.owesCopy && s.fleet.isUpgraded() {
 		spec.Copy, s.owesCopy = fairfeedv1.SubscriptionSpec_OWN, false
 	}
@@ -150,7 +152,13 @@ func (s *subscription) seek(ctx context.Context, from start) error {
 	s.fleet.Note("seek", "target", s.name, "snapshot", from.snapshot, "rolling", from.rolling, "ago", from.ago)
 	old := s.supersede()
 	g := &record.Generation{Subscription: s.name, Keys: s.keys(), PreviousValues: old.PreviousValues, KeepsCopies: from.snapshot && s.fleet.Extras.Has(extras.Edits)}
-	if err := s.sendSeek(ctx, g, from); err != nil {
+	err := s.sendSeek(ctx, g, from)
+	if hasPast := len(s.generations) > 1 || len(old.Edits) > 0; err != nil && record.AsksForCopy(err.Error()) && s.copyUnsaid && len(old.Parts) > 1 && hasPast {
+		if err = s.sayCopy(ctx); err == nil {
+			err = s.sendSeek(ctx, g, from)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	old.Replaced = record.Now()
@@ -211,6 +219,13 @@ func sharesOf(parts []*fairfeedv1.Part) (shares []record.Share) {
 		shares = append(shares, record.Share{Whole: rangesOf(part.Ranges), Hashed: rangesOf(part.HashedRanges), Part: uint32(i), Parts: uint32(len(parts))})
 	}
 	return shares
+}
+
+// sayCopy says that the copy has no other subscription's rows.
+func (s *subscription) sayCopy(ctx context.Context) error {
+	s.fleet.count("operator was asked whose rows a copy has", !s.owesCopy)
+	s.owesCopy, s.current().OwnsCopy = false, true
+	return s.update(ctx, s.random, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Copy: fairfeedv1.SubscriptionSpec_OWN})
 }
 
 func (s *subscription) setPaused(ctx context.Context, paused bool) error {

@@ -2,7 +2,8 @@ package consumers
 
 import (
 	"context"
-	"math/rand/v2"
+	"maps"
+	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
@@ -14,6 +15,7 @@ import (
 type batchFeed struct {
 	*clientFeed
 	batches *client.Batches
+	store   func(*client.Batch)
 	// opened is the event that batches hide, as the consumer expects it. It is recorded with the first batch.
 	opened []event
 	queue  []event
@@ -21,14 +23,45 @@ type batchFeed struct {
 	lastTS uint64
 }
 
-func openBatches(ctx context.Context, c *client.Client, random *rand.Rand, r *fairfeedv1.SubscribeRequest, opened record.Event, typed bool) (feed, error) {
-	f, err := openClient(ctx, c, r, random.IntN(2) == 0, false, typed)
+// partInEpoch is what a batch's position is stored under.
+type partInEpoch struct {
+	part  int
+	epoch uint64
+}
+
+// divideBatches crashes a consumer, or has the keys change parts with no scan. What the former parts have stored must not come again.
+func (s *subscription) divideBatches(ctx, faults context.Context) error {
+	if s.random.IntN(3) > 0 || s.byName || s.current().Retried || s.fleet.HoldsLapse {
+		return s.crashAny(ctx, faults)
+	}
+	request := s.drawChangeOfParts(len(s.current().Parts))
+	request.ChangesOnly = true
+	s.fleet.count("batches changed parts", true)
+	return s.changeParts(ctx, request)
+}
+
+func (s *subscription) storedPositions(context.Context) ([][]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.positions)), nil
+}
+
+func (c *consumer) storePosition(batch *client.Batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.habit != peeker {
+		c.positions[partInEpoch{c.part, batch.Epoch}] = batch.Position
+	}
+}
+
+func (c *consumer) openBatches(ctx context.Context, r *fairfeedv1.SubscribeRequest, opened record.Event) (feed, error) {
+	f, err := openClient(ctx, c.fleet.client.Load(), r, c.random.IntN(2) == 0, false, c.byName)
 	if err != nil {
 		return nil, err
 	}
-	// The lower limit sends most changes through the disk.
-	batches := f.stream.Batches(client.BatchOptions{MemoryBytes: chance.Pick[int64](random, 0, 16<<10), AllowRepeats: true})
-	return &batchFeed{clientFeed: f, batches: batches, opened: []event{{Event: opened}}, lastTS: opened.TS}, nil
+	// The lower limit sends most changes through the disk. AllowRepeats is for a former part that stored nothing.
+	batches := f.stream.Batches(client.BatchOptions{MemoryBytes: chance.Pick[int64](c.random, 0, 16<<10), Positions: c.storedPositions, AllowRepeats: true})
+	return &batchFeed{clientFeed: f, batches: batches, store: c.storePosition, opened: []event{{Event: opened}}, lastTS: opened.TS}, nil
 }
 
 func (f *batchFeed) next() (event, error) {
@@ -55,6 +88,7 @@ func (f *batchFeed) fill() error {
 	if err != nil {
 		return err
 	}
+	f.store(batch)
 	rows.Asked, f.queue, f.opened = asked, f.opened, nil
 	if batch.Tables != nil {
 		f.queue = append(f.queue, event{Event: record.Event{Kind: record.Tables, Asked: asked, Tables: each(batch.Tables, definitionOf)}})

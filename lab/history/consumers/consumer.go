@@ -163,6 +163,9 @@ func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
 	if ctx.Err() == nil {
 		stream.Code, stream.Error = status.Code(err), status.Convert(err).Message()
 	}
+	if record.AsksForCopy(stream.Error) {
+		c.copyAsked.Store(true)
+	}
 	if stream.Code == codes.OutOfRange {
 		stream.SafePoint, _ = c.fleet.awaitSafePoint(run)
 	}
@@ -178,7 +181,7 @@ func (c *consumer) open(ctx context.Context, request *fairfeedv1.SubscribeReques
 		return openPlain(ctx, c.fleet.plain, c.random, request)
 	case record.Batched:
 		opened := record.Event{Kind: record.Opened, Edition: c.generation.Edition, TS: max(c.latest.ts, c.generation.StartTS), Snapshot: c.generation.Snapshot}
-		return openBatches(ctx, c.fleet.client.Load(), c.random, request, opened, c.byName)
+		return c.openBatches(ctx, request, opened)
 	default:
 		return openClient(ctx, c.fleet.client.Load(), request, c.via == record.Gateway, c.slow(), c.byName)
 	}

@@ -72,7 +72,7 @@ func (s *subscription) edit(ctx, faults context.Context) error {
 		case n < 7:
 			err = s.changeKeys(ctx)
 		case n < 10:
-			err = s.changeParts(ctx)
+			err = s.changeParts(ctx, s.drawChangeOfParts(len(s.current().Parts)))
 		default:
 			err = s.seek(ctx, s.drawStart(s.random.IntN(4)))
 		}
@@ -144,9 +144,8 @@ func withRange(keys *fairfeedv1.Keys, ranges ...*fairfeedv1.KeyRange) *fairfeedv
 	return &fairfeedv1.Keys{Ranges: append(keys.GetRanges(), ranges...)}
 }
 
-func (s *subscription) changeParts(ctx context.Context) error {
+func (s *subscription) changeParts(ctx context.Context, request *fairfeedv1.ChangeSubscriptionRequest) error {
 	old := s.supersede()
-	request := s.drawChangeOfParts(len(old.Parts))
 	s.fleet.Note("change parts", "target", s.name, "request", request)
 	edit, answer, err := s.change(ctx, request)
 	if err != nil {

@@ -167,7 +167,7 @@ func (f *Fleet) AddExtras(faults context.Context) {
 }
 
 func (f *Fleet) add(ctx, faults context.Context, s *subscription, late bool) {
-	s.fleet, s.random = f, chance.New(f.Seed, s.name)
+	s.fleet, s.random, s.positions = f, chance.New(f.Seed, s.name), map[partInEpoch][]byte{}
 	f.subscriptions = append(f.subscriptions, s)
 	var delay time.Duration
 	if late {

@@ -112,7 +112,7 @@ func (s *subscription) perhapsSeek(ctx context.Context) error {
 	if s.random.IntN(3) > 0 {
 		return nil
 	}
-	return s.seek(ctx, s.drawStart(s.random.IntN(2)))
+	return s.seek(ctx, s.drawStart(s.random.IntN(4)))
 }
 
 // restore deletes the subscription and imports it. If its history is gone, it creates it afresh, as the manual says.

@@ -17,7 +17,7 @@ var specialties = map[extras.Name]func(s *subscription, ctx, faults context.Cont
 	extras.Imports:   (*subscription).backUpAndRestore,
 	extras.Positions: (*subscription).tryBadPositions,
 	extras.Edits:     (*subscription).edit,
-	extras.Batches:   (*subscription).crashAny,
+	extras.Batches:   (*subscription).divideBatches,
 	extras.Backups:   (*subscription).crashAny,
 	extras.Rolling:   (*subscription).crashWhileRolling,
 	extras.Skips:     (*subscription).skipInMidScan,

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/history/extras"
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -33,6 +32,9 @@ type subscription struct {
 	rules  []string
 	// owesCopy says that it has yet to take the changelog's step, and say whose rows its copy holds.
 	owesCopy bool
+	// copyUnsaid says that it will not, until a refusal asks. copyAsked is set when that of a stream has.
+	copyUnsaid bool
+	copyAsked  atomic.Bool
 	// lost is the last generation whose history a consumer found gone.
 	lost atomic.Pointer[record.Generation]
 	// calm is set while nothing more will be done to it.
@@ -42,10 +44,11 @@ type subscription struct {
 	// unrecovered ends its operator.
 	unrecovered error
 
-	// mu guards the slices here and in the generations. Only the operator adds generations and consumers.
+	// mu guards these, and the slices in the generations. Only the operator adds generations and consumers.
 	mu          sync.Mutex
 	generations []*record.Generation
 	consumers   []*consumer
+	positions   map[partInEpoch][]byte
 }
 
 func (s *subscription) operate(ctx, faults context.Context, delay time.Duration) error {
@@ -56,8 +59,8 @@ func (s *subscription) operate(ctx, faults context.Context, delay time.Duration)
 			switch {
 			case s.unrecovered != nil:
 				err = s.unrecovered
-			case s.owesCopy && s.fleet.isUpgraded():
-				s.owesCopy, err = false, s.update(ctx, s.random, &fairfeedv1.UpdateSubscriptionRequest{Name: s.name, Copy: fairfeedv1.SubscriptionSpec_OWN})
+			case s.owesCopy && s.fleet.isUpgraded(), s.copyAsked.Swap(false):
+				err = s.sayCopy(ctx)
 			case s.lost.Load() == s.current():
 				err = s.seek(ctx, start{snapshot: true, rolling: s.current().Rolling})
 			case faults.Err() != nil:
@@ -144,7 +147,7 @@ func (s *subscription) active() []*consumer {
 func (s *subscription) addGeneration(g *record.Generation) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	g.Tables, s.generations = s.rules, append(s.generations, g)
+	g.Tables, g.CopyUnsaid, s.generations = s.rules, s.copyUnsaid, append(s.generations, g)
 }
 
 // begin starts a generation's consumers. Nine subscriptions cover every way of reading with every habit.

@@ -27,8 +27,9 @@ func (s *subscription) drawRule() string {
 	return chance.Pick(s.random, "", "", "!") + chance.Pick(s.random, tidb.Patterns...)
 }
 
+// drawRules begins with one that no later rule repeats, since a change that leaves only exclusions is refused.
 func (s *subscription) drawRules() []string {
-	rules := []string{chance.Pick(s.random, "*.*", "shop.*", "shop.*")}
+	rules := []string{chance.Pick(s.random, "*.*", "sh?p.*", "sh?p.*")}
 	for range s.random.IntN(3) {
 		rules = append(rules, s.drawRule())
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -31,6 +32,8 @@ type History struct {
 	HoldsLapse bool
 	// Outages are the times when some puller may have been unable to reach etcd.
 	Outages []Period
+	// UpgradedTS, unless 0, was issued once no process ran the last release any more.
+	UpgradedTS uint64
 	// EndTS was issued after the writers stopped.
 	EndTS uint64
 	// Mishaps are processes that exited unasked, and valid calls that failed for good.
@@ -153,6 +156,8 @@ type Generation struct {
 	Tables []string `json:",omitempty"`
 	// OwnsCopy says that it was created with a copy that has no other rows, or told so later.
 	OwnsCopy bool
+	// CopyUnsaid says that nothing had been said of its copy when it began.
+	CopyUnsaid bool
 	// Restores is set if an import began it.
 	Restores *Export
 	// LostTS, unless 0, says that it was recovered after a loss of etcd. It is a store timestamp from just before that.
@@ -191,6 +196,9 @@ func Original(generations []*Generation, g *Generation) *Generation {
 	}
 	return g
 }
+
+// AsksForCopy reports whether an error's text asks the operator to say whose rows a copy has.
+func AsksForCopy(text string) bool { return strings.Contains(text, "--copy own") }
 
 // Via is a way to read a subscription.
 type Via string

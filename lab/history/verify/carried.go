@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"math"
 	"slices"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -32,7 +33,28 @@ func (g *generation) hadSnapshot() bool {
 	return (g.isSought() || g.Divides != nil) && g.previous().hadSnapshot()
 }
 
-func (g *generation) refills() bool { return g.isOutdated() && g.hadSnapshot() }
+func (g *generation) refills() bool { return g.isOutdated() && (g.hadSnapshot() || g.cannotReplay()) }
+
+// replayedFrom returns the earliest start of the seeks since g's export. A loss of etcd may have hidden those.
+func (g *generation) replayedFrom() uint64 {
+	earliest := uint64(math.MaxUint64)
+	for _, since := range g.earlier[g.Restores.Generation+1:] {
+		if since.isSought() && g.LostTS == 0 && !g.hadSnapshot() && !g.opensWithSnapshot() {
+			earliest = min(earliest, since.StartTS)
+		}
+	}
+	return earliest
+}
+
+// cannotReplay reports whether g brings every row in place of a replay from a past time, whose history can be gone.
+func (g *generation) cannotReplay() bool {
+	wentBack := func(since *generation) bool { return since.isSought() && since.StartTS < since.CalledTS }
+	return g.opensWithSnapshot() && slices.ContainsFunc(g.earlier[g.Restores.Generation+1:], wentBack)
+}
+
+func (g *generation) opensWithSnapshot() bool {
+	return slices.ContainsFunc(g.Streams, func(s *record.Stream) bool { return len(s.Events) > 0 && s.Events[0].Snapshot })
+}
 
 // mayReplay reports whether g takes only changes, and its export may be older than a replay or a clear. It must then go back behind those.
 func (g *generation) mayReplay() bool {

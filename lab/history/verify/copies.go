@@ -67,7 +67,7 @@ func (c *copies) apply(part int, e *record.Event) {
 		for _, row := range e.Rows {
 			r.set(row.Key, held{min(cmp.Or(r.rows[row.Key].oldest, row.TS), row.TS), row.TS, row.Op != record.Delete})
 		}
-		if e.Kind == record.Clear || e.Kind == record.Reassigned && r != c.shared {
+		if e.Kind == record.Clear || e.Kind == record.Reassigned && (r != c.shared || len(c.eager) == 1) {
 			for key := range r.rows {
 				if e.Keys.Contains(key) == (e.Kind == record.Clear) {
 					r.set(key, held{})

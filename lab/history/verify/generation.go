@@ -29,6 +29,8 @@ type generation struct {
 	copies      copies
 	streams     []*stream
 	checkpoints map[record.Place]*checkpoint
+	// batched has the changes that its consumers stored in batches.
+	batched map[change]bool
 }
 
 // checkpoint is what a position stands for. Its snapshot rows are known once its stream has been checked that far.
@@ -58,7 +60,7 @@ type receipt struct {
 func newGeneration(h *record.History, recorded *record.Generation, earlier []*generation, t *truth, result *Result) *generation {
 	g := &generation{
 		Generation: recorded, history: h, truth: t, result: result, earlier: earlier, checkpoints: map[record.Place]*checkpoint{},
-		name: fmt.Sprintf("%s generation %d", recorded.Subscription, recorded.Number),
+		batched: map[change]bool{}, name: fmt.Sprintf("%s generation %d", recorded.Subscription, recorded.Number),
 	}
 	if slices.ContainsFunc(earlier, func(e *generation) bool { return e.Deleted }) {
 		g.name += fmt.Sprintf(" (after %d others)", len(earlier))
@@ -136,6 +138,16 @@ func (g *generation) check() {
 }
 
 func (g *generation) previous() *generation { return g.earlier[len(g.earlier)-1] }
+
+// formerPartStored reports whether a change was in a batch before some change of parts that led up to g, perhaps by way of imports.
+func (g *generation) formerPartStored(c change, throughImports bool) bool {
+	for ; g.Divides != nil || g.Restores != nil && throughImports; g = g.predecessor() {
+		if g.Divides != nil && g.previous().batched[c] {
+			return true
+		}
+	}
+	return false
+}
 
 func (g *generation) lastEdition() *edition { return g.editions[len(g.editions)-1] }
 

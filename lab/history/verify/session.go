@@ -44,7 +44,7 @@ func (g *generation) acknowledged(part int, call record.Period, visit func(*chec
 		lowest, highest = g.earlier[g.Restores.Generation].acknowledged(part, g.Restores.Period, visit)
 	}
 	if g.mayReplay() {
-		lowest = g.StartTS
+		lowest, highest = g.StartTS, min(highest, g.replayedFrom())
 	}
 	if g.Divides != nil {
 		lowest, highest = g.acknowledgedBeforeDivision(part)
@@ -146,6 +146,11 @@ func (s *stream) maybeLostEtcd() bool {
 	return lost(s.g.Generation) || slices.ContainsFunc(s.g.later, lost)
 }
 
+// mayLackCopy reports whether the stream was refused, as the manual has it, until someone says whose rows its copy has.
+func (s *stream) mayLackCopy() bool {
+	return record.AsksForCopy(s.Error) && s.g.CopyUnsaid && (len(s.g.Parts) > 1 && len(s.g.earlier) > 0 || s.maybeDeleted())
+}
+
 // maybePartless reports whether a change of parts can have done away with the stream's part before it opened.
 func (s *stream) maybePartless() bool {
 	return len(s.Events) == 0 && slices.ContainsFunc(s.g.later, func(g *record.Generation) bool {
@@ -192,7 +197,7 @@ func (s *stream) checkEnd() {
 	case codes.NotFound:
 		explained = s.maybeDeleted()
 	case codes.FailedPrecondition:
-		explained = s.maybeLostEtcd() // it is held, or the pullers must be restarted
+		explained = s.maybeLostEtcd() || s.mayLackCopy() // The first is held, or the pullers must be restarted.
 	case codes.InvalidArgument:
 		explained = s.maybeDeleted() || s.maybePartless() // its position or its part may exist no more
 	case codes.OutOfRange:

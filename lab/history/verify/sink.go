@@ -34,7 +34,10 @@ type partition struct {
 	versions map[keyVersion]record.Value
 	written  map[writtenRow]bool
 	requests map[string]*record.Delivery
-	sessions map[int]uint64
+	// current indexes the delivery being checked. lastRound has, by epoch, one from which on every part has a watermark.
+	current   int
+	lastRound map[uint64]int
+	sessions  map[int]uint64
 	// watermarks holds the highest of each part, and owed the changes, to any keys, that it has yet to cover in each epoch.
 	watermarks map[partOf]uint64
 	owed       map[partOf][]change
@@ -94,20 +97,25 @@ func (s *sink) checkPartition(number int) {
 		p.readers["a reader who ignores notices"] = newPlainReader(true)
 	}
 	withWatermark := map[uint64]int{} // a bit for each part
+	roundBegan := map[uint64]int{}
+	p.lastRound = map[uint64]int{}
 	for i := range s.Deliveries {
 		if d := &s.Deliveries[i]; d.Partition == number {
 			p.clears[d.Epoch] = append(p.clears[d.Epoch], d.Clears...)
 			if d.Watermark == 0 {
 				continue
 			}
+			if withWatermark[d.Epoch] == 0 {
+				roundBegan[d.Epoch] = i
+			}
 			if withWatermark[d.Epoch] |= 1 << d.Part; withWatermark[d.Epoch] == 1<<d.Parts-1 {
-				p.lastWhole = max(p.lastWhole, d.Epoch)
+				p.lastWhole, p.lastRound[d.Epoch], withWatermark[d.Epoch] = max(p.lastWhole, d.Epoch), roundBegan[d.Epoch], 0
 			}
 		}
 	}
 	for i := range s.Deliveries {
 		if d := &s.Deliveries[i]; d.Partition == number {
-			s.where = fmt.Sprint("delivery ", i)
+			s.where, p.current = fmt.Sprint("delivery ", i), i
 			p.receive(d)
 		}
 	}
@@ -215,12 +223,13 @@ func (p *partition) standsForClear(e *epoch, number uint64, row record.Row) bool
 		_, followed := later.keys[row.Key]
 		return later.index > e.index && later.refills && !followed
 	}
-	if fitsSomeClear && slices.ContainsFunc(p.epochs, becomesLeftover) {
+	cutShort := fitsSomeClear && p.current >= p.lastRound[number]
+	if cutShort && slices.ContainsFunc(p.epochs, becomesLeftover) {
 		return true
 	}
 	for of, clears := range p.clears {
 		for _, c := range clears {
-			if (of == number && row.TS == max(c.BeforeTS, 1)-1 || of > number && fitsSomeClear) && c.Keys.Contains(row.Key) {
+			if (of == number && row.TS == max(c.BeforeTS, 1)-1 || of > number && cutShort) && c.Keys.Contains(row.Key) {
 				return true
 			}
 		}

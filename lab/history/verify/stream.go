@@ -166,7 +166,12 @@ func (s *stream) change(row record.Row) {
 	if row.TS <= s.settled {
 		s.fail(Replay, "%q at %d came after the stream had passed %d", row.Key, row.TS, s.settled)
 	}
-	s.buffered[change{row.Key, row.TS}] = row.Value
+	c := change{row.Key, row.TS}
+	if s.buffered[c] = row.Value; s.Via == record.Batched && !s.Peek {
+		if s.g.batched[c] = true; s.g.formerPartStored(c, false) && s.g.copies.shared.rows[c.key].last >= c.ts {
+			s.fail(Batches, "%v came again, although a former part had stored it", row)
+		}
+	}
 }
 
 func (s *stream) rewind(e *record.Event) {
@@ -188,7 +193,7 @@ func (s *stream) checkpoint(e *record.Event) {
 		if value, arrived := s.buffered[c]; arrived {
 			s.book(c.key, value)
 			delete(s.buffered, c)
-		} else {
+		} else if s.Via != record.Batched || !s.g.formerPartStored(c, true) {
 			s.fail(Complete, "%q at %d did not come before the checkpoint at %d", c.key, c.ts, s.settled)
 		}
 	}

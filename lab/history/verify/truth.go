@@ -45,10 +45,12 @@ type truth struct {
 	numbers  map[string]int
 	accounts map[string]bool
 	sql      *sql
+	// mayBeStale has the changes whose previous value the last release could read too early, with their transactions' starts.
+	mayBeStale map[change]uint64
 }
 
 func newTruth(h *record.History, result *Result) *truth {
-	t := &truth{versions: map[string][]version{}, numbers: map[string]int{}, accounts: map[string]bool{}, sql: newSQL(h, result)}
+	t := &truth{versions: map[string][]version{}, numbers: map[string]int{}, accounts: map[string]bool{}, sql: newSQL(h, result), mayBeStale: map[change]uint64{}}
 	for _, key := range h.Accounts {
 		t.accounts[key], t.versions[key] = true, []version{{}} // one that is never written still counts towards the whole bank
 	}
@@ -63,6 +65,11 @@ func newTruth(h *record.History, result *Result) *truth {
 		}
 		result.Counts.Committed++
 		t.commit(txn, result)
+		for _, key := range txn.Unlocked {
+			if txn.StartTS < h.UpgradedTS {
+				t.mayBeStale[change{key, txn.CommitTS}] = txn.StartTS
+			}
+		}
 	}
 	result.Counts.Changes = len(t.changes)
 	t.keys = slices.Sorted(maps.Keys(t.versions))
@@ -112,6 +119,11 @@ func (t *truth) at(key string, ts uint64) version {
 func (t *truth) previous(asked bool, row record.Row) record.Value {
 	if !asked {
 		return ""
+	}
+	if startTS := t.mayBeStale[change{row.Key, row.TS}]; startTS != 0 && slices.ContainsFunc(t.versions[row.Key], func(v version) bool {
+		return v.value == row.Previous && v.ts < row.TS && v.ts >= t.at(row.Key, startTS).ts
+	}) {
+		return row.Previous
 	}
 	return t.at(row.Key, row.TS-1).value
 }

@@ -20,6 +20,8 @@ type typedStream struct {
 	// unsettled are the changes above settled, and arrived those of them that have come.
 	unsettled []record.RowWrite
 	arrived   map[change]bool
+	// announced says that a schema change since the last watermark has told of a snapshot. The part may have none of its keys.
+	announced bool
 	// uncovered says that a row has come since the last checkpoint.
 	uncovered bool
 	// proven says that the copies have been compared, and that only changes have come since. The other checks cover those.
@@ -86,7 +88,7 @@ func (t *typedStream) schemaChange(e *record.Event) {
 		if keepsRows && (c.Emptied || c.Snapshot || len(c.EmptiedPartitions) > 0) {
 			t.fail(Schemas, "%q at %d emptied or scanned %v, whose rows it leaves alone", schema.Cause, e.TS, c.After)
 		}
-		t.scanning = t.scanning || c.Snapshot
+		t.announced = t.announced || c.Snapshot
 	}
 	t.tables, t.schemaTS = t.tables.after(e.TableChanges), e.TS
 	t.checkTables(e.TS)
@@ -149,7 +151,7 @@ func (t *typedStream) checkOrder(row record.TypedRow) {
 		return
 	}
 	t.g.result.Counts.TypedSnapshotRows++
-	if !t.scanning {
+	if t.scanning = t.scanning || t.announced; !t.scanning {
 		t.fail(Snapshot, "%v came outside a snapshot", row)
 	}
 	if newer := t.sql.at(key, t.settled); newer.CommitTS > row.TS && !newer.Unfed {
@@ -174,6 +176,7 @@ func (t *typedStream) typedCheckpoint(e *record.Event) {
 	if e.Watermark == 0 {
 		return
 	}
+	t.announced = false
 	for _, id := range t.sql.schema(e.Watermark).Importing {
 		if d := t.tables.owner(id); d != nil && slices.ContainsFunc(t.sql.keys[id], t.share.Contains) {
 			t.fail(Unfed, "watermark %d came while an import filled %v", e.Watermark, d)

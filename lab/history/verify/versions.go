@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"maps"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
@@ -47,7 +48,9 @@ func (s *stream) applyVersioned(e *record.Event) {
 		d.Clears = []record.Cleared{{Keys: *e.Keys, BeforeTS: e.TS}}
 	}
 	c := s.g.copies.versioned
-	c.apply(&d)
+	if c.apply(&d); e.Kind == record.Reassigned && s.g.CopyUnsaid && len(s.g.Parts) == 1 { // Its copy is taken to be its own.
+		maps.DeleteFunc(c.rows, func(key string, row versioned) bool { return row.version.Epoch < d.Epoch && !e.Keys.Contains(key) })
+	}
 	c.highest = max(c.highest, d.Epoch)
 }
 

@@ -1,0 +1,59 @@
+package verify_test
+
+import (
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/fairfeed/fairfeed/lab/history/record"
+	"github.com/fairfeed/fairfeed/lab/history/verify"
+)
+
+func TestOnlyTheLastReleasesStalePreviousValuesAreExcused(t *testing.T) {
+	stale := func() *play {
+		p := newPlay()
+		p.Transactions[3].StartTS, p.Transactions[3].Unlocked, p.UpgradedTS = 29, []string{"row"}, 33
+		p.second.Events[1].Rows[1].Previous = "old"
+		return p
+	}
+	checkVariations(t, stale, []variation{
+		{"it began after the upgrade", verify.Previous, func(p *play) { p.UpgradedTS = 28 }},
+		{"its key was locked", verify.Previous, func(p *play) { p.Transactions[3].Unlocked = nil }},
+		{"the value was gone by its start", verify.Previous, func(p *play) { p.Transactions[3].StartTS = 31 }},
+	})
+}
+
+func TestAnImportMustReplayWhatWasReplayedSinceItsExport(t *testing.T) {
+	from := func(p *play, ts uint64) []record.Event {
+		return []record.Event{{Kind: record.Opened, TS: ts}, p.second.Events[1], watermark(50)}
+	}
+	imported := func() *play {
+		p := newPlay()
+		first := p.first.Events
+		p.g.Snapshot, first[0].Snapshot, first[1], first[2] = false, false, position(10), position(10)
+		p.follow(22, from(p, 22)...).Deleted = true
+		g := p.follow(10, from(p, 22)...)
+		g.Number, g.Restores = 1, &record.Export{Period: record.Period{Began: 170, Ended: 180}}
+		return p
+	}
+	checkVariations(t, imported, []variation{
+		{"it goes on from the export", verify.Resume, func(p *play) { p.Generations[2].Streams[0].Events = from(p, 25) }},
+	})
+}
+
+func TestBatchesLeaveOutJustWhatFormerPartsStored(t *testing.T) {
+	transfer, later := newPlay().first.Events[3], newPlay().second.Events[1]
+	divided := func() *play {
+		p := newPlay()
+		p.first.Via, p.first.Code, p.first.Events = record.Batched, codes.OK, []record.Event{{Kind: record.Opened, TS: 10}, transfer, watermark(25)}
+		p.g.Snapshot, p.g.Streams, p.g.Acks = false, p.g.Streams[:1], nil
+		g := p.follow(10, record.Event{Kind: record.Opened, TS: 10, Edition: 26}, rows(), later, watermark(50))
+		g.Number, g.Edition, g.KeepsCopies, g.Streams[0].Via = 1, 26, true, record.Batched
+		g.Divides = &record.Edit{Keys: g.Keys, ChangesOnly: true, Edition: 26, Parts: g.Parts}
+		return p
+	}
+	checkVariations(t, divided, []variation{
+		{"a stored change comes again", verify.Batches, func(p *play) { p.Generations[1].Streams[0].Events[1] = transfer }},
+		{"another is left out", verify.Complete, func(p *play) { p.Generations[1].Streams[0].Events[2] = rows() }},
+	})
+}
