@@ -110,8 +110,8 @@ func (s *subscription) changeRates(ctx, faults context.Context) {
 func (s *subscription) create(ctx, faults context.Context) error {
 	spec, keys := s.drawSpec()
 	g := &record.Generation{Subscription: s.name, Keys: keys, PreviousValues: spec.PreviousValues}
-	s.copyUnsaid = chance.New(s.fleet.Seed, s.name+" copy").IntN(2) == 0
-	g.OwnsCopy = !s.copyUnsaid && (spec.Parts > 1 || s.extra == extras.Edits)
+	g.OwnsCopy = (spec.Parts > 1 || s.extra == extras.Edits) && chance.New(s.fleet.Seed, s.name+" copy").IntN(2) == 1
+	s.copyUnsaid = !g.OwnsCopy
 	if s.owesCopy = g.OwnsCopy; s.owesCopy && s.fleet.isUpgraded() {
 		spec.Copy, s.owesCopy = fairfeedv1.SubscriptionSpec_OWN, false
 	}

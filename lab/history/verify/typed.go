@@ -31,6 +31,7 @@ type typedStream struct {
 func (s *stream) openTyped(e *record.Event) {
 	edit, q := s.edition.edit, s.g.truth.sql
 	s.typed = &typedStream{stream: s, sql: q, rules: edit.Tables, share: edit.Parts[s.Part], schemaTS: e.TS, unsettled: q.changesAbove(e.TS), arrived: map[change]bool{}}
+	s.typed.announced = s.Via == record.Batched // Batches do not say whether their position is in a snapshot.
 	s.typed.forgetTables(e)
 }
 

@@ -188,7 +188,7 @@ func (t *typedStream) flaws(c *typedCopy, watermark uint64) (flaws []string) {
 			for _, key := range t.sql.keys[id] {
 				have, held := c.rows[key]
 				want := t.sql.at(key, max(have.ts, watermark))
-				if !t.share.Contains(key) || !held && want.CommitTS <= since {
+				if !t.share.Contains(key) || !held && since > 0 && (want.CommitTS <= since || want.Unfed) {
 					continue
 				}
 				if got, want := have.values(d), selectRow(d, want); !slices.Equal(got, want) {
