@@ -134,8 +134,12 @@ func (s *subscription) changeKeys(ctx context.Context) error {
 	request := s.drawChangeOfKeys()
 	s.fleet.Note("change keys", "target", s.name, "request", request)
 	edit, _, err := s.change(ctx, request)
-	if err == nil {
-		s.current().Edits = append(s.current().Edits, edit)
+	g, last := s.current(), s.current().Edition
+	for _, earlier := range g.Edits {
+		last = earlier.Edition
+	}
+	if err == nil && (edit.Edition != last || len(request.AddTables) == 0) { // A rule that is the last one already changes nothing.
+		g.Edits = append(g.Edits, edit)
 	}
 	return err
 }

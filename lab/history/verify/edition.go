@@ -67,9 +67,7 @@ func (g *generation) makeEditions() {
 		g.carryOver(g.lastEdition())
 	}
 	for _, edit := range g.Edits {
-		if edit.Tables == nil || edit.Edition != g.lastEdition().ts { // A rule that is the last one already changes nothing.
-			g.addEdition(edit, g.lastEdition())
-		}
+		g.addEdition(edit, g.lastEdition())
 	}
 }
 
