@@ -1,9 +1,13 @@
 package store_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/txnkv"
+	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/fairfeed/fairfeed/lab/writer"
 )
@@ -43,5 +47,24 @@ func TestPessimisticLocksKeepOutWritersAndNotReaders(t *testing.T) {
 	got := must(must(client.Begin()).BatchGet(c.ctx, [][]byte{[]byte("child/1"), []byte("child/2")}))
 	if len(got) != 1 || string(got["child/1"].Value) != "newer" {
 		t.Errorf("in the end the store has %v", got)
+	}
+}
+
+func TestALongValueIsFoundThoughOthersCommittedSinceItsStart(t *testing.T) {
+	c := newCluster(t)
+	pd, key, long := c.placement.Endpoints[0].Listen, []byte("row"), bytes.Repeat([]byte("v"), 300)
+	client := must(txnkv.NewClient([]string{pd}))
+	defer client.Close()
+	txn := must(client.Begin())
+	must(writer.Put(c.ctx, pd, key, []byte("overtakes it")))
+	must(0, writer.Lock(c.ctx, client, txn, false, key))
+	must(0, txn.Set(key, long))
+	must(0, txn.Commit(c.ctx))
+
+	kv, where := c.kv(c.regions(key, nil)[0])
+	at := binary.BigEndian.AppendUint64(codec.EncodeBytes(nil, key), ^txn.StartTS())
+	reply := must(kv.RawBatchGet(c.ctx, &kvrpcpb.RawBatchGetRequest{Context: where, Cf: "default", Keys: [][]byte{at}}))
+	if len(reply.Pairs) != 1 || !bytes.Equal(reply.Pairs[0].Value, long) {
+		t.Errorf("got %v", reply)
 	}
 }

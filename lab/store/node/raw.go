@@ -172,10 +172,11 @@ func (k *kv) RawBatchGet(ctx context.Context, request *kvrpcpb.RawBatchGetReques
 	for i := 0; regionErr == nil && i < len(keys); i++ {
 		for h := range r.histories(only(keys[i])) {
 			_, _, latest := h.state()
-			// A version is the first to commit after its start, or else the initial row.
-			for n := max(h.at(starts[i]), r.oldest(h)); n <= min(h.at(starts[i])+1, latest); n++ {
+			// A version commits after its start, unless it is the initial row. A pessimistic one need not be the first to.
+			for n := max(h.at(starts[i]), r.oldest(h)); n <= latest; n++ {
 				if v := h.version(n); v.startTS == starts[i] && !v.deletes && v.value.size() > maxShortValue {
 					reply.Pairs = append(reply.Pairs, &kvrpcpb.KvPair{Key: request.Keys[i], Value: v.value.appendTo(nil)})
+					break
 				}
 			}
 		}
