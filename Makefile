@@ -34,8 +34,8 @@ test-release:
 test-faults: build
 	bin/fairfeed-lab campaign --seeds 1-3 --set drain_s=120 --set wall_limit_s=240 \
 		--set 'pass=[{check: safety, basis: promise}, {check: drained, basis: derived}, {check: puller_limits, basis: derived}]'
-	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all
-	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-etcd
+	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-tables
+	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-etcd,-tables
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 4
 	go test -count=1 -timeout 60m -vet=off -parallel $$(($$(nproc) * 2)) ./test/editions -seeds 400 -cluster-seeds 1000
 

@@ -158,7 +158,7 @@ func (r *run) fleetConfig() consumers.Config {
 		Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut, UpgradeFrom: r.UpgradeFrom, Program: r.PullerBin,
 		SinkDir: r.setting.SinkDir, Database: r.rig.Database, DatabaseFailedSince: r.rig.DatabaseFailedSince,
 		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, ChangeRates: r.ChangeRates,
-		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note, AwaitThaw: r.rig.AwaitThaw,
+		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note, AwaitThaw: r.rig.AwaitThaw, LedgerKept: r.rig.LedgerKept,
 	}
 	if r.Extras.Has(extras.Gateway) {
 		config.Gateway = r.rig.Gateway

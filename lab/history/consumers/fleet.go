@@ -62,6 +62,8 @@ type Config struct {
 	Note func(kind string, args ...any)
 	// AwaitThaw returns once each process that can run sinks has been seen not to be frozen.
 	AwaitThaw func()
+	// LedgerKept says whether the loss of etcd left PD's alone.
+	LedgerKept func() bool
 }
 
 // Fleet is some subscriptions and their consumers. It must be stopped.

@@ -187,7 +187,7 @@ func (s *subscription) recover(ctx context.Context, loss rig.Loss, lostTS uint64
 		return nil, nil
 	}
 	s.bands, s.rules = state.bands, state.rules
-	if err := s.awaitNewEpoch(ctx, state, lostTS); err != nil {
+	if err := s.awaitNewEpoch(ctx, state, inHand != nil, lostTS); err != nil {
 		return nil, err
 	}
 	return state, found(state)
@@ -216,8 +216,8 @@ func (s *subscription) claim(ctx context.Context) error {
 }
 
 // awaitNewEpoch returns once the subscription has one, or has failed. It must then be the one that was saved.
-func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, lostTS uint64) error {
-	for {
+func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, imported bool, lostTS uint64) error {
+	for held := false; ; {
 		export, err := s.export(ctx)
 		if err != nil {
 			return err
@@ -230,6 +230,7 @@ func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, lostTS u
 			if err := s.claim(ctx); err != nil {
 				return fmt.Errorf("claim: %w", err)
 			}
+			held = true
 			continue
 		}
 		got, want := export.Subscriptions[0], state.export.Subscriptions[0]
@@ -244,8 +245,16 @@ func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, lostTS u
 		if got.Id != want.Id || len(got.Parts) != len(want.Parts) || slices.ContainsFunc(s.fleet.Keys, differs) {
 			return errors.New("it has not come back with the id, keys and parts that were saved")
 		}
-		s.fleet.count(wentBack, want.Epoch != s.lastSaved.export.Subscriptions[0].Epoch)
-		s.fleet.count(wentOn, described.Edition < lostTS && got.Epoch > lostTS)
+		outdated, refilled := want.Epoch != s.lastSaved.export.Subscriptions[0].Epoch, described.Edition > lostTS
+		s.fleet.count(wentBack, outdated)
+		s.fleet.count(wentOn, !refilled && got.Epoch > lostTS)
+		switch {
+		case !s.fleet.LedgerKept() || s.fleet.HoldsLapse:
+		case outdated && !imported && !held:
+			return errors.New("it was changed since the backup, and was not held")
+		case !outdated && refilled && s.extra != extras.Backups && !s.hasSink && !s.current().Retried:
+			return errors.New("its state was current, and yet its rows come again")
+		}
 		return nil
 	}
 }

@@ -110,6 +110,7 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 		}
 		r.mishap(r.awaitPullers(ctx))
 	}}).play(ctx, 0)
+	r.ledgerKept = victims[0] != r.placement
 	if !slices.Contains(victims, all[len(all)-1]) {
 		loss = Spared
 	}
@@ -121,6 +122,9 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 	}
 	return loss, ctx.Err()
 }
+
+// LedgerKept reports whether LoseEtcd has left PD's etcd alone.
+func (r *Rig) LedgerKept() bool { return r.ledgerKept }
 
 // seize waits for the members' faults to end, and lets none begin until release.
 func seize(members []*member) (release func()) {

@@ -128,6 +128,7 @@ type Rig struct {
 	// etcd is nil unless the pullers have their own.
 	etcd        *member
 	etcdAddress string
+	ledgerKept  bool
 	// sinkRunners only run sinks, and listen on sinkAddresses.
 	sinkRunners   []*member
 	sinkAddresses []string
