@@ -61,7 +61,11 @@ func (s *sink) openDestination(faults context.Context, place string) (*destinati
 	s.place = place
 	switch s.recorded.Destination {
 	case record.Webhook:
-		return destinations.OpenWebhook(faults, chance.New(s.fleet.Seed, place+"'s troubles"), s.fleet.Note), nil
+		webhook := destinations.OpenWebhook(faults, chance.New(s.fleet.Seed, place+"'s troubles"), s.fleet.Note)
+		if s.fleet.isUpgraded() { // The last release refuses the parameter.
+			webhook.URI += "&receiver=" + place
+		}
+		return webhook, nil
 	case record.Kafka:
 		return destinations.OpenKafka()
 	case record.Files:

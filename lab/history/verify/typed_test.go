@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -36,7 +37,8 @@ type typedPlay struct{ *play }
 func newTypedPlay() typedPlay {
 	type cells = map[int64]record.Value
 	id, note := record.Column{ID: 1, Name: "id", Type: "INT"}, record.Column{ID: 2, Name: "note", Type: "VARCHAR", Added: "none"}
-	table := func(id int64, database, name string, columns ...record.Column) *record.Definition {
+	table := func(id int64, name string, columns ...record.Column) *record.Definition {
+		database, name, _ := strings.Cut(name, ".")
 		return &record.Definition{ID: id, Database: database, Name: name, Columns: columns}
 	}
 	row := func(op record.Op, table int64, key string, ts uint64, values ...record.Value) record.TypedRow {
@@ -51,22 +53,22 @@ func newTypedPlay() typedPlay {
 		updated.Previous = []record.Value{"1"}
 		return []record.Event{
 			{Kind: record.Opened, TS: 10, Snapshot: true},
-			{Kind: record.Tables, Tables: []*record.Definition{table(7, "shop", "orders", id)}},
+			{Kind: record.Tables, Tables: []*record.Definition{table(7, "shop.orders", id)}},
 			typed(row(record.Snapshot, 7, "a", 10, "1"), row(record.Snapshot, 7, "cold", 10, "9")),
 			{Kind: record.SnapshotFinished},
 			typed(updated),
 			watermark(29),
-			ddl(30, record.TableChange{Before: table(7, "shop", "orders", id), After: table(7, "shop", "orders", id, note)}),
+			ddl(30, record.TableChange{Before: table(7, "shop.orders", id), After: table(7, "shop.orders", id, note)}),
 			typed(row(record.Insert, 7, "b", 35, "3", "new"), row(record.Delete, 7, "a", 35, "2", "none")),
 			watermark(39),
-			ddl(40, record.TableChange{After: table(8, "shop", "items", id), Snapshot: true}),
+			ddl(40, record.TableChange{After: table(8, "shop.items", id), Snapshot: true}),
 			typed(row(record.Snapshot, 8, "c", 42, "4")),
 			{Kind: record.SnapshotFinished},
 			watermark(49),
-			ddl(50, record.TableChange{Before: table(7, "shop", "orders", id, note), After: table(9, "shop", "orders", id, note), Emptied: true}),
+			ddl(50, record.TableChange{Before: table(7, "shop.orders", id, note), After: table(9, "shop.orders", id, note), Emptied: true}),
 			watermark(59),
 			{Kind: record.Checkpoint, TS: 69},
-			ddl(70, record.TableChange{Before: table(9, "shop", "orders", id, note), After: table(9, "shop", "orders", id, note), Emptied: true, Snapshot: true}),
+			ddl(70, record.TableChange{Before: table(9, "shop.orders", id, note), After: table(9, "shop.orders", id, note), Emptied: true, Snapshot: true}),
 			typed(row(record.Snapshot, 9, "d", 72, "5", "ingested")),
 			{Kind: record.SnapshotFinished},
 			watermark(80),
@@ -76,21 +78,21 @@ func newTypedPlay() typedPlay {
 	p.second = &record.Stream{
 		Via: record.Direct, Began: 200, Ended: 250, From: &record.Place{Event: beforeRename}, LastWatermark: 39,
 		Events: append([]record.Event{
-			{Kind: record.Opened, TS: 39}, {Kind: record.Tables, Tables: []*record.Definition{table(7, "shop", "orders", id, note)}},
+			{Kind: record.Opened, TS: 39}, {Kind: record.Tables, Tables: []*record.Definition{table(7, "shop.orders", id, note)}},
 		}, events()[renameIn:]...),
 	}
 	p.g = &record.Generation{
 		Subscription: "s", Tables: []string{"*.*", "!attic.*"}, Snapshot: true, PreviousValues: true, EarliestTS: 9, LatestTS: 11,
 		Number: 1, StartTS: 10, Parts: []record.Share{{Whole: record.Ranges{{}}}}, Streams: []*record.Stream{p.first, p.second},
 	}
-	orders, outside, items, truncated := table(7, "shop", "orders", id, note), table(8, "attic", "items", id), table(8, "shop", "items", id), table(9, "shop", "orders", id, note)
+	orders, outside, items, truncated := table(7, "shop.orders", id, note), table(8, "attic.items", id), table(8, "shop.items", id), table(9, "shop.orders", id, note)
 	write := func(id int64, key string, ts uint64, c cells) record.RowWrite {
 		return record.RowWrite{ID: id, Key: []byte(key), StartTS: ts - 1, CommitTS: ts, Cells: c, Unfed: id == 9}
 	}
 	p.History = &record.History{
 		Generations: []*record.Generation{p.g}, EndTS: 75,
 		Schemas: []record.Schema{
-			{TS: 2, Tables: []*record.Definition{table(7, "shop", "orders", id), outside}},
+			{TS: 2, Tables: []*record.Definition{table(7, "shop.orders", id), outside}},
 			{TS: 30, Tables: []*record.Definition{orders, outside}},
 			{TS: 40, Tables: []*record.Definition{orders, items}},
 			{TS: 50, Tables: []*record.Definition{truncated, items}},
