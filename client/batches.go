@@ -71,7 +71,8 @@ type Batches struct {
 	preface  Batch
 	maySplit bool
 	split    split
-	// replanTS is that of the last Opened.
+	// keys and replanTS are those of the last Opened.
+	keys     *Keys
 	replanTS uint64
 	err      error
 }
@@ -100,6 +101,8 @@ type Batch struct {
 	Tables       []*fairfeedv1.Table
 	ClearedIDs   []int64
 	TableChanges []*fairfeedv1.TableChange
+	// Keys is set if the tables are in several parts. Those three then concern only the rows with these keys.
+	Keys *Keys
 
 	tables *row.Tables
 	// held is nil once the batch has expired.
@@ -162,7 +165,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		switch event.Kind {
 		case Opened:
 			b.held.DropAll()
-			b.preface, b.replanTS = Batch{}, event.replanTS
+			b.preface, b.keys, b.replanTS = Batch{}, event.Keys, event.replanTS
 		case Tables:
 			b.preface.Tables = append([]*fairfeedv1.Table{}, event.Tables...)
 		case SchemaChange:
@@ -246,7 +249,7 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 			return nil, b.err
 		}
 	}
-	batch.After, batch.tables = b.position, checkpoint.tables
+	batch.After, batch.Keys, batch.tables = b.position, b.keys, checkpoint.tables
 	if checkpoint.Position != nil {
 		b.position = checkpoint.Position
 	}

@@ -15,6 +15,7 @@ type Kind int
 // The kinds of event.
 const (
 	// Opened begins a stream, and each reconnection: changes above TS follow.
+	// For tables in several parts it has Keys, and every later event concerns only the rows with those.
 	Opened Kind = iota + 1
 	// Rows carries changes; see Event.Changes, and for tables Event.Rows.
 	Rows
@@ -103,7 +104,11 @@ func (e Event) Changes() iter.Seq[Change] {
 func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 	switch e := response.Event.(type) {
 	case *fairfeedv1.SubscribeResponse_Opened:
-		return Event{Kind: Opened, TS: e.Opened.ResumeTs, Snapshot: e.Opened.Snapshot, Edition: e.Opened.Edition, Generation: e.Opened.Generation, Epoch: e.Opened.Epoch}
+		event := Event{Kind: Opened, TS: e.Opened.ResumeTs, Snapshot: e.Opened.Snapshot, Edition: e.Opened.Edition, Generation: e.Opened.Generation, Epoch: e.Opened.Epoch}
+		if e.Opened.Keys != nil {
+			event.Keys = new(keys.ShareFromProto(e.Opened.Keys))
+		}
+		return event
 	case *fairfeedv1.SubscribeResponse_Checkpoint:
 		return Event{Kind: Checkpoint, TS: e.Checkpoint.ResumeTs, Position: e.Checkpoint.Position, Watermark: e.Checkpoint.Watermark}
 	case *fairfeedv1.SubscribeResponse_SnapshotFinished:

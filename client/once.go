@@ -21,8 +21,10 @@ var errOvertaken = status.Error(codes.FailedPrecondition,
 // subscribeInTurn opens a stream at the position that is stored once no predecessor can store another.
 func (c *Client) subscribeInTurn(ctx context.Context, name string, options Options) (_ *Stream, err error) {
 	// A position that is refused should displace nobody, so it is read before the takeover too.
-	if options.Position, options.LastWatermark, err = options.Load(ctx); err != nil {
-		return nil, err
+	if !options.AnyPart {
+		if options.Position, options.LastWatermark, err = options.LoadPart(ctx, options.Part); err != nil {
+			return nil, err
+		}
 	}
 	s, err := c.subscribe(ctx, name, options)
 	if err != nil || s.lease == nil {
@@ -30,7 +32,7 @@ func (c *Client) subscribeInTurn(ctx context.Context, name string, options Optio
 	}
 	select {
 	case <-s.turn:
-		options.Position, options.LastWatermark, err = options.Load(ctx)
+		options.Position, options.LastWatermark, err = options.LoadPart(ctx, s.part)
 	case <-s.life.Done():
 		return s, nil // That it was displaced in turn is for Next to say. From Subscribe, ABORTED means a void position.
 	case <-ctx.Done():
@@ -41,7 +43,7 @@ func (c *Client) subscribeInTurn(ctx context.Context, name string, options Optio
 	}
 	var later *Stream
 	if err == nil {
-		options.Session = s.lease.reader.Session
+		options.Part, options.Session = s.part, s.lease.reader.Session
 		if later, err = c.subscribe(ctx, name, options); status.Code(err) == codes.Aborted {
 			s.cancel(err)
 			return s, nil

@@ -48,7 +48,7 @@ func (c *Client) Relay(
 	ctx context.Context, request *fairfeedv1.SubscribeRequest, memory *budget.Bytes, sorting pipeline.Sorting, send func(*fairfeedv1.SubscribeResponse) error,
 ) error {
 	request.Protocol = version.Protocol
-	plan, err := c.openRelayed(ctx, request)
+	plan, err := pipeline.AwaitPlan(ctx, request, c.openRelayed, send)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ var errClosed = status.Error(codes.Canceled, "the stream is closed")
 type Options struct {
 	// Part picks a share of a subscription that has several.
 	Part uint32
+	// AnyPart takes one that has no consumer instead, and Subscribe waits until there is one. After ABORTED, subscribe again.
+	AnyPart bool
 	// Position is where to resume. By default, the acknowledged position.
 	Position []byte
 	// LastWatermark is the highest that this consumer has ever received. Without
@@ -47,6 +49,8 @@ type Options struct {
 	// Load, if set, reads those two from where the consumer stores them. Subscribe calls it again once the consumer
 	// that it displaces has stopped, and waits for that, since that one may store another position until then.
 	Load func(context.Context) (position []byte, lastWatermark uint64, err error)
+	// LoadPart is Load for AnyPart. It is called once the part is known.
+	LoadPart func(ctx context.Context, part uint32) (position []byte, lastWatermark uint64, err error)
 	// Peek reads without taking over from the current consumer, and cannot acknowledge.
 	Peek bool
 	// Gateway reads through one of Config.Addrs, for when the other pullers are out of reach.
@@ -62,6 +66,7 @@ type Options struct {
 
 // Stream is one consumer's view of a subscription. One goroutine calls Next; any may call the rest.
 type Stream struct {
+	part   uint32
 	events chan Event
 	// err is set before events is closed.
 	err     error
@@ -101,6 +106,9 @@ type Stream struct {
 // lasts. The stream outlives ctx, and reads in the background until it is closed.
 func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*Stream, error) {
 	if options.Load != nil {
+		options.LoadPart = func(ctx context.Context, _ uint32) ([]byte, uint64, error) { return options.Load(ctx) }
+	}
+	if options.LoadPart != nil {
 		return c.subscribeInTurn(ctx, name, options)
 	}
 	return c.subscribe(ctx, name, options)
@@ -109,15 +117,15 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 func (c *Client) subscribe(ctx context.Context, name string, options Options) (*Stream, error) {
 	request := &fairfeedv1.SubscribeRequest{
 		Name: name, Part: options.Part, Position: options.Position, LastWatermark: options.LastWatermark, Peek: options.Peek,
-		UnlessConnected: options.UnlessConnected, Session: options.Session, Protocol: version.Protocol,
+		AnyPart: options.AnyPart, UnlessConnected: options.UnlessConnected, Session: options.Session, Protocol: version.Protocol,
 	}
-	plan, err := c.open(ctx, request)
+	plan, err := pipeline.AwaitPlan(ctx, request, c.open, func(*fairfeedv1.SubscribeResponse) error { return nil })
 	if err != nil {
 		return nil, err
 	}
 	s := c.newStream(ctx, request, plan)
 	s.ahead, s.formerParts = position.Ahead(options.Position, plan), plan.FormerParts
-	s.given, s.unchecked = options.Position, options.Load == nil && options.Session == 0
+	s.given, s.unchecked = options.Position, options.LoadPart == nil && options.Session == 0
 	s.workers.Go(func() {
 		defer close(s.events)
 		s.err = c.read(s.life, plan, options, s)
@@ -135,7 +143,7 @@ func (c *Client) subscribe(ctx context.Context, name string, options Options) (*
 func (c *Client) newStream(ctx context.Context, request *fairfeedv1.SubscribeRequest, plan *pullerv1.Plan) *Stream {
 	pipeline.ResumeAtStart(request, plan)
 	life, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	s := &Stream{events: make(chan Event, bufferedEvents), request: request, life: life, cancel: cancel}
+	s := &Stream{part: plan.Reader.Part, events: make(chan Event, bufferedEvents), request: request, life: life, cancel: cancel}
 	s.acks = &acker{queue: c.acks, name: request.Name, life: life, refuse: cancel, sending: make(chan struct{}, 1)}
 	if !request.Peek {
 		s.leases, s.lease, s.turn = c.leases, c.leases.take(plan.Reader, plan.TurnWaitMs > 0, cancel), make(chan struct{})
@@ -202,6 +210,9 @@ func (s *Stream) push(ctx context.Context, event Event) error {
 		return ctx.Err()
 	}
 }
+
+// Part returns the one that it reads.
+func (s *Stream) Part() uint32 { return s.part }
 
 // Ack records a position in the background, at most once a second, retrying as
 // needed. If the cluster refuses it, Next and Flush return the reason.

@@ -2,6 +2,7 @@
 
 Usage: tail.py NAME [HOST:PORT,HOST:PORT...]
 
+Run a copy for each of the subscription's parts. Any further ones wait as spares.
 It moves to the next puller when one fails or falls silent. For a cluster with
 TLS and tokens, set FAIRFEED_CA and FAIRFEED_TOKEN_FILE. It needs the
 packages grpcio and protobuf, and the API's messages:
@@ -12,7 +13,6 @@ packages grpcio and protobuf, and the API's messages:
 import dataclasses
 import itertools
 import os
-import re
 import sys
 import threading
 import time
@@ -106,7 +106,9 @@ def follow(channel: grpc.Channel, request: pb.SubscribeRequest) -> None:
     for event in subscribe(channel, request):
         kind = event.WhichOneof("event")
         if kind == "opened":
-            request.session = event.opened.session
+            if event.opened.part != request.part:
+                print(f"reading part {event.opened.part}", file=sys.stderr)
+            request.part, request.session = event.opened.part, event.opened.session
         elif kind == "changes":
             for change in event.changes.changes:
                 print(change.commit_ts, pb.Change.Op.Name(change.op), change.key, change.value)
@@ -140,15 +142,16 @@ def read_from(channel: grpc.Channel, request: pb.SubscribeRequest) -> str:
         except grpc.RpcError as error:
             if error.code() in TEMPORARY:
                 return error.details()
-            current = re.search(r"the current session is (\d+)", error.details())
-            if error.code() != grpc.StatusCode.ABORTED or not current:
+            if error.code() != grpc.StatusCode.ABORTED:
                 sys.exit(f"{error.code().name}: {error.details()}")
-            request.replaces_session = int(current[1])
+            # It has lost its part, and so asks for another.
+            print(error.details(), file=sys.stderr)
+            request.CopyFrom(pb.SubscribeRequest(name=request.name, any_part=True))
+            time.sleep(RETRY_S)
 
 
 def main(name: str, servers: str = "127.0.0.1:7480") -> None:
-    # Naming the session to replace keeps a request that a frozen puller gets to late from displacing this program.
-    request = pb.SubscribeRequest(name=name, replaces_session=0)
+    request = pb.SubscribeRequest(name=name, any_part=True)
     for server in itertools.cycle(servers.split(",")):
         with connect(server) as channel:
             print(f"leaving {server}: {read_from(channel, request)}", file=sys.stderr)

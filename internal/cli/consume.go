@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -77,7 +78,7 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 	flags.Func("until", "stop once the watermark passes `TIME`, and fail if stopped sooner: "+timeHelp, c.until.parse)
 	flags.BoolVar(&c.watermarks, "watermarks", false, "also print watermarks and the end of the snapshot")
 	flags.BoolVar(&c.transactions, "transactions", false, "print whole transactions in commit order, each between a begin and a commit")
-	flags.Uint32Var(&c.options.Part, "part", 0, "read share `N`, counted from 0, of a subscription that has several")
+	flags.Func("part", "read share `N`, counted from 0, of a subscription that has several; with --ack, \"any\" waits for one that is free", c.setPart)
 	flags.BoolVar(&c.options.Gateway, "gateway", false, "read through --server alone, when the other pullers are out of reach")
 	flags.Func("encoding", "`FORM` of keys and values: text, hex or base64 (default text, but base64 with --json)", func(name string) error {
 		encoding, err := printer.ParseEncoding(name)
@@ -96,9 +97,20 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 	})
 }
 
+func (c *consumer) setPart(text string) error {
+	part, err := strconv.ParseUint(text, 10, 32)
+	if c.options.Part, c.options.AnyPart = uint32(part), text == "any"; err != nil && !c.options.AnyPart {
+		return errors.New(`expected a number from 0, or "any"`)
+	}
+	return nil
+}
+
 func (c *consumer) open(in *invocation, name string) error {
 	if c.takeOver && !c.ack {
 		return usagef("--take-over goes with --ack; without them, consume only peeks")
+	}
+	if c.options.AnyPart && (!c.ack || c.takeOver) {
+		return usagef("--part any goes with --ack, and without --take-over")
 	}
 	// Subscribe retries for ever, so it is this call that reports a wrong --server.
 	sub, err := in.describe(name)
@@ -106,7 +118,7 @@ func (c *consumer) open(in *invocation, name string) error {
 		return err
 	}
 	if parts := len(sub.GetParts()); parts > 1 && !c.cmd.Flags().Changed("part") {
-		return usagef("subscription %s has %d parts: choose one with --part, from 0 to %d", name, parts, parts-1)
+		return usagef("subscription %s has %d parts: choose one with --part, from 0 to %d, or with --ack any", name, parts, parts-1)
 	}
 	if !c.cmd.Flags().Changed("num") {
 		c.rowsLeft = math.MaxUint64
@@ -129,10 +141,16 @@ func (c *consumer) open(in *invocation, name string) error {
 	// A sink cannot be displaced, and the puller's refusal says so better than "a consumer is connected".
 	c.options.UnlessConnected = c.ack && !c.takeOver && sub.GetSpec().GetSink() == ""
 	slow := time.AfterFunc(noteInterval, func() {
+		if c.options.AnyPart {
+			c.cmd.PrintErrln("Waiting for a part to become free.")
+			return
+		}
 		c.cmd.PrintErrln("Waiting for a puller to open the stream. That needs etcd, the placement server, and the whole list of keys.")
 	})
 	defer slow.Stop()
-	c.stream, err = in.api.Subscribe(c.cmd.Context(), name, c.options)
+	if c.stream, err = in.api.Subscribe(c.cmd.Context(), name, c.options); err == nil && c.options.AnyPart {
+		c.cmd.PrintErrf("Reading part %d.\n", c.stream.Part())
+	}
 	return err
 }
 

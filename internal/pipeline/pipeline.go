@@ -17,12 +17,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 )
 
+// Open returns a new plan for a request.
+type Open func(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error)
+
 // Source is a process's way to the pullers.
 type Source struct {
 	// Merge has all but the plan and the callbacks, which Run sets.
 	Merge merge.Config
-	// Open returns a new plan for a request.
-	Open func(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error)
+	Open  Open
 	// ThroughPuller has a puller merge the stream, for good. It is nil in a puller.
 	ThroughPuller func(context.Context, *fairfeedv1.SubscribeRequest, Output) error
 	// Sorting is needed if Merge.Plain is set.
@@ -84,7 +86,7 @@ func isNarrowed(plan *pullerv1.Plan) bool { return len(plan.Columns)+len(plan.Wh
 // ResumeAtStart makes request open plan's stream again, as the same consumer. A
 // position names its generation, so the stream cannot carry on across a seek.
 func ResumeAtStart(request *fairfeedv1.SubscribeRequest, plan *pullerv1.Plan) {
-	request.Session, request.Position = plan.Reader.Session, plan.Position
+	request.Part, request.Session, request.Position = plan.Reader.Part, plan.Reader.Session, plan.Position
 }
 
 // ResumeAfter moves request on to event, if that is a checkpoint.

@@ -27,12 +27,15 @@ type consumers struct {
 
 // Open admits a consumer.
 func (c consumers) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
-	if request.UnlessConnected && request.Session == 0 && !request.Peek {
+	open := c.Service.Open
+	if request.AnyPart && request.Session == 0 {
+		open = c.openAnyPart
+	} else if request.UnlessConnected && request.Session == 0 && !request.Peek {
 		if err := c.checkVacant(ctx, request); err != nil {
 			return nil, err
 		}
 	}
-	plan, err := c.Service.Open(ctx, request)
+	plan, err := open(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func newGateway(p *Puller, service *admin.Service) *gateway {
 
 func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) error {
 	ctx := stream.Context()
-	plan, err := g.consumers.Open(ctx, request)
+	plan, err := pipeline.AwaitPlan(ctx, request, g.consumers.Open, stream.Send)
 	if err != nil {
 		return err
 	}

@@ -3764,7 +3764,10 @@ type SubscribeRequest struct {
 	Protocol uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// Has the changes come as whole transactions in commit order, just before the checkpoint that covers them.
 	// Snapshot rows come as ever, and no rewind does. RESOURCE_EXHAUSTED says that the server's disk cannot hold what waits.
-	Transactions  bool `protobuf:"varint,10,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	Transactions bool `protobuf:"varint,10,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	// In place of part: takes one that has no consumer, from its acknowledged position. Until one is free, only heartbeats come.
+	// It means nothing beside a session, so reconnect with the part and session from Opened. After ABORTED, ask anew.
+	AnyPart       bool `protobuf:"varint,11,opt,name=any_part,json=anyPart,proto3" json:"any_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3865,6 +3868,13 @@ func (x *SubscribeRequest) GetProtocol() uint32 {
 func (x *SubscribeRequest) GetTransactions() bool {
 	if x != nil {
 		return x.Transactions
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetAnyPart() bool {
+	if x != nil {
+		return x.AnyPart
 	}
 	return false
 }
@@ -4136,7 +4146,7 @@ func (*SubscribeResponse_SchemaChange) isSubscribeResponse_Event() {}
 
 func (*SubscribeResponse_Transactions) isSubscribeResponse_Event() {}
 
-// The first event of every stream. It comes again after a change in place.
+// The first event of every stream, but for the heartbeats of any_part. It comes again after a change in place.
 type Opened struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Session    uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -4152,9 +4162,12 @@ type Opened struct {
 	// order of arrival if the highest version of a key wins, and a clear removes only lower ones.
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// As in the spec.
-	PreviousValues bool `protobuf:"varint,10,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	PreviousValues bool   `protobuf:"varint,10,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	Part           uint32 `protobuf:"varint,11,opt,name=part,proto3" json:"part,omitempty"`
+	// Set if it follows tables, and has several parts. Every event of the stream concerns only the rows with these keys.
+	Keys          *PartKeys `protobuf:"bytes,12,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Opened) Reset() {
@@ -4234,6 +4247,20 @@ func (x *Opened) GetPreviousValues() bool {
 		return x.PreviousValues
 	}
 	return false
+}
+
+func (x *Opened) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Opened) GetKeys() *PartKeys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 type Changes struct {
@@ -7059,7 +7086,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12#\n" +
 	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
-	"\aedition\x18\a \x01(\x04R\aedition\"\xdb\x02\n" +
+	"\aedition\x18\a \x01(\x04R\aedition\"\xf6\x02\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1a\n" +
@@ -7071,7 +7098,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10unless_connected\x18\b \x01(\bR\x0funlessConnected\x12\x1a\n" +
 	"\bprotocol\x18\t \x01(\rR\bprotocol\x12\"\n" +
 	"\ftransactions\x18\n" +
-	" \x01(\bR\ftransactionsB\x13\n" +
+	" \x01(\bR\ftransactions\x12\x19\n" +
+	"\bany_part\x18\v \x01(\bR\aanyPartB\x13\n" +
 	"\x11_replaces_session\"\xe6\x05\n" +
 	"\x11SubscribeResponse\x12-\n" +
 	"\x06opened\x18\x01 \x01(\v2\x13.fairfeed.v1.OpenedH\x00R\x06opened\x120\n" +
@@ -7092,7 +7120,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\v2\x13.fairfeed.v1.TablesH\x00R\x06tables\x12@\n" +
 	"\rschema_change\x18\v \x01(\v2\x19.fairfeed.v1.SchemaChangeH\x00R\fschemaChange\x12?\n" +
 	"\ftransactions\x18\f \x01(\v2\x19.fairfeed.v1.TransactionsH\x00R\ftransactionsB\a\n" +
-	"\x05event\"\xd4\x01\n" +
+	"\x05event\"\x93\x02\n" +
 	"\x06Opened\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1e\n" +
 	"\n" +
@@ -7103,7 +7131,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\x04R\aedition\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fprevious_values\x18\n" +
-	" \x01(\bR\x0epreviousValues\"8\n" +
+	" \x01(\bR\x0epreviousValues\x12\x12\n" +
+	"\x04part\x18\v \x01(\rR\x04part\x12)\n" +
+	"\x04keys\x18\f \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\"8\n" +
 	"\aChanges\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.fairfeed.v1.ChangeR\achanges\"\xf4\x01\n" +
 	"\x06Change\x12\x10\n" +
@@ -7566,75 +7596,76 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	58,  // 66: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
 	59,  // 67: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
 	49,  // 68: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	48,  // 69: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	5,   // 70: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	50,  // 71: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	48,  // 72: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	56,  // 73: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	11,  // 74: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	56,  // 75: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	6,   // 76: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	57,  // 77: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	57,  // 78: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	61,  // 79: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	60,  // 80: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	61,  // 81: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	61,  // 82: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	62,  // 83: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	62,  // 84: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	63,  // 85: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	7,   // 86: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	64,  // 87: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	8,   // 88: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	57,  // 89: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	76,  // 90: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	9,   // 91: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	77,  // 92: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	71,  // 93: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	73,  // 94: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	74,  // 95: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	75,  // 96: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	70,  // 97: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	10,  // 98: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	21,  // 99: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	72,  // 100: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	22,  // 101: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	21,  // 102: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	78,  // 103: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	11,  // 104: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	25,  // 105: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	26,  // 106: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	28,  // 107: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	29,  // 108: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	30,  // 109: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	32,  // 110: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	33,  // 111: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	35,  // 112: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	36,  // 113: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	24,  // 114: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	44,  // 115: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	65,  // 116: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	67,  // 117: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	68,  // 118: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	15,  // 119: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	27,  // 120: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	15,  // 121: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 122: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 123: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 124: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	34,  // 125: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	36,  // 126: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	27,  // 127: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	27,  // 128: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	45,  // 129: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	66,  // 130: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	69,  // 131: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	69,  // 132: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	119, // [119:133] is the sub-list for method output_type
-	105, // [105:119] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	13,  // 69: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	48,  // 70: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	5,   // 71: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	50,  // 72: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	48,  // 73: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	56,  // 74: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	11,  // 75: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	56,  // 76: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	6,   // 77: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	57,  // 78: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	57,  // 79: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	61,  // 80: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	60,  // 81: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	61,  // 82: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	61,  // 83: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	62,  // 84: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	62,  // 85: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	63,  // 86: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	7,   // 87: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	64,  // 88: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	8,   // 89: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	57,  // 90: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	76,  // 91: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	9,   // 92: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	77,  // 93: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	71,  // 94: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	73,  // 95: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	74,  // 96: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	75,  // 97: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	70,  // 98: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	10,  // 99: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	21,  // 100: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	72,  // 101: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	22,  // 102: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	21,  // 103: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	78,  // 104: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	11,  // 105: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	25,  // 106: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	26,  // 107: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	28,  // 108: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	29,  // 109: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	30,  // 110: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	32,  // 111: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	33,  // 112: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	35,  // 113: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	36,  // 114: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	24,  // 115: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	44,  // 116: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	65,  // 117: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	67,  // 118: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	68,  // 119: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	15,  // 120: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	27,  // 121: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	15,  // 122: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 123: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 124: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	15,  // 125: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	34,  // 126: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	36,  // 127: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	27,  // 128: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	27,  // 129: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	45,  // 130: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	66,  // 131: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	69,  // 132: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	69,  // 133: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	120, // [120:134] is the sub-list for method output_type
+	106, // [106:120] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }

@@ -143,7 +143,7 @@ func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, sessio
 		if session != nil && *session != sub.Parts[part].Session {
 			return &OtherSessionError{Current: sub.Parts[part].Session}
 		}
-		return sub.admitConsumer()
+		return sub.AdmitConsumer()
 	})
 }
 

@@ -66,7 +66,11 @@ func (s *Subscription) checkReader(reader *pullerv1.Reader) error {
 		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q from generation %d to %d; subscribe again without a position, "+
 			"but if your copy was restored from a backup, first seek with a snapshot",
 			s.Name, reader.Generation, s.Generation)
-	case reader.Division != s.Division: // A later one is from after the export that s was imported from.
+	case reader.Division > s.Division:
+		return status.Errorf(codes.Aborted, "an import has moved subscription %q back to other parts; subscribe again without a position", s.Name)
+	case reader.Division < s.Division && reader.Session == 0: // Only a takeover carries a position over to other parts.
+		return status.Errorf(codes.Aborted, "subscription %q has been given other parts; subscribe again, to each of them, without a position", s.Name)
+	case reader.Division < s.Division:
 		return position.Ended(reader, position.EndingOf(reader, s.Fence()))
 	}
 	if err := s.checkPart(reader.Part); err != nil {

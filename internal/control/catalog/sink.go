@@ -88,8 +88,8 @@ func (c *Catalog) TakeOverSink(ctx context.Context, name string, part uint32, ch
 	return c.takeOver(ctx, name, part, check)
 }
 
-// admitConsumer refuses one whose acknowledgements would make a sink skip changes.
-func (s *Subscription) admitConsumer() error {
+// AdmitConsumer refuses one whose acknowledgements would make a sink skip changes.
+func (s *Subscription) AdmitConsumer() error {
 	if s.head.Spec.Sink == "" {
 		return nil
 	}

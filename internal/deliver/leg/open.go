@@ -217,7 +217,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 	at, ranges := start.At, sub.Parts[reader.Part].Ranges
 	return &pullerv1.Plan{
 		Reader: reader, Ranges: ranges.Proto(), ResumeTs: at.TS, Unscanned: ranges.Outline(at.Unscanned).Proto(),
-		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes,
+		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes, Keys: shareOfTables(sub, reader.Part),
 		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
 		FormerParts:    sub.FormerParts(tso.Add(at.TS, -lease.Grace)),
 		WatermarkFloor: floor, Layout: s.config.Layout(), Columns: sub.Rules().Columns, Where: sub.Rules().Where,

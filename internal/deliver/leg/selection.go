@@ -40,6 +40,14 @@ func (s *Service) tableKeys(ctx context.Context, sub *catalog.Subscription, part
 	return nil
 }
 
+// shareOfTables returns a plan's keys.
+func shareOfTables(sub *catalog.Subscription, part uint32) *fairfeedv1.PartKeys {
+	if len(sub.Tables) == 0 || len(sub.Parts) == 1 {
+		return nil
+	}
+	return sub.Parts[part].Territory.Intersect(sub.Ranges).Proto()
+}
+
 // runWithoutTables serves a stream that reads no schemas. That needs a new plan if TiDB arrives.
 func (l *leg) runWithoutTables(ctx context.Context) error {
 	without := l.service.config.Selector.WithoutTables(l.ranges)

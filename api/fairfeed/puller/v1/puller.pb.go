@@ -165,6 +165,8 @@ type Plan struct {
 	// As in the spec. With either, only a puller may read the legs, and others call its Subscribe.
 	Columns []string `protobuf:"bytes,60,rep,name=columns,proto3" json:"columns,omitempty"`
 	Where   []string `protobuf:"bytes,61,rep,name=where,proto3" json:"where,omitempty"`
+	// As in Opened.
+	Keys *v1.PartKeys `protobuf:"bytes,62,opt,name=keys,proto3" json:"keys,omitempty"`
 	// Set if the stream has raw keys of TiDB's tables, to the part's share of those. A leg of schemas says which to clear and scan.
 	TableKeys *v1.PartKeys `protobuf:"bytes,52,opt,name=table_keys,json=tableKeys,proto3" json:"table_keys,omitempty"`
 	// Set if keys have changed parts with no scan, and this stream repeats changes that these may have stored.
@@ -353,6 +355,13 @@ func (x *Plan) GetColumns() []string {
 func (x *Plan) GetWhere() []string {
 	if x != nil {
 		return x.Where
+	}
+	return nil
+}
+
+func (x *Plan) GetKeys() *v1.PartKeys {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -1290,7 +1299,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
 	"\bdivision\x18\a \x01(\x04R\bdivision\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xe5\a\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\x90\b\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -1314,7 +1323,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x06tables\x182 \x01(\bR\x06tables\x12'\n" +
 	"\x0fprevious_values\x183 \x01(\bR\x0epreviousValues\x12\x18\n" +
 	"\acolumns\x18< \x03(\tR\acolumns\x12\x14\n" +
-	"\x05where\x18= \x03(\tR\x05where\x124\n" +
+	"\x05where\x18= \x03(\tR\x05where\x12)\n" +
+	"\x04keys\x18> \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\x124\n" +
 	"\n" +
 	"table_keys\x184 \x01(\v2\x15.fairfeed.v1.PartKeysR\ttableKeys\x12A\n" +
 	"\fformer_parts\x18( \x03(\v2\x1e.fairfeed.puller.v1.FormerPartR\vformerPartsB\x12\n" +
@@ -1440,34 +1450,35 @@ var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	4,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
 	14, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
 	5,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
-	15, // 6: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
-	2,  // 7: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
-	15, // 8: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
-	16, // 9: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
-	0,  // 10: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	13, // 11: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
-	5,  // 12: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
-	7,  // 13: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
-	17, // 14: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
-	13, // 15: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 16: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	13, // 17: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	9,  // 18: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 19: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	13, // 20: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	18, // 21: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 22: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	10, // 23: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 24: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 25: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 26: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	11, // 27: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	12, // 28: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	25, // [25:29] is the sub-list for method output_type
-	21, // [21:25] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 6: fairfeed.puller.v1.Plan.keys:type_name -> fairfeed.v1.PartKeys
+	15, // 7: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
+	2,  // 8: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
+	15, // 9: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
+	16, // 10: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	0,  // 11: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
+	13, // 12: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	5,  // 13: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
+	7,  // 14: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
+	17, // 15: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
+	13, // 16: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 17: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	13, // 18: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 19: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 20: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	13, // 21: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	18, // 22: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 23: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	10, // 24: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 25: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 26: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 27: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	11, // 28: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	12, // 29: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	26, // [26:30] is the sub-list for method output_type
+	22, // [22:26] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
