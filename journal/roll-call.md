@@ -17,7 +17,8 @@ The ledger records the term in which a roll call last ended.
 | No | No | 3 s, for pullers that joined after the backup |
 | No | Yes | 75 s if this puller has just started or was cut off for that long, and otherwise 3 s |
 
-Only takeovers wait, and within the request, unless the puller was away and the term is unchecked. Then no stream was running there, and none is served. A subscription that was created since never waits.
+Only takeovers wait, and within the request, unless the puller was away and the term is unchecked. Then no stream was running there, and none is served. A subscription that was created since does not wait.
+Creates, seeks, changes and imports wait while a puller that has just started awaits one of its own catalog, since it may be on [a clone](bugs/fresh-clone-stops-its-original.md).
 
 ## Options
 

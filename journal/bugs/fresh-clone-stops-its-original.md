@@ -8,5 +8,6 @@ After a restart the original holds them all, until `fairfeed cluster claim`. The
 **Cause.** A catalog knows that it is a copy only because the ledger has a later heartbeat. The original beats every 5 s, and until it does the two are alike. Whichever beats first makes the other look restored.
 
 **Fix.** A puller that starts leaves the catalog's heartbeat to the listed ones until they have answered its [roll call](../roll-call.md). The original therefore beats first, and it is the clone's puller that exits.
+Holding back only the heartbeat was not enough: in the model the clone claimed a name under the original's id, and both served it. So it gives no stamp and releases no claim meanwhile either.
 
 **Test.** `catalog.TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning`.

@@ -7,8 +7,9 @@ In seed 875, seen once, it waits as long for a puller of the former owner. Neith
 
 **Cause.** In seed 463, the peer's mirror of the ledger was wrong. Its watch still held events from before a restore of PD's etcd. The repair then brought the ledger to the same revision by as many writes,
 so the mirror took the undone writes for those, and never saw the record of the rollback. Each puller then found the other's new epoch outdated, and gave it yet another.
-Seed 875 did not show again in six runs, so its cause is not proven. A wrong mirror would explain it: the original's conditional heartbeat then never reaches the ledger, and its backup waits for that.
+Seed 875 did not show again, so its cause is not proven. Another seed later gave its message: a restored catalog waited for the pullers of every catalog that it had ever been copied from, even one that had gone on for good.
 
 **Fix.** Revisions and versions come twice after a restore, so they prove nothing. Each write of the ledger now stores a random text, and a mirror takes events only if each follows from the text before it, up to the one that was just read.
+A restored catalog waits only for those whose place it may take. If its original has gone on, the subscription is held.
 
-**Test.** `catalog.TestAMirrorTakesNothingFromAHistoryThatWasUndone`. The model expects no seed to fail.
+**Test.** `catalog.TestAMirrorTakesNothingFromAHistoryThatWasUndone` and `TestARestoredCloneDoesNotWaitForTheClusterThatItWasOnceCopiedFrom`. The model expects no seed to fail.

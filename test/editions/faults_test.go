@@ -225,6 +225,7 @@ func (d *deployment) call(m *machine, what string, request func(context.Context,
 	defer func() {
 		if err != nil {
 			d.logf("  %s answers: %v", m.name, err)
+			d.awaitRollCall(err)
 		}
 	}()
 	p := m.puller
@@ -241,6 +242,13 @@ func (d *deployment) call(m *machine, what string, request func(context.Context,
 	}
 	d.interrupt(m, t)
 	return <-done
+}
+
+// awaitRollCall sometimes lets the time pass for which a real puller would have kept a request waiting.
+func (d *deployment) awaitRollCall(refusal error) {
+	if strings.Contains(refusal.Error(), "waiting up to 3s") && d.oneIn(2) {
+		d.pass(3 * time.Second)
+	}
 }
 
 func (d *deployment) withoutInterrupts() (undo func()) {

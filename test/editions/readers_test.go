@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -103,9 +102,7 @@ func (d *deployment) connect(r *reader, m *machine) (err error) {
 	}
 	if err != nil {
 		d.logf("%s is refused: %v", r, err)
-		if strings.Contains(err.Error(), "waiting up to 3s") && d.oneIn(2) { // A real puller would have kept the request waiting.
-			d.pass(3 * time.Second)
-		}
+		d.awaitRollCall(err)
 	}
 	return err
 }

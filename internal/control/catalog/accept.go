@@ -48,7 +48,7 @@ type acceptance struct {
 // stage takes a's timestamp, places its hold and uploads its shape. It fills in
 // a missing id or start. After an error there is nothing to abandon.
 func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
-	if err := c.budget.admitHead(ctx); err != nil {
+	if err := cmp.Or(c.awaitOriginal(ctx), c.budget.admitHead(ctx)); err != nil {
 		return err
 	}
 	now, err := c.Now(ctx)

@@ -87,6 +87,7 @@ type Catalog struct {
 	leaseTerm, ledgerGrace time.Duration
 	servesUntil            atomic.Pointer[time.Time]
 	roll                   atomic.Pointer[rollCall]
+	lookedAt               atomic.Int64
 	// term is that of etcd's leader in its last answer.
 	term atomic.Uint64
 	// servedElsewhere is set only while a catalog of an earlier release is first opened.

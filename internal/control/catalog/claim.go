@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -111,7 +112,7 @@ func (c *Catalog) checkServed(ctx context.Context, sub *Subscription) error {
 // restamp gives a new stamp to the head that is to replace previous. Its streams go back to replayFrom, unless that is 0.
 func (c *Catalog) restamp(ctx context.Context, next *catalogv1.Head, previous *Subscription, replayFrom uint64) error {
 	j, err := c.require(ctx, previous, awaitsOwner, blocked)
-	if err != nil {
+	if err = cmp.Or(err, c.awaitOriginal(ctx)); err != nil {
 		return err
 	}
 	if j.claimed != j.stamp { // The ledger has yet to hear of that one's replay.
@@ -187,7 +188,7 @@ func (c *Catalog) settleInTurn(ctx context.Context, names []string) error {
 // subOrRelease returns a name's subscription. If that was deleted it returns nil, and releases the claim. The stamp stays, so an export can still match.
 func (c *Catalog) subOrRelease(ctx context.Context, name string, batch *ledgerBatch) (*Subscription, error) {
 	sub, claim := c.Cached(name), c.ledger.get(namesDir+name)
-	if sub != nil || !claim.isLive() || claim.CatalogId != c.ID() {
+	if sub != nil || !claim.isLive() || claim.CatalogId != c.ID() || c.roll.Load().mayBeClone {
 		return sub, nil
 	}
 	sub, err := c.Refresh(ctx, name)
@@ -230,8 +231,10 @@ func (c *Catalog) judge(sub *Subscription, batch *ledgerBatch) judgement {
 		}
 	case !isRestored && (isClaimed || isNext):
 		j.verdict, j.reason = c.swap(sub, claim, batch)
+	case isOurs && sub.Epoch < c.meta.RestoredTs && c.originalWentOn():
+		j.verdict, j.reason = held, "etcd was restored from a backup of a cluster that has gone on"
 	case isOurs:
-		j.verdict, j.reason = needsEpoch, waitingFor(l.running(everyRevision, c.meta.FormerIds...))
+		j.verdict, j.reason = needsEpoch, waitingFor(c.runningOriginal())
 	default:
 		j.verdict, j.reason = held, c.whyNotOurs(claim)
 	}

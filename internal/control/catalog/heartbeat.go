@@ -67,6 +67,17 @@ func (c *Catalog) speaksFor(id uint64) bool {
 	return id == c.ID() || slices.Contains(c.meta.FormerIds, id) && c.ledger.catalog(id).GetStamp() < c.meta.RestoredTs
 }
 
+// originalWentOn reports whether this catalog is the backup of one that has run since.
+func (c *Catalog) originalWentOn() bool {
+	formers := c.meta.FormerIds
+	return len(formers) > 0 && !c.speaksFor(formers[len(formers)-1])
+}
+
+// runningOriginal returns a listed process of a catalog whose place this one may take, or "".
+func (c *Catalog) runningOriginal() string {
+	return c.ledger.running(everyRevision, slices.DeleteFunc(slices.Clone(c.meta.FormerIds), func(id uint64) bool { return !c.speaksFor(id) })...)
+}
+
 // CheckLedger fails unless this process is sure to be listed. It takes no lock, since a leg calls it for each message.
 func (c *Catalog) CheckLedger() error {
 	if until := c.servesUntil.Load(); until == nil || time.Until(*until) <= 0 {
@@ -121,7 +132,7 @@ func (c *Catalog) look(ctx context.Context, mustBeat bool) (restored []*Subscrip
 			return err
 		}
 		next := pulse{at: began, ts: l.now, claims: l.claimsRevision, heads: found.headRevision, holds: termsOf(found.hold), heeded: l.revision}
-		c.callRoll() // The catalog's term is known by now.
+		c.callRoll(true)
 		last, roll := l.pulse, c.roll.Load()
 		next.unfinished = roll.isOpen
 		if mustBeat = mustBeat || last.unfinished || roll.ts > last.ts || l.isAsked() || time.Since(last.at) >= beatInterval ||
@@ -162,14 +173,14 @@ func (c *Catalog) settleAll(ctx context.Context, next *pulse) (restored []*Subsc
 	if err := c.settleInTurn(ctx, names); err != nil {
 		return nil, err
 	}
-	originalIsGone := l.running(everyRevision, c.meta.FormerIds...) == ""
+	originalIsGone := c.runningOriginal() == ""
 	for _, sub := range c.All() {
 		switch verdict := c.judgementOf(sub).verdict; {
 		case verdict == served || verdict == held && (l.pulse.at.IsZero() || time.Since(sub.Learned) >= c.leaseTerm):
 			continue
 		case verdict == held:
 			next.heeded = l.pulse.heeded
-		case verdict == needsEpoch && (originalIsGone || sub.Epoch >= c.meta.RestoredTs):
+		case verdict == needsEpoch && !c.roll.Load().mayBeClone && (originalIsGone || sub.Epoch >= c.meta.RestoredTs):
 			restored = append(restored, sub)
 		}
 		next.unfinished = true
@@ -191,9 +202,7 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 			ops = append(ops, clientv3.OpTxn(conditions(r.unchanged()), []clientv3.Op{r.release(l.now)}, nil))
 		}
 	}
-	// The catalog may be a fresh clone. The original's next heartbeat shows that, unless this one comes first.
-	mayBeClone := roll.isOpen && roll.wasAway && roll.awaited != ""
-	if !mayBeClone && found.beat < sortable(l.now) && c.budget.checkRoom(0) == nil {
+	if !roll.mayBeClone && found.beat < sortable(l.now) && c.budget.checkRoom(0) == nil {
 		// A catalog that is too full for this cannot change either.
 		if resp, err := c.commit(ctx, conditions(revisionIs(beatKey, found.beatRevision)), clientv3.OpPut(beatKey, sortable(l.now))); err == nil && resp.Succeeded {
 			own := l.catalog(c.ID())

@@ -117,7 +117,7 @@ func (c *Catalog) readLedger(ctx context.Context) (err error) {
 	}
 	if err == nil {
 		l.term = resp.Header.RaftTerm
-		c.callRoll()
+		c.callRoll(false)
 	}
 	return err
 }

@@ -85,6 +85,18 @@ func TestABackupThatIsTriedBesideItsOriginalTakesNothing(t *testing.T) {
 	must(w.Identify(w.ctx, reader(sub, 0)))
 }
 
+func TestARestoredCloneDoesNotWaitForTheClusterThatItWasOnceCopiedFrom(t *testing.T) {
+	w := newStillWorld(t)
+	w = w.start(w.etcd, Config{Self: "original"})
+	clone := w.start(w.backUpEtcd(), Config{})
+	w.beat()
+	sub := clone.consume("orders")
+	restored := w.start(clone.backUpEtcd(), Config{})
+	w.beat()
+	restored.beat()
+	restored.wantGoesOn("orders", sub.Epoch, false)
+}
+
 func TestASeekOrARescanAfterAnImportDoesNotHideALaterExport(t *testing.T) {
 	old := newWorld(t)
 	old.consume("orders")

@@ -17,8 +17,11 @@ import (
 // etcd, which any restore needs, it calls the roll: the others get time to look at the ledger before it believes what is there.
 // journal/roll-call.md has the reasons for the waits.
 
-// shortRollCall is enough for a running process to reconnect and look.
-const shortRollCall = 3 * lookInterval
+const (
+	// shortRollCall is enough for a running process to reconnect and look.
+	shortRollCall = 3 * lookInterval
+	rollCallPoll  = lookInterval / 4
+)
 
 type rollCall struct {
 	// ts is when it began.
@@ -33,20 +36,25 @@ type rollCall struct {
 	awaited string
 	// stopsAll says that nothing is served meanwhile. Otherwise only takeovers wait.
 	stopsAll bool
+	// mayBeClone says that a process of the same catalog is awaited. If that has another etcd, its heartbeat will show this
+	// one to be a copy. So nothing is claimed, released or beaten for the catalog until then.
+	mayBeClone bool
 }
 
-// callRoll comes after each read of the ledger.
-func (c *Catalog) callRoll() {
+// callRoll comes after each read of the ledger. Only a look may end it, since that checks the catalog against the answers.
+func (c *Catalog) callRoll(mayEnd bool) {
 	l, roll, catalogTerm := c.ledger, *c.roll.Load(), c.term.Load()
 	if elected := roll.catalogTerm != 0 && roll.catalogTerm != catalogTerm; elected || roll.ledgerTerm != l.term {
 		wasAway := roll.isOpen && roll.wasAway || tso.Sub(l.now, l.pulse.ts) >= listedFor
-		roll = rollCall{ts: l.now, isOpen: true, wasAway: wasAway, ledgerTerm: l.term, elected: elected}
+		roll = rollCall{ts: l.now, isOpen: true, wasAway: wasAway, ledgerTerm: l.term, elected: elected, mayBeClone: roll.mayBeClone}
 	}
 	roll.catalogTerm, roll.awaited = catalogTerm, ""
+	roll.mayBeClone = roll.mayBeClone && !mayEnd
 	for address, r := range l.dirs[pullersDir] {
 		// A listing with no roll call was put back by a witness, and is not its process's own word.
 		if roll.isOpen && r.isLive() && address != c.self && (r.Stamp < roll.ts || r.RollCallTs == 0) {
 			roll.awaited = min(cmp.Or(roll.awaited, address), address)
+			roll.mayBeClone = roll.mayBeClone || roll.wasAway && r.CatalogId == c.meta.GetCatalogId()
 		}
 	}
 	checked := l.get(checkedKey)
@@ -58,8 +66,8 @@ func (c *Catalog) callRoll() {
 	case roll.awaited != "" || mayBeRestored || roll.elected:
 		patience = shortRollCall
 	}
-	roll.isOpen = roll.isOpen && tso.Sub(l.now, roll.ts) < patience
-	roll.stopsAll = roll.isOpen && mayBeRestored && roll.wasAway
+	roll.isOpen = roll.isOpen && (!mayEnd || tso.Sub(l.now, roll.ts) < patience)
+	roll.stopsAll, roll.mayBeClone = roll.isOpen && mayBeRestored && roll.wasAway, roll.isOpen && roll.mayBeClone
 	c.roll.Store(&roll)
 }
 
@@ -85,19 +93,27 @@ func (l *ledger) isAsked() bool {
 
 // awaitRollCall comes before a takeover of sub, which has just been read from etcd. A new consumer believes that record, whatever its copy has had since.
 func (c *Catalog) awaitRollCall(ctx context.Context, sub *Subscription) error {
-	isOver := func() bool {
-		roll := c.roll.Load()
-		return roll.catalogTerm == c.term.Load() && !roll.delays(sub)
-	}
-	for began := time.Now(); !isOver(); {
-		if err := c.settle(ctx, sub.Name); err != nil {
-			return err
+	return c.lookUntil(ctx, func(roll *rollCall) bool {
+		return roll.catalogTerm == c.term.Load() && !roll.delays(sub) || c.judgementOf(sub).verdict >= needsEpoch
+	})
+}
+
+// awaitOriginal comes before a new stamp.
+func (c *Catalog) awaitOriginal(ctx context.Context) error {
+	return c.lookUntil(ctx, func(roll *rollCall) bool { return !roll.mayBeClone })
+}
+
+// lookUntil keeps a request waiting for as long as a short roll call can take.
+func (c *Catalog) lookUntil(ctx context.Context, isOver func(*rollCall) bool) error {
+	for began := time.Now(); !isOver(c.roll.Load()); {
+		// Thousands may be waiting, and one look does for all.
+		if slot := time.Now().Truncate(rollCallPoll).UnixNano(); c.lookedAt.Swap(slot) != slot || isStepped(ctx) {
+			if _, err := c.look(ctx, false); err != nil || isOver(c.roll.Load()) {
+				return err
+			}
 		}
-		if _, err := c.require(ctx, sub, awaitsOwner); err != nil || isOver() {
-			return err
-		}
-		if isStepped(ctx) || time.Since(began) > 2*shortRollCall || !wait.Sleep(ctx, lookInterval/10) {
-			return status.Errorf(codes.Unavailable, "subscription %q is %s", sub.Name, c.roll.Load())
+		if isStepped(ctx) || time.Since(began) > 2*shortRollCall || !wait.Sleep(ctx, rollCallPoll) {
+			return status.Errorf(codes.Unavailable, "this puller is %s", c.roll.Load())
 		}
 	}
 	return nil

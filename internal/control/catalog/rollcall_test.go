@@ -89,7 +89,6 @@ func TestARollCallEnds(t *testing.T) {
 				elect()
 			}
 			w := peer.start(pd, Config{Self: "other"})
-			w.consume("new")
 			w.wantTakeoverWaits("was not restored")
 			test.end(peer)
 			w.wantGoesOn("orders", 0, false)
@@ -99,17 +98,22 @@ func TestARollCallEnds(t *testing.T) {
 
 func TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning(t *testing.T) {
 	w := newStillWorld(t)
+	w.ctx = Stepped(w.ctx)
 	w = w.start(w.etcd, Config{Self: "original"})
 	sub := w.consume("orders")
 	w.beat()
-	clone := w.start(w.copyOf(w.etcd), Config{Self: "clone"})
+	copied, later := w.copyOf(w.etcd), w.consume("later")
+	clone := w.start(copied, Config{Self: "clone"})
 	clone.beat()
+	_, err := clone.Change(w.ctx, Change{Name: "orders", Rescan: sub.Ranges}, noCensus)
+	wantError(t, err, codes.Unavailable, "was not restored")
 	check(t, w.lookAndMend(w.ctx, false))
-	wantError(t, clone.Heartbeat(w.ctx), codes.Unavailable, restoredMessage)
-	clone = w.start(clone.etcd, Config{Self: "clone"})
+	clone.wantTakeoverWaits(restoredMessage)
+	clone = w.start(copied, Config{Self: "clone"})
 	w.beat()
 	clone.wantWithheld("orders", "another cluster")
 	must(w.Identify(w.ctx, reader(sub, 0)))
+	must(w.Identify(w.ctx, reader(later, 0)))
 }
 
 // The watch has the events of a history that a restore has undone, and the ledger has come to the same revision by other writes.
