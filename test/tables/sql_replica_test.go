@@ -43,6 +43,7 @@ func TestReplicas(t *testing.T) {
 			play("each stop's remedy works", rig.meetObstacles)
 			play("a table has one owner", rig.shareAServer)
 			play("nothing cascades", rig.cascade)
+			play("columns and rows are left out", rig.narrow)
 			play("TiCDC's replica is adopted", rig.adopt)
 			if kind == postgreSQL {
 				play("values and names that do not fit", rig.meetWhatPostgreSQLCannotHold)
