@@ -26,13 +26,15 @@ type Server struct {
 	// DataDir holds its files.
 	DataDir string
 
+	program  string
+	flags    []string
 	process  *proc.Process
 	janitor  *exec.Cmd
 	lifeline *os.File
 	dir      string
 }
 
-// Nothing needs to survive a crash.
+// Nothing needs to survive a loss of power.
 var settings = []string{
 	"--no-defaults", "--user=" + fmt.Sprint(os.Getuid()), "--skip-name-resolve", "--performance-schema=OFF", "--max-connections=1000", "--max-allowed-packet=1G",
 	"--innodb-flush-method=nosync", "--innodb-flush-log-at-trx-commit=0", "--sync-binlog=0",
@@ -88,13 +90,31 @@ func start(ctx context.Context, program, address string, flags []string, install
 	if err := s.initialize(ctx, install); err != nil {
 		return nil, err
 	}
-	if err := s.launch(program, slices.Concat(settings, network, flags)...); err != nil {
-		return nil, err
-	}
-	if err := s.connect(ctx); err != nil {
+	s.program, s.flags = program, slices.Concat(settings, network, flags)
+	if err := s.serve(ctx); err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+func (s *Server) serve(ctx context.Context) error {
+	if err := s.launch(s.program, s.flags...); err != nil {
+		return err
+	}
+	return s.connect(ctx)
+}
+
+// Crash kills the server, and returns once it has recovered. It can lose its last second of commits.
+func (s *Server) Crash(ctx context.Context) error {
+	s.process.Kill()
+	return s.serve(ctx)
+}
+
+// Pause freezes the server for a while.
+func (s *Server) Pause(d time.Duration) {
+	s.process.Pause()
+	time.Sleep(d)
+	s.process.Resume()
 }
 
 // makeDir starts a shell that removes the directory once this process and the server have both closed the lifeline.

@@ -182,16 +182,31 @@ func (s *Server) Start(ctx context.Context) error {
 	}
 }
 
+// Pause freezes all of the server's processes for a while.
+func (s *Server) Pause(d time.Duration) {
+	s.freezeMain()
+	defer s.process.Resume()
+	for _, pid := range s.livingChildren() {
+		_ = syscall.Kill(pid, syscall.SIGSTOP)
+		defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }()
+	}
+	time.Sleep(d)
+}
+
+// freezeMain stops the main process. It then starts no child and collects none, so the children's ids stay theirs.
+func (s *Server) freezeMain() {
+	s.process.Pause()
+	for s.process.Running() && !s.process.Paused() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 // Kill crashes the server. It sends SIGKILL to the main process and to each that it has started, and waits until all have ended.
 func (s *Server) Kill() {
 	if s.process == nil || !s.process.Running() {
 		return
 	}
-	// While the main process is stopped, it starts no child and collects none, so the children's ids stay theirs.
-	s.process.Pause()
-	for s.process.Running() && !s.process.Paused() {
-		time.Sleep(time.Millisecond)
-	}
+	s.freezeMain()
 	for children := s.livingChildren(); len(children) > 0; children = s.livingChildren() {
 		for _, pid := range children {
 			_ = syscall.Kill(pid, syscall.SIGKILL)
