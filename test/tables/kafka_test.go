@@ -131,6 +131,9 @@ func TestTopicsStayRightThroughEveryOperation(t *testing.T) {
 			ask("pause", "")
 			step("a seek with a snapshot past DDL", "DROP TABLE d; RENAME TABLE e TO a; TRUNCATE b; DELETE FROM c WHERE id > 20;"+fill("b", 50, 70),
 				[2]string{"seek", "--force --to now --snapshot"}, [2]string{"resume"})
+			ask("pause", "")
+			step("a rescan of changes that were skipped", "DELETE FROM c WHERE id > 10;",
+				[2]string{"seek", "--force --to now"}, [2]string{"change", "--force --rescan-table " + name + ".c"}, [2]string{"resume"})
 			step("other parts", "", [2]string{"change", "--force --snapshot --parts 2"})
 
 			ask("change", "--force --remove-table "+name+".b")

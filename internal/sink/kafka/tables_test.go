@@ -230,9 +230,10 @@ func TestWhatSeveralPartsCannotKeepInOrderIsRefused(t *testing.T) {
 func TestWatermarksComeOnlyOnRequestAndReachADroppedTablesDeletes(t *testing.T) {
 	f := newFixture(t)
 	for name, params := range map[string]string{"plain": "", "extended": "enable-tidb-extension=true"} {
-		w := f.openTables(name + ".{table}?" + params)
-		must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")), w.replace(newDefinition(5, "t"), nil))
+		w := f.openTables(name+".{table}?max-message-bytes=4KiB&"+params, func(part *destination.Part) { sinktest.PassRefused(part) })
+		must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a"), edit(5, 2, "", "2="+strings.Repeat("x", 5000))), w.replace(newDefinition(5, "t"), nil))
 		must(t, w.Flush(destination.Checkpoint{Watermark: 10}), w.Flush(destination.Checkpoint{Watermark: 11}))
+		must(t, f.openTables(name+".{table}?"+params).list())
 	}
 	f.expectMessages("plain.t", "INSERT t 1=a", "DELETE t 1=a")
 	f.expectMessages("extended.t", "INSERT t 1=a", "DELETE t 1=a", "TIDB_WATERMARK  =")

@@ -165,6 +165,9 @@ func (w *writer) Identity() destination.Identity { return w.identity }
 
 func (w *writer) WritesWatermarks() bool { return w.watermarks }
 
+// writesNotices is false for tables, whose watermarks are TiCDC's.
+func (w *writer) writesNotices() bool { return w.watermarks && !w.part.Tables }
+
 // withTimeout runs work, which must end with w.ctx. It fails the writer if the brokers finish nothing for too long.
 func (w *writer) withTimeout(work func() error) error {
 	w.deadline = time.AfterFunc(w.timeout, func() { w.fail(fmt.Errorf("%w within %s", errTimeout, w.timeout)) })
@@ -240,7 +243,7 @@ func (w *writer) refuse(c *change.Change, reason error) error {
 	w.deadline.Stop()
 	err := w.part.Refuse(new(*c), reason)
 	w.deadline.Reset(w.timeout)
-	if err != nil || !w.watermarks {
+	if err != nil || !w.writesNotices() {
 		return err
 	}
 	// Later watermarks would otherwise say that the copy has this change.
@@ -285,7 +288,7 @@ func (w *writer) produce(record *kgo.Record, onResult func(*kgo.Record, error)) 
 // announceEpoch comes before an epoch's first row or delete, or a reader would take the last epoch's watermark to hold
 // while its copy is emptied or turned back. The notice clears a range that has no keys, which every reader can take.
 func (w *writer) announceEpoch() error {
-	if !w.watermarks || w.announcedEpoch == w.notice.Epoch {
+	if !w.writesNotices() || w.announcedEpoch == w.notice.Epoch {
 		return nil
 	}
 	notice := w.notice
@@ -317,7 +320,7 @@ func (w *writer) addToAll(op string, notice encoding.Notice) error {
 
 func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	return w.withTimeout(func() error {
-		if w.watermarks && checkpoint.Watermark > w.watermark {
+		if w.writesNotices() && checkpoint.Watermark > w.watermark {
 			w.watermark = checkpoint.Watermark
 			if err := w.addWatermark(); err != nil {
 				return err
