@@ -19,12 +19,7 @@ const (
 type share struct{ takeovers, seeks allowance }
 
 func newShare() *share {
-	s := new(share)
-	for _, a := range []*allowance{&s.takeovers, &s.seeks} {
-		a.balance = shareBurstBytes
-		a.limit(shareBytesPerSecond, shareBurstBytes)
-	}
-	return s
+	return &share{newAllowance(shareBytesPerSecond, shareBurstBytes), newAllowance(shareBytesPerSecond, shareBurstBytes)}
 }
 
 // admitTakeover keeps the second half of the budget for heads for subscriptions that are within their share.
