@@ -1,53 +1,65 @@
 package jsonapi
 
 import (
-	"bytes"
 	"encoding/base64"
-	"slices"
 	"strconv"
+
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
-// changeOverheadBytes is a little more than a change's names, timestamps and padding take.
-const changeOverheadBytes = 144
+// overheadBytes is a little more than the names, timestamps and padding of a change or a row take.
+const overheadBytes = 144
 
-// Marshal writes a stream's changes itself, since reflection is most of
+// Marshal writes a stream's changes and rows itself, since reflection is most of
 // what they would cost. The JSON is the same, and the rest is left to the library.
 func (c codec) Marshal(v any) ([]byte, error) {
 	line, _ := v.(map[string]any)
 	event, _ := line["result"].(*fairfeedv1.SubscribeResponse)
-	if changes := event.GetChanges(); changes != nil {
-		return append(appendChanges([]byte(`{"result":{"changes":`), changes.Changes), `}}}`...), nil
+	switch e := event.GetEvent().(type) {
+	case *fairfeedv1.SubscribeResponse_Changes:
+		return listEvent(event, "changes", e.Changes.Changes, appendChange), nil
+	case *fairfeedv1.SubscribeResponse_Rows:
+		return listEvent(event, "rows", e.Rows.Rows, appendRow), nil
+	case *fairfeedv1.SubscribeResponse_Transactions:
+		return listEvent(event, "transactions", e.Transactions.Transactions, appendTransaction), nil
 	}
-	transactions := event.GetTransactions().GetTransactions()
-	if len(transactions) == 0 || len(transactions[0].Rows) > 0 {
-		return c.JSONPb.Marshal(v)
-	}
-	out := []byte(`{"result":{"transactions":{"transactions":[`)
-	for _, t := range transactions {
-		out = strconv.AppendUint(append(appendChanges(out, t.Changes), `,"rows":[],"start_ts":"`...), t.StartTs, 10)
-		out = strconv.AppendUint(append(out, `","commit_ts":"`...), t.CommitTs, 10)
-		out = append(strconv.AppendBool(append(out, `","more":`...), t.More), `},`...)
-	}
-	return append(out[:len(out)-1], `]}}}`...), nil
+	return c.JSONPb.Marshal(v)
 }
 
-// appendChanges opens an object, and gives it its first field.
-func appendChanges(out []byte, changes []*fairfeedv1.Change) []byte {
-	size := changeOverheadBytes
-	for _, change := range changes {
-		size += base64.StdEncoding.EncodedLen(len(change.Key)+len(change.Value)+len(change.PreviousValue)) + changeOverheadBytes
+// listEvent writes one whose only field has its own name.
+func listEvent[T any](event proto.Message, name string, items []T, appendItem func([]byte, T) []byte) []byte {
+	out := make([]byte, 0, base64.StdEncoding.EncodedLen(proto.Size(event))+(len(items)+1)*overheadBytes)
+	out = append(out, `{"result":{"`+name+`":{"`+name+`":`...)
+	return append(appendList(out, items, appendItem), "}}}"...)
+}
+
+func appendList[T any](out []byte, items []T, appendItem func([]byte, T) []byte) []byte {
+	out = append(out, '[')
+	for i, item := range items {
+		if i > 0 {
+			out = append(out, ',')
+		}
+		out = appendItem(out, item)
 	}
-	out = append(slices.Grow(out, size), `{"changes":[`...)
-	for _, change := range changes {
-		out = base64.StdEncoding.AppendEncode(append(out, `{"key":"`...), change.Key)
-		out = strconv.AppendUint(append(out, `","commit_ts":"`...), change.CommitTs, 10)
-		out = append(append(out, `","op":"`...), fairfeedv1.Change_Op_name[int32(change.Op)]...)
-		out = base64.StdEncoding.AppendEncode(append(out, `","value":"`...), change.Value)
-		out = base64.StdEncoding.AppendEncode(append(out, `","previous_value":"`...), change.PreviousValue)
-		out = strconv.AppendUint(append(out, `","start_ts":"`...), change.StartTs, 10)
-		out = append(out, `"},`...)
-	}
-	return append(bytes.TrimSuffix(out, []byte(",")), ']')
+	return append(out, ']')
+}
+
+func appendChange(out []byte, change *fairfeedv1.Change) []byte {
+	out = base64.StdEncoding.AppendEncode(append(out, `{"key":"`...), change.Key)
+	out = strconv.AppendUint(append(out, `","commit_ts":"`...), change.CommitTs, 10)
+	out = append(append(out, `","op":"`...), fairfeedv1.Change_Op_name[int32(change.Op)]...)
+	out = base64.StdEncoding.AppendEncode(append(out, `","value":"`...), change.Value)
+	out = base64.StdEncoding.AppendEncode(append(out, `","previous_value":"`...), change.PreviousValue)
+	out = strconv.AppendUint(append(out, `","start_ts":"`...), change.StartTs, 10)
+	return append(out, `"}`...)
+}
+
+func appendTransaction(out []byte, t *fairfeedv1.Transaction) []byte {
+	out = appendList(append(out, `{"changes":`...), t.Changes, appendChange)
+	out = appendList(append(out, `,"rows":`...), t.Rows, appendRow)
+	out = strconv.AppendUint(append(out, `,"start_ts":"`...), t.StartTs, 10)
+	out = strconv.AppendUint(append(out, `","commit_ts":"`...), t.CommitTs, 10)
+	return append(strconv.AppendBool(append(out, `","more":`...), t.More), '}')
 }

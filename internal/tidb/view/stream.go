@@ -1,6 +1,7 @@
 package view
 
 import (
+	"bytes"
 	"cmp"
 
 	"google.golang.org/protobuf/proto"
@@ -11,14 +12,17 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
+// keptBytes bounds the buffers that a stream keeps after a large row.
+const keptBytes = 1 << 20
+
 // Stream narrows the definitions and the changes of one stream. Those stay in TiDB's format, so that what follows need not know.
 type Stream struct {
 	rules *Rules
 	// tables is by physical id.
 	tables map[int64]*followed
 
-	buffer          row.Buffer
-	value, previous []byte
+	buffer                    row.Buffer
+	value, previous, narrowed []byte
 }
 
 // followed gets its rows at the first, since most tables of a large subscription are quiet.
@@ -70,7 +74,8 @@ func (s *Stream) alter(c *fairfeedv1.TableChange) (narrowed *fairfeedv1.TableCha
 }
 
 // Narrow takes encoded changes of the stream's tables.
-func (s *Stream) Narrow(encoded []byte) (narrowed []byte, err error) {
+func (s *Stream) Narrow(encoded []byte) (_ []byte, err error) {
+	s.narrowed = s.narrowed[:0]
 	for c := range change.All(encoded) {
 		id, _, _ := row.SplitKey(c.Key)
 		table := s.tables[id]
@@ -82,11 +87,13 @@ func (s *Stream) Narrow(encoded []byte) (narrowed []byte, err error) {
 		switch sent, err := s.narrow(&c, table.rows); {
 		case err != nil:
 			return nil, err
-		case sent && narrowed == nil:
-			narrowed = change.Append(make([]byte, 0, len(encoded)/2), &c)
 		case sent:
-			narrowed = change.Append(narrowed, &c)
+			s.narrowed = change.Append(s.narrowed, &c)
 		}
+	}
+	narrowed := bytes.Clone(s.narrowed)
+	if len(narrowed) > keptBytes {
+		s.value, s.previous, s.narrowed = nil, nil, nil
 	}
 	return narrowed, nil
 }
