@@ -15,6 +15,9 @@ Copying what is kept, and not removing what is not, also drops the hidden twin t
 
 `go test ./internal/tidb/view -bench Narrow`, on one core of a busy 2.8 GHz Xeon, for rows of two integers in format 1, three runs: 196 to 211 ns a row for columns alone, and 559 to 621 ns with two comparisons.
 
+On a backlog of 600,000 changes of eight columns, read by `consume`, a puller spent 0.7 to 0.8 s with no rules, 1.1 to 1.4 s to keep two columns, and 2.2 to 2.3 s with a condition that keeps every row.
+The last was 2.5 to 2.8 s while the output began at half of the input's size and grew. Old rows are narrowed even where nobody reads them, which is the next thing to save.
+
 ## Names, not ids
 
 Pinning rules to column ids at `create` would follow renames. But a DDL would then need a write to the catalog, since a conversion changes the id, and a table that appears later has no ids yet.

@@ -23,3 +23,17 @@ Every row of every table passes the sequencer, so ten times the cost was too muc
 - The merge sends no heartbeat while changes flow. A stage that holds them all, as during a long catch-up, would look like a dead connection after 4 s, and the consumer would start over for ever. So the pipeline times what leaves it.
 - An event for each transaction would cost a message for every two or three rows. An event has many, and divides only one that could not fit by itself.
 - A puller's sorters have memory of their own. In the budget of the delivered changes, one large transaction would have cost every other stream a rewind.
+
+## Through each interface
+
+A backlog of 600,000 changes of a table of eight columns, one to a transaction, with the store, one puller and the reader on the same two cores. Three runs each:
+
+| Reader | Seconds as they come | Seconds in transactions |
+|---|---|---|
+| `consume --json` | 1.8 to 2.4 | 2.9, with three times the lines |
+| HTTP, at first | 17.6 to 18.0 | 20.4 to 22.3 |
+| HTTP, with rows written by hand | 4.8 to 5.2 | 5.7 to 6.5 |
+
+So the worst gap was not the sorting, but the library's JSON for rows. HTTP still parses each row from protobuf before it prints it.
+
+One transaction of 1 GiB came whole, in one run each: through `consume` in 19 s and 293 MiB, and over HTTP in 14 s, from a puller that stayed at 415 MiB of its 512.

@@ -48,7 +48,7 @@ func (c consumers) freeParts(ctx context.Context, sub *catalog.Subscription) (pa
 	free := make([]bool, len(sub.Parts))
 	var asking sync.WaitGroup
 	for part := range free {
-		asking.Go(func() { free[part] = !c.leases.Connected(ctx, sub, uint32(part)) && ctx.Err() == nil })
+		asking.Go(func() { free[part] = !c.leases.Alive(ctx, sub, uint32(part)) && ctx.Err() == nil })
 	}
 	asking.Wait()
 	for _, part := range rand.Perm(len(free)) {

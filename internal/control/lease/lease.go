@@ -327,6 +327,7 @@ func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease, _ *
 			} else {
 				leases = append(leases, *l)
 			}
+		case request.Renewing && !l.lapses.IsZero() && time.Since(l.lapses) > lateRenewal:
 		case request.Current && sameSubscription && l.reader.GetPart() == request.Part:
 			leases = append(leases, lease{released: l.left})
 		}

@@ -407,6 +407,16 @@ func TestConnected(t *testing.T) {
 	}
 }
 
+func TestAConsumerThatStopsRenewingIsConnectedButNotAlive(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	w.a.take(w.takeOver(0), time.Now().Add(time.Hour))
+	w.a.take(w.takeOver(1), time.Now().Add(-2*lateRenewal))
+	sub := w.a.catalog.Cached("orders")
+	if !w.a.Alive(t.Context(), sub, 0) || w.a.Alive(t.Context(), sub, 1) || !w.a.Connected(t.Context(), sub, 1) {
+		t.Error("only part 0 has a consumer that is alive, and both have one that is connected")
+	}
+}
+
 func TestPlainStreamKeepsItsSuccessorWaitingOnlyIfItIsStillThere(t *testing.T) {
 	for name, leaves := range map[string]bool{"it leaves": true, "it stays": false} {
 		t.Run(name, func(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	partingTime = 250 * time.Millisecond
 	// arrivalTime is how long a consumer that has taken over may need to take its lease.
 	arrivalTime = 2 * time.Second
+	// lateRenewal is how long after its lease has lapsed a consumer that works may still renew it.
+	lateRenewal = 1500 * time.Millisecond
 )
 
 // TurnWait returns the longest for which an earlier consumer may still handle reader's rows.
@@ -140,6 +142,15 @@ func (s *Service) Awaited(sub *catalog.Subscription) map[uint32][]string {
 // Connected reports whether any puller has a consumer of that part. It waits for one that has only just taken
 // over, and for one that its puller has sent away, lost or not answered for, to bring its lease elsewhere, or to acknowledge.
 func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
+	return s.connected(ctx, sub, part, false)
+}
+
+// Alive is Connected, but false too of a consumer that is frozen or cut off, and so lets its lease lapse.
+func (s *Service) Alive(ctx context.Context, sub *catalog.Subscription, part uint32) bool {
+	return s.connected(ctx, sub, part, true)
+}
+
+func (s *Service) connected(ctx context.Context, sub *catalog.Subscription, part uint32, renewing bool) bool {
 	session, arrives := sub.Parts[part].Session, sub.TakeoverOf(part).Learned.Add(arrivalTime)
 	ackedTS := s.config.Catalog.Progress(sub)[part].TS
 	for moves := time.Now().Add(s.config.term); ; {
@@ -148,7 +159,7 @@ func (s *Service) Connected(ctx context.Context, sub *catalog.Subscription, part
 		grantors, _ := s.grantorsSince(time.Time{})
 		pullers := slices.AppendSeq(slices.Clone(members), maps.Keys(grantors))
 		slices.Sort(pullers)
-		answers := s.vacateAll(ctx, slices.Compact(pullers), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part, Current: true}, partingTime)
+		answers := s.vacateAll(ctx, slices.Compact(pullers), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part, Current: true, Renewing: renewing}, partingTime)
 		if slices.ContainsFunc(slices.Collect(maps.Values(answers)), (*pullerv1.VacateResponse).GetOccupied) {
 			return true
 		}

@@ -511,8 +511,10 @@ type VacateRequest struct {
 	Fence *Fence                 `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	Part  uint32                 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
 	// Whether to wait for the part's current consumer too.
-	Current       bool   `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"`
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Current bool   `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"`
+	WaitMs  uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// With current: one that is still connected does not count once it has stopped renewing its lease.
+	Renewing      bool `protobuf:"varint,5,opt,name=renewing,proto3" json:"renewing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *VacateRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *VacateRequest) GetRenewing() bool {
+	if x != nil {
+		return x.Renewing
+	}
+	return false
 }
 
 type VacateResponse struct {
@@ -942,12 +951,13 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\adivided\x18\x02 \x01(\x04R\adivided\x12)\n" +
 	"\x10imported_session\x18\x03 \x01(\x04R\x0fimportedSession\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\x04R\x04base\x12\x18\n" +
-	"\aoffsets\x18\x05 \x03(\x04R\aoffsets\"\x87\x01\n" +
+	"\aoffsets\x18\x05 \x03(\x04R\aoffsets\"\xa3\x01\n" +
 	"\rVacateRequest\x12/\n" +
 	"\x05fence\x18\x01 \x01(\v2\x19.fairfeed.puller.v1.FenceR\x05fence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xdf\x01\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1a\n" +
+	"\brenewing\x18\x05 \x01(\bR\brenewing\"\xdf\x01\n" +
 	"\x0eVacateResponse\x12\x1a\n" +
 	"\boccupied\x18\x01 \x01(\bR\boccupied\x125\n" +
 	"\aexcuses\x18\x06 \x01(\v2\x1b.fairfeed.puller.v1.ExcusesR\aexcuses\x12!\n" +
