@@ -45,6 +45,7 @@ func TestReplicas(t *testing.T) {
 			play("nothing cascades", rig.cascade)
 			play("columns and rows are left out", rig.narrow)
 			play("TiCDC's replica is adopted", rig.adopt)
+			play("a snapshot replaces adopted rows", rig.adoptWithASnapshot)
 			if kind == postgreSQL {
 				play("values and names that do not fit", rig.meetWhatPostgreSQLCannotHold)
 				play("nothing cascades for an ordinary user", rig.cascadeAsAnOrdinaryUser)

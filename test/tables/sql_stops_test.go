@@ -131,3 +131,19 @@ func (g replicaRig) cascadeAsAnOrdinaryUser(t *testing.T) {
 		t.Error("a delete has cascaded")
 	}
 }
+
+// Some tables were made by hand, and have none of the sink's columns.
+func (g replicaRig) adoptWithASnapshot(t *testing.T) {
+	const tables = `CREATE TABLE filled.keyless (n INT); CREATE TABLE filled.bag (n INT);
+		CREATE TABLE filled.t (id INT PRIMARY KEY, u INT UNIQUE); CREATE TABLE filled.blank (id INT PRIMARY KEY);`
+	s, r := g.start(t, "filled", "CREATE TABLE absent SELECT 1 AS n;"+tables+"INSERT keyless VALUES (1); INSERT t VALUES (1, 1), (2, 2); INSERT blank VALUES (1)")
+	r.run("CREATE SCHEMA filled;" + tables + "INSERT INTO filled.bag VALUES (9); INSERT INTO filled.t VALUES (1, 2), (3, 1), (4, 4)")
+	r.create(g.uri("adopt=true"), fmt.Sprint("--start-ts ", s.landed())).mustStop("filled.absent is not there to adopt")
+	r.command("change", "--remove-table filled.absent --force")
+	r.command("resume", "")
+	r.mustStop("filled.keyless has no key")
+	s.run("DROP TABLE absent")
+	s.landed()
+	r.command("seek", "--to now --snapshot --force")
+	r.mustEqual()
+}

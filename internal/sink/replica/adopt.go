@@ -42,7 +42,8 @@ func (w *writer) disown(o occupant, kept ...*Table) error {
 	if o.table == nil {
 		return nil
 	}
-	return w.step(intent{Removed: []Name{o.table.Name}, Added: kept}, fmt.Sprint("DELETE FROM fairfeed.parts WHERE subscription_id = ", o.ownerID))
+	return w.step(intent{Removed: []Name{o.table.Name}, Added: kept},
+		w.unmarkAll(o.table), fmt.Sprint("DELETE FROM fairfeed.parts WHERE subscription_id = ", o.ownerID))
 }
 
 // makeRoom fails unless a table can be renamed to name, while others leave theirs.
@@ -61,6 +62,11 @@ func (w *writer) makeRoom(name Name, left []Name) error {
 	}
 }
 
+// getsOnlyChanges reports whether a table may have rows that the stream will never bring.
+func (w *writer) getsOnlyChanges(source *fairfeedv1.Table) bool {
+	return w.listed[source.Id] && !w.reloads(source)
+}
+
 // acquire creates a table, or adopts the one that is there.
 func (w *writer) acquire(source *fairfeedv1.Table) error {
 	t := design(w.conn, source, newSerial(), false)
@@ -68,8 +74,10 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 	switch {
 	case err != nil:
 		return err
+	case !o.exists && w.getsOnlyChanges(source) && w.progress.Adopted != 0 && w.progress.Position == nil:
+		return destination.Permanentf("%s is not there to adopt, and no snapshot brings its rows; %s, or %s", t.Name, w.reloadRemedy(), w.leaveOutRemedy())
 	case !o.exists:
-		if w.listed[source.Id] && !w.reloads(source) {
+		if w.getsOnlyChanges(source) {
 			w.progress.Adopted = 0
 		}
 		if err := w.disown(o); err != nil {
@@ -85,7 +93,7 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 	case o.ownerID > w.turn.ID: // or two that adopt would take it from each other for ever
 		return destination.Permanentf("%s belongs to a later subscription, which is or was named %.128q; drop the table and `resume`, or %s", t.Name, o.owner, w.leaveOutRemedy())
 	}
-	if w.listed[source.Id] && !w.reloads(source) && !slices.Equal(o.table.PhysicalIDs, t.PhysicalIDs) {
+	if w.getsOnlyChanges(source) && !slices.Equal(o.table.PhysicalIDs, t.PhysicalIDs) {
 		return destination.Permanentf("%s holds the rows of another table or other partitions than the source now has; %s", t.Name, w.reloadRemedy())
 	}
 	w.owned[source.Id], o.table.ID = o.table, source.Id
@@ -111,6 +119,8 @@ func (w *writer) adopt(source *fairfeedv1.Table) error {
 		return err
 	}
 	switch {
+	case t.Key == "" && w.adopts && w.getsOnlyChanges(source): // TiCDC leaves such a table out, so it may be empty and yet lack rows.
+		return destination.Permanentf("%s has no key by which to find its rows; %s, or %s", t.Name, w.reloadRemedy(), w.leaveOutRemedy())
 	case len(rows) == 0:
 		t.PhysicalIDs = nil
 	case w.reloads(source):
@@ -120,8 +130,6 @@ func (w *writer) adopt(source *fairfeedv1.Table) error {
 		}
 	case source.GetPartitioning().GetMethod() == fairfeedv1.Partitioning_KEY:
 		return destination.Permanentf("%s is partitioned by KEY, which each server hashes in its own way; %s, or %s", t.Name, w.reloadRemedy(), w.leaveOutRemedy())
-	case t.Key == "":
-		return destination.Permanentf("%s has no key by which to find its rows; %s, or %s", t.Name, w.reloadRemedy(), w.leaveOutRemedy())
 	default:
 		for _, partition := range source.GetPartitioning().GetPartitions() {
 			needed = append(needed, PartitionLine+partition.Name)

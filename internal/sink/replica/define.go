@@ -234,9 +234,12 @@ func (w *writer) become(old, next *Table, statements []string) error {
 func (w *writer) withAddedValues(old, next *Table, source *fairfeedv1.Table, empty bool) (*Table, error) {
 	filled := *next
 	filled.Columns, filled.Partitioned = slices.Clone(next.Columns), old.Partitioned
+	if empty {
+		return &filled, nil
+	}
 	for _, from := range append(slices.Clip(source.Columns), ownColumn(partitionColumnID, old.PhysicalIDs[0])) {
 		i := slices.IndexFunc(filled.Columns, func(c Column) bool { return c.ID == from.Id && c.Generated == "" })
-		if empty || i < 0 || old.has(from.Id) {
+		if i < 0 || old.has(from.Id) {
 			continue
 		}
 		added, err := row.Added(from)
