@@ -291,7 +291,7 @@ func (r *run) startTiDB(ctx, faults context.Context) (stop func() error) {
 	var err error
 	stopWriting := background(ctx, func(writing context.Context) {
 		if r.Extras.Has(extras.Tables) {
-			err = tidb.Run(ctx, writing, faults, tidb.Config{Seed: r.Seed, Store: r.store, Rig: r.rig, Note: r.note}, &r.history)
+			err = tidb.Run(ctx, writing, faults, tidb.Config{Seed: r.Seed, Store: r.store, Rig: r.rig, Labels: !r.losesEtcd(), Note: r.note}, &r.history)
 		}
 	})
 	return func() error {

@@ -23,6 +23,8 @@ type History struct {
 	// Schemas and RowWrites are what was done to TiDB's tables. The first ascend.
 	Schemas   []Schema
 	RowWrites []RowWrite
+	// Labelled has the ids that were imported into with only a label to tell. Their rows are due by EndTS.
+	Labelled []int64
 	// Generations are in order within each subscription.
 	Generations []*Generation
 	Sinks       []*Sink

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -17,17 +18,43 @@ func (r *Rig) SplitTables(ctx context.Context, ids []int64) { _ = r.control.Spli
 // Ingest puts rows under keys that have had none, with no word to the feeds. It waits out failures while ctx lasts.
 func (r *Rig) Ingest(ctx context.Context, ts uint64, rows map[string][]byte) error {
 	for key, value := range rows {
-		for {
+		if err := insist(ctx, func() error {
 			err := r.control.Ingest(ctx, ts, map[string]string{key: string(value)})
-			if err == nil || strings.Contains(err.Error(), "has a later version") { // from a try that got no answer
-				break
+			if err != nil && strings.Contains(err.Error(), "has a later version") { // from a try that got no answer
+				return nil
 			}
-			if !chance.Sleep(ctx, 100*time.Millisecond) {
-				return fmt.Errorf("ingest: %w", err)
-			}
+			return err
+		}); err != nil {
+			return fmt.Errorf("ingest: %w", err)
 		}
 	}
 	return nil
+}
+
+// LabelRange tells PD of an import into some keys, as Lightning does. Both it and remove wait out failures while ctx lasts.
+func (r *Rig) LabelRange(ctx context.Context, start, end []byte) (remove func() error, _ error) {
+	var removals []func() error
+	err := insist(ctx, func() error {
+		remove, err := r.control.LabelRange(ctx, start, end)
+		if remove != nil { // A try that got no answer may have left one too.
+			removals = append(removals, remove)
+		}
+		return err
+	})
+	return func() (err error) {
+		for _, remove := range removals {
+			err = errors.Join(err, insist(ctx, remove))
+		}
+		return err
+	}, err
+}
+
+func insist(ctx context.Context, try func() error) error {
+	for {
+		if err := try(); err == nil || !chance.Sleep(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
 }
 
 // DisturbTables merges, moves and silences the shards of TiDB's tables until faults ends. They lie beyond those that Disturb picks from.

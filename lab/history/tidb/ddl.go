@@ -28,9 +28,11 @@ var statements = map[string]func(*session){
 	"reorganize partition": (*session).reorganize,
 	"import into":          func(s *session) { s.importInto(false) },
 	"restore table":        func(s *session) { s.importInto(true) },
+	labelledImport:         (*session).importLabelled,
 }
 
 const (
+	labelledImport   = "import under a label"
 	rowsPerPartition = 12
 	// fromRewrite is the txn_source of a column's rewrite.
 	fromRewrite = 1 << 8

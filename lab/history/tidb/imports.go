@@ -1,13 +1,19 @@
 package tidb
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/tidbenc"
 )
 
-const restoreMode = 2
+const (
+	restoreMode = 2
+	// mendTime is generous for the 5 s after which a label that has gone takes effect.
+	mendTime = 10 * time.Second
+)
 
 // newJobsTable has the columns of mysql.tidb_import_jobs that tell of an import.
 func newJobsTable() *table {
@@ -43,6 +49,19 @@ func (s *session) importInto(asBR bool) {
 	} else {
 		s.define(report(chance.Pick(s.random, "finished", "failed")), t.ids())
 	}
+}
+
+// importLabelled ingests the rows of an empty table, and tells only PD.
+func (s *session) importLabelled() {
+	t := s.truncate(s.anyTable())
+	ids := t.ids()
+	remove, err := s.Rig.LabelRange(s.ctx, tidbenc.AppendTablePrefix(nil, slices.Min(ids)), tidbenc.AppendTablePrefix(nil, slices.Max(ids)+1))
+	t.importing, s.labelled = true, append(s.labelled, ids...)
+	s.ingest(t)
+	if err = errors.Join(err, remove()); err != nil {
+		s.fail(err)
+	}
+	t.importing = false
 }
 
 // ingest gives the rows a timestamp that the feeds have passed by the time that they land.

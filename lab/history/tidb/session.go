@@ -24,6 +24,7 @@ type session struct {
 	// statement names the DDL that is under way.
 	statement string
 	written   []record.RowWrite
+	labelled  []int64
 }
 
 // run plays every kind of DDL once before it repeats any.
@@ -32,7 +33,8 @@ func (s *session) run(writing, faults context.Context) {
 	for i := range 4 {
 		s.create(i%2 == 0)
 	}
-	for names := slices.Sorted(maps.Keys(statements)); faults.Err() == nil && s.ctx.Err() == nil; {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(statements)), func(name string) bool { return name == labelledImport && !s.Labels })
+	for faults.Err() == nil && s.ctx.Err() == nil {
 		for _, i := range s.random.Perm(len(names)) {
 			if s.work(faults, chance.Between(s.random, 0, 3*time.Second)); faults.Err() == nil && s.ctx.Err() == nil {
 				s.statement = names[i]
@@ -43,6 +45,9 @@ func (s *session) run(writing, faults context.Context) {
 	}
 	for writing.Err() == nil && s.ctx.Err() == nil {
 		s.work(writing, time.Second)
+	}
+	if len(s.labelled) > 0 { // The pullers may have heard of the last only when the faults ended.
+		s.work(s.ctx, mendTime)
 	}
 }
 

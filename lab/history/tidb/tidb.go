@@ -41,6 +41,8 @@ type Config struct {
 	Seed  uint64
 	Store *writers.Store
 	Rig   *rig.Rig
+	// Labels adds imports that only PD's etcd tells of.
+	Labels bool
 	// Note logs a DDL.
 	Note func(kind string, args ...any)
 }
@@ -79,7 +81,7 @@ func Run(ctx, writing, faults context.Context, config Config, h *record.History)
 	running.Wait()
 	h.Schemas = srv.schemas
 	for _, s := range all {
-		h.RowWrites = append(h.RowWrites, s.written...)
+		h.RowWrites, h.Labelled = append(h.RowWrites, s.written...), append(h.Labelled, s.labelled...)
 	}
 	return context.Cause(srv.ctx)
 }

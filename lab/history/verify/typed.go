@@ -78,14 +78,15 @@ func (t *typedStream) checkTables(ts uint64) {
 func (t *typedStream) schemaChange(e *record.Event) {
 	t.g.result.Counts.SchemaChanges++
 	schema := t.sql.schema(e.TS)
-	if schema.TS != e.TS || t.settled != e.TS-1 || t.schemaTS >= e.TS || t.uncovered {
+	mends := func(c record.TableChange) bool { return c.Snapshot && slices.ContainsFunc(c.After.IDs(), t.isLabelled) }
+	if schema.TS != e.TS && !slices.ContainsFunc(e.TableChanges, mends) || t.settled != e.TS-1 || t.schemaTS >= e.TS || t.uncovered {
 		t.fail(Schemas, "a schema change at %d is no step of a DDL, or did not come right after a checkpoint just below it", e.TS)
 	}
 	for _, c := range e.TableChanges {
 		if c.Before != nil && !sameDefinition(c.Before, t.tables[c.Before.ID]) {
 			t.fail(Schemas, "a change at %d began from %v, but the stream had %v", e.TS, c.Before, t.tables[c.Before.ID])
 		}
-		keepsRows := slices.Equal(c.Before.IDs(), c.After.IDs()) && len(schema.Refilled) == 0
+		keepsRows := slices.Equal(c.Before.IDs(), c.After.IDs()) && len(schema.Refilled) == 0 && !mends(c)
 		if keepsRows && (c.Emptied || c.Snapshot || len(c.EmptiedPartitions) > 0) {
 			t.fail(Schemas, "%q at %d emptied or scanned %v, whose rows it leaves alone", schema.Cause, e.TS, c.After)
 		}
@@ -94,6 +95,8 @@ func (t *typedStream) schemaChange(e *record.Event) {
 	t.tables, t.schemaTS = t.tables.after(e.TableChanges), e.TS
 	t.checkTables(e.TS)
 }
+
+func (t *typedStream) isLabelled(id int64) bool { return slices.Contains(t.g.history.Labelled, id) }
 
 func (t *typedStream) typedRow(row record.TypedRow) {
 	t.g.result.Counts.TypedRows++
@@ -161,6 +164,9 @@ func (t *typedStream) checkOrder(row record.TypedRow) {
 }
 
 func (t *typedStream) typedCheckpoint(e *record.Event) {
+	if end := t.g.history.EndTS; t.settled < end && e.TS >= end {
+		t.proven = false
+	}
 	for t.checkpoint(e); len(t.unsettled) > 0 && t.unsettled[0].CommitTS <= t.settled; t.unsettled = t.unsettled[1:] {
 		w := t.unsettled[0]
 		c := change{string(w.Key), w.CommitTS}

@@ -188,7 +188,8 @@ func (t *typedStream) flaws(c *typedCopy, watermark uint64) (flaws []string) {
 			for _, key := range t.sql.keys[id] {
 				have, held := c.rows[key]
 				want := t.sql.at(key, max(have.ts, watermark))
-				if !t.share.Contains(key) || !held && since > 0 && (want.CommitTS <= since || want.Unfed) {
+				mayLack := since > 0 && (want.CommitTS <= since || want.Unfed) || want.Unfed && t.isLabelled(id) && watermark < t.g.history.EndTS
+				if !t.share.Contains(key) || !held && mayLack {
 					continue
 				}
 				if got, want := have.values(d), selectRow(d, want); !slices.Equal(got, want) {

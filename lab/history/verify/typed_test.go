@@ -149,6 +149,11 @@ func TestPlantedFaultsOfTablesAreFound(t *testing.T) {
 		"a truncate that empties nothing":   {verify.Replica, func(p typedPlay) { p.change(truncate).Emptied = false }},
 		"an import that brings no rows":     {verify.Replica, func(p typedPlay) { p.lose(importedRows) }},
 		"a watermark during an import":      {verify.Unfed, func(p typedPlay) { p.event(duringImport).Watermark = 69 }},
+		"a late import that is never mended": {verify.Replica, func(p typedPlay) {
+			p.Labelled, p.Schemas = []int64{9}, p.Schemas[:4]
+			p.lose(importEnds)
+			p.lose(importedRows)
+		}},
 		"a clear that lists too many ids": {verify.Replica, func(p typedPlay) {
 			*p.event(beforeImport) = record.Event{Kind: record.Clear, Keys: new(record.Share), IDs: []int64{8}}
 		}},
