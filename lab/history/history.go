@@ -257,10 +257,8 @@ func (r *run) load(ctx context.Context) error {
 	if <-faults.Done(); ctx.Err() == nil && lossErr != nil {
 		return fmt.Errorf("the loss of etcd: %w", lossErr)
 	}
-	await(recovery, func() bool {
-		p := fleet.Progress()
-		return p.Calm || p.Failed
-	})
+	r.history.LedgerKept = r.rig.LedgerKept()
+	await(recovery, func() bool { return fleet.Progress().Calm })
 	r.log.Info("the last fault is over", "at", record.Now())
 	calm := time.Now()
 	r.report.Fresh = await(recovery, func() bool {

@@ -179,6 +179,7 @@ func (f *Fleet) add(ctx, faults context.Context, s *subscription, late bool) {
 		// Stop may cut short a seek after lost history, which leaves the old generation the last.
 		if err := s.operate(ctx, faults, delay); err != nil && (ctx.Err() == nil || !s.calm.Load()) {
 			f.mishap(s.name, err)
+			s.gaveUp.Store(true)
 		}
 	})
 }
@@ -265,17 +266,15 @@ type Progress struct {
 	Watermark uint64
 	// Lingering says that a replaced consumer has not yet been cut off.
 	Lingering bool
-	// Failed says that some operator has given up, so that the run cannot pass.
-	Failed bool
 }
 
 // Progress is cheap enough to poll.
 func (f *Fleet) Progress() Progress {
 	p := Progress{Calm: true, Watermark: math.MaxUint64}
-	f.mu.Lock()
-	p.Failed = len(f.mishaps) > 0
-	f.mu.Unlock()
 	for _, s := range f.subscriptions {
+		if s.gaveUp.Load() {
+			continue
+		}
 		watermark, lingering := s.progress()
 		p.Calm, p.Watermark, p.Lingering = p.Calm && s.calm.Load(), min(p.Watermark, watermark), p.Lingering || lingering
 	}

@@ -136,6 +136,9 @@ func (s *subscription) restore(ctx, faults context.Context, backup *fairfeedv1.E
 		Subscription: s.name, Keys: old.Keys, Snapshot: old.Snapshot, Rolling: old.Rolling, PreviousValues: old.PreviousValues,
 		EarliestTS: old.StartTS, LatestTS: old.StartTS, Restores: &taken, KeepsCopies: s.byName,
 	}
+	if g.SafePoint, err = s.fleet.awaitSafePoint(ctx); err != nil {
+		return false, err
+	}
 	s.rules = old.Tables
 	noteAnswer(g, answer)
 	s.begin(ctx, g)

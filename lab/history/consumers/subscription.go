@@ -39,6 +39,8 @@ type subscription struct {
 	lost atomic.Pointer[record.Generation]
 	// calm is set while nothing more will be done to it.
 	calm atomic.Bool
+	// gaveUp says that its operator has failed the run, which need not wait for it any more.
+	gaveUp atomic.Bool
 	// backedUp is its state in the backup of etcd, and lastSaved that just before the loss. Each is nil if it did not exist.
 	backedUp, lastSaved *saved
 	// unrecovered ends its operator.

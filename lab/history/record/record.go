@@ -32,6 +32,8 @@ type History struct {
 	Trials      []Trial
 	// HoldsLapse says that the store honours a hold on its history only briefly.
 	HoldsLapse bool
+	// LedgerKept says that a loss of etcd left PD's alone.
+	LedgerKept bool
 	// Outages are the times when some puller may have been unable to reach etcd.
 	Outages []Period
 	// UpgradedTS, unless 0, was issued once no process ran the last release any more.
@@ -162,6 +164,8 @@ type Generation struct {
 	CopyUnsaid bool
 	// Restores is set if an import began it.
 	Restores *Export
+	// SafePoint was read from the store after that import.
+	SafePoint uint64
 	// LostTS, unless 0, says that it was recovered after a loss of etcd. It is a store timestamp from just before that.
 	LostTS uint64
 	// Divides is set if a change of parts began it. To fairfeed it is then still the same generation.

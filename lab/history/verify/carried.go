@@ -35,20 +35,20 @@ func (g *generation) hadSnapshot() bool {
 
 func (g *generation) refills() bool { return g.isOutdated() && (g.hadSnapshot() || g.cannotReplay()) }
 
-// replayedFrom returns the earliest start of the seeks since g's export. A loss of etcd may have hidden those.
+// replayedFrom returns the earliest start of the seeks since g's export. A loss of PD's etcd may have hidden those.
 func (g *generation) replayedFrom() uint64 {
 	earliest := uint64(math.MaxUint64)
 	for _, since := range g.earlier[g.Restores.Generation+1:] {
-		if since.isSought() && g.LostTS == 0 && !g.hadSnapshot() && !g.opensWithSnapshot() {
+		if since.isSought() && (g.LostTS == 0 || g.history.LedgerKept) && !g.hadSnapshot() && !g.opensWithSnapshot() {
 			earliest = min(earliest, since.StartTS)
 		}
 	}
 	return earliest
 }
 
-// cannotReplay reports whether g brings every row in place of a replay from a past time, whose history can be gone.
+// cannotReplay reports whether g brings every row in place of a replay whose history is gone.
 func (g *generation) cannotReplay() bool {
-	wentBack := func(since *generation) bool { return since.isSought() && since.StartTS < since.CalledTS }
+	wentBack := func(since *generation) bool { return since.isSought() && since.StartTS < g.SafePoint }
 	return g.opensWithSnapshot() && slices.ContainsFunc(g.earlier[g.Restores.Generation+1:], wentBack)
 }
 
