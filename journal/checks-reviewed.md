@@ -167,7 +167,7 @@ The stand-in had not become kinder. The checks below had, and the product passes
 | `retry_rate` of 5 where a zone is lost | Every other scenario has that bound |
 | The history check holds its ballast longer, and more often | It only adds pressure |
 
-Three gaps remain. The history check gives a `--copy` to every subscription that has parts or changes, so only unit tests see the default. Its batches set `AllowRepeats`, and never `Positions`. The model accepts the refusal of a seek that would send old rows, without asking whether it would.
+The history check gave a `--copy` to every subscription that had parts or changes, and its batches never set `Positions`. [Both have been tightened](#what-was-tightened). The model accepts the refusal of a seek that would send old rows, without asking whether it would.
 
 Eight reproductions expected what has changed, or were wrong before. Each holds with the change below, in one run. None was played again on a build that has its bug.
 
@@ -202,3 +202,35 @@ An independent model read these changes, up to `0b6c6583`, against the manual. T
 | Ranges that DDL brings or takes are skipped | For the store's lag that is stricter, since less is subtracted. But **`task_wait` misses their first pages, and their waits that never end** |
 | The window before members are known, and `standbys.txt` | They follow the manual's new rules for standbys, and are as exact |
 | The client's displaced stream and gateway stream | Sound. The lease must still be held and then released, and the puller that stops is now the one that serves |
+
+## What was tightened
+
+| Check | Now | Shown by |
+|---|---|---|
+| `--copy` | Half of those subscriptions leave it unsaid, until a refusal asks. A refusal is allowed only with several parts, and after some change | Runs |
+| `Positions` | Batches change parts with no scan. A change that a former part stored must not come again, and no other may be left out | Planted records |
+| Upgrades | They keep `pessimistic`. Only an unlocked key's previous value is excused, if its transaction began before the upgrade ended, and only as a value that it had since that start | Planted records, and two upgrades |
+| An outdated export that takes only changes | It must replay, unless PD's etcd was lost too. Every row may come in place of that only if the history is gone | A planted record |
+| A loss of etcd that spares PD's | A subscription that changed since the backup must be held. A consumer's whose state is current must not be refilled. **Where PD's was lost too, only the copies judge** | Runs |
+| A Kafka clear that is cut short | It is excused only if some part has no later watermark in that epoch | Reading |
+| `task_wait` | It counts the first pages and the open waits of ranges that a DDL brings or takes, while those are in use | Unit tests |
+
+A second model read the rules for replays and Kafka, and found two gaps in the first. They are closed above.
+
+## The checks that changed with the roll call and the sinks of tables
+
+An independent model read each change of an existing test since `b618f9d6` that removed or altered a line. All verdicts rest on reading.
+
+| Change | Verdict |
+|---|---|
+| The model's two expected failures, its exclusions for PD's restore, the wait before a clone, the unprompted `--claim` and the restart of every cluster went | Stricter |
+| After PD's restore, the model lets no time pass until every puller runs | That is the manual's limit. But **no seed has a puller that stays away for under 75 s,** which the manual covers |
+| The model's pullers no longer watch and beat in real time | Seeds now repeat. But **races between those and a call are played only with `-real-time`,** which `make test-faults` does not give |
+| The model waits 10 minutes for a call, not 2, and its calls to etcd never time out | Sound. A call that never returns still fails |
+| A webhook's `clear_own` no longer raises a key's version in the model | It follows the manual, and lets more late rows into the copy, not fewer |
+| A move between clusters demands the replay of `a/2` only if the first consumer never printed it | Sound, since that consumer may have acknowledged it. `a/3` has the old demand, and must not reach the first consumer |
+| Four expected failures became tests or were replaced, and the catalog's tests use a topic for their webhook | Stricter. The rule for URLs has tests of its own |
+| Schemes and protocols that served as unknown ones now exist, and others stand in | As strict |
+| `sink` may import `tidb`, and `gateway` may import `pipeline` | Both lie below them |
+| PostgreSQL's replica skips a column that is added as `AUTO_INCREMENT PRIMARY KEY` | Sound, since TiDB refuses that |
+| The tests of held changes and of Kafka's tally moved with their code. Others follow new signatures | As strict |
