@@ -37,6 +37,7 @@ test-faults: build
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-tables
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-etcd,-tables
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 4
+	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 9101 --extras etcd,tables,http,gateway
 	go test -count=1 -timeout 30m -vet=off ./test/tables -run ThroughFaults -fault-rounds 1
 	go test -count=1 -timeout 60m -vet=off -parallel $$(($$(nproc) * 2)) ./test/editions -seeds 400 -cluster-seeds 1000
 

@@ -103,9 +103,22 @@ With the ledger, runs had `--subscriptions 4 --writers 2 --shards 16 --duration 
 
 | Seeds | Passed | The others |
 |---|---|---|
-| 7001 to 7011, with one core each | 8 of 11 | In 7004 and 7009 the check's operator forgot that it had deleted a subscription. In 7008 small pullers did not catch up in time, which was not traced |
+| 7001 to 7011, with one core each | 8 of 11 | In 7004 and 7009 the check's operator forgot that it had deleted a subscription. In 7008 small pullers did not catch up in time, as [below](#with-tables-and-a-loss-of-etcd) |
 | From 7015, with under two cores each | 40 of 40 | |
 | 601 to 608, upgrades from `9638e84` with other extras and no loss | 8 of 8 | |
 
 While the extra was written, the check raised four false alarms. It did not know that a second import of one export refills, that an outdated export which takes only changes replays, or that a copy of its own
 has all other keys cleared until it acknowledges. And it wanted a notice for a clear that the loss had cut short. It also once handed a consumer a position from before its copy's last clear.
+
+## With tables and a loss of etcd
+
+These ran on five cores, on a busy machine.
+
+| Run | Result |
+|---|---|
+| 7004, 7008 and 7009 at the full basic load, five runs at once | 7004 and 7009 pass. **7008 broke `delivered`** for 30 parts |
+| The same three at their first, smaller size, three at once | All pass |
+| 11 and 12 with `--extras all`, one at a time | 11 raised false alarms of the new rules. **12 broke `delivered`**, by [the stand-in's fault](history-of-tables.md#what-it-found) |
+
+Seed 7008 is [the slow snapshots of small pullers](bugs/small-pullers-slow-snapshots.md), as far as its second failure shows. Faults go on while a backup of etcd waits for every operator, so on a starved machine they lasted four minutes.
+By then 48 shards had become over 200, and PD's restore refilled most subscriptions at once, with two slots a node. Nearly every stream said "scan slots", and snapshot rows still came when the check gave up. Seed 12 was as slow with five cores to itself, until it stuck.
