@@ -49,8 +49,10 @@ FROM temp.stored_markers m JOIN chains USING (part), cleared WHERE sequence >= f
 CREATE OR REPLACE TEMP VIEW files AS
 SELECT file.path AS path, file.physical_id AS physical_id, epoch FROM (SELECT epoch, unnest(files) AS file FROM markers);
 
+-- A range that every part has cleared needs no hash.
 CREATE OR REPLACE TEMP VIEW clears AS
-SELECT from_base64(r.start) AS start_key, from_base64(r."end") AS end_key, coalesce(r.hashed, false) AS hashed, part, parts,
+SELECT from_base64(r.start) AS start_key, from_base64(r."end") AS end_key, part, parts,
+    coalesce(r.hashed, false) AND count(DISTINCT part) OVER (PARTITION BY r, epoch, parts) < parts AS hashed,
     {epoch: epoch, ts: coalesce(r.before_ts, 0)} AS version
 FROM (SELECT part, parts, epoch, unnest(clear) AS r FROM markers);
 

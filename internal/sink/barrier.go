@@ -60,7 +60,12 @@ func (b *barrier) awaitListing(epoch uint64) error {
 	}
 	b.epoch = max(b.epoch, epoch)
 	return b.await("at the start of the stream", func(s Standing, part int) bool {
-		return !b.leads() && part == 0 && (!s.Parts[0].Acknowledged || epoch > s.Epoch || epoch == s.Epoch && !s.Parts[0].Current)
+		if b.leads() || part != 0 {
+			return false
+		}
+		leader, own := s.Parts[0], s.Parts[b.part]
+		// A table that the epoch adds may have changed between the leader's position and this part's.
+		return !leader.Acknowledged || epoch > s.Epoch || epoch == s.Epoch && (!leader.Current || !own.Current && leader.TS < own.TS)
 	})
 }
 

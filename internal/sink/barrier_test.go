@@ -66,3 +66,15 @@ func TestAPartStopsWaitingOnceTheOthersAreInALaterEpoch(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPartBeginsAnEpochOnlyOnceTheLeaderHasItsTables(t *testing.T) {
+	leader := []PartStanding{{TS: 50}, {TS: 50, Acknowledged: true}, {TS: 40, Acknowledged: true, Current: true}, {TS: 50, Acknowledged: true, Current: true}}
+	b := &barrier{ctx: t.Context(), part: 1, acknowledge: func() error { return nil }, explain: func(error) {}}
+	b.standing = func() (s Standing, _ error) {
+		s, leader = Standing{Epoch: 2, Parts: []PartStanding{leader[0], {TS: 50}}}, leader[1:]
+		return s, nil
+	}
+	if err := b.awaitListing(2); err != nil || len(leader) > 0 {
+		t.Errorf("it went on with %v before the leader had come to %v", err, leader)
+	}
+}

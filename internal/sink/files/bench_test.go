@@ -58,7 +58,7 @@ func timeRows(b *testing.B, write func()) {
 	b.ReportMetric(float64(b.N*sysbenchRows)/b.Elapsed().Seconds(), "rows/s")
 }
 
-// BenchmarkTableSnapshot compares one part's writer with the library's own, which is given structs.
+// BenchmarkTableSnapshot compares one part's writer with the library's own, which is given structs and the same codec.
 func BenchmarkTableSnapshot(b *testing.B) {
 	rows, stored := sysbench()
 	table := sinktest.Table(1, "sbtest1")
@@ -70,14 +70,27 @@ func BenchmarkTableSnapshot(b *testing.B) {
 		timeRows(b, func() {
 			file, err := os.Create(filepath.Join(b.TempDir(), "bare"))
 			must(b, err)
-			must(b, parquet.Write(file, rows, parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(20_000)), file.Sync(), file.Close())
+			must(b, parquet.Write(file, rows, parquet.Compression(codecs[""]), parquet.MaxRowsPerRowGroup(20_000)), file.Sync(), file.Close())
 		})
 	})
-	for _, format := range []string{parquetFormat, ndjsonFormat} {
+	for _, format := range []string{parquetFormat, "parquet&compression=zstd", ndjsonFormat} {
 		b.Run(format, func(b *testing.B) {
 			w := sinktest.Open(b, sinktest.Parse(b, Parse, "file:bench?format="+format), sinktest.Environment(b, nil), tablesPart(b, 1, 10<<30)).(*tableWriter)
 			must(b, w.Define(sinktest.Listing(table)))
 			timeRows(b, func() { must(b, w.writeRows(stored...), w.Flush(whole)) })
 		})
+	}
+}
+
+func BenchmarkAFlushOfAThousandTables(b *testing.B) {
+	var tables []*fairfeedv1.Table
+	var rows []change.Change
+	for id := range int64(1000) {
+		tables, rows = append(tables, sinktest.Table(id+1, fmt.Sprint("t", id))), append(rows, sinktest.Row(id+1, 1, "note", 2))
+	}
+	w := sinktest.Open(b, sinktest.Parse(b, Parse, "file:bench?format=parquet"), sinktest.Environment(b, nil), tablesPart(b, 1, 10<<30)).(*tableWriter)
+	must(b, w.Define(sinktest.Listing(tables...)))
+	for b.Loop() {
+		must(b, w.writeRows(rows...), w.Flush(whole))
 	}
 }

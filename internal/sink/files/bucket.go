@@ -81,7 +81,7 @@ func (c *bucketConfig) connect(env destination.Environment) (place, error) {
 	accessKey, accessErr := env.Read(c.accessKey)
 	secretKey, secretErr := env.Read(c.secretKey)
 	token, tokenErr := env.Read(c.sessionToken)
-	transport, tlsErr := env.Transport(c.tls, concurrentFinishes)
+	transport, tlsErr := env.Transport(c.tls, concurrentSmallFinishes)
 	if err := cmp.Or(accessErr, secretErr, tokenErr, tlsErr); err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ type connector func(destination.Environment) (place, error)
 
 type files struct {
 	connect                     connector
-	format                      string
+	format, compression         string
 	encoding                    encoding.Options
 	fileBytes                   int
 	flushInterval, idleInterval time.Duration
@@ -60,6 +60,7 @@ type files struct {
 func Parse(uri *url.URL, params *destination.Params) (_ destination.Destination, err error) {
 	f := &files{
 		format:        params.Choice("format", ndjsonFormat, ndjsonFormat, parquetFormat),
+		compression:   params.Choice("compression", "", "snappy", "zstd"),
 		encoding:      encoding.Parse(params),
 		fileBytes:     params.Size("file-size", 64<<20, 1<<30),
 		flushInterval: params.Duration("flush-interval", 5*time.Second, time.Hour),
@@ -67,6 +68,9 @@ func Parse(uri *url.URL, params *destination.Params) (_ destination.Destination,
 	}
 	if f.format == parquetFormat && f.encoding.Debezium {
 		params.Failf("Parquet has columns in place of an envelope, so protocol=debezium needs format=ndjson")
+	}
+	if f.format != parquetFormat && f.compression != "" {
+		params.Failf("compression needs format=parquet")
 	}
 	f.markers.Start(unlimitedMarker, unlimitedMarker)
 	f.connect, err = parsePlace(uri, params)

@@ -284,7 +284,7 @@ func TestParquetKeepsNullsInAnyPattern(t *testing.T) {
 		}
 		var file bytes.Buffer
 		format := rapid.SampledFrom([]encoding.Format{encoding.Bytes, encoding.Text, encoding.JSON}).Draw(t, "format")
-		w := newParquetWriter(encoding.New(encoding.Options{Values: format}, sinktest.Source))
+		w := newParquetWriter(encoding.New(encoding.Options{Values: format}, sinktest.Source), codecs[""])
 		w.begin(&file)
 		var err error
 		for c := range sinktest.Changes(texts...) {
@@ -309,7 +309,7 @@ func TestParquetKeepsNullsInAnyPattern(t *testing.T) {
 func BenchmarkParquet(b *testing.B) {
 	noise := make([]byte, 1<<20)
 	_, _ = rand.Read(noise)
-	w := newParquetWriter(encoding.New(encoding.Options{}, sinktest.Source))
+	w := newParquetWriter(encoding.New(encoding.Options{}, sinktest.Source), codecs[""])
 	w.begin(io.Discard)
 	for i := 0; b.Loop(); i++ {
 		value := noise[i*100%(len(noise)-100):][:100]

@@ -62,7 +62,8 @@ type gatherer struct {
 	inMemory int
 	spill    *spill
 	extents  int
-	joined   []byte
+	// joined is memory for what goes to the disk, and spare that of the longest tail that has gone.
+	joined, spare []byte
 }
 
 // add finishes the id's pile once it has pileBytes.
@@ -74,7 +75,7 @@ func (g *gatherer) add(id int64, c *change.Change, pileBytes int) {
 	}
 	before := len(p.tail)
 	if before == 0 {
-		g.fresh = append(g.fresh, p)
+		g.fresh, p.tail, g.spare = append(g.fresh, p), g.spare, nil
 	}
 	p.tail = change.Append(p.tail, c)
 	p.bytes, g.inMemory = p.bytes+len(p.tail)-before, g.inMemory+len(p.tail)-before
@@ -115,6 +116,9 @@ func (g *gatherer) moveToDisk() error {
 			p.spill = g.spill
 			p.spill.users.Add(1)
 		}
+		if cap(p.tail) > cap(g.spare) {
+			g.spare = p.tail[:0]
+		}
 		p.extents, p.tail = append(p.extents, extents[i]), nil
 	}
 	g.fresh, g.inMemory, g.extents = nil, 0, g.extents+len(extents)
@@ -128,5 +132,5 @@ func (g *gatherer) finish() {
 	}
 	clear(g.piles)
 	g.spill.release()
-	g.fresh, g.inMemory, g.spill, g.extents, g.joined = nil, 0, nil, 0, nil
+	g.fresh, g.inMemory, g.spill, g.extents, g.joined, g.spare = nil, 0, nil, 0, nil, nil
 }

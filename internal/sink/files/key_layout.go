@@ -2,6 +2,7 @@ package files
 
 import (
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -29,12 +30,12 @@ type keyLayout struct {
 	ops     map[fairfeedv1.Change_Op]parquet.Value
 }
 
-func newParquetWriter(encoder *encoding.Encoder) *parquetWriter {
+func newParquetWriter(encoder *encoding.Encoder, codec compress.Codec) *parquetWriter {
 	l := &keyLayout{encoder: encoder.WithWholeCharacters(), ops: map[fairfeedv1.Change_Op]parquet.Value{}}
 	for op := range fairfeedv1.Change_Op_name {
 		l.ops[fairfeedv1.Change_Op(op)] = parquet.ValueOf(encoding.OpName(fairfeedv1.Change_Op(op))).Level(0, 0, opColumn)
 	}
-	return newLayoutWriter(l, allPagesBytes)
+	return newLayoutWriter(l, codec, allPagesBytes)
 }
 
 func (l *keyLayout) columns() parquet.Node {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
 
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -52,12 +53,12 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 }
 
 // newLayoutWriter sizes its buffers for files of about so many bytes, since a table may have very few rows, or very many columns.
-func newLayoutWriter(l layout, expectedBytes int) *parquetWriter {
+func newLayoutWriter(l layout, codec compress.Codec, expectedBytes int) *parquetWriter {
 	schema := parquet.NewSchema("change", l.columns())
 	columns := schema.Columns()
 	w := &parquetWriter{layout: l, run: make([][]parquet.Value, len(columns))}
 	options := []parquet.WriterOption{
-		schema, parquet.Compression(&parquet.Snappy), parquet.CreatedBy("fairfeed", version.String(), ""),
+		schema, parquet.Compression(codec), parquet.CreatedBy("fairfeed", version.String(), ""),
 		parquet.WriteBufferSize(min(max(expectedBytes, leastPageBytes), writeBytes)),
 		parquet.PageBufferSize(max(min(expectedBytes, allPagesBytes)/len(columns), leastPageBytes)),
 		// Spark 3 cannot read the library's default encoding for bytes.

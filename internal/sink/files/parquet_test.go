@@ -17,7 +17,7 @@ import (
 func writeParquet(t *testing.T, rows, valueBytes int) (groups []parquet.RowGroup, keptBytes int) {
 	t.Helper()
 	var out bytes.Buffer
-	w := newParquetWriter(encoding.New(encoding.Options{}, sinktest.Source))
+	w := newParquetWriter(encoding.New(encoding.Options{}, sinktest.Source), codecs[""])
 	w.begin(&out)
 	for c := range sinktest.Changes("k=" + strings.Repeat("x", valueBytes)) {
 		for range rows {

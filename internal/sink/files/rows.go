@@ -32,13 +32,6 @@ type rowWriter interface {
 // misfitError says that a row cannot be encoded.
 type misfitError struct{ error }
 
-func newRowWriter(format string, encoder *encoding.Encoder) rowWriter {
-	if format == parquetFormat {
-		return newParquetWriter(encoder)
-	}
-	return &lineWriter{encoder: encoder}
-}
-
 // lineWriter writes a JSON object on each line.
 type lineWriter struct {
 	encoder encoding.JSONEncoder

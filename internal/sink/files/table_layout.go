@@ -119,16 +119,13 @@ func (l *tableLayout) add(run [][]parquet.Value, c *change.Change) (rowBytes int
 		previous = keep(&l.space, row.AppendObject(l.space, l.table, r.PreviousValues))
 	}
 	at := len(r.Values)
-	for i, value := range [...]parquet.Value{
-		l.ops[r.Op].Level(0, 0, at),
-		parquet.Int64Value(int64(r.CommitTS)).Level(0, 0, at+1),
-		parquet.Int64Value(int64(r.StartTS)).Level(0, 0, at+2),
-		parquet.ByteArrayValue(r.Key).Level(0, 0, at+3),
-		optional(exact, at+4),
-		optional(previous, at+5),
-	} {
-		run[at+i] = append(run[at+i], value)
-	}
+	own := run[at:]
+	own[0] = append(own[0], l.ops[r.Op])
+	own[1] = append(own[1], parquet.Int64Value(int64(r.CommitTS)))
+	own[2] = append(own[2], parquet.Int64Value(int64(r.StartTS)))
+	own[3] = append(own[3], parquet.ByteArrayValue(r.Key))
+	own[4] = append(own[4], optional(exact, at+4))
+	own[5] = append(own[5], optional(previous, at+5))
 	return rowBytes + len(r.Key) + len(previous) + 8*len(run), nil
 }
 

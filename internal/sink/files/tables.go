@@ -86,7 +86,7 @@ func (t *tableWriter) writePile(p *pile) {
 	}}
 	files.newRows = func(omitPrevious bool) rowWriter {
 		if t.format == parquetFormat {
-			return newLayoutWriter(newTableLayout(table, decoder, omitPrevious), p.bytes)
+			return newLayoutWriter(newTableLayout(table, decoder, omitPrevious), codecs[t.compression], p.bytes)
 		}
 		return &lineWriter{encoder: &encoding.RowEncoder{Tables: decoder, OmitPrevious: omitPrevious}}
 	}

@@ -140,7 +140,14 @@ func (w *cutter) roll() error {
 	}
 	size := w.rows.size()
 	w.current, w.into.Files[len(w.into.Files)-1].Bytes = nil, size
+	large := estimate > min(smallFileBytes, w.to.part.Pace.Size()*concurrentFinishes/concurrentSmallFinishes)
+	if large {
+		w.to.large <- struct{}{}
+	}
 	w.to.finishing.Go(func() error {
+		if large {
+			defer func() { <-w.to.large }()
+		}
 		err := w.to.finish(file, size, estimate)
 		if err != nil {
 			w.to.fail(err)

@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	// concurrentFinishes lets full files become durable while the next is written.
-	concurrentFinishes = 2
-	tidyTimeout        = 2 * time.Second
+	// concurrentFinishes lets full files become durable while the next is written. The small ones of many tables mostly wait, and so go more at once.
+	concurrentFinishes, concurrentSmallFinishes = 2, 16
+	smallFileBytes                              = 256 << 10
+	tidyTimeout                                 = 2 * time.Second
 	// mostFailuresWhileUp is how often a file may fail in a row just after the bucket has taken a small one, before its size is blamed.
 	// A proxy with a limit of its own may reset the connection or answer 502, just as in an outage.
 	mostFailuresWhileUp = 4
@@ -48,6 +49,8 @@ type writer struct {
 	ctx       context.Context
 	fail      context.CancelCauseFunc
 	finishing errgroup.Group
+	// large has an element for each file among those that is not small.
+	large chan struct{}
 
 	// next is the marker being built. It has taken in so many checkpoints.
 	next        marker
@@ -66,10 +69,10 @@ func (f *files) Open(ctx context.Context, env destination.Environment, part dest
 	if folder, local := place.(*directory); local {
 		folder.report = part.Report
 	}
-	w := &writer{files: f, chain: chain{place: place, part: part.Number, ofTables: part.Tables}, part: part}
+	w := &writer{files: f, chain: chain{place: place, part: part.Number, ofTables: part.Tables}, part: part, large: make(chan struct{}, concurrentFinishes)}
 	w.cutter = cutter{to: w, into: &w.next, name: w.nameKeyFile, newRows: w.newKeyRows, rows: w.newKeyRows(false)}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
-	w.finishing.SetLimit(concurrentFinishes)
+	w.finishing.SetLimit(concurrentSmallFinishes)
 	part.Pace.Start(f.fileBytes, f.fileBytes)
 	w.identity, err = f.identify(ctx, place, part.Identity.Place == "")
 	// The caller refuses any other place, such as an empty folder where a mount is missing.
@@ -99,7 +102,10 @@ func (w *writer) newKeyRows(omitPrevious bool) rowWriter {
 	if omitPrevious {
 		encoder = encoder.WithoutPrevious()
 	}
-	return newRowWriter(w.format, encoder)
+	if w.format == parquetFormat {
+		return newParquetWriter(encoder, codecs[w.compression])
+	}
+	return &lineWriter{encoder: encoder}
 }
 
 func (w *writer) Identity() destination.Identity { return w.identity }
