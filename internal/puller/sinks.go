@@ -151,7 +151,7 @@ func (c sinkCatalog) Standing(s sink.Sink, part int, session uint64) (sink.Stand
 	}
 	standing := sink.Standing{Epoch: sub.Epoch}
 	for _, p := range c.Progress(sub) {
-		if len(p.Owed) > 0 && !sub.Rolling && p.TS == sub.StartTS {
+		if len(p.Owed) > 0 && sub.Snapshot && !sub.Rolling && p.TS == sub.StartTS {
 			p.TS = 0
 		}
 		standing.Parts = append(standing.Parts, sink.PartStanding{TS: p.TS, Acknowledged: p.Acknowledged(), Current: p.Follows(sub)})

@@ -245,14 +245,19 @@ func (h *tableHook) applyTransactions() {
 	h.rows = nil
 }
 
-func (h *tableHook) mustEqualAt(ts uint64, what string, want []selected) {
+func (h *tableHook) awaitWatermark(ts uint64) {
 	h.t.Helper()
-	await(h.t, what+" has a watermark", func() bool {
+	await(h.t, "a receiver has a watermark", func() bool {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		all := slices.Collect(maps.Values(h.newest))
 		return len(all) > 0 && len(all) == all[0].Parts && !slices.ContainsFunc(all, func(r hookRequest) bool { return r.Watermark < ts })
 	})
+}
+
+func (h *tableHook) mustEqualAt(ts uint64, what string, want []selected) {
+	h.t.Helper()
+	h.awaitWatermark(ts)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.mustEqual(what, want)

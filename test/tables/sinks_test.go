@@ -90,6 +90,33 @@ func (l *lab) sinkEverything(t *testing.T, name, uri string, parts uint32) {
 	check(t, err)
 }
 
+const quick = "flush-interval=200ms&idle-interval=200ms"
+
+// typedSinks are the destinations of four subscriptions of the same names.
+type typedSinks struct {
+	parquet, lines  tableFolder
+	shared, ordered *tableHook
+}
+
+func (l *lab) sinkToAll(t *testing.T, dir string) typedSinks {
+	to := typedSinks{tableFolder(dir + "/parquet"), tableFolder(dir + "/lines"), newTableHook(t), newTableHook(t)}
+	l.sinkEverything(t, "parquet", "file:parquet?format=parquet&"+quick, 3)
+	l.sinkEverything(t, "lines", "file:lines?"+quick, 1)
+	l.sinkEverything(t, "shared", to.shared.url+"&receiver=shared&batch-bytes=8KiB", 3)
+	l.sinkEverything(t, "ordered", to.ordered.url+"&receiver=ordered&transactions=true&batch-rows=3", 1)
+	return to
+}
+
+func (to typedSinks) mustEqual(s *session) []selected {
+	s.t.Helper()
+	ts, want := s.landed(), s.selectEverything()
+	to.parquet.await(s.t, ts).mustEqualInDuckDB(s.t, want)
+	to.lines.await(s.t, ts).replay(s.t).mustEqual("NDJSON", want)
+	to.shared.mustEqualAt(ts, "a receiver that the parts share", want)
+	to.ordered.mustEqualAt(ts, "a receiver of transactions", want)
+	return want
+}
+
 // All the scripts run at once, a paragraph at a time. Between paragraphs, the sinks that have several parts are divided anew or sought.
 func TestFilesAndWebhooksEqualMySQLsOwnSelect(t *testing.T) {
 	t.Parallel()
@@ -97,14 +124,7 @@ func TestFilesAndWebhooksEqualMySQLsOwnSelect(t *testing.T) {
 	testtool.Find(t, "duckdb")
 	dir := t.TempDir()
 	f := startLab(t, "--set", fmt.Sprintf("pullers.flags=[--sink-dir, %q, --memory-limit, 4GiB]", dir)).addFront(t)
-	const quick = "flush-interval=200ms&idle-interval=200ms"
-	parquet, lines, late := tableFolder(dir+"/parquet"), tableFolder(dir+"/lines"), tableFolder(dir+"/late")
-	shared, ordered := newTableHook(t), newTableHook(t)
-	f.sinkEverything(t, "parquet", "file:parquet?format=parquet&"+quick, 3)
-	f.sinkEverything(t, "lines", "file:lines?"+quick, 1)
-	f.sinkEverything(t, "shared", shared.url+"&receiver=shared&batch-bytes=8KiB", 3)
-	f.sinkEverything(t, "ordered", ordered.url+"&receiver=ordered&transactions=true&batch-rows=3", 1)
-
+	sinks := f.sinkToAll(t, dir)
 	paragraphs := map[*session][]string{}
 	for _, file := range must(filepath.Glob(*sqlFiles)) {
 		paragraphs[f.createDatabase(t, strings.TrimSuffix(filepath.Base(file), ".sql"))] = strings.Split(string(must(os.ReadFile(file))), "\n\n")
@@ -123,18 +143,13 @@ func TestFilesAndWebhooksEqualMySQLsOwnSelect(t *testing.T) {
 			}
 		}
 		if step := map[int]string{1: "change $name --parts 2", 3: "seek $name --to now --snapshot=rolling"}[round]; step != "" {
-			f.expect(t, "for name in parquet shared; do fairfeed subscription "+step+" --force; done")
+			f.expect(t, "for name in parquet shared; do fairfeed subscription --timeout 2m "+step+" --force; done")
 		}
 		check(t, playing.Wait())
-		ts := s.landed()
-		want = s.selectEverything()
-		parquet.await(t, ts).mustEqualInDuckDB(t, want)
-		lines.await(t, ts).replay(t).mustEqual("NDJSON", want)
-		shared.mustEqualAt(ts, "a receiver that the parts share", want)
-		ordered.mustEqualAt(ts, "a receiver of transactions", want)
+		want = sinks.mustEqual(s)
 	}
-	f.sinkEverything(t, "late", "file:late?format=parquet&"+quick, 1)
-	late.await(t, s.landed()).mustEqualInDuckDB(t, want)
-	f.expect(t, "for name in parquet lines shared ordered late; do fairfeed subscription pause $name; done")
-	t.Run("Spark", func(t *testing.T) { parquet.mustEqualInSpark(t, want) })
+	f.sinkEverything(t, "late", "file:late?format=parquet&compression=zstd&"+quick, 1)
+	tableFolder(dir+"/late").await(t, s.landed()).mustEqualInDuckDB(t, want)
+	f.expect(t, "for name in parquet lines shared ordered late; do fairfeed subscription --timeout 2m pause $name; done")
+	t.Run("Spark", func(t *testing.T) { sinks.parquet.mustEqualInSpark(t, want) })
 }

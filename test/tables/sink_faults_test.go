@@ -1,0 +1,67 @@
+package tables
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	driver "github.com/go-sql-driver/mysql"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/lab/proc"
+)
+
+func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
+	t.Parallel()
+	testtool.Find(t, "mysqld")
+	testtool.Find(t, "duckdb")
+	f, dir := startLab(t, "--set", "pullers.flags=[--sinks, none]").addFront(t), t.TempDir()
+	start := func() *proc.Process {
+		address := proc.NewAddress()
+		host := must(proc.StartLogged(exec.Command(filepath.Join(bin, "fairfeed"), "serve", "--pd", f.pd, "--listen", address,
+			"--sinks", "only", "--sink-dir", dir, "--data-dir", t.TempDir()), filepath.Join(t.TempDir(), "log")))
+		t.Cleanup(func() {
+			host.Kill()
+			<-host.Done()
+		})
+		await(t, "a process runs sinks", func() bool {
+			response, err := http.Get("http://" + address + "/readyz")
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+		return host
+	}
+	host, s, random := start(), f.createDatabase(t, "shop"), rand.New(rand.NewPCG(*seed, 2))
+	s.run("CREATE DATABASE elsewhere; SET sql_mode = ''")
+	s.run("CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id; CREATE TABLE u SELECT * FROM t; CREATE TABLE elsewhere.v LIKE t")
+	sinks := f.sinkToAll(t, dir)
+	play := func() {
+		for range *statements / 8 {
+			statement := expand("{statement}", random)
+			_, err := s.conn.ExecContext(t.Context(), statement)
+			if t.Logf("%s -- %v", statement, err); err != nil && !errors.As(err, new(*driver.MySQLError)) {
+				t.FailNow()
+			}
+			s.run("COMMIT")
+		}
+	}
+	for _, request := range []string{"", "seek $name --force --to $before", "change $name --force --remove-table '*.t'; $0 change $name --add-table '*.t'", "change $name --force --snapshot --parts 2"} {
+		before := s.landed()
+		play()
+		// The crash comes while the sinks are among those statements.
+		sinks.shared.awaitWatermark(before + 1)
+		host.Kill()
+		host = start()
+		if t.Log("request: ", request); request != "" {
+			f.expect(t, fmt.Sprintf("before=%d; for name in parquet shared; do %s; done", before, strings.ReplaceAll("$0 "+request, "$0", "fairfeed subscription --timeout 2m")))
+		}
+		play()
+		if sinks.mustEqual(s); t.Failed() {
+			return
+		}
+	}
+}
