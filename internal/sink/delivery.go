@@ -100,25 +100,9 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		return err
 	}
 	p := newPump(target.Traits().FlushInterval, tso.Time(turn.AckedTS), d.retrying)
-	writer, err := target.Open(ctx, d.host.Environment, destination.Part{
-		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
-		Identity: turn.Identity, Pace: &d.pace, Report: d.retrying,
-		AckedSequence: turn.Dues[d.part].Sequence, Ceiling: turn.Dues[d.part].Ceiling, Forgotten: turn.Dues[d.part].Forgotten,
-		Confirm: func(ctx context.Context) error { return d.host.Catalog.Confirm(ctx, d.Sink, d.part, turn.Session) },
-		Vouch:   func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
-		Reserve: func(ctx context.Context, through uint64) (func(context.Context, uint64), error) {
-			return d.host.Catalog.Reserve(ctx, d.Sink, d.part, turn.Session, through)
-		},
-		Refuse: func(c *change.Change, reason error) error {
-			return d.refuse(ctx, target, passes{turn.Passed, p.epoch.Load()}, c, reason)
-		},
-
-		Followed: func(ctx context.Context) (own, others keys.Set, _ error) { return d.host.Catalog.Followed(ctx, d.Sink) },
-		Scope:    func() (destination.Scope, error) { return d.host.Catalog.Scope(d.Sink, d.part, turn.Session) },
-		Disk:     d.host.Disk,
-
-		TakenUnscanned: func(ctx context.Context) (keys.Set, error) { return d.host.Catalog.TakenUnscanned(ctx, d.Sink, d.part) },
-	})
+	writer, err := target.Open(ctx, d.host.Environment, d.newPart(ctx, turn, func(c *change.Change, reason error) error {
+		return d.refuse(ctx, target, passes{turn.Passed, p.epoch.Load()}, c, reason)
+	}))
 	if err != nil {
 		return err
 	}
@@ -141,6 +125,27 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		return destination.Permanentf("%s; shrink or delete that row, and seek with a snapshot", status.Convert(err).Message())
 	}
 	return err
+}
+
+func (d *delivery) newPart(ctx context.Context, turn Turn, refuse func(*change.Change, error) error) destination.Part {
+	catalog, due := d.host.Catalog, turn.Dues[d.part]
+	return destination.Part{
+		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
+		Identity: turn.Identity, Pace: &d.pace, Disk: d.host.Disk, Report: d.retrying, Refuse: refuse,
+		Catalog: destination.Catalog{
+			Confirm:        func(ctx context.Context) error { return catalog.Confirm(ctx, d.Sink, d.part, turn.Session) },
+			Followed:       func(ctx context.Context) (own, others keys.Set, _ error) { return catalog.Followed(ctx, d.Sink) },
+			TakenUnscanned: func(ctx context.Context) (keys.Set, error) { return catalog.TakenUnscanned(ctx, d.Sink, d.part) },
+			Scope:          func() (destination.Scope, error) { return catalog.Scope(d.Sink, d.part, turn.Session) },
+			Vouch:          func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
+		},
+		Numbers: destination.Numbers{
+			AckedSequence: due.Sequence, Ceiling: due.Ceiling, Forgotten: due.Forgotten,
+			Reserve: func(ctx context.Context, through uint64) (func(context.Context, uint64), error) {
+				return catalog.Reserve(ctx, d.Sink, d.part, turn.Session, through)
+			},
+		},
+	}
 }
 
 // admit makes sure that writer's destination has had all that was acknowledged, and returns where its stream begins.
@@ -187,15 +192,7 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 	}
 	if d.Tables {
 		p.strays, p.reachedTS = client.Keys{}, cmp.Or(from.ResumeTS, turn.AckedTS)
-		p.tables = &tables{writer: p.writer.(destination.TableWriter), previousValues: d.PreviousValues || traits.PreviousRows}
-		// Even a lone part must not repeat rows from before a schema change that its destination has seen.
-		if _, exact := p.writer.(destination.Committer); traits.SharedTables && (d.Parts > 1 || !exact) {
-			p.tables.barrier = &barrier{
-				ctx: ctx, part: d.part, epoch: turn.Epoch, explain: d.recordError,
-				standing:    func() (Standing, error) { return d.host.Catalog.Standing(d.Sink, d.part, turn.Session) },
-				acknowledge: func() error { return stream.Flush(ctx) },
-			}
-		}
+		p.tables = d.newTables(ctx, traits, turn, stream, p.writer)
 	}
 	if ordered, ok := p.writer.(destination.Ordered); ok && ordered.WritesWatermarks() {
 		acking, cancel := context.WithCancel(ctx)

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"context"
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -19,6 +20,19 @@ type tables struct {
 	altered func(cleared bool)
 
 	tracker row.Tracker
+}
+
+func (d *delivery) newTables(ctx context.Context, traits destination.Traits, turn Turn, stream acker, writer destination.Writer) *tables {
+	t := &tables{writer: writer.(destination.TableWriter), previousValues: d.PreviousValues || traits.PreviousRows}
+	// Even a lone part must not repeat rows from before a schema change that its destination has seen.
+	if _, exact := writer.(destination.Committer); traits.SharedTables && (d.Parts > 1 || !exact) {
+		t.barrier = &barrier{
+			ctx: ctx, part: d.part, epoch: turn.Epoch, explain: d.recordError,
+			standing:    func() (Standing, error) { return d.host.Catalog.Standing(d.Sink, d.part, turn.Session) },
+			acknowledge: func() error { return stream.Flush(ctx) },
+		}
+	}
+	return t
 }
 
 // list gives the writer every table as of ts, where a stream of some epoch begins.

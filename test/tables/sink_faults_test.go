@@ -39,6 +39,7 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 	s.run("CREATE DATABASE elsewhere; SET sql_mode = ''")
 	s.run("CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id; CREATE TABLE u SELECT * FROM t; CREATE TABLE elsewhere.v LIKE t")
 	sinks := f.sinkToAll(t, dir)
+	began := s.landed()
 	play := func() {
 		for range *statements / 8 {
 			statement := expand("{statement}", random)
@@ -49,7 +50,7 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 			s.run("COMMIT")
 		}
 	}
-	for _, request := range []string{"", "seek $name --force --to $before", "change $name --force --remove-table '*.t'; $0 change $name --add-table '*.t'", "change $name --force --snapshot --parts 2"} {
+	for _, request := range []string{"", "seek $name --force --to $began", "change $name --force --remove-table '*.t'; $0 change $name --add-table '*.t'", "change $name --force --snapshot --parts 2"} {
 		before := s.landed()
 		play()
 		// The crash comes while the sinks are among those statements.
@@ -57,7 +58,7 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 		host.Kill()
 		host = start()
 		if t.Log("request: ", request); request != "" {
-			f.expect(t, fmt.Sprintf("before=%d; for name in parquet shared; do %s; done", before, strings.ReplaceAll("$0 "+request, "$0", "fairfeed subscription --timeout 2m")))
+			f.expect(t, fmt.Sprintf("began=%d; for name in parquet shared; do %s; done", began, strings.ReplaceAll("$0 "+request, "$0", "fairfeed subscription --timeout 2m")))
 		}
 		play()
 		if sinks.mustEqual(s); t.Failed() {

@@ -27,18 +27,19 @@ var Source = destination.Source{Name: "orders", ID: 7}
 func Part(session uint64) destination.Part {
 	return destination.Part{
 		Source: Source, Generation: 1, Count: 1, Session: session,
-		Confirm: func(context.Context) error { return nil }, Report: func(error) {},
-		Pace:     new(destination.Pace),
-		Followed: func(context.Context) (own, others keys.Set, _ error) { return keys.Set{keys.Everything}, nil, nil },
-		Scope: func() (destination.Scope, error) {
-			return destination.Scope{Territory: keys.Share{Ranges: keys.Set{keys.Everything}}, Followed: keys.Set{keys.Everything}}, nil
+		Report: func(error) {}, Pace: new(destination.Pace),
+		Catalog: destination.Catalog{
+			Confirm:  func(context.Context) error { return nil },
+			Followed: func(context.Context) (own, others keys.Set, _ error) { return keys.Set{keys.Everything}, nil, nil },
+			Scope: func() (destination.Scope, error) {
+				return destination.Scope{Territory: keys.Share{Ranges: keys.Set{keys.Everything}}, Followed: keys.Set{keys.Everything}}, nil
+			},
+			TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
+			Vouch:          func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
 		},
-		TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
-
-		Vouch: func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
-		Reserve: func(context.Context, uint64) (func(context.Context, uint64), error) {
+		Numbers: destination.Numbers{Reserve: func(context.Context, uint64) (func(context.Context, uint64), error) {
 			return func(context.Context, uint64) {}, nil
-		},
+		}},
 		Refuse: func(c *change.Change, reason error) error {
 			return destination.Permanentf("key %.200q at %d: %w", c.Key, c.CommitTS, reason)
 		},

@@ -1,0 +1,78 @@
+package destination
+
+import (
+	"context"
+
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// Source is the subscription that a sink delivers.
+type Source struct {
+	Name string
+	// ID is 0 in the check of a subscription that does not exist yet.
+	ID             uint64
+	PreviousValues bool
+	// Tables says that it follows tables, and not keys.
+	Tables bool
+}
+
+// Part is one owner's turn at one part of a subscription.
+type Part struct {
+	Source
+	Generation    uint64
+	Number, Count int
+	// Division names how the keys are divided among the parts.
+	Division uint64
+	// Session is higher for each later owner.
+	Session uint64
+	Catalog
+	Numbers
+	// Disk takes what outgrows a writer's memory.
+	Disk *scratch.Disk
+	// Report is told each error that the writer retries by itself.
+	Report func(error)
+	// Refuse is told of a row that the destination can never take, and why. If it returns nil the row
+	// is on record, and the writer goes on without it. Any goroutine may call it.
+	Refuse func(c *change.Change, reason error) error
+	// Identity is that of the destination so far. It is zero until a writer has opened it.
+	Identity Identity
+	Pace     *Pace
+}
+
+// Catalog is what a writer may ask about its subscription.
+type Catalog struct {
+	// Confirm asks etcd, and fails unless Session is still the part's owner.
+	Confirm func(context.Context) error
+	// Followed asks etcd for the keys that the subscription follows, and those that other sinks deliver to the same destination.
+	Followed func(context.Context) (own, others keys.Set, err error)
+	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan and no clear, until it has acknowledged that.
+	TakenUnscanned func(context.Context) (keys.Set, error)
+	// Scope says, from a cache, what the part now stands for. It fails if Session is no longer the owner.
+	Scope func() (Scope, error)
+	// Vouch must be asked before a Committer replaces its parts' positions. It fails
+	// if they show that rows are missing, and otherwise returns the position to put in their place.
+	Vouch func(Holdings) ([]byte, error)
+}
+
+// Numbers is what the catalog keeps for a Chain. Other writers ignore it.
+type Numbers struct {
+	// AckedSequence is a Chain's Sequence as of the part's last acknowledgement, or 0.
+	AckedSequence uint64
+	// Ceiling, unless 0, is a number up to which a Chain's readers may have come. It is a guess, and no sign that anything is lost.
+	Ceiling uint64
+	// Forgotten says that the catalog has lost acknowledgements, so any number up to Ceiling may have had one.
+	Forgotten bool
+	// Reserve must cover each number before a Chain uses it, and sets the next owner's Ceiling. It fails unless Session is still the owner.
+	// release lowers that to used, once the writer has ended.
+	Reserve func(ctx context.Context, through uint64) (release func(ctx context.Context, used uint64), _ error)
+}
+
+// Scope is the rows that a part stands for: those in both its territory and the followed keys.
+type Scope struct {
+	Territory keys.Share
+	Followed  keys.Set
+	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
+	Skipped bool
+}
