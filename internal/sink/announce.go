@@ -20,7 +20,7 @@ type acker interface {
 // announcer gives a writer only the watermarks whose positions are acknowledged. The next owner
 // would otherwise repeat changes from below one, which takes keys back for a reader who goes by order.
 type announcer struct {
-	destination.Ordered
+	destination.Writer
 	ctx     context.Context
 	stream  acker
 	running sync.WaitGroup
@@ -33,7 +33,7 @@ type announcer struct {
 
 func (a *announcer) Begin(epoch uint64) {
 	a.acked, a.acking = 0, nil
-	a.Ordered.Begin(epoch)
+	a.Writer.Begin(epoch)
 }
 
 func (a *announcer) Flush(checkpoint destination.Checkpoint) error {
@@ -66,5 +66,5 @@ func (a *announcer) took(watermark uint64) { a.acked, a.acking = max(a.acked, wa
 
 func (a *announcer) flushAcked(checkpoint destination.Checkpoint) error {
 	checkpoint.Watermark = min(checkpoint.Watermark, a.acked)
-	return a.Ordered.Flush(checkpoint)
+	return a.Writer.Flush(checkpoint)
 }

@@ -14,7 +14,7 @@ import (
 
 // announcements is a writer that notes each flush's watermark.
 type announcements struct {
-	destination.Ordered
+	destination.Writer
 	watermarks []uint64
 }
 
@@ -35,7 +35,7 @@ func (a answers) Flush(context.Context) error { return <-a }
 func TestAWatermarkFollowsItsAcknowledgementAndRowsDoNotWaitForThat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		writer, stream := new(announcements), make(answers, 1)
-		a := &announcer{Ordered: writer, ctx: t.Context(), stream: stream}
+		a := &announcer{Writer: writer, ctx: t.Context(), stream: stream}
 		flush := func(step string, watermark uint64, want ...uint64) {
 			t.Helper()
 			synctest.Wait()

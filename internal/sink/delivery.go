@@ -100,7 +100,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 		return err
 	}
 	p := newPump(target.Traits().FlushInterval, tso.Time(turn.AckedTS), d.retrying)
-	writer, err := target.Open(ctx, d.host.Environment, d.newPart(ctx, turn, func(c *change.Change, reason error) error {
+	writer, err := target.Open(ctx, d.host.Environment, d.newPart(turn, func(c *change.Change, reason error) error {
 		return d.refuse(ctx, target, passes{turn.Passed, p.epoch.Load()}, c, reason)
 	}))
 	if err != nil {
@@ -127,7 +127,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	return err
 }
 
-func (d *delivery) newPart(ctx context.Context, turn Turn, refuse func(*change.Change, error) error) destination.Part {
+func (d *delivery) newPart(turn Turn, refuse func(*change.Change, error) error) destination.Part {
 	catalog, due := d.host.Catalog, turn.Dues[d.part]
 	return destination.Part{
 		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
@@ -194,9 +194,9 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 		p.strays, p.reachedTS = client.Keys{}, cmp.Or(from.ResumeTS, turn.AckedTS)
 		p.tables = d.newTables(ctx, traits, turn, stream, p.writer)
 	}
-	if ordered, ok := p.writer.(destination.Ordered); ok && ordered.WritesWatermarks() {
+	if traits.OrderedWatermarks {
 		acking, cancel := context.WithCancel(ctx)
-		announcer := &announcer{Ordered: ordered, ctx: acking, stream: stream}
+		announcer := &announcer{Writer: p.writer, ctx: acking, stream: stream}
 		defer announcer.running.Wait()
 		defer cancel()
 		p.writer = announcer

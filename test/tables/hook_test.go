@@ -109,19 +109,20 @@ func (c *jsonCopy) clear(notice encoding.Notice) {
 	}
 }
 
+func (c *jsonCopy) fits(row jsonRow) bool {
+	table := c.tables[row.TableID]
+	return table != nil && table.Database == row.Database && table.Name == row.Table && len(row.Row) == len(table.Columns) &&
+		!slices.ContainsFunc(table.Columns, func(column *fairfeedv1.Column) bool { return row.Row[column.Name] == nil })
+}
+
 func (c *jsonCopy) apply(row jsonRow) {
-	table, stored := c.tables[row.TableID], storedRow{row.PartitionID, cells{}}
-	if table == nil || table.Database != row.Database || table.Name != row.Table {
-		c.t.Errorf("a row of %s.%s comes while no table has that name and its id", row.Database, row.Table)
+	if !c.fits(row) {
+		c.t.Errorf("a row of %s.%s comes while no table has its id, name and columns", row.Database, row.Table)
 		return
 	}
+	table, stored := c.tables[row.TableID], storedRow{row.PartitionID, cells{}}
 	for _, column := range table.Columns {
-		if value, present := row.Row[column.Name]; present {
-			stored.cells[column.Id] = jsonCell(value)
-		}
-	}
-	if len(stored.cells) != len(table.Columns) || len(row.Row) != len(table.Columns) {
-		c.t.Errorf("a row of %s.%s comes while the table has other columns", row.Database, row.Table)
+		stored.cells[column.Id] = jsonCell(row.Row[column.Name])
 	}
 	if table.rows[string(row.Key)] = stored; row.Op == "delete" {
 		delete(table.rows, string(row.Key))
@@ -169,10 +170,11 @@ type tableHook struct {
 	schema encoding.Schema
 	rows   []jsonRow
 	// newest is the last request of each part of the highest epoch, and applied the last row of a whole transaction.
-	newest   map[int]hookRequest
-	epoch    uint64
-	applied  jsonRow
-	schemaTS uint64
+	newest  map[int]hookRequest
+	epoch   uint64
+	applied jsonRow
+	// schemaTS is that of the last schema, and listedTS that of the epoch's first.
+	schemaTS, listedTS uint64
 }
 
 type hookRequest struct {
@@ -217,14 +219,19 @@ func (h *tableHook) take(request hookRequest) {
 			h.schema.Tables = append(s.Tables, h.schema.Tables...)
 		}
 		if h.schema.Changes = append(h.schema.Changes, s.Changes...); !s.More {
-			h.alter(h.schema)
+			if h.alter(h.schema); h.schemaTS == 0 {
+				h.listedTS = s.TS
+			}
 			h.schema, h.schemaTS = encoding.Schema{}, s.TS
 		}
 	}
 	h.clear(request.Notice)
 	if request.Sequence == 0 {
 		for _, row := range request.Payload {
-			h.apply(row)
+			// The manual allows a slow part these, of a table that the epoch has added.
+			if predates := row.CommitTS < min(h.epoch, h.listedTS+1) && row.Op != "snapshot"; !predates || h.fits(row) {
+				h.apply(row)
+			}
 		}
 	} else if h.rows = append(h.rows, request.Payload...); !request.More {
 		h.applyTransactions()
@@ -243,6 +250,15 @@ func (h *tableHook) applyTransactions() {
 		h.applied = row
 	}
 	h.rows = nil
+}
+
+func (h *tableHook) awaitEpoch(after uint64) {
+	h.t.Helper()
+	await(h.t, "a receiver has a new epoch", func() bool {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return h.epoch > after
+	})
 }
 
 func (h *tableHook) awaitWatermark(ts uint64) {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	driver "github.com/go-sql-driver/mysql"
@@ -38,6 +37,7 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 	host, s, random := start(), f.createDatabase(t, "shop"), rand.New(rand.NewPCG(*seed, 2))
 	s.run("CREATE DATABASE elsewhere; SET sql_mode = ''")
 	s.run("CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id; CREATE TABLE u SELECT * FROM t; CREATE TABLE elsewhere.v LIKE t")
+	s.run("CREATE TABLE never_dropped SELECT * FROM t")
 	sinks := f.sinkToAll(t, dir)
 	began := s.landed()
 	play := func() {
@@ -50,15 +50,23 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 			s.run("COMMIT")
 		}
 	}
-	for _, request := range []string{"", "seek $name --force --to $began", "change $name --force --remove-table '*.t'; $0 change $name --add-table '*.t'", "change $name --force --snapshot --parts 2"} {
+	for _, requests := range [][]string{
+		nil,
+		{fmt.Sprint("seek $name --to ", began)},
+		{"change $name --remove-table '*.t'", "change $name --add-table '*.t'"},
+		{"change $name --snapshot --parts 2"},
+	} {
 		before := s.landed()
 		play()
 		// The crash comes while the sinks are among those statements.
 		sinks.shared.awaitWatermark(before + 1)
 		host.Kill()
 		host = start()
-		if t.Log("request: ", request); request != "" {
-			f.expect(t, fmt.Sprintf("began=%d; for name in parquet shared; do %s; done", began, strings.ReplaceAll("$0 "+request, "$0", "fairfeed subscription --timeout 2m")))
+		for _, request := range requests {
+			t.Log("request:", request)
+			asked := must(f.store.GetTimestamp(t.Context()))
+			f.expect(t, "for name in parquet shared; do fairfeed subscription --timeout 2m "+request+" --force; done")
+			sinks.shared.awaitEpoch(asked)
 		}
 		play()
 		if sinks.mustEqual(s); t.Failed() {

@@ -16,6 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/jsontext"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 var rowKinds = [...]string{
@@ -49,18 +50,10 @@ func (p *Printer) columns(opening string, table *fairfeedv1.Table, values []clie
 	if !p.format.JSON {
 		opening = "\t"
 	}
-	b := append(append(p.buffer, opening...), '{')
-	start := len(b)
-	for i, v := range values {
-		if i > 0 {
-			b = append(b, ',')
-		}
-		b = v.AppendJSON(append(jsontext.AppendString(b, []byte(table.Columns[i].Name)), ':'))
+	start := len(p.buffer) + len(opening)
+	if p.buffer = row.AppendObject(append(p.buffer, opening...), table, values); !p.format.JSON {
+		p.buffer = escapeUnprintable(p.buffer, start)
 	}
-	if !p.format.JSON {
-		b = escapeUnprintable(b, start)
-	}
-	p.buffer = append(b, '}')
 }
 
 // escapeUnprintable makes the JSON from start on safe on a terminal.

@@ -42,6 +42,8 @@ type Traits struct {
 	Transactions, KeyTransactions bool
 	// PreviousRows has every update of a table decoded with its previous row, even if the subscription does not ask for that.
 	PreviousRows bool
+	// OrderedWatermarks says that Flush tells its watermark to readers who may apply rows in the order of arrival, with no versions.
+	OrderedWatermarks bool
 	// PreviousValues says that it has room for those of keys.
 	PreviousValues bool
 }
@@ -114,13 +116,6 @@ type Shared interface {
 	Writer
 	// ClearOwn is Clear with a beforeTS of 0, for just the rows that came from this subscription.
 	ClearOwn(cleared keys.Share) error
-}
-
-// Ordered is a Shared whose readers may apply rows in the order of their arrival, with no versions.
-type Ordered interface {
-	Shared
-	// WritesWatermarks reports whether Flush tells them of its checkpoint's.
-	WritesWatermarks() bool
 }
 
 // Checkpoint is how far a stream has come. It is zero until the stream's first.

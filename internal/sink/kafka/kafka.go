@@ -120,7 +120,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 func (k *kafka) Traits() destination.Traits {
 	return destination.Traits{
 		FlushInterval: k.flushInterval, Keys: k.takesKeys, Tables: k.protocol != nil,
-		SharedTables: true, Transactions: true, PreviousValues: true, PreviousRows: true,
+		SharedTables: true, Transactions: true, PreviousValues: true, PreviousRows: true, OrderedWatermarks: k.watermarks,
 	}
 }
 

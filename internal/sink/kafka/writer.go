@@ -163,8 +163,6 @@ func (w *writer) startProducer(limit int) error {
 
 func (w *writer) Identity() destination.Identity { return w.identity }
 
-func (w *writer) WritesWatermarks() bool { return w.watermarks }
-
 // writesNotices is false for tables, whose watermarks are TiCDC's.
 func (w *writer) writesNotices() bool { return w.watermarks && !w.part.Tables }
 
