@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -137,8 +138,11 @@ func (k *Keeper) Step(r Reading) {
 		k.giveUp(pathFromStore, nil)
 	case k.size.Shards > max(room.shards, 0)+k.MaxShards/10: // splits alone must not make it come and go
 		k.giveUp(capacity.Memory, k.trimmed(room))
-	case k.now >= max(k.restsUntil, k.nextLook) && !r.Recovering && !r.Queued && (k.now-k.recoveredAt >= sampledAfter || k.limit() > ampleLink*r.LiveBytes):
+	case r.Recovering || r.Queued:
+	case k.now >= max(k.restsUntil, k.nextLook) && (k.now-k.recoveredAt >= sampledAfter || k.limit() > ampleLink*r.LiveBytes):
 		k.takeUp(room)
+	case k.reordered && len(k.held) > 0:
+		k.exchange()
 	}
 }
 
@@ -204,18 +208,32 @@ func (k *Keeper) giveUp(short capacity.Kind, kept keys.Set) {
 	k.hold(kept)
 }
 
+// exchange gives the place of what it holds to pieces of a higher priority. That much has proved to fit, so it waits for no room.
+func (k *Keeper) exchange() {
+	var pieces []Piece
+	for _, part := range []func(keys.Set) keys.Set{k.heldOf, k.lackedOf} {
+		for _, piece := range k.survey.Pieces {
+			pieces = append(pieces, Piece{keys: part(piece.keys), priority: piece.priority})
+		}
+	}
+	slices.SortStableFunc(pieces, func(a, b Piece) int { return cmp.Compare(a.priority, b.priority) })
+	same := allowance{shards: k.size.Shards, bytes: k.size.traffic() + 1, bytesPerTraffic: 1}
+	next, _ := k.fill(pieces, same, Size{}, func(piece keys.Set) keys.Set { return piece })
+	k.reordered = false
+	k.hold(next)
+}
+
+func (k *Keeper) heldOf(set keys.Set) keys.Set   { return set.Intersect(k.held.Meeting(set.Span())) }
+func (k *Keeper) lackedOf(set keys.Set) keys.Set { return set.Subtract(k.held.Meeting(set.Span())) }
+
 func (k *Keeper) takeUp(room allowance) {
-	from := k.held
-	if k.reordered { // what it holds has proved to fit, so it may be exchanged
-		from, room.bytes, room.shards = nil, max(room.bytes, room.bytesPerTraffic*k.size.traffic()+1), max(room.shards, k.size.Shards)
-	}
 	var added keys.Set
-	added, k.lacks = k.fill(room, k.survey.Load.Of(from), func(piece keys.Set) keys.Set { return piece.Subtract(from.Meeting(piece.Span())) })
-	if next := from.Union(added); !slices.Equal(next, k.held) {
+	added, k.lacks = k.fill(k.survey.Pieces, room, k.size, k.lackedOf)
+	if len(added) > 0 {
 		k.tookUpAt = k.now
-		k.hold(next)
+		k.hold(k.held.Union(added))
 	}
-	k.reordered, k.nextLook = false, k.now+time.Second
+	k.nextLook = k.now + time.Second
 }
 
 // trimmed returns as much of what it holds as fits. If it must cut, it cuts to half of the bytes, since figures from a full link are too low.
@@ -224,14 +242,14 @@ func (k *Keeper) trimmed(room allowance) keys.Set {
 		return k.held
 	}
 	room.bytes /= 2
-	kept, _ := k.fill(room, Size{}, func(piece keys.Set) keys.Set { return piece.Intersect(k.held.Meeting(piece.Span())) })
+	kept, _ := k.fill(k.survey.Pieces, room, Size{}, k.heldOf)
 	return kept
 }
 
 // fill takes in order the parts of pieces that fit beside used, and says what the others lack.
-func (k *Keeper) fill(room allowance, used Size, part func(keys.Set) keys.Set) (_ keys.Set, lacks capacity.Kind) {
+func (k *Keeper) fill(pieces []Piece, room allowance, used Size, part func(keys.Set) keys.Set) (_ keys.Set, lacks capacity.Kind) {
 	var taken []keys.Range
-	for _, piece := range k.survey.Pieces {
+	for _, piece := range pieces {
 		set := part(piece.keys)
 		with := used.plus(k.survey.Load.Of(set))
 		if short := room.lacks(with); short == "" {

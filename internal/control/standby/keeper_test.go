@@ -168,6 +168,25 @@ func TestAKnownLimitIsNeverTriedAndGoesByPriority(t *testing.T) {
 	}
 }
 
+func TestANewPriorityWaitsForNoRestAndTakesNoMoreRoom(t *testing.T) {
+	for name, trouble := range map[string]func(*Reading){
+		"after a recovery": func(r *Reading) { r.Recovering = true },
+		"after a shortage": func(r *Reading) { r.BulkWaitsForLink = true },
+	} {
+		m := newModel(t, 3100, subscription(high, 7, 9))
+		m.MaxShards = 14 * sliceShards
+		m.run(time.Minute)
+		m.LinkSpeed, m.trouble = m.link, trouble
+		m.run(bulkPatience)
+		m.trouble = nil
+		before := m.size
+		m.subscribe(subscription(normal, 7, 9), subscription(high, 5, 6))
+		if m.run(time.Second); !m.held.Contains(span(5, 6).Start) || m.size != before {
+			t.Errorf("%s, it holds %v in place of %d shards", name, m.held, before.Shards)
+		}
+	}
+}
+
 func TestShardsAreRankedByPriorityAndThenByTheSmallestSubscription(t *testing.T) {
 	_, load := tenSlices()
 	ranks := Ranks([]*catalog.Subscription{subscription(low, 0, 1), subscription(normal, 1, 7), subscription(normal, 3, 4), subscription(high, 5, 9)}, load)
