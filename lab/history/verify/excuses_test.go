@@ -57,3 +57,19 @@ func TestBatchesLeaveOutJustWhatFormerPartsStored(t *testing.T) {
 		{"another is left out", verify.Complete, func(p *play) { p.Generations[1].Streams[0].Events[2] = rows() }},
 	})
 }
+
+func TestARestoredEtcdMayTakeALateAcknowledgementOfASessionInItsBackup(t *testing.T) {
+	recovered := func() *play {
+		p := newPlay()
+		p.g.Deleted, p.g.LostEtcd = true, true
+		p.g.Acks = append(p.g.Acks, record.Ack{Place: record.Place{Stream: 1, Event: 2}, Began: 280, Ended: 285})
+		g := p.follow(10, p.third.Events[0], p.third.Events[1], watermark(50))
+		g.Number, g.Snapshot, g.LostTS, g.Restores = 1, true, 45, &record.Export{Period: record.Period{Began: 210, Ended: 220}}
+		return p
+	}
+	checkVariations(t, recovered, []variation{
+		{"its session is younger than the backup", verify.Resume, func(p *play) { p.Generations[1].Restores.Period = record.Period{Began: 170, Ended: 180} }},
+		{"it was answered before the loss", verify.Resume, func(p *play) { p.g.Acks[1].Confirmed = true }},
+		{"etcd was not lost", verify.Resume, func(p *play) { p.g.LostEtcd = false }},
+	})
+}

@@ -42,6 +42,7 @@ func (g *generation) acknowledged(part int, call record.Period, visit func(*chec
 	lowest, highest = g.StartTS, g.StartTS
 	if g.Restores != nil {
 		lowest, highest = g.earlier[g.Restores.Generation].acknowledged(part, g.Restores.Period, visit)
+		highest = max(highest, g.acknowledgedAfterLoss(part, visit))
 	}
 	if g.mayReplay() {
 		lowest, highest = g.StartTS, min(highest, g.replayedFrom())
@@ -71,6 +72,22 @@ func (g *generation) acknowledged(part int, call record.Period, visit func(*chec
 		}
 	}
 	return lowest, highest
+}
+
+// acknowledgedAfterLoss returns the highest position that a restored etcd may have taken before the pullers noticed.
+// That needs a session and an edition that are in its backup.
+func (g *generation) acknowledgedAfterLoss(part int, visit func(*checkpoint)) (highest uint64) {
+	old := g.exported()
+	for _, ack := range old.Acks {
+		s, c := old.streams[ack.Stream], old.checkpoint(ack.Place)
+		inBackup := s.takeover.Began < g.Restores.Ended && c.edition.ts <= old.editions[g.Restores.Edits].ts
+		// The Go client repeats an acknowledgement until it gets an answer.
+		if old.LostEtcd && s.Part == part && !s.Peek && inBackup && (!ack.Confirmed || ack.Ended > old.Superseded) {
+			visit(c)
+			highest = max(highest, c.ts)
+		}
+	}
+	return highest
 }
 
 // acknowledgedBeforeDivision bounds where a new part starts: no later than any old part that had one of its keys.
