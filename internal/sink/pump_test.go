@@ -128,3 +128,19 @@ func TestAPartReportsWhyItsBatchWasSplit(t *testing.T) {
 		t.Errorf("it says %q, and gets %v", said, err)
 	}
 }
+
+type wholeBatches struct{}
+
+func (wholeBatches) Next(context.Context) (*client.Batch, error) {
+	return &client.Batch{Position: []byte("1")}, nil
+}
+
+func TestAFullChainIsFlushedWithinTheInterval(t *testing.T) {
+	checkpoints, flushes := 0, 0
+	p := &pump{writer: &diary{calls: make(chan string, 10)}, flushed: func(destination.Checkpoint, int) { flushes++ }, full: func() bool { return checkpoints == 1 }}
+	for ; checkpoints < 3; checkpoints++ {
+		if err := p.batches(wholeBatches{})(t.Context()); err != nil || flushes != min(checkpoints, 1) {
+			t.Errorf("checkpoint %d ends with %d flushes and %v", checkpoints, flushes, err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package files
 import (
 	"fmt"
 	"math/big"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -122,4 +123,34 @@ func TestATableKeepsItsRowsWhenOnlyItsIDChanges(t *testing.T) {
 	must(t, w.writeRows(sinktest.Row(5, 1, "kept", 2)), w.Flush(whole))
 	must(t, w.Define(destination.Schema{TS: 3, Changes: []*fairfeedv1.TableChange{{Before: before, After: after}}}), w.Flush(whole))
 	f.expectFromDuckDB("FROM table_rows('shop', 't')", "1|kept")
+}
+
+func TestTablesAndTheirDefinitionsFitABucketsLimit(t *testing.T) {
+	f := bucketFixture(t, "", func(_ string, size int) (int, bool) {
+		if size > 20<<10 {
+			return http.StatusRequestEntityTooLarge, false
+		}
+		return 0, false
+	})
+	var tables []*fairfeedv1.Table
+	rows := []change.Change{sinktest.Row(1, -1, strings.Repeat("x", 40<<10), 2)}
+	for id := range int64(200) {
+		tables, rows = append(tables, sinktest.Table(id+1, fmt.Sprint("t", id))), append(rows, sinktest.Row(id%3+1, id, strings.Repeat("x", 500), 2))
+	}
+	for part := tablesPart(t, 1, 1<<30); part.Session < 20; part.Session++ {
+		sinktest.PassRefused(&part)
+		w := f.openTables(part, tables...)
+		if w.writeRows(rows...) != nil || w.Flush(whole) != nil {
+			continue
+		}
+		lines := 0
+		for _, file := range w.last.allFiles() {
+			lines += int(file.Rows)
+		}
+		if lines != 2*len(tables) || len(w.last.LeftOut) != 1 {
+			t.Errorf("the files have %d lines, and %d rows were left out", lines, len(w.last.LeftOut))
+		}
+		return
+	}
+	t.Error("the files never fit")
 }
