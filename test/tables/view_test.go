@@ -182,3 +182,22 @@ func TestARenameStopsANarrowedStreamAndLosesNothing(t *testing.T) {
 	f.expect(t, `! `+read, `{"id":3,"age":23}`, `no stored column "age"`)
 	f.expect(t, `fairfeed subscription change adults --force --where 'years > 17'; `+read, `{"id":4,"years":24}`)
 }
+
+// Between pullers, an update's old row is otherwise sent only with --previous-values.
+func TestARowThatStopsMatchingIsDeletedThroughAnyPuller(t *testing.T) {
+	t.Parallel()
+	testtool.Find(t, "curl")
+	lab := startLab(t)
+	source := newSource(t, lab.store, 1)
+	orders := &table{id: source.newID(), database: shop, name: "orders", columns: []int64{3}, rows: make(map[[2]int64]map[int64]int64)}
+	source.tables = []*table{orders}
+	source.commit()
+	lab.expect(t, `fairfeed subscription create large --table 'shop.*' --where 'c3 > 10'`)
+	for _, total := range []int64{11, 9, 777} {
+		source.put(orders, [2]int64{orders.id, 1}, map[int64]int64{3: total})
+		source.commit()
+	}
+	for _, puller := range lab.pullers {
+		lab.expect(t, `curl -sN `+puller+`/v1/subscriptions/large/events | sed '/"777"/q'`, "INSERT", "DELETE", "INSERT")
+	}
+}
