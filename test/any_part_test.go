@@ -43,13 +43,14 @@ func TestASpareOfAnyInterfaceTakesThePartThatComesFree(t *testing.T) {
 		spare.await("a part to become free")
 		leave()
 		spare.await(fmt.Sprint(sign, last.Part()))
+		spare.await("watermark") // It has its lease by then.
 		leave = spare.killGroup
 	}
 	_, gateway := startGateway(sh, demo.server, "")
 	for _, address := range []string{demo.server, gateway} {
 		succeed(`curl -sN -d '{"any_part": true}' `+address+`/v1/subscriptions/spares/events | sed -u 's/": /":/g'`, `"part":`)
 	}
-	succeed(`exec fairfeed consume spares --ack --part any 2>&1`, "Reading part ")
+	succeed(`exec fairfeed consume spares --ack --part any --watermarks 2>&1`, "Reading part ")
 	leave()
 
 	stream, err := connect(t).Subscribe(t.Context(), "spares", client.Options{AnyPart: true, LoadPart: func(_ context.Context, part uint32) ([]byte, uint64, error) {

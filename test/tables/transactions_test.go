@@ -66,8 +66,12 @@ func TestEveryInterfaceHasWholeTransactionsAcrossTables(t *testing.T) {
 	lab.expect(t, `curl -sN "$FAIRFEED_SERVER/v1/subscriptions/raw/events?transactions=true" | sed /transactions/q`, `{"transactions":[{"changes":[{"key"`, `"more":false`)
 	lab.expect(t, `for n in 3 1; do fairfeed consume raw --transactions --ack -n $n --until now | tail -3`+kinds+`; done`, "put put commit\nput put commit\n")
 
-	transfer(20_000, 4) // It takes several events.
-	const want = "2x1 2x2 2x3 40000x4"
+	for id := range int64(1000) {
+		source.tables[0].columns = append(source.tables[0].columns, 100+id)
+	}
+	source.commit()
+	transfer(300, 4) // Its rows are now so wide that it takes several events.
+	const want = "2x1 2x2 2x3 600x4"
 	for _, address := range []string{lab.pullers[0], lab.startGateway(t)} {
 		if got := readTransactions(t, address); got != want {
 			t.Errorf("over gRPC from %s: got %s, want %s", address, got, want)
@@ -75,7 +79,7 @@ func TestEveryInterfaceHasWholeTransactionsAcrossTables(t *testing.T) {
 	}
 	stream := must(lab.api.Subscribe(t.Context(), "bank", client.Options{Peek: true}))
 	defer stream.Close()
-	batches := stream.Batches(client.BatchOptions{MemoryBytes: 64 << 10, Disk: client.NewDisk(t.TempDir(), 1<<30)})
+	batches := stream.Batches(client.BatchOptions{MemoryBytes: 4 << 10, Disk: client.NewDisk(t.TempDir(), 1<<30)})
 	defer batches.Close()
 	var got []string
 	for len(got) < 4 {
@@ -100,15 +104,19 @@ func TestEveryInterfaceHasWholeTransactionsAcrossTables(t *testing.T) {
 func readTransactions(t *testing.T, address string) string {
 	stream := must(fairfeedv1.NewFairfeedClient(plainConn(t, address)).Subscribe(t.Context(), &fairfeedv1.SubscribeRequest{Name: "bank", Peek: true, Transactions: true}))
 	var got []string
+	divided := false
 	for rows, sum := int64(0), int64(0); len(got) < 4; {
 		for _, txn := range must(stream.Recv()).GetTransactions().GetTransactions() {
 			for _, row := range txn.Rows {
 				rows, sum = rows+1, sum+row.Values[1].GetInt()
 			}
-			if !txn.More {
+			if divided = divided || txn.More; !txn.More {
 				got, rows, sum = append(got, fmt.Sprint(rows, "x", sum/rows)), 0, 0
 			}
 		}
+	}
+	if !divided {
+		t.Error("the last came in one event")
 	}
 	return strings.Join(got, " ")
 }
