@@ -65,7 +65,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Tables
 
-- Parts that share one copy of tables lose rows under a watermark: a slower part's `Tables` or `SchemaChange` removes what a faster one has sent. The manual asks for a copy for each part. A sink of several parts will need them to meet at each schema change.
+- Consumers' parts can share a copy of tables only by key. Tables with one definition for all parts would need the barrier that sinks have.
 - A copy that goes by tables' names, or keeps partitions that are no longer listed, would be wrong after a seek. That was read from the events, and not run.
 - Typed rows take 1.9 times the CPU of raw ones through the Go client, and 2.3 times through plain gRPC. Legs carry each update's whole previous value, of which the decoder needs only to know that it exists. Building, sizing and marshalling messages is 47% of a puller's profile, and decoding 9%.
 - An added table shows no scan until a consumer connects.
