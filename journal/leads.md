@@ -4,7 +4,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Following the store
 
-- A node's address is looked up again only when a feed is opened. A puller that only reads pages or history from a node that has moved would keep the old one. A test's client did.
 - `KvScanLock` fails on the in-memory locks of commits in flight. The stand-in has none, so only a unit test meets them.
 - The feed's own cancelling of a stalled or crowded catch-up, and a poll's for want of memory, can still end other clients' registrations if it was the shard's first.
 - On real TiKV, a late lock that was shed may escape regrouping.

@@ -49,7 +49,7 @@ pass:
   - {check: lag, subs: standing, window_s: [92, 240], stat: max, under_s: 5, basis: promise}
   - {check: task_wait, under_s: 600, basis: promise}
   - {check: scan_cap, basis: promise}
-  - {check: retry_rate, per_shard_per_s: 5, basis: derived}
+  - {check: retry_rate, per_shard_per_s: 2, basis: derived}
   - {check: no_silent_stall, subs: [analyst], within_s: 10, basis: derived}
   - {check: live, subs: [analyst], by_s: 240, basis: derived}
   - {check: drained, subs: all, basis: derived}

@@ -48,6 +48,8 @@ type fakeStore struct {
 	etcd               fakeEtcd
 	scan               func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse
 	compresses, secure bool
+	// nodeMoved ends nodeAddress.
+	nodeMoved atomic.Bool
 	// failsOnce makes the node fail the next question about a transaction.
 	failsOnce atomic.Bool
 	feed      func(cdcpb.ChangeData_EventFeedV2Server) error
@@ -150,8 +152,20 @@ func (f *fakeStore) GetGCSafePoint(context.Context, *pdpb.GetGCSafePointRequest)
 	return f.safepoint, nil
 }
 
+func (f *fakeStore) node(id uint64) *metapb.Store {
+	store := &metapb.Store{Id: id, Address: cmp.Or(f.nodeAddress, f.address), NodeState: metapb.NodeState_Serving}
+	if f.nodeMoved.Load() {
+		store.Address = f.address
+	}
+	return store
+}
+
+func (f *fakeStore) GetAllStores(context.Context, *pdpb.GetAllStoresRequest) (*pdpb.GetAllStoresResponse, error) {
+	return &pdpb.GetAllStoresResponse{Header: fakeHeader, Stores: []*metapb.Store{f.node(1)}}, nil
+}
+
 func (f *fakeStore) GetStore(_ context.Context, r *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
-	store := &metapb.Store{Id: r.StoreId, Address: cmp.Or(f.nodeAddress, f.address), NodeState: metapb.NodeState_Serving}
+	store := f.node(r.StoreId)
 	if r.StoreId > 3 {
 		store.NodeState = metapb.NodeState_Removed
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	// readGrace allows for a feed that is silent only because its packets were lost.
 	// Reads that the node is still serving would give up their slots too early.
 	readGrace = time.Second
+	// addressInterval is the time between looks at where the nodes are.
+	addressInterval = 3 * time.Second
 )
 
 // Node is a storage node.
@@ -66,6 +70,13 @@ func (n *nodeClient) disconnect() {
 	}
 }
 
+func (n *nodeClient) moveTo(address string) {
+	if n.address != address {
+		n.disconnect()
+		n.address = address
+	}
+}
+
 // Address returns the node's last known address, or "".
 func (s *Store) Address(node uint64) string {
 	s.mu.Lock()
@@ -104,11 +115,24 @@ func (s *Store) locate(ctx context.Context, node uint64) (string, error) {
 	case n == nil:
 		n = &nodeClient{address: store.GetAddress()}
 		s.mu.nodes[node] = n
-	case n.address != store.GetAddress():
-		n.disconnect()
-		n.address = store.GetAddress()
+	default:
+		n.moveTo(store.GetAddress())
 	}
 	return n.address, nil
+}
+
+// followMoves keeps the addresses of reads up to date, until ctx ends. A puller may read from a node on which it opens no feed.
+func (s *Store) followMoves(ctx context.Context) {
+	for wait.Sleep(ctx, addressInterval) {
+		nodes, _ := s.Nodes(ctx) // While the placement server is away, the last known ones serve.
+		s.mu.Lock()
+		for _, node := range nodes {
+			if n := s.mu.nodes[node.ID]; n != nil {
+				n.moveTo(node.Address)
+			}
+		}
+		s.mu.Unlock()
+	}
 }
 
 func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, error) {

@@ -5,9 +5,30 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
 )
+
+func TestPagesFollowANodeToItsNewAddress(t *testing.T) {
+	fake := &fakeStore{
+		nodeAddress: serve(t, func(*grpc.Server, string) {}),
+		scan:        func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse { return new(kvrpcpb.ScanResponse) },
+	}
+	store := connect(t, fake)
+	_, err := store.ReadPage(t.Context(), somePage)
+	if err == nil {
+		t.Fatal("the old address serves pages")
+	}
+	fake.nodeMoved.Store(true)
+	for deadline := time.Now().Add(time.Minute); err != nil; _, err = store.ReadPage(t.Context(), somePage) {
+		if time.Sleep(100 * time.Millisecond); time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
 
 // Hundreds of large pages on the wire would silence the live feeds behind them.
 func TestEachConnectionHasASmallWindow(t *testing.T) {
@@ -18,7 +39,11 @@ func TestEachConnectionHasASmallWindow(t *testing.T) {
 		"long history": func(ctx context.Context, s *Store) {
 			_ = s.History(ctx, HistoryRequest{Route: wholeRoute, Long: true}, nil)
 		},
-		"feed": func(ctx context.Context, s *Store) { _, _ = s.OpenStream(ctx, wholeRoute.Node) },
+		"feed": func(ctx context.Context, s *Store) {
+			if stream, err := s.dialStream(ctx, wholeRoute.Node); err == nil {
+				_ = stream.Send(Request{Route: wholeRoute})
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, err := net.Listen("tcp", "127.0.0.1:0")

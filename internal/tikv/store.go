@@ -151,6 +151,7 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, err
 	}
 	go s.keepWaking(life)
+	go s.followMoves(life)
 	return s, nil
 }
 

@@ -42,7 +42,7 @@ pass:
   - {check: safety, subs: all, basis: promise}
   - {check: lag, subs: standing, window_s: [67, 130], stat: max, under_s: 5, basis: promise}
   - {check: scan_cap, basis: promise}
-  - {check: retry_rate, per_shard_per_s: 5, basis: derived}
+  - {check: retry_rate, per_shard_per_s: 2, basis: derived}
   - {check: no_silent_stall, subs: [analyst], within_s: 10, basis: derived}
   - {check: live, subs: [analyst], by_s: 130, basis: derived}
   - {check: drained, subs: all, basis: derived}

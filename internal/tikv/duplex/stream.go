@@ -58,6 +58,8 @@ type Stream struct {
 	life context.Context
 	end  context.CancelCauseFunc
 	conn net.Conn
+	// begin starts the call, once.
+	begin func() error
 	// framer reads for Recv alone, and writes under out's mutex.
 	framer     *http2.Framer
 	in         inbound
@@ -74,10 +76,12 @@ type Stream struct {
 	}
 }
 
-// Open starts a call on conn, and waits until the server has answered. The stream and conn end with ctx.
+// Open greets the server on conn, and waits until that has answered. The stream and conn end with ctx.
+// The call begins with the first Send, so a server that wakes from a pause finds none of the attempts that gave up on it.
 func Open(ctx context.Context, conn net.Conn, call Call) (*Stream, error) {
 	s := &Stream{call: call, conn: conn, sent: wait.NewSignal(), widened: wait.NewSignal()}
 	s.life, s.end = context.WithCancelCause(ctx)
+	s.begin = sync.OnceValue(func() error { return s.write(s.beginLocked) })
 	context.AfterFunc(s.life, func() { _ = conn.Close() })
 	s.in.buffer, s.in.unacknowledged = bufio.NewReaderSize(socket{s}, 2*frameBytes), 1
 	s.out.buffer = bufio.NewWriter(conn)
@@ -99,6 +103,13 @@ func Open(ctx context.Context, conn net.Conn, call Call) (*Stream, error) {
 }
 
 func (s *Stream) greetLocked() error {
+	_, err := s.out.buffer.WriteString(http2.ClientPreface)
+	return errors.Join(err,
+		s.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: windowBytes}),
+		s.framer.WriteWindowUpdate(0, windowBytes-initialWindowBytes))
+}
+
+func (s *Stream) beginLocked() error {
 	scheme := "http"
 	if s.call.Secure {
 		scheme = "https"
@@ -116,15 +127,14 @@ func (s *Stream) greetLocked() error {
 	for _, field := range fields {
 		_ = encoder.WriteField(field) // a bytes.Buffer cannot fail
 	}
-	_, err := s.out.buffer.WriteString(http2.ClientPreface)
-	return errors.Join(err,
-		s.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: windowBytes}),
-		s.framer.WriteWindowUpdate(0, windowBytes-initialWindowBytes),
-		s.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true}))
+	return s.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true})
 }
 
 // Send sends encoded messages, in as few packets as it can.
 func (s *Stream) Send(messages ...[]byte) error {
+	if err := s.begin(); err != nil {
+		return err
+	}
 	var rest []byte
 	for _, message := range messages {
 		rest = append(binary.BigEndian.AppendUint32(append(rest, 0), uint32(len(message))), message...)

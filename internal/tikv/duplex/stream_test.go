@@ -55,6 +55,15 @@ func (w *wire) Write(p []byte) (int, error) {
 
 // open calls a real gRPC server, in memory. The caller is on a fake clock.
 func open(t *testing.T, pacer *Pacer, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) (*Stream, *wire) {
+	s, w := greet(t, pacer, handle, options...)
+	if err := s.Send(); err != nil {
+		t.Fatal(err)
+	}
+	return s, w
+}
+
+// greet is open, but begins no call.
+func greet(t *testing.T, pacer *Pacer, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) (*Stream, *wire) {
 	listener := bufconn.Listen(4 * windowBytes)
 	server := grpc.NewServer(append(options,
 		grpc.ForceServerCodec(rawCodec{}), grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
@@ -216,6 +225,25 @@ func TestAStreamThatIsNotReadForAWhileOutlastsTiKVsKeepalive(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		if _, err := s.Recv(); err != nil {
 			t.Fatal(err)
+		}
+	})
+}
+
+func TestTheServerGetsNoCallUntilThereIsSomethingToSend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		s, _ := greet(t, new(Pacer), func(stream grpc.ServerStream) error {
+			calls.Add(1)
+			return echo(stream)
+		})
+		time.AfterFunc(time.Minute, func() {
+			if calls.Load() > 0 {
+				t.Error("the server has a call that may never be used")
+			}
+			_ = s.Send([]byte("first")) // Recv has the reason
+		})
+		if got, err := s.Recv(); err != nil || string(got) != "first" {
+			t.Fatalf("got %q, error %v", got, err)
 		}
 	})
 }
