@@ -337,9 +337,7 @@ func TestPagesThatComeSeldomAreNotTakenForLong(t *testing.T) {
 		s.now += time.Millisecond
 		s.c.finishAll()
 		s.pass(int(pause/tick), s.a, s.b, s.c)
-		for range 1000 {
-			s.b.wantRecovery()
-		}
+		s.b.want(queue.Lane{Class: queue.Start}, 1000)
 		s.talk(s.b)
 		s.c.wantPages(1)
 		s.talk(s.c)

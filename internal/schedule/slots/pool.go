@@ -26,6 +26,8 @@ type pool struct {
 	overdrawn bool
 	// wide is set while some borrower's window is.
 	wide bool
+	// failoverAt is the time of the last look at the queue if such a window then had many recoveries to make, and otherwise 0.
+	failoverAt time.Duration
 	// Until narrowUntil, a long catch-up that it has granted may still be waiting at the node.
 	narrowUntil time.Duration
 }

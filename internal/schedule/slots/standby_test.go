@@ -66,3 +66,49 @@ func TestAStandbyGetsNoWideWindowBesideAnotherPullersPages(t *testing.T) {
 		t.Error("its window is wide")
 	}
 }
+
+func TestAStandbyGetsNoWideWindowBesideAnotherPullersRecoveries(t *testing.T) {
+	s := newStage(t, 6)
+	s.c.want(queue.Lane{Class: queue.Recovery}, 100)
+	s.b.want(queue.Lane{Class: queue.Standby}, 100)
+	s.talk(s.c, s.b)
+	s.c.finishAll()
+	s.talk(s.c, s.b)
+	if n := s.b.nodes[s.node]; n.wide || n.borrowed[queue.Standby] == 0 {
+		t.Errorf("it holds %v slots, and a wide window: %v", n.borrowed, n.wide)
+	}
+}
+
+func TestASlotForAStandbyLeavesItsPullersRecoveriesTheirWindow(t *testing.T) {
+	s := besidePages(t, 6, time.Millisecond)
+	s.b.want(queue.Lane{Class: queue.Recovery}, 100)
+	s.talk(s.b, s.c)
+	s.b.want(queue.Lane{Class: queue.Standby}, 100)
+	s.talk(s.b, s.c)
+	s.home.setCap(7, s.now)
+	s.talk(s.b, s.c)
+	if n := s.b.nodes[s.node]; n.wideUntil <= s.now || n.borrowed[queue.Standby] == 0 {
+		t.Errorf("it holds %v slots, and has leave for %v", n.borrowed, max(n.wideUntil-s.now, 0))
+	}
+}
+
+func TestPagesAndStandbysSitOutAFailoverUntilTheyAreOverdue(t *testing.T) {
+	s := besidePages(t, 6, time.Millisecond)
+	s.c.want(queue.Lane{Class: queue.Standby}, 100)
+	s.b.want(queue.Lane{Class: queue.Recovery}, 2*failoverTasks)
+	held := func() [2]uint32 {
+		s.talk(s.a, s.b, s.c)
+		s.b.finishAll()
+		s.c.finishAll()
+		s.talk(s.a, s.b, s.c)
+		borrowed := s.c.nodes[s.node].borrowed
+		return [2]uint32{borrowed[queue.Page], borrowed[queue.Standby]}
+	}
+	if got := held(); got != [2]uint32{} {
+		t.Errorf("pages and standbys hold %v slots", got)
+	}
+	s.now += 2 * time.Hour
+	if got := held(); got[0] == 0 || got[1] == 0 {
+		t.Errorf("overdue, they hold %v slots", got)
+	}
+}

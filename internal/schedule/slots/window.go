@@ -19,6 +19,13 @@ const wideFor = 2 * term
 // if each were taken for the first of a new job, each would close the windows.
 const tookHoldsFor = 10 * time.Second
 
+const (
+	// failoverTasks is more recoveries than a rebalance leaves waiting at one node.
+	failoverTasks = 200
+	// standbyPatience is how long past its due time a standby waits for them.
+	standbyPatience = 30 * time.Second
+)
+
 // fillWindow starts waiting registrations without asking the home. If that
 // empties a lane, the home finds out from the next grant that it gets back.
 func (n *backlog) fillWindow() {
@@ -85,13 +92,11 @@ func (c *claim) fits(tasks int) bool {
 	return c.took > 0 && time.Duration(tasks)*c.took <= time.Duration(c.account.pool.slots)*queue.StandingWork
 }
 
-// mayWiden reports whether a grant may bring leave for a wide window. That leaves reads only a few
-// slots, however little use the puller makes of it, so a standby gets none beside them until it is overdue.
+// mayWiden reports whether a grant may bring leave for a wide window.
 func (p *pool) mayWiden(granted *claim, now time.Duration) bool {
-	yields := granted.queued.Class == queue.Standby && granted.queued.Due > now
 	for _, a := range p.accounts {
 		for _, c := range a.claims {
-			if c.eligible() && (yields && !c.queued.Class.Registers() || !c.fits(max(1, p.queue.RunningIn(c.queued.Class)))) {
+			if c.eligible() && (granted.yieldsTo(c, now) || !c.fits(max(1, p.queue.RunningIn(c.queued.Class)))) {
 				return false
 			}
 		}
@@ -99,18 +104,64 @@ func (p *pool) mayWiden(granted *claim, now time.Duration) bool {
 	return now >= p.narrowUntil
 }
 
+// yieldsTo reports whether the claim does without a wide window, which is outside the shares of the slots, for the sake of other.
+// A standby's would take as much of the node as a window that streams wait for. It would also leave reads
+// only a few slots, however little use the puller made of it, but those it passes once it is overdue.
+func (c *claim) yieldsTo(other *claim, now time.Duration) bool {
+	switch class := other.queued.Class; {
+	case c.account.awaited():
+		return false // Its window serves those first, and each grant renews or ends its leave.
+	case class.Registers():
+		return class != queue.Standby && other.waiting > longQueue
+	default:
+		return c.queued.Due > now
+	}
+}
+
+// awaited reports whether the borrower has registrations waiting that are no standby's.
+func (a *account) awaited() bool {
+	for lane := range a.claims {
+		if lane.Class.Registers() && lane.Class != queue.Standby {
+			return true
+		}
+	}
+	return false
+}
+
 // mayStart reports whether the claim may have another slot, given the windows.
 func (c *claim) mayStart() bool {
 	p := c.account.pool
-	return !p.wide || c.fits(1+p.queue.RunningIn(c.queued.Class))
+	return !p.wide || c.fits(1+p.queue.RunningIn(c.queued.Class)) && !c.sitsOut()
+}
+
+// sitsOut reports whether the claim waits for the end of a failover. The one slot that each class keeps otherwise would prolong that by a third.
+func (c *claim) sitsOut() bool {
+	switch p := c.account.pool; {
+	case p.failoverAt == 0:
+		return false
+	case c.queued.Class == queue.Standby:
+		return c.queued.Due+standbyPatience > p.failoverAt
+	default:
+		return c.queued.Class == queue.Page && c.queued.Due > p.failoverAt
+	}
+}
+
+// failsOver reports whether many of the borrower's shards wait to recover. Those that keep failing, or are polled, have other lanes.
+func (a *account) failsOver() bool {
+	c := a.claims[queue.Lane{Class: queue.Recovery}]
+	return c != nil && c.waiting >= failoverTasks
 }
 
 // next gives a free slot to a claim that may start, if there is one.
 func (p *pool) next(now time.Duration) *queue.Claim[*claim] {
 	wasWide := p.wide
-	p.wide = false
+	p.wide, p.failoverAt = false, 0
 	for _, a := range p.accounts {
-		p.wide = p.wide || a.wide && a.eligible()
+		if a.wide && a.eligible() {
+			if p.wide = true; a.failsOver() {
+				p.failoverAt = now
+			}
+		}
 	}
 	if p.wide || wasWide {
 		for _, a := range p.accounts {
