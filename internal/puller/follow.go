@@ -38,13 +38,17 @@ func (p *Puller) followCluster(ctx context.Context) {
 	keeper := &standby.Keeper{LinkSpeed: p.config.LinkSpeed, MaxShards: int(p.bufferShare(shardShare) / shardBytes)}
 	// It follows the subscribed keys of first and second. The latter is as much of inherited as there is room for.
 	var first, inherited, second, wanted, wantedLately keys.Set
-	follow := func() {
+	var view *cluster.View
+	classify := func() {
+		p.feed.SetDuties(view.Owned(p.config.Advertise), view.Awaited(p.config.Advertise))
 		p.feed.SetStandby(second)
+	}
+	follow := func() {
+		classify()
 		wanted = p.subscribed.Load().Intersect(first.Union(second))
 		p.starts.Follow(ctx, wanted)
 		wantedLately = wantedLately.Union(wanted)
 	}
-	var view *cluster.View
 	var viewChanged, catalogChanged, tablesChanged <-chan struct{}
 	assign := func() {
 		catalogChanged, tablesChanged, viewChanged = p.catalog.Changed(), p.tables.Changed(), p.member.Changed()
@@ -62,7 +66,7 @@ func (p *Puller) followCluster(ctx context.Context) {
 			return
 		case <-keep.C:
 			p.log.Keep(p.oldestUseful())
-			p.feed.SetStandby(second) // streams that came to a standby may have gone back to its owner
+			classify() // streams that came to a standby may have gone back to its owner
 		case <-standbyTick.C:
 			next, state := p.keepStandby(keeper, inherited)
 			if givenUp := second.Subtract(next); len(givenUp) > 0 {

@@ -104,6 +104,7 @@ type Feed struct {
 	agedTS atomic.Uint64
 	// standby is the keys that nobody reads here, and that are followed only in case their owner fails.
 	standby atomic.Pointer[keys.Set]
+	duties  atomic.Pointer[duties]
 	// ranks orders the registrations of one class.
 	ranks atomic.Pointer[keys.Timeline]
 
@@ -167,6 +168,7 @@ func New(config Config) *Feed {
 	f.nextCheck.Store(new(safepointCheck))
 	f.transits.Store(new([]Transit))
 	f.standby.Store(new(keys.Set))
+	f.duties.Store(new(duties))
 	f.ranks.Store(new(keys.Timeline))
 	return f
 }

@@ -73,7 +73,9 @@ func (n *node) registerLocked(g grant) {
 		n.startPollLocked(s, g.ticket)
 		return
 	}
-	if !s.attempt.long && n.feed.looksLong(s, s.checkpoint(), s.checkpoint()) {
+	liveUntil := s.checkpoint()
+	n.skipWaitLocked(s)
+	if !s.attempt.long && n.feed.looksLong(s, liveUntil, s.checkpoint()) {
 		n.lockFeed()
 		defer n.feed.mu.Unlock()
 		g.ticket.Release()
@@ -81,7 +83,6 @@ func (n *node) registerLocked(g grant) {
 		n.feed.enqueueLocked(s)
 		return
 	}
-	n.skipWaitLocked(s)
 	n.chooseGroupLocked(s)
 	s.attempt.slot, s.attempt.quietTicks, s.attempt.awaitsSafepoint, s.attempt.nodeTS = g.ticket, 0, false, n.pulse.highTS
 	s.attempt.registeredAt, s.attempt.catchUpBytes = time.Now(), 0

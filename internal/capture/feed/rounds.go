@@ -23,7 +23,7 @@ type unlistedShard struct {
 
 // awaitListingLocked has recoverRoundsLocked watch a shard that has caught up after an error, if any stream waits for it.
 func (n *node) awaitListingLocked(s *shard) {
-	if a := s.attempt; a.recovers() && !n.feed.onStandby(s) {
+	if a := s.attempt; a.recovers() && !n.feed.onStandby(s) && !n.feed.unread(s) {
 		took := time.Since(a.registeredAt)
 		worthTS := tso.Add(max(a.nodeTS, s.resolved), catchUpsPerGain*took)
 		// A stream that is behind brings rounds from well before the registration, and none of those has missed it.

@@ -7,33 +7,45 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// standbyHistory is the most that a standby's first catch-up brings. It covers a stream that is up to date.
-const standbyHistory = 2 * time.Second
+const (
+	// standbyHistory is the most that a standby's first catch-up brings. It covers a stream that is up to date.
+	standbyHistory = 2 * time.Second
+	// A copy that nobody reads begins afresh once it is staleAfter behind. That is longer than an election.
+	staleAfter = 30 * time.Second
+)
 
 // SetStandby says which keys' recovery yields to all others'.
 func (f *Feed) SetStandby(set keys.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.setStandbyLocked(f.unwatchedLocked(set))
+}
+
+func (f *Feed) unwatchedLocked(set keys.Set) keys.Set {
 	var read []keys.Range
 	for w := range f.watches {
 		if set.Overlaps(w.span) {
 			read = append(read, w.span)
 		}
 	}
-	f.setStandbyLocked(set.Subtract(keys.NewSet(read...)))
+	return set.Subtract(keys.NewSet(read...))
 }
 
-// promoteLocked takes the keys that w reads off standby.
+// promoteLocked notes that w reads its keys here.
 func (f *Feed) promoteLocked(w *Watch) {
+	if d := f.duties.Load(); d.unread.Overlaps(w.span) {
+		f.setDutiesLocked(duties{unread: d.unread.Subtract(keys.Set{w.span}), awaited: d.awaited})
+	}
 	if standby := *f.standby.Load(); standby.Overlaps(w.span) {
 		f.setStandbyLocked(standby.Subtract(keys.Set{w.span}))
 	}
 }
 
-// setStandbyLocked also moves the queued registrations whose urgency that changes.
-func (f *Feed) setStandbyLocked(set keys.Set) {
-	old := *f.standby.Swap(&set)
-	for _, s := range f.waitingLocked(old.Subtract(set).Union(set.Subtract(old))) {
+func (f *Feed) setStandbyLocked(set keys.Set) { f.reclassifyChangedLocked(*f.standby.Swap(&set), set) }
+
+// reclassifyChangedLocked moves the queued registrations of the keys that are in only one of two sets.
+func (f *Feed) reclassifyChangedLocked(old, next keys.Set) {
+	for _, s := range f.waitingLocked(old.Subtract(next).Union(next.Subtract(old))) {
 		f.reclassifyLocked(s)
 	}
 }
@@ -41,15 +53,16 @@ func (f *Feed) setStandbyLocked(set keys.Set) {
 // Standby returns the keys that are followed only in case their owner fails.
 func (f *Feed) Standby() keys.Set { return *f.standby.Load() }
 
-func (f *Feed) onStandby(s *shard) bool {
-	rest := f.standby.Load().From(s.Span().Start)
-	return len(rest) > 0 && rest[0].Intersect(s.Span()) == s.Span()
-}
+func (f *Feed) onStandby(s *shard) bool { return s.within(f.Standby()) }
 
-// skipWaitLocked begins a standby's first registration near the present, however long it has waited for its turn.
+// skipWaitLocked begins a registration near the present, if it is a standby's first or that of a stale copy.
 // Nobody reads it here, and minutes of changes would come in a burst that passes no gate.
 func (n *node) skipWaitLocked(s *shard) {
-	if ts := tso.Add(n.feed.Now(), -standbyHistory); s.start < ts && s.resolved == 0 && s.attempt.cause == "" && n.feed.onStandby(s) {
+	f, now := n.feed, n.feed.Now()
+	first := s.resolved == 0 && s.attempt.cause == "" && f.onStandby(s)
+	held := s.behindLock || s.attempt.cause == heldByTransaction // it may then be far behind, and have missed no changes
+	stale := s.resolved != 0 && tso.Sub(now, s.checkpoint()) > staleAfter && !held && f.unread(s)
+	if ts := tso.Add(now, -standbyHistory); s.start < ts && (first || stale) {
 		s.start, n.effects.skipped = ts, append(n.effects.skipped, s)
 	}
 }
@@ -57,7 +70,7 @@ func (n *node) skipWaitLocked(s *shard) {
 // publishSkipLocked shows that the log lacks the changes of s up to its start.
 func (f *Feed) publishSkipLocked(s *shard) {
 	s.SetSince(max(s.Since(), s.start))
-	if !f.onStandby(s) { // a reader has come meanwhile
+	if !f.onStandby(s) && !f.unread(s) { // a reader has come meanwhile
 		f.warnLocked(s.start, func(w *Watch) bool { return w.ranges.Overlaps(s.Span()) })
 	}
 }
