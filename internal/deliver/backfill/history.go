@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -20,6 +21,8 @@ const (
 	historyGrace = 200 * time.Millisecond
 	// historyPatience is short of readPatience, since a node can lose a catch-up without a word, and the stream must be fresh within 30 s of that.
 	historyPatience = 15 * time.Second
+	// A job's first shards wait for company. All readers of a shard meet its gap within gatherFor, and each would find a slot free.
+	gatherFor, gatheredShards = 60 * time.Millisecond, 8
 	// A node's message of up to smallMessageBytes needs no memory of the gate's. gRPC holds a larger one messageCopies times.
 	smallMessageBytes, messageCopies = 256 << 10, 2
 	// So many of a puller's reads take any message. Few nodes never have more under way, and are spared the refusals.
@@ -158,6 +161,9 @@ func (h *History) read(_ context.Context, r *read) error {
 	r.inLine, own.stopWaiting = context.WithCancel(r.inLine)
 	defer own.stopWaiting()
 	sharing.add(own)
+	if t := r.task; t.number <= gatheredShards && !t.begun {
+		wait.Sleep(r.inLine, gatherFor)
+	}
 	ticket, err := r.acquire()
 	switch taken := !sharing.remove(own); {
 	case taken && err == nil:

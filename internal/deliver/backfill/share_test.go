@@ -30,6 +30,21 @@ func TestJobsShareTheirReadsOfHistory(t *testing.T) {
 	}
 }
 
+func TestReadersThatMeetAGapTogetherReadItsShardOnce(t *testing.T) {
+	store := newFakeStore(1, 1)
+	run(t, store, func(f *fixture) {
+		var readers sync.WaitGroup
+		for range 6 {
+			readers.Go(func() { f.read(history(keys.Everything)) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		readers.Wait()
+	})
+	if store.historyReads != 1 {
+		t.Errorf("it was read %d times", store.historyReads)
+	}
+}
+
 // The jobs differ in keys, timestamps and previous values, some keys take many pages, some rows are larger than one, and one job gives up.
 func TestSharedReadsGiveEachJobItsOwn(t *testing.T) {
 	for seed := range uint64(8) {
