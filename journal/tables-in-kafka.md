@@ -48,3 +48,6 @@ Each version of a table is compiled once into the text between its values. `go t
 | The same without | 273,000 and 258,000 | Under one |
 
 The profile is flat: decoding 7%, encoding the value 14%, snappy 15%, the client's copying and bookkeeping about 30%, and the slabs and their collection 17%.
+
+`go test ./test/tables -run '^$' -bench Kafka -benchtime 1x` counts the whole puller, over a snapshot of ten million rows of 200 bytes and eight columns. One run gave 131,000 rows a CPU second, and 185,000 a second from one part.
+The goal is a million on eight cores, which takes 125,000 a CPU second. Eight cores have not been tried.

@@ -15,7 +15,7 @@ func newSubscriptionCommand() *cobra.Command {
 	cmd := newGroup("subscription", "Create, inspect and change subscriptions",
 		newCreateCommand(), newListCommand(), newDescribeCommand(), newShardsCommand(),
 		newPauseCommand(), newResumeCommand(),
-		newUpdateCommand(), newPassCommand(), newChangeCommand(), newSeekCommand(), newDeleteCommand(), newExportCommand(), newImportCommand())
+		newUpdateCommand(), newPassCommand(), newChangeCommand(), newSeekCommand(), newVerifyCommand(), newDeleteCommand(), newExportCommand(), newImportCommand())
 	cmd.Aliases = []string{"sub", "subscriptions", "changefeed"}
 	return cmd
 }

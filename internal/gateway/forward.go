@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"io"
 	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 )
 
@@ -40,5 +43,27 @@ func (g *Gateway) forward(ctx context.Context, method string, request any) (any,
 	reply := new(emptypb.Empty)
 	return reply, g.clients.asCaller(ctx, func(c *client.Client) error {
 		return c.Conn().Invoke(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "true"), method, request, reply)
+	})
+}
+
+// VerifySubscription is answered by a puller too.
+func (g *Gateway) VerifySubscription(request *fairfeedv1.VerifySubscriptionRequest, stream fairfeedv1.Fairfeed_VerifySubscriptionServer) error {
+	ctx, leave := g.enter(stream.Context())
+	defer leave()
+	if len(metadata.ValueFromIncomingContext(ctx, forwardedHeader)) > 0 {
+		return errGoClient
+	}
+	return g.clients.asCaller(ctx, func(c *client.Client) error {
+		reports, err := c.VerifySubscription(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "true"), request)
+		for err == nil {
+			var report *fairfeedv1.Verification
+			if report, err = reports.Recv(); err == nil {
+				err = stream.Send(report)
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
@@ -17,6 +18,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/verify"
 )
 
 // The sixteenths of memory that sinks may take in a puller, and in a process of their own.
@@ -219,4 +221,21 @@ func (a adminSinks) CheckRoom(ctx context.Context, sub *catalog.Subscription) er
 
 func (a adminSinks) WhyWaiting(sub *catalog.Subscription, part int) string {
 	return a.Host.WhyWaiting(sinkOf(sub), part)
+}
+
+func (c sinkCatalog) Subject(ctx context.Context, name string) (sink.Sink, verify.Subject, error) {
+	sub, err := c.Refresh(ctx, name)
+	if err == nil && (sub.Paused || c.isHeld(sub)) {
+		err = status.Error(codes.FailedPrecondition, "a subscription that is paused or held reads nothing from the store; resume it first")
+	}
+	if err != nil {
+		return sink.Sink{}, verify.Subject{}, err
+	}
+	subject := verify.Subject{HoldHistory: c.HoldHistory, Reader: &pullerv1.Reader{
+		Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Edition: sub.Edition, Division: sub.Division, Epoch: sub.Epoch,
+	}}
+	for _, part := range sub.Parts {
+		subject.Territories = append(subject.Territories, part.Territory)
+	}
+	return sinkOf(sub), subject, nil
 }

@@ -95,12 +95,13 @@ func agree(runners []roster.Runner, replies []*peerv1.CheckSinkResponse) (*peerv
 
 // Register adds the service that Check calls.
 func (h *Host) Register(server grpc.ServiceRegistrar) {
-	peerv1.RegisterSinksServer(server, checker{env: h.Environment})
+	peerv1.RegisterSinksServer(server, checker{env: h.Environment, host: h})
 }
 
 type checker struct {
 	peerv1.UnimplementedSinksServer
-	env destination.Environment
+	env  destination.Environment
+	host *Host
 }
 
 func (c checker) CheckSink(ctx context.Context, request *peerv1.CheckSinkRequest) (*peerv1.CheckSinkResponse, error) {

@@ -23,6 +23,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
+	"github.com/fairfeed/fairfeed/internal/sink/verify"
 )
 
 const (
@@ -38,6 +39,8 @@ const (
 type Catalog interface {
 	// Sinks lists, from a cache, those that should be running.
 	Sinks() []Sink
+	// Subject asks etcd what a copy is to be compared with.
+	Subject(ctx context.Context, name string) (Sink, verify.Subject, error)
 	// TakeOver fences a part's owner, and begins another's turn. It fails with ABORTED if sink is out of date.
 	TakeOver(ctx context.Context, sink Sink, part int) (Turn, error)
 	// Confirm asks etcd, and fails with ABORTED unless session owns the part.
@@ -108,6 +111,8 @@ type Host struct {
 	written, refused prometheus.Counter
 	// changed is raised when a part has something new to report.
 	changed wait.Signal
+	// comparing has an element for each comparison that is running.
+	comparing chan struct{}
 }
 
 // New returns a Host. It starts no goroutine.
@@ -115,6 +120,7 @@ func New(config Config) *Host {
 	capacity := min((config.MemoryBytes+partBytes-1)/partBytes, maxCapacity)
 	return &Host{
 		Config: config, roster: roster.New(config.Etcd, config.Self, int(capacity), config.Logger), changed: wait.NewSignal(),
+		comparing: make(chan struct{}, concurrentComparisons),
 		written: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "fairfeed_sink_changes_total", Help: "Changes and snapshot rows that this process's sinks have made durable.",
 		}),

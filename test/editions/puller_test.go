@@ -171,7 +171,7 @@ type noPeers struct{}
 func (noPeers) View() *cluster.View { return &cluster.View{Layout: new(pullerv1.Layout)} }
 
 // anySink finds every destination in order, and calls it by its URI.
-type anySink struct{}
+type anySink struct{ admin.Sinks }
 
 func (anySink) Validate(string) error                                  { return nil }
 func (anySink) CheckClear(context.Context, string) error               { return nil }

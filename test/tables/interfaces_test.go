@@ -13,7 +13,7 @@ import (
 )
 
 // expect runs a script, whose output must have each of texts, in that order.
-func (l *lab) expect(t *testing.T, script string, texts ...string) {
+func (l *lab) expect(t testing.TB, script string, texts ...string) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()

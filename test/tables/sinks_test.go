@@ -148,6 +148,7 @@ func TestFilesAndWebhooksEqualMySQLsOwnSelect(t *testing.T) {
 		check(t, playing.Wait())
 		want = sinks.mustEqual(s)
 	}
+	f.expect(t, "for name in parquet lines; do fairfeed subscription verify $name "+patiently+"; done", "equals the store", "equals the store")
 	f.sinkEverything(t, "late", "file:late?format=parquet&compression=zstd&"+quick, 1)
 	tableFolder(dir+"/late").await(t, s.landed()).mustEqualInDuckDB(t, want)
 	f.expect(t, "for name in parquet lines shared ordered late; do fairfeed subscription --timeout 2m pause $name; done")

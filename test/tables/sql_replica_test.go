@@ -37,6 +37,7 @@ func TestReplicas(t *testing.T) {
 			play("each DDL runs once through crashes", rig.crashAroundEachDDL)
 			play("no read sees half a transfer", rig.readTotalsDuringTransfers)
 			play("unique values move in a large transaction", rig.reverseUniqueValues)
+			play("verify finds and mends what others have changed", rig.verifyAndRepair)
 			play("seeks and rescans", rig.seek)
 			play("a reload empties no table", rig.reloadUnderReaders)
 			play("no row gives way to an added unique index", rig.meetAnAddedUniqueIndex)
@@ -78,6 +79,7 @@ func (g replicaRig) lenientURI(params string) string {
 
 // startAgain compares a reload over the rows that are there, and then a snapshot into nothing.
 func (g replicaRig) startAgain(r *sqlReplica) {
+	r.command("verify", patiently, "equals the store")
 	r.command("seek", "--to now --snapshot --force")
 	r.mustEqual()
 	r.command("delete", "--force")

@@ -309,6 +309,60 @@ func (SinkStatus_State) EnumDescriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6, 0}
 }
 
+type Difference_Kind int32
+
+const (
+	Difference_KIND_UNSPECIFIED Difference_Kind = 0
+	// Only the store has the row.
+	Difference_MISSING Difference_Kind = 1
+	// Only the copy has it.
+	Difference_EXTRA   Difference_Kind = 2
+	Difference_CHANGED Difference_Kind = 3
+)
+
+// Enum value maps for Difference_Kind.
+var (
+	Difference_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "MISSING",
+		2: "EXTRA",
+		3: "CHANGED",
+	}
+	Difference_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"MISSING":          1,
+		"EXTRA":            2,
+		"CHANGED":          3,
+	}
+)
+
+func (x Difference_Kind) Enum() *Difference_Kind {
+	p := new(Difference_Kind)
+	*p = x
+	return p
+}
+
+func (x Difference_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Difference_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
+}
+
+func (Difference_Kind) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
+}
+
+func (x Difference_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Difference_Kind.Descriptor instead.
+func (Difference_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15, 0}
+}
+
 type Change_Op int32
 
 const (
@@ -346,11 +400,11 @@ func (x Change_Op) String() string {
 }
 
 func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
 }
 
 func (Change_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
 }
 
 func (x Change_Op) Number() protoreflect.EnumNumber {
@@ -359,7 +413,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Row_Op int32
@@ -402,11 +456,11 @@ func (x Row_Op) String() string {
 }
 
 func (Row_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
 }
 
 func (Row_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
 }
 
 func (x Row_Op) Number() protoreflect.EnumNumber {
@@ -415,7 +469,7 @@ func (x Row_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Row_Op.Descriptor instead.
 func (Row_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48, 0}
 }
 
 // What follows the table's or partition's id in a row's key.
@@ -455,11 +509,11 @@ func (x Table_Handle) String() string {
 }
 
 func (Table_Handle) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
 }
 
 func (Table_Handle) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
 }
 
 func (x Table_Handle) Number() protoreflect.EnumNumber {
@@ -468,7 +522,7 @@ func (x Table_Handle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Table_Handle.Descriptor instead.
 func (Table_Handle) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type Column_Type int32
@@ -589,11 +643,11 @@ func (x Column_Type) String() string {
 }
 
 func (Column_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
 }
 
 func (Column_Type) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
 }
 
 func (x Column_Type) Number() protoreflect.EnumNumber {
@@ -602,7 +656,7 @@ func (x Column_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Column_Type.Descriptor instead.
 func (Column_Type) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54, 0}
 }
 
 type Partitioning_Method int32
@@ -644,11 +698,11 @@ func (x Partitioning_Method) String() string {
 }
 
 func (Partitioning_Method) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
 }
 
 func (Partitioning_Method) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
 }
 
 func (x Partitioning_Method) Number() protoreflect.EnumNumber {
@@ -657,7 +711,7 @@ func (x Partitioning_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partitioning_Method.Descriptor instead.
 func (Partitioning_Method) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type LossForecast_Verdict int32
@@ -694,11 +748,11 @@ func (x LossForecast_Verdict) String() string {
 }
 
 func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[11].Descriptor()
 }
 
 func (LossForecast_Verdict) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[11]
 }
 
 func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
@@ -707,7 +761,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -1979,6 +2033,252 @@ func (x *ShardStatus) GetPuller() string {
 	return ""
 }
 
+type VerifySubscriptionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Deletes the extra rows, has the missing and changed ones sent again, and compares once more.
+	Repair        bool `protobuf:"varint,2,opt,name=repair,proto3" json:"repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifySubscriptionRequest) Reset() {
+	*x = VerifySubscriptionRequest{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifySubscriptionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifySubscriptionRequest) ProtoMessage() {}
+
+func (x *VerifySubscriptionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifySubscriptionRequest.ProtoReflect.Descriptor instead.
+func (*VerifySubscriptionRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *VerifySubscriptionRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *VerifySubscriptionRequest) GetRepair() bool {
+	if x != nil {
+		return x.Repair
+	}
+	return false
+}
+
+type Verification struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What it is doing, for people. It is empty in the outcome.
+	Activity string `protobuf:"bytes,1,opt,name=activity,proto3" json:"activity,omitempty"`
+	// The lowest of the parts' watermarks. Each part is compared as of its own.
+	Watermark uint64 `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// The rows read so far.
+	StoreRows uint64 `protobuf:"varint,3,opt,name=store_rows,json=storeRows,proto3" json:"store_rows,omitempty"`
+	CopyRows  uint64 `protobuf:"varint,4,opt,name=copy_rows,json=copyRows,proto3" json:"copy_rows,omitempty"`
+	// The other fields are set only in the outcome.
+	Done  bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	Equal bool `protobuf:"varint,6,opt,name=equal,proto3" json:"equal,omitempty"`
+	// Up to 10,000 of them. With more_differences, there are others.
+	Differences     []*Difference `protobuf:"bytes,7,rep,name=differences,proto3" json:"differences,omitempty"`
+	MoreDifferences bool          `protobuf:"varint,8,opt,name=more_differences,json=moreDifferences,proto3" json:"more_differences,omitempty"`
+	// What a repair found, before the comparison that the other fields describe.
+	Repaired      []*Difference `protobuf:"bytes,9,rep,name=repaired,proto3" json:"repaired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verification) Reset() {
+	*x = Verification{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verification) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verification) ProtoMessage() {}
+
+func (x *Verification) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verification.ProtoReflect.Descriptor instead.
+func (*Verification) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Verification) GetActivity() string {
+	if x != nil {
+		return x.Activity
+	}
+	return ""
+}
+
+func (x *Verification) GetWatermark() uint64 {
+	if x != nil {
+		return x.Watermark
+	}
+	return 0
+}
+
+func (x *Verification) GetStoreRows() uint64 {
+	if x != nil {
+		return x.StoreRows
+	}
+	return 0
+}
+
+func (x *Verification) GetCopyRows() uint64 {
+	if x != nil {
+		return x.CopyRows
+	}
+	return 0
+}
+
+func (x *Verification) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *Verification) GetEqual() bool {
+	if x != nil {
+		return x.Equal
+	}
+	return false
+}
+
+func (x *Verification) GetDifferences() []*Difference {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
+func (x *Verification) GetMoreDifferences() bool {
+	if x != nil {
+		return x.MoreDifferences
+	}
+	return false
+}
+
+func (x *Verification) GetRepaired() []*Difference {
+	if x != nil {
+		return x.Repaired
+	}
+	return nil
+}
+
+type Difference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Difference_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=fairfeed.v1.Difference_Kind" json:"kind,omitempty"`
+	// Empty unless the subscription follows tables.
+	Database string `protobuf:"bytes,2,opt,name=database,proto3" json:"database,omitempty"`
+	Table    string `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	// The row's key in the store. A replica's extra row has none.
+	Key []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// The columns by which the copy finds the row, for people, such as "id=7". It may be empty.
+	Row           string `protobuf:"bytes,5,opt,name=row,proto3" json:"row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Difference) Reset() {
+	*x = Difference{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Difference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Difference) ProtoMessage() {}
+
+func (x *Difference) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Difference.ProtoReflect.Descriptor instead.
+func (*Difference) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Difference) GetKind() Difference_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Difference_KIND_UNSPECIFIED
+}
+
+func (x *Difference) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Difference) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Difference) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Difference) GetRow() string {
+	if x != nil {
+		return x.Row
+	}
+	return ""
+}
+
 type ClaimSubscriptionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// None stands for all that are held.
@@ -1989,7 +2289,7 @@ type ClaimSubscriptionsRequest struct {
 
 func (x *ClaimSubscriptionsRequest) Reset() {
 	*x = ClaimSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2301,7 @@ func (x *ClaimSubscriptionsRequest) String() string {
 func (*ClaimSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ClaimSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2314,7 @@ func (x *ClaimSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ClaimSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClaimSubscriptionsRequest) GetNames() []string {
@@ -2035,7 +2335,7 @@ type CreateSubscriptionRequest struct {
 
 func (x *CreateSubscriptionRequest) Reset() {
 	*x = CreateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2347,7 @@ func (x *CreateSubscriptionRequest) String() string {
 func (*CreateSubscriptionRequest) ProtoMessage() {}
 
 func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2360,7 @@ func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*CreateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateSubscriptionRequest) GetSpec() *SubscriptionSpec {
@@ -2085,7 +2385,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2397,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2410,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
 }
 
 // A listing leaves out key ranges and slowest shards; describe has them.
@@ -2123,7 +2423,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2435,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2448,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -2171,7 +2471,7 @@ type DescribeSubscriptionRequest struct {
 
 func (x *DescribeSubscriptionRequest) Reset() {
 	*x = DescribeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2483,7 @@ func (x *DescribeSubscriptionRequest) String() string {
 func (*DescribeSubscriptionRequest) ProtoMessage() {}
 
 func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2496,7 @@ func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DescribeSubscriptionRequest) GetName() string {
@@ -2245,7 +2545,7 @@ type UpdateSubscriptionRequest struct {
 
 func (x *UpdateSubscriptionRequest) Reset() {
 	*x = UpdateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2557,7 @@ func (x *UpdateSubscriptionRequest) String() string {
 func (*UpdateSubscriptionRequest) ProtoMessage() {}
 
 func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2570,7 @@ func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateSubscriptionRequest) GetName() string {
@@ -2374,7 +2674,7 @@ type ChangeSubscriptionRequest struct {
 
 func (x *ChangeSubscriptionRequest) Reset() {
 	*x = ChangeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2686,7 @@ func (x *ChangeSubscriptionRequest) String() string {
 func (*ChangeSubscriptionRequest) ProtoMessage() {}
 
 func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2699,7 @@ func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeSubscriptionRequest) GetName() string {
@@ -2495,7 +2795,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2807,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2820,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Rules) GetRules() []string {
@@ -2549,7 +2849,7 @@ type SeekSubscriptionRequest struct {
 
 func (x *SeekSubscriptionRequest) Reset() {
 	*x = SeekSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2861,7 @@ func (x *SeekSubscriptionRequest) String() string {
 func (*SeekSubscriptionRequest) ProtoMessage() {}
 
 func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2874,7 @@ func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SeekSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SeekSubscriptionRequest) GetName() string {
@@ -2623,7 +2923,7 @@ type DeleteSubscriptionRequest struct {
 
 func (x *DeleteSubscriptionRequest) Reset() {
 	*x = DeleteSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2935,7 @@ func (x *DeleteSubscriptionRequest) String() string {
 func (*DeleteSubscriptionRequest) ProtoMessage() {}
 
 func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2948,7 @@ func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteSubscriptionRequest) GetName() string {
@@ -2673,7 +2973,7 @@ type DeleteSubscriptionResponse struct {
 
 func (x *DeleteSubscriptionResponse) Reset() {
 	*x = DeleteSubscriptionResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2985,7 @@ func (x *DeleteSubscriptionResponse) String() string {
 func (*DeleteSubscriptionResponse) ProtoMessage() {}
 
 func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2998,7 @@ func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 type ExportSubscriptionsRequest struct {
@@ -2712,7 +3012,7 @@ type ExportSubscriptionsRequest struct {
 
 func (x *ExportSubscriptionsRequest) Reset() {
 	*x = ExportSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +3024,7 @@ func (x *ExportSubscriptionsRequest) String() string {
 func (*ExportSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +3037,7 @@ func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportSubscriptionsRequest) GetAfter() string {
@@ -2772,7 +3072,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +3084,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +3097,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Export) GetFormatVersion() uint32 {
@@ -2932,7 +3232,7 @@ type ExportedSubscription struct {
 
 func (x *ExportedSubscription) Reset() {
 	*x = ExportedSubscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3244,7 @@ func (x *ExportedSubscription) String() string {
 func (*ExportedSubscription) ProtoMessage() {}
 
 func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3257,7 @@ func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedSubscription.ProtoReflect.Descriptor instead.
 func (*ExportedSubscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportedSubscription) GetSpec() *SubscriptionSpec {
@@ -3192,7 +3492,7 @@ type SinkReceipts struct {
 
 func (x *SinkReceipts) Reset() {
 	*x = SinkReceipts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3504,7 @@ func (x *SinkReceipts) String() string {
 func (*SinkReceipts) ProtoMessage() {}
 
 func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3517,7 @@ func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
 func (*SinkReceipts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SinkReceipts) GetParts() []*SinkReceipt {
@@ -3260,7 +3560,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3572,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3585,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SinkReceipt) GetEpoch() uint64 {
@@ -3349,7 +3649,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3661,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3674,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -3451,7 +3751,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3763,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3776,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -3592,7 +3892,7 @@ type FormerDivision struct {
 
 func (x *FormerDivision) Reset() {
 	*x = FormerDivision{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3904,7 @@ func (x *FormerDivision) String() string {
 func (*FormerDivision) ProtoMessage() {}
 
 func (x *FormerDivision) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3917,7 @@ func (x *FormerDivision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
 func (*FormerDivision) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FormerDivision) GetDivision() uint64 {
@@ -3661,7 +3961,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +3973,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +3986,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -3774,7 +4074,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +4086,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +4099,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -3903,7 +4203,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4215,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4228,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -4172,7 +4472,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4484,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4497,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -4272,7 +4572,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4584,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4597,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -4323,7 +4623,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4635,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4648,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Change) GetKey() []byte {
@@ -4402,7 +4702,7 @@ type Transactions struct {
 
 func (x *Transactions) Reset() {
 	*x = Transactions{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4714,7 @@ func (x *Transactions) String() string {
 func (*Transactions) ProtoMessage() {}
 
 func (x *Transactions) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4727,7 @@ func (x *Transactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
 func (*Transactions) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Transactions) GetTransactions() []*Transaction {
@@ -4452,7 +4752,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4464,7 +4764,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4477,7 +4777,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Transaction) GetChanges() []*Change {
@@ -4531,7 +4831,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4843,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4856,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -4589,7 +4889,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4901,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4914,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -4635,7 +4935,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4947,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4960,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -4687,7 +4987,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4999,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +5012,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -4731,7 +5031,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +5043,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +5056,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Rows) GetRows() []*Row {
@@ -4788,7 +5088,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +5100,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +5113,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Row) GetTableId() int64 {
@@ -4890,7 +5190,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +5202,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4915,7 +5215,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -5034,7 +5334,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5046,7 +5346,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5059,7 +5359,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Tables) GetTables() []*Table {
@@ -5090,7 +5390,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5402,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5415,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SchemaChange) GetTs() uint64 {
@@ -5156,7 +5456,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5168,7 +5468,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5481,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TableChange) GetBefore() *Table {
@@ -5243,7 +5543,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5255,7 +5555,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5268,7 +5568,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Table) GetId() int64 {
@@ -5386,7 +5686,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5398,7 +5698,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5411,7 +5711,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Column) GetId() int64 {
@@ -5574,7 +5874,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5586,7 +5886,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5599,7 +5899,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Index) GetName() string {
@@ -5650,7 +5950,7 @@ type Partitioning struct {
 
 func (x *Partitioning) Reset() {
 	*x = Partitioning{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5662,7 +5962,7 @@ func (x *Partitioning) String() string {
 func (*Partitioning) ProtoMessage() {}
 
 func (x *Partitioning) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5675,7 +5975,7 @@ func (x *Partitioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning.ProtoReflect.Descriptor instead.
 func (*Partitioning) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Partitioning) GetMethod() Partitioning_Method {
@@ -5716,7 +6016,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5728,7 +6028,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5741,7 +6041,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AckRequest) GetName() string {
@@ -5766,7 +6066,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5778,7 +6078,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5791,7 +6091,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
 }
 
 type GetClusterStatusRequest struct {
@@ -5805,7 +6105,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5817,7 +6117,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5830,7 +6130,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -5850,7 +6150,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5862,7 +6162,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5875,7 +6175,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -5907,7 +6207,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5919,7 +6219,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5932,7 +6232,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -6025,7 +6325,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6037,7 +6337,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6050,7 +6350,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -6104,7 +6404,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6116,7 +6416,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6129,7 +6429,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -6258,7 +6558,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6270,7 +6570,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6283,7 +6583,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -6318,7 +6618,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6330,7 +6630,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6343,7 +6643,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -6375,7 +6675,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6387,7 +6687,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6400,7 +6700,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -6457,7 +6757,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6469,7 +6769,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6482,7 +6782,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -6526,7 +6826,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6538,7 +6838,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6551,7 +6851,7 @@ func (x *Index_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index_Part.ProtoReflect.Descriptor instead.
 func (*Index_Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *Index_Part) GetColumn() string {
@@ -6587,7 +6887,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6599,7 +6899,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6612,7 +6912,7 @@ func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning_Partition.ProtoReflect.Descriptor instead.
 func (*Partitioning_Partition) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
 }
 
 func (x *Partitioning_Partition) GetId() int64 {
@@ -6660,7 +6960,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6672,7 +6972,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6685,7 +6985,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -6910,7 +7210,33 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"resolvedTs\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
 	"waitingFor\x12\x16\n" +
-	"\x06puller\x18\a \x01(\tR\x06puller\"1\n" +
+	"\x06puller\x18\a \x01(\tR\x06puller\"G\n" +
+	"\x19VerifySubscriptionRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06repair\x18\x02 \x01(\bR\x06repair\"\xc9\x02\n" +
+	"\fVerification\x12\x1a\n" +
+	"\bactivity\x18\x01 \x01(\tR\bactivity\x12\x1c\n" +
+	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1d\n" +
+	"\n" +
+	"store_rows\x18\x03 \x01(\x04R\tstoreRows\x12\x1b\n" +
+	"\tcopy_rows\x18\x04 \x01(\x04R\bcopyRows\x12\x12\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\x12\x14\n" +
+	"\x05equal\x18\x06 \x01(\bR\x05equal\x129\n" +
+	"\vdifferences\x18\a \x03(\v2\x17.fairfeed.v1.DifferenceR\vdifferences\x12)\n" +
+	"\x10more_differences\x18\b \x01(\bR\x0fmoreDifferences\x123\n" +
+	"\brepaired\x18\t \x03(\v2\x17.fairfeed.v1.DifferenceR\brepaired\"\xd7\x01\n" +
+	"\n" +
+	"Difference\x120\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1c.fairfeed.v1.Difference.KindR\x04kind\x12\x1a\n" +
+	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12\x10\n" +
+	"\x03row\x18\x05 \x01(\tR\x03row\"A\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
+	"\aMISSING\x10\x01\x12\t\n" +
+	"\x05EXTRA\x10\x02\x12\v\n" +
+	"\aCHANGED\x10\x03\"1\n" +
 	"\x19ClaimSubscriptionsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"d\n" +
 	"\x19CreateSubscriptionRequest\x121\n" +
@@ -7413,14 +7739,16 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x04R\x06queued\x12\x18\n" +
 	"\arunning\x18\x03 \x01(\x04R\arunning\x12.\n" +
-	"\x13oldest_wait_seconds\x18\x04 \x01(\x01R\x11oldestWaitSeconds2\xcf\t\n" +
+	"\x13oldest_wait_seconds\x18\x04 \x01(\x01R\x11oldestWaitSeconds2\xaa\n" +
+	"\n" +
 	"\bFairfeed\x12W\n" +
 	"\x12CreateSubscription\x12&.fairfeed.v1.CreateSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12b\n" +
 	"\x11ListSubscriptions\x12%.fairfeed.v1.ListSubscriptionsRequest\x1a&.fairfeed.v1.ListSubscriptionsResponse\x12[\n" +
 	"\x14DescribeSubscription\x12(.fairfeed.v1.DescribeSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12W\n" +
 	"\x12UpdateSubscription\x12&.fairfeed.v1.UpdateSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12W\n" +
 	"\x12ChangeSubscription\x12&.fairfeed.v1.ChangeSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12S\n" +
-	"\x10SeekSubscription\x12$.fairfeed.v1.SeekSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12e\n" +
+	"\x10SeekSubscription\x12$.fairfeed.v1.SeekSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12Y\n" +
+	"\x12VerifySubscription\x12&.fairfeed.v1.VerifySubscriptionRequest\x1a\x19.fairfeed.v1.Verification0\x01\x12e\n" +
 	"\x12DeleteSubscription\x12&.fairfeed.v1.DeleteSubscriptionRequest\x1a'.fairfeed.v1.DeleteSubscriptionResponse\x12S\n" +
 	"\x13ExportSubscriptions\x12'.fairfeed.v1.ExportSubscriptionsRequest\x1a\x13.fairfeed.v1.Export\x12R\n" +
 	"\x13ImportSubscriptions\x12\x13.fairfeed.v1.Export\x1a&.fairfeed.v1.ListSubscriptionsResponse\x12d\n" +
@@ -7442,230 +7770,239 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(SubscriptionSpec_Priority)(0),      // 1: fairfeed.v1.SubscriptionSpec.Priority
 	(SubscriptionSpec_Copy)(0),          // 2: fairfeed.v1.SubscriptionSpec.Copy
 	(Subscription_State)(0),             // 3: fairfeed.v1.Subscription.State
 	(SinkStatus_State)(0),               // 4: fairfeed.v1.SinkStatus.State
-	(Change_Op)(0),                      // 5: fairfeed.v1.Change.Op
-	(Row_Op)(0),                         // 6: fairfeed.v1.Row.Op
-	(Table_Handle)(0),                   // 7: fairfeed.v1.Table.Handle
-	(Column_Type)(0),                    // 8: fairfeed.v1.Column.Type
-	(Partitioning_Method)(0),            // 9: fairfeed.v1.Partitioning.Method
-	(LossForecast_Verdict)(0),           // 10: fairfeed.v1.LossForecast.Verdict
-	(*KeyRange)(nil),                    // 11: fairfeed.v1.KeyRange
-	(*Keys)(nil),                        // 12: fairfeed.v1.Keys
-	(*PartKeys)(nil),                    // 13: fairfeed.v1.PartKeys
-	(*SubscriptionSpec)(nil),            // 14: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 15: fairfeed.v1.Subscription
-	(*Part)(nil),                        // 16: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 17: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 18: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 19: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 20: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 21: fairfeed.v1.ShardCounts
-	(*Protection)(nil),                  // 22: fairfeed.v1.Protection
-	(*ShardStatus)(nil),                 // 23: fairfeed.v1.ShardStatus
-	(*ClaimSubscriptionsRequest)(nil),   // 24: fairfeed.v1.ClaimSubscriptionsRequest
-	(*CreateSubscriptionRequest)(nil),   // 25: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 26: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 27: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 28: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 29: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 30: fairfeed.v1.ChangeSubscriptionRequest
-	(*Rules)(nil),                       // 31: fairfeed.v1.Rules
-	(*SeekSubscriptionRequest)(nil),     // 32: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 33: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 34: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 35: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 36: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 37: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 38: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 39: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 40: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 41: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 42: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 43: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 44: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 45: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 46: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 47: fairfeed.v1.Changes
-	(*Change)(nil),                      // 48: fairfeed.v1.Change
-	(*Transactions)(nil),                // 49: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 50: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 51: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 52: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 53: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 54: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 55: fairfeed.v1.Rows
-	(*Row)(nil),                         // 56: fairfeed.v1.Row
-	(*Value)(nil),                       // 57: fairfeed.v1.Value
-	(*Tables)(nil),                      // 58: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 59: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 60: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 61: fairfeed.v1.Table
-	(*Column)(nil),                      // 62: fairfeed.v1.Column
-	(*Index)(nil),                       // 63: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 64: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 65: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 66: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 67: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 68: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 69: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 70: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 71: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 72: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 73: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 74: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 75: fairfeed.v1.QueueStatus
-	(*Index_Part)(nil),                  // 76: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 77: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 78: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 79: google.protobuf.Timestamp
+	(Difference_Kind)(0),                // 5: fairfeed.v1.Difference.Kind
+	(Change_Op)(0),                      // 6: fairfeed.v1.Change.Op
+	(Row_Op)(0),                         // 7: fairfeed.v1.Row.Op
+	(Table_Handle)(0),                   // 8: fairfeed.v1.Table.Handle
+	(Column_Type)(0),                    // 9: fairfeed.v1.Column.Type
+	(Partitioning_Method)(0),            // 10: fairfeed.v1.Partitioning.Method
+	(LossForecast_Verdict)(0),           // 11: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 12: fairfeed.v1.KeyRange
+	(*Keys)(nil),                        // 13: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 14: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 15: fairfeed.v1.SubscriptionSpec
+	(*Subscription)(nil),                // 16: fairfeed.v1.Subscription
+	(*Part)(nil),                        // 17: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 18: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 19: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 20: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 21: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 22: fairfeed.v1.ShardCounts
+	(*Protection)(nil),                  // 23: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 24: fairfeed.v1.ShardStatus
+	(*VerifySubscriptionRequest)(nil),   // 25: fairfeed.v1.VerifySubscriptionRequest
+	(*Verification)(nil),                // 26: fairfeed.v1.Verification
+	(*Difference)(nil),                  // 27: fairfeed.v1.Difference
+	(*ClaimSubscriptionsRequest)(nil),   // 28: fairfeed.v1.ClaimSubscriptionsRequest
+	(*CreateSubscriptionRequest)(nil),   // 29: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 30: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 31: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 32: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 33: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 34: fairfeed.v1.ChangeSubscriptionRequest
+	(*Rules)(nil),                       // 35: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 36: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 37: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 38: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 39: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 40: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 41: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 42: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 43: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 44: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 45: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 46: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 47: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 48: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 49: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 50: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 51: fairfeed.v1.Changes
+	(*Change)(nil),                      // 52: fairfeed.v1.Change
+	(*Transactions)(nil),                // 53: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 54: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 55: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 56: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 57: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 58: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 59: fairfeed.v1.Rows
+	(*Row)(nil),                         // 60: fairfeed.v1.Row
+	(*Value)(nil),                       // 61: fairfeed.v1.Value
+	(*Tables)(nil),                      // 62: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 63: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 64: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 65: fairfeed.v1.Table
+	(*Column)(nil),                      // 66: fairfeed.v1.Column
+	(*Index)(nil),                       // 67: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 68: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 69: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 70: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 71: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 72: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 73: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 74: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 75: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 76: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 77: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 78: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 79: fairfeed.v1.QueueStatus
+	(*Index_Part)(nil),                  // 80: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 81: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 82: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 83: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	11,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
-	11,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
-	11,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	11,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	12,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	12,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	12,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	12,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
 	0,   // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
 	2,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	1,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	14,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	79,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	15,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	83,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	3,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	16,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	19,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	21,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	23,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	79,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	18,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	22,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
-	11,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	11,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	17,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	17,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	20,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	22,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	24,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	83,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	19,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	23,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	12,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	12,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	4,   // 20: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	79,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	20,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	11,  // 23: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	11,  // 24: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	14,  // 25: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	15,  // 26: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	2,   // 27: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	1,   // 28: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	12,  // 29: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	12,  // 30: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	12,  // 31: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	31,  // 32: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	31,  // 33: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	37,  // 34: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	14,  // 35: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	79,  // 36: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	43,  // 37: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	41,  // 38: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	40,  // 39: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	18,  // 40: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	40,  // 41: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	11,  // 42: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	11,  // 43: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	1,   // 44: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	38,  // 45: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	39,  // 46: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	11,  // 47: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	11,  // 48: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	11,  // 49: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	11,  // 50: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	11,  // 51: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	42,  // 52: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	12,  // 53: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	11,  // 54: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	11,  // 55: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	46,  // 56: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	47,  // 57: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	51,  // 58: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	52,  // 59: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	53,  // 60: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	54,  // 61: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	13,  // 62: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	13,  // 63: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	13,  // 64: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	55,  // 65: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	58,  // 66: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	59,  // 67: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	49,  // 68: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	13,  // 69: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	48,  // 70: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	5,   // 71: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	50,  // 72: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	48,  // 73: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	56,  // 74: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	11,  // 75: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	56,  // 76: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	6,   // 77: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	57,  // 78: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	57,  // 79: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	61,  // 80: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	60,  // 81: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	61,  // 82: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	61,  // 83: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	62,  // 84: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	62,  // 85: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	63,  // 86: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	7,   // 87: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	64,  // 88: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	8,   // 89: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	57,  // 90: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	76,  // 91: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	9,   // 92: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	77,  // 93: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	71,  // 94: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	73,  // 95: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	74,  // 96: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	75,  // 97: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	70,  // 98: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	10,  // 99: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	21,  // 100: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	72,  // 101: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	22,  // 102: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	21,  // 103: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	78,  // 104: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	11,  // 105: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	25,  // 106: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	26,  // 107: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	28,  // 108: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	29,  // 109: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	30,  // 110: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	32,  // 111: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	33,  // 112: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	35,  // 113: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	36,  // 114: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	24,  // 115: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	44,  // 116: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	65,  // 117: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	67,  // 118: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	68,  // 119: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	15,  // 120: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	27,  // 121: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	15,  // 122: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 123: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 124: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	15,  // 125: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	34,  // 126: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	36,  // 127: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	27,  // 128: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	27,  // 129: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	45,  // 130: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	66,  // 131: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	69,  // 132: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	69,  // 133: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	120, // [120:134] is the sub-list for method output_type
-	106, // [106:120] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	83,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	21,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	12,  // 23: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	12,  // 24: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	27,  // 25: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
+	27,  // 26: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
+	5,   // 27: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
+	15,  // 28: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	16,  // 29: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	2,   // 30: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	1,   // 31: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	13,  // 32: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	13,  // 33: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	13,  // 34: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	35,  // 35: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	35,  // 36: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	41,  // 37: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	15,  // 38: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	83,  // 39: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	47,  // 40: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	45,  // 41: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	44,  // 42: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	19,  // 43: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	44,  // 44: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	12,  // 45: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	12,  // 46: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	1,   // 47: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	42,  // 48: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	43,  // 49: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	12,  // 50: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	12,  // 51: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	12,  // 52: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	12,  // 53: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	12,  // 54: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	46,  // 55: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	13,  // 56: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	12,  // 57: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	12,  // 58: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	50,  // 59: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	51,  // 60: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	55,  // 61: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	56,  // 62: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	57,  // 63: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	58,  // 64: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	14,  // 65: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	14,  // 66: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	14,  // 67: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	59,  // 68: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	62,  // 69: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	63,  // 70: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	53,  // 71: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	14,  // 72: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	52,  // 73: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	6,   // 74: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	54,  // 75: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	52,  // 76: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	60,  // 77: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	12,  // 78: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	60,  // 79: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	7,   // 80: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	61,  // 81: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	61,  // 82: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	65,  // 83: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	64,  // 84: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	65,  // 85: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	65,  // 86: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	66,  // 87: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	66,  // 88: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	67,  // 89: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	8,   // 90: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	68,  // 91: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	9,   // 92: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	61,  // 93: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	80,  // 94: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	10,  // 95: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	81,  // 96: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	75,  // 97: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	77,  // 98: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	78,  // 99: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	79,  // 100: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	74,  // 101: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	11,  // 102: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	22,  // 103: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	76,  // 104: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	23,  // 105: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	22,  // 106: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	82,  // 107: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	12,  // 108: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	29,  // 109: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	30,  // 110: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	32,  // 111: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	33,  // 112: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	34,  // 113: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	36,  // 114: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	25,  // 115: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	37,  // 116: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	39,  // 117: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	40,  // 118: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	28,  // 119: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	48,  // 120: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	69,  // 121: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	71,  // 122: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	72,  // 123: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	16,  // 124: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	31,  // 125: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	16,  // 126: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	16,  // 127: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	16,  // 128: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	16,  // 129: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	26,  // 130: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	38,  // 131: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	40,  // 132: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	31,  // 133: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	31,  // 134: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	49,  // 135: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	70,  // 136: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	73,  // 137: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	73,  // 138: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	124, // [124:139] is the sub-list for method output_type
+	109, // [109:124] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -7674,15 +8011,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		return
 	}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[4].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[18].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[19].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[21].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[22].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[24].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[25].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[26].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[33].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[34].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[27].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[28].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[29].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[36].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[37].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -7697,7 +8034,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_SchemaChange)(nil),
 		(*SubscribeResponse_Transactions)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[46].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[49].OneofWrappers = []any{
 		(*Value_Int)(nil),
 		(*Value_Uint)(nil),
 		(*Value_Float)(nil),
@@ -7705,15 +8042,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*Value_Text)(nil),
 		(*Value_Binary)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[51].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[57].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[54].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[60].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      11,
-			NumMessages:   68,
+			NumEnums:      12,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Fairfeed_UpdateSubscription_FullMethodName   = "/fairfeed.v1.Fairfeed/UpdateSubscription"
 	Fairfeed_ChangeSubscription_FullMethodName   = "/fairfeed.v1.Fairfeed/ChangeSubscription"
 	Fairfeed_SeekSubscription_FullMethodName     = "/fairfeed.v1.Fairfeed/SeekSubscription"
+	Fairfeed_VerifySubscription_FullMethodName   = "/fairfeed.v1.Fairfeed/VerifySubscription"
 	Fairfeed_DeleteSubscription_FullMethodName   = "/fairfeed.v1.Fairfeed/DeleteSubscription"
 	Fairfeed_ExportSubscriptions_FullMethodName  = "/fairfeed.v1.Fairfeed/ExportSubscriptions"
 	Fairfeed_ImportSubscriptions_FullMethodName  = "/fairfeed.v1.Fairfeed/ImportSubscriptions"
@@ -56,6 +57,9 @@ type FairfeedClient interface {
 	// Starts a new generation at a timestamp. Open streams end with ABORTED. The clears and
 	// the scans that are not acknowledged carry over, and a rescan after that timestamp is repeated.
 	SeekSubscription(ctx context.Context, in *SeekSubscriptionRequest, opts ...grpc.CallOption) (*Subscription, error)
+	// Compares a sink's tables or files with the store as of their watermark. It reports its progress each second, and
+	// last its outcome. Differences are no error. It fails with FAILED_PRECONDITION if the copy cannot be read, or has no watermark.
+	VerifySubscription(ctx context.Context, in *VerifySubscriptionRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Verification], error)
 	DeleteSubscription(ctx context.Context, in *DeleteSubscriptionRequest, opts ...grpc.CallOption) (*DeleteSubscriptionResponse, error)
 	ExportSubscriptions(ctx context.Context, in *ExportSubscriptionsRequest, opts ...grpc.CallOption) (*Export, error)
 	ImportSubscriptions(ctx context.Context, in *Export, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error)
@@ -141,6 +145,25 @@ func (c *fairfeedClient) SeekSubscription(ctx context.Context, in *SeekSubscript
 	return out, nil
 }
 
+func (c *fairfeedClient) VerifySubscription(ctx context.Context, in *VerifySubscriptionRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Verification], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Fairfeed_ServiceDesc.Streams[0], Fairfeed_VerifySubscription_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[VerifySubscriptionRequest, Verification]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Fairfeed_VerifySubscriptionClient = grpc.ServerStreamingClient[Verification]
+
 func (c *fairfeedClient) DeleteSubscription(ctx context.Context, in *DeleteSubscriptionRequest, opts ...grpc.CallOption) (*DeleteSubscriptionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeleteSubscriptionResponse)
@@ -183,7 +206,7 @@ func (c *fairfeedClient) ClaimSubscriptions(ctx context.Context, in *ClaimSubscr
 
 func (c *fairfeedClient) Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Fairfeed_ServiceDesc.Streams[0], Fairfeed_Subscribe_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Fairfeed_ServiceDesc.Streams[1], Fairfeed_Subscribe_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -249,6 +272,9 @@ type FairfeedServer interface {
 	// Starts a new generation at a timestamp. Open streams end with ABORTED. The clears and
 	// the scans that are not acknowledged carry over, and a rescan after that timestamp is repeated.
 	SeekSubscription(context.Context, *SeekSubscriptionRequest) (*Subscription, error)
+	// Compares a sink's tables or files with the store as of their watermark. It reports its progress each second, and
+	// last its outcome. Differences are no error. It fails with FAILED_PRECONDITION if the copy cannot be read, or has no watermark.
+	VerifySubscription(*VerifySubscriptionRequest, grpc.ServerStreamingServer[Verification]) error
 	DeleteSubscription(context.Context, *DeleteSubscriptionRequest) (*DeleteSubscriptionResponse, error)
 	ExportSubscriptions(context.Context, *ExportSubscriptionsRequest) (*Export, error)
 	ImportSubscriptions(context.Context, *Export) (*ListSubscriptionsResponse, error)
@@ -291,6 +317,9 @@ func (UnimplementedFairfeedServer) ChangeSubscription(context.Context, *ChangeSu
 }
 func (UnimplementedFairfeedServer) SeekSubscription(context.Context, *SeekSubscriptionRequest) (*Subscription, error) {
 	return nil, status.Error(codes.Unimplemented, "method SeekSubscription not implemented")
+}
+func (UnimplementedFairfeedServer) VerifySubscription(*VerifySubscriptionRequest, grpc.ServerStreamingServer[Verification]) error {
+	return status.Error(codes.Unimplemented, "method VerifySubscription not implemented")
 }
 func (UnimplementedFairfeedServer) DeleteSubscription(context.Context, *DeleteSubscriptionRequest) (*DeleteSubscriptionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteSubscription not implemented")
@@ -444,6 +473,17 @@ func _Fairfeed_SeekSubscription_Handler(srv interface{}, ctx context.Context, de
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Fairfeed_VerifySubscription_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(VerifySubscriptionRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(FairfeedServer).VerifySubscription(m, &grpc.GenericServerStream[VerifySubscriptionRequest, Verification]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Fairfeed_VerifySubscriptionServer = grpc.ServerStreamingServer[Verification]
 
 func _Fairfeed_DeleteSubscription_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeleteSubscriptionRequest)
@@ -643,6 +683,11 @@ var Fairfeed_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "VerifySubscription",
+			Handler:       _Fairfeed_VerifySubscription_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "Subscribe",
 			Handler:       _Fairfeed_Subscribe_Handler,

@@ -20,6 +20,9 @@ http:
     - selector: fairfeed.v1.Fairfeed.SeekSubscription
       post: /v1/subscriptions/{name}/seek
       body: "*"
+    - selector: fairfeed.v1.Fairfeed.VerifySubscription
+      post: /v1/subscriptions/{name}/verify
+      body: "*"
     - selector: fairfeed.v1.Fairfeed.DeleteSubscription
       delete: /v1/subscriptions/{name}
     - selector: fairfeed.v1.Fairfeed.ExportSubscriptions

@@ -128,6 +128,9 @@ func (s *Service) resume(ctx context.Context, reader *pullerv1.Reader, from *pos
 	if from == nil && sub.Failure != "" {
 		return nil, catalog.Resumption{}, status.Error(codes.OutOfRange, sub.Failure)
 	}
+	if reader.Exact {
+		return sub, catalog.Resumption{From: *from, At: *from, Edition: reader.Edition}, nil
+	}
 	if err := sub.CheckCopyIsKnown(); err != nil {
 		return nil, catalog.Resumption{}, err
 	}
@@ -158,6 +161,7 @@ func (s *Service) readPosition(ctx context.Context, request *fairfeedv1.Subscrib
 	}
 	reader.SubscriptionId, reader.Generation = issued.SubscriptionId, issued.Generation
 	reader.Edition, reader.Division = issued.Edition, issued.Division
+	reader.Exact = issued.Exact && request.Peek
 	// The feed's clock spares most streams the placement server, which may be away.
 	if at.TS > s.config.Feed.Now() {
 		err = s.config.Catalog.CheckPast(ctx, at.TS)

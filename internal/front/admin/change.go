@@ -22,6 +22,11 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 	if err := s.resolveTables(ctx, req); err != nil {
 		return nil, s.refuse(err)
 	}
+	return s.change(ctx, req)
+}
+
+// change takes a request that may name the keys of tables.
+func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
 	change, err := catalog.ParseChange(req)
 	if err == nil {
 		err = s.checkChange(ctx, change)

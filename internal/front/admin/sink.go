@@ -24,6 +24,8 @@ type Sinks interface {
 	Check(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) (*peerv1.CheckSinkResponse, error)
 	// CheckClear fails if a clear would stop the sink at uri.
 	CheckClear(ctx context.Context, uri string) error
+	// Compare has one of them compare a copy with the store, and returns the outcome.
+	Compare(ctx context.Context, request *peerv1.CompareCopyRequest, progress func(*fairfeedv1.Verification) error) (*fairfeedv1.Verification, error)
 	// CheckRoom fails if sub's sink would not fit beside those that are running.
 	CheckRoom(ctx context.Context, sub *catalog.Subscription) error
 	// WhyWaiting says why no process is running a part.

@@ -138,7 +138,7 @@ func noRoute(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http
 // write gives a stream's refusal the form of its last line, so that a consumer has one place to look.
 func write(w http.ResponseWriter, r *http.Request, httpStatus int, s *status.Status) {
 	var body any = s.Proto()
-	if stream, _ := path.Match("/v1/subscriptions/*/events", r.URL.Path); stream {
+	if under, _ := path.Match("/v1/subscriptions/*/*", r.URL.Path); under && (path.Base(r.URL.Path) == "events" || path.Base(r.URL.Path) == "verify") {
 		body = map[string]any{"error": body}
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -43,7 +43,7 @@ func (e *Encoder) SetTime(now time.Time) {
 // RecordKey returns the row's key from the key of a Kafka record, or false if this encoder would not have written that.
 func (e *Encoder) RecordKey(written []byte) (key []byte, ok bool) {
 	if !e.Debezium {
-		return e.Keys.readPlain(written)
+		return e.Keys.ReadPlain(written)
 	}
 	written, opened := bytes.CutPrefix(written, []byte(e.envelope.keyOpening+`{"key":`))
 	written, closed := bytes.CutSuffix(written, []byte("}"+e.envelope.closing))

@@ -91,8 +91,8 @@ func (f Format) appendJSON(dst, data []byte) ([]byte, error) {
 	return buffer.Bytes(), nil
 }
 
-// readPlain undoes encodePlain.
-func (f Format) readPlain(field []byte) (data []byte, ok bool) {
+// ReadPlain undoes encodePlain.
+func (f Format) ReadPlain(field []byte) (data []byte, ok bool) {
 	if f != Base64 {
 		return field, true
 	}
@@ -109,5 +109,5 @@ func (f Format) readJSON(value []byte) (data []byte, ok bool) {
 	if json.Unmarshal(value, &text) != nil {
 		return nil, false
 	}
-	return cmp.Or(f, Base64).readPlain([]byte(text))
+	return cmp.Or(f, Base64).ReadPlain([]byte(text))
 }

@@ -184,10 +184,14 @@ func (b *bucket) createOnce(ctx context.Context, name string, data []byte) error
 	})
 }
 
-func (b *bucket) Read(ctx context.Context, name string) (data []byte, _ error) {
+func (b *bucket) Read(ctx context.Context, name string) ([]byte, error) {
+	return b.get(ctx, name, minio.GetObjectOptions{})
+}
+
+func (b *bucket) get(ctx context.Context, name string, options minio.GetObjectOptions) (data []byte, _ error) {
 	err := b.call(ctx, "read", b.key(name), 0, func(ctx context.Context, progressed progress) error {
 		// The client's own GetObject would not return until it had filled the whole of a buffer.
-		object, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+		object, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), options)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/url"
 	"os"
@@ -97,6 +98,18 @@ func (d *directory) Create(ctx context.Context, name string, data []byte) error 
 func (d *directory) Read(_ context.Context, name string) ([]byte, error) {
 	defer d.watch(path.Join(d.base, name))()
 	return d.root.ReadFile(path.Join(d.base, name))
+}
+
+func (d *directory) Open(_ context.Context, name string) (openFile, error) {
+	file, err := d.root.Open(path.Join(d.base, name))
+	if err != nil {
+		return openFile{}, err
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		_ = file.Close()
+	}
+	return openFile{io.NewSectionReader(file, 0, size), func() { _ = file.Close() }}, err
 }
 
 func (d *directory) List(_ context.Context, folder, prefix string) (names []string, _ error) {

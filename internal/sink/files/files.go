@@ -27,6 +27,8 @@ type place interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Read fails with fs.ErrNotExist if there is no such file.
 	Read(ctx context.Context, name string) ([]byte, error)
+	// Open is Read for a file of any size.
+	Open(ctx context.Context, name string) (openFile, error)
 	// List returns the sorted names of the files and folders just inside folder that begin with prefix. It need not exist.
 	List(ctx context.Context, folder, prefix string) ([]string, error)
 	// Remove succeeds if there is no such file.

@@ -134,7 +134,7 @@ func (s *sweep) note(record *kgo.Record) {
 	if ownID && h.version.epoch == s.notice.Epoch {
 		n |= isOfEpoch
 	}
-	s.pass.tally.add(string(record.Key), history{last: n, highest: n, version: h.version, keyBytes: string(h.keyBytes)})
+	s.pass.tally.Add(string(record.Key), history{last: n, highest: n, version: h.version, keyBytes: string(h.keyBytes)})
 }
 
 // inherits reports whether a record without the subscription's id is its own all the same. Those of the keys that it follows

@@ -76,7 +76,7 @@ func (s *nameSearch) note(record *kgo.Record) {
 			s.latestName, s.latest = name, h.version
 		}
 	}
-	s.pass.tally.add(string(record.Key), history{last: n})
+	s.pass.tally.Add(string(record.Key), history{last: n})
 }
 
 func (s *nameSearch) judge(histories map[string]history) error {

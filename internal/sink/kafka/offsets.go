@@ -7,6 +7,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 )
 
+const buckets = 256
+
 // offsets sorts those of one range in bounded memory. On disk they are in runs, with a piece for each bucket of the range.
 type offsets struct {
 	disk     *scratch.Disk

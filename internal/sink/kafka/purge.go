@@ -80,9 +80,9 @@ func (p *purge) note(record *kgo.Record) {
 	// A row that is not the purge's replaces one that is only if it has taken over the key's values, from another id or row id.
 	switch covered := p.bookmark.cleared.Contains(h.keyBytes); {
 	case covered && h.op != deleteOp:
-		p.pass.tally.add(string(record.Key), history{last: isRow, offset: record.Offset})
-	case covered || p.pass.tally.mayHave(record.Key):
-		p.pass.tally.add(string(record.Key), history{})
+		p.pass.tally.Add(string(record.Key), history{last: isRow, offset: record.Offset})
+	case covered || p.pass.tally.MayHave(record.Key):
+		p.pass.tally.Add(string(record.Key), history{})
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/fairfeed/fairfeed/internal/sink/tally"
 )
 
 // survey is how far a reading of keys' histories has come. It outlives its writer, because it is wanted
@@ -19,7 +21,7 @@ type survey struct {
 type pass struct {
 	partition int32
 	next      int64
-	tally     *tally
+	tally     *tally.Tally[history]
 	// firstEnd is where the partition's first pass ended, or 0 during that.
 	firstEnd int64
 }
@@ -43,7 +45,7 @@ func (s *survey) finish(r *reader, by surveyor) error {
 	if s.judged == nil {
 		s.judged = map[int32]int64{}
 	}
-	if s.pass != nil && s.pass.tally.spill.isLost() {
+	if s.pass != nil && s.pass.tally.IsLost() {
 		s.endPass()
 	}
 	first, count := int32(0), int32(len(r.ends))
@@ -60,11 +62,11 @@ func (s *survey) finish(r *reader, by surveyor) error {
 
 func (s *survey) finishPartition(r *reader, by surveyor, partition int32) error {
 	start, end := max(r.starts[partition], s.judged[partition]), r.ends[partition]
-	begin := func(wanted hashes, firstEnd int64) {
-		s.pass = &pass{partition: partition, tally: newTally(wanted, r.w.tallyBytes, newSpill(r.w.life, r.w.part.Disk)), firstEnd: firstEnd}
+	begin := func(wanted tally.Hashes, firstEnd int64) {
+		s.pass = &pass{partition: partition, tally: tally.New[history](r.w.life, wanted, r.w.tallyBytes, r.w.part.Disk), firstEnd: firstEnd}
 	}
 	if s.pass == nil && start < end {
-		begin(allHashes, 0)
+		begin(tally.All, 0)
 	}
 	for s.pass != nil {
 		p := s.pass
@@ -72,7 +74,7 @@ func (s *survey) finishPartition(r *reader, by surveyor, partition int32) error 
 		if err := r.read(partition, &p.next, by.note); err != nil {
 			return err
 		}
-		err := p.tally.each(func(histories map[string]history) error {
+		err := p.tally.Each(func(histories map[string]history) error {
 			r.renewDeadline()
 			return by.judge(histories)
 		})
@@ -83,10 +85,10 @@ func (s *survey) finishPartition(r *reader, by surveyor, partition int32) error 
 			return err
 		}
 		s.endPass()
-		if firstEnd := cmp.Or(p.firstEnd, end); p.tally.to == allHashes.to {
-			s.judged[partition] = firstEnd
+		if rest, some := p.tally.Rest(); some {
+			begin(rest, cmp.Or(p.firstEnd, end))
 		} else {
-			begin(hashes{p.tally.to + 1, allHashes.to}, firstEnd)
+			s.judged[partition] = cmp.Or(p.firstEnd, end)
 		}
 	}
 	return nil
@@ -94,7 +96,7 @@ func (s *survey) finishPartition(r *reader, by surveyor, partition int32) error 
 
 func (s *survey) endPass() {
 	if s.pass != nil {
-		s.pass.tally.spill.close()
+		s.pass.tally.Close()
 	}
 	s.pass = nil
 }

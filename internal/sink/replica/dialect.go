@@ -18,6 +18,7 @@ type Server interface {
 // Conn is one session, which never reconnects. An error about the statement itself is a *Refusal.
 type Conn interface {
 	Dialect
+	Reading
 	// Exec returns the number of rows that the statement matched.
 	Exec(statement string) (int64, error)
 	// Query returns each value as text, and NULL as "".

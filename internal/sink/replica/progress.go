@@ -50,13 +50,18 @@ func OwnTables(types OwnTypes) []string {
 	}
 }
 
-// setUp creates the sink's own tables if it must, and returns the names of all that the server had.
-func setUp(conn Conn) (map[Name]bool, error) {
+func listTables(conn Conn) (map[Name]bool, error) {
 	rows, err := conn.Query("SELECT table_schema, table_name FROM information_schema.tables")
 	present := make(map[Name]bool)
 	for _, r := range rows {
 		present[Name{r[0], r[1]}] = true
 	}
+	return present, err
+}
+
+// setUp creates the sink's own tables if it must, and returns the names of all that the server had.
+func setUp(conn Conn) (map[Name]bool, error) {
+	present, err := listTables(conn)
 	if err == nil && !present[Name{ownDatabase, "replicas"}] {
 		err = execAll(conn, conn.Setup()...)
 	}

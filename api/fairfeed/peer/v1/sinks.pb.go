@@ -9,6 +9,7 @@
 package peerv1
 
 import (
+	v1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -23,6 +24,77 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CompareCopyRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Subscription string                 `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// The subscription's. It fails with ABORTED once that has another.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// How long to wait for the copy to have a watermark.
+	PatienceSeconds uint32 `protobuf:"varint,3,opt,name=patience_seconds,json=patienceSeconds,proto3" json:"patience_seconds,omitempty"`
+	// Deletes the extra rows that have no key in the store, which no clear could reach.
+	Discard       bool `protobuf:"varint,4,opt,name=discard,proto3" json:"discard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareCopyRequest) Reset() {
+	*x = CompareCopyRequest{}
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareCopyRequest) ProtoMessage() {}
+
+func (x *CompareCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareCopyRequest.ProtoReflect.Descriptor instead.
+func (*CompareCopyRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CompareCopyRequest) GetSubscription() string {
+	if x != nil {
+		return x.Subscription
+	}
+	return ""
+}
+
+func (x *CompareCopyRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CompareCopyRequest) GetPatienceSeconds() uint32 {
+	if x != nil {
+		return x.PatienceSeconds
+	}
+	return 0
+}
+
+func (x *CompareCopyRequest) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
 type CheckClearRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uri           string                 `protobuf:"bytes,1,opt,name=uri,proto3" json:"uri,omitempty"`
@@ -32,7 +104,7 @@ type CheckClearRequest struct {
 
 func (x *CheckClearRequest) Reset() {
 	*x = CheckClearRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +116,7 @@ func (x *CheckClearRequest) String() string {
 func (*CheckClearRequest) ProtoMessage() {}
 
 func (x *CheckClearRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +129,7 @@ func (x *CheckClearRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckClearRequest.ProtoReflect.Descriptor instead.
 func (*CheckClearRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{0}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CheckClearRequest) GetUri() string {
@@ -77,7 +149,7 @@ type CheckClearResponse struct {
 
 func (x *CheckClearResponse) Reset() {
 	*x = CheckClearResponse{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +161,7 @@ func (x *CheckClearResponse) String() string {
 func (*CheckClearResponse) ProtoMessage() {}
 
 func (x *CheckClearResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +174,7 @@ func (x *CheckClearResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckClearResponse.ProtoReflect.Descriptor instead.
 func (*CheckClearResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckClearResponse) GetProblem() string {
@@ -126,7 +198,7 @@ type CheckSinkRequest struct {
 
 func (x *CheckSinkRequest) Reset() {
 	*x = CheckSinkRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +210,7 @@ func (x *CheckSinkRequest) String() string {
 func (*CheckSinkRequest) ProtoMessage() {}
 
 func (x *CheckSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +223,7 @@ func (x *CheckSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSinkRequest.ProtoReflect.Descriptor instead.
 func (*CheckSinkRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckSinkRequest) GetUri() string {
@@ -201,7 +273,7 @@ type CheckSinkResponse struct {
 
 func (x *CheckSinkResponse) Reset() {
 	*x = CheckSinkResponse{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +285,7 @@ func (x *CheckSinkResponse) String() string {
 func (*CheckSinkResponse) ProtoMessage() {}
 
 func (x *CheckSinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +298,7 @@ func (x *CheckSinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSinkResponse.ProtoReflect.Descriptor instead.
 func (*CheckSinkResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckSinkResponse) GetProblem() string {
@@ -275,7 +347,12 @@ var File_fairfeed_peer_v1_sinks_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\"%\n" +
+	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x93\x01\n" +
+	"\x12CompareCopyRequest\x12\"\n" +
+	"\fsubscription\x18\x01 \x01(\tR\fsubscription\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
+	"\x10patience_seconds\x18\x03 \x01(\rR\x0fpatienceSeconds\x12\x18\n" +
+	"\adiscard\x18\x04 \x01(\bR\adiscard\"%\n" +
 	"\x11CheckClearRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\".\n" +
 	"\x12CheckClearResponse\x12\x18\n" +
@@ -291,11 +368,12 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x05shape\x18\x03 \x01(\tR\x05shape\x12\x1c\n" +
 	"\tdelivered\x18\x04 \x01(\bR\tdelivered\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04mark\x18\x10 \x01(\tR\x04mark2\xb6\x01\n" +
+	"\x04mark\x18\x10 \x01(\tR\x04mark2\x88\x02\n" +
 	"\x05Sinks\x12T\n" +
 	"\tCheckSink\x12\".fairfeed.peer.v1.CheckSinkRequest\x1a#.fairfeed.peer.v1.CheckSinkResponse\x12W\n" +
 	"\n" +
-	"CheckClear\x12#.fairfeed.peer.v1.CheckClearRequest\x1a$.fairfeed.peer.v1.CheckClearResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
+	"CheckClear\x12#.fairfeed.peer.v1.CheckClearRequest\x1a$.fairfeed.peer.v1.CheckClearResponse\x12P\n" +
+	"\vCompareCopy\x12$.fairfeed.peer.v1.CompareCopyRequest\x1a\x19.fairfeed.v1.Verification0\x01B:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
 
 var (
 	file_fairfeed_peer_v1_sinks_proto_rawDescOnce sync.Once
@@ -309,20 +387,24 @@ func file_fairfeed_peer_v1_sinks_proto_rawDescGZIP() []byte {
 	return file_fairfeed_peer_v1_sinks_proto_rawDescData
 }
 
-var file_fairfeed_peer_v1_sinks_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fairfeed_peer_v1_sinks_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fairfeed_peer_v1_sinks_proto_goTypes = []any{
-	(*CheckClearRequest)(nil),  // 0: fairfeed.peer.v1.CheckClearRequest
-	(*CheckClearResponse)(nil), // 1: fairfeed.peer.v1.CheckClearResponse
-	(*CheckSinkRequest)(nil),   // 2: fairfeed.peer.v1.CheckSinkRequest
-	(*CheckSinkResponse)(nil),  // 3: fairfeed.peer.v1.CheckSinkResponse
+	(*CompareCopyRequest)(nil), // 0: fairfeed.peer.v1.CompareCopyRequest
+	(*CheckClearRequest)(nil),  // 1: fairfeed.peer.v1.CheckClearRequest
+	(*CheckClearResponse)(nil), // 2: fairfeed.peer.v1.CheckClearResponse
+	(*CheckSinkRequest)(nil),   // 3: fairfeed.peer.v1.CheckSinkRequest
+	(*CheckSinkResponse)(nil),  // 4: fairfeed.peer.v1.CheckSinkResponse
+	(*v1.Verification)(nil),    // 5: fairfeed.v1.Verification
 }
 var file_fairfeed_peer_v1_sinks_proto_depIdxs = []int32{
-	2, // 0: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
-	0, // 1: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
-	3, // 2: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
-	1, // 3: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	3, // 0: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
+	1, // 1: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
+	0, // 2: fairfeed.peer.v1.Sinks.CompareCopy:input_type -> fairfeed.peer.v1.CompareCopyRequest
+	4, // 3: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
+	2, // 4: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
+	5, // 5: fairfeed.peer.v1.Sinks.CompareCopy:output_type -> fairfeed.v1.Verification
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -339,7 +421,7 @@ func file_fairfeed_peer_v1_sinks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_sinks_proto_rawDesc), len(file_fairfeed_peer_v1_sinks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

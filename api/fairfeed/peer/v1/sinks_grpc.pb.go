@@ -10,6 +10,7 @@ package peerv1
 
 import (
 	context "context"
+	v1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -21,8 +22,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Sinks_CheckSink_FullMethodName  = "/fairfeed.peer.v1.Sinks/CheckSink"
-	Sinks_CheckClear_FullMethodName = "/fairfeed.peer.v1.Sinks/CheckClear"
+	Sinks_CheckSink_FullMethodName   = "/fairfeed.peer.v1.Sinks/CheckSink"
+	Sinks_CheckClear_FullMethodName  = "/fairfeed.peer.v1.Sinks/CheckClear"
+	Sinks_CompareCopy_FullMethodName = "/fairfeed.peer.v1.Sinks/CompareCopy"
 )
 
 // SinksClient is the client API for Sinks service.
@@ -33,6 +35,8 @@ type SinksClient interface {
 	CheckSink(ctx context.Context, in *CheckSinkRequest, opts ...grpc.CallOption) (*CheckSinkResponse, error)
 	// Asks whether a clear would stop a sink. It changes nothing at the destination.
 	CheckClear(ctx context.Context, in *CheckClearRequest, opts ...grpc.CallOption) (*CheckClearResponse, error)
+	// Makes one comparison of a sink's copy with the store.
+	CompareCopy(ctx context.Context, in *CompareCopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[v1.Verification], error)
 }
 
 type sinksClient struct {
@@ -63,6 +67,25 @@ func (c *sinksClient) CheckClear(ctx context.Context, in *CheckClearRequest, opt
 	return out, nil
 }
 
+func (c *sinksClient) CompareCopy(ctx context.Context, in *CompareCopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[v1.Verification], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Sinks_ServiceDesc.Streams[0], Sinks_CompareCopy_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CompareCopyRequest, v1.Verification]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Sinks_CompareCopyClient = grpc.ServerStreamingClient[v1.Verification]
+
 // SinksServer is the server API for Sinks service.
 // All implementations must embed UnimplementedSinksServer
 // for forward compatibility.
@@ -71,6 +94,8 @@ type SinksServer interface {
 	CheckSink(context.Context, *CheckSinkRequest) (*CheckSinkResponse, error)
 	// Asks whether a clear would stop a sink. It changes nothing at the destination.
 	CheckClear(context.Context, *CheckClearRequest) (*CheckClearResponse, error)
+	// Makes one comparison of a sink's copy with the store.
+	CompareCopy(*CompareCopyRequest, grpc.ServerStreamingServer[v1.Verification]) error
 	mustEmbedUnimplementedSinksServer()
 }
 
@@ -86,6 +111,9 @@ func (UnimplementedSinksServer) CheckSink(context.Context, *CheckSinkRequest) (*
 }
 func (UnimplementedSinksServer) CheckClear(context.Context, *CheckClearRequest) (*CheckClearResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckClear not implemented")
+}
+func (UnimplementedSinksServer) CompareCopy(*CompareCopyRequest, grpc.ServerStreamingServer[v1.Verification]) error {
+	return status.Error(codes.Unimplemented, "method CompareCopy not implemented")
 }
 func (UnimplementedSinksServer) mustEmbedUnimplementedSinksServer() {}
 func (UnimplementedSinksServer) testEmbeddedByValue()               {}
@@ -144,6 +172,17 @@ func _Sinks_CheckClear_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sinks_CompareCopy_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CompareCopyRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SinksServer).CompareCopy(m, &grpc.GenericServerStream[CompareCopyRequest, v1.Verification]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Sinks_CompareCopyServer = grpc.ServerStreamingServer[v1.Verification]
+
 // Sinks_ServiceDesc is the grpc.ServiceDesc for Sinks service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +199,12 @@ var Sinks_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Sinks_CheckClear_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "CompareCopy",
+			Handler:       _Sinks_CompareCopy_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "fairfeed/peer/v1/sinks.proto",
 }

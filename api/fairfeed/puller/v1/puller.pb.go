@@ -39,7 +39,9 @@ type Reader struct {
 	// The edition that gave the part its keys.
 	Division uint64 `protobuf:"varint,7,opt,name=division,proto3" json:"division,omitempty"`
 	// As in fairfeed.v1.Opened.
-	Epoch         uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For a peek: the rows that its position owes come as of that very timestamp, and nothing is cleared.
+	Exact         bool `protobuf:"varint,20,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *Reader) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Reader) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
 }
 
 type Plan struct {
@@ -1288,7 +1297,7 @@ var File_fairfeed_puller_v1_puller_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xdf\x01\n" +
+	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xf5\x01\n" +
 	"\x06Reader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x1e\n" +
@@ -1299,7 +1308,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
 	"\bdivision\x18\a \x01(\x04R\bdivision\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\x90\b\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05exact\x18\x14 \x01(\bR\x05exact\"\x90\b\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +

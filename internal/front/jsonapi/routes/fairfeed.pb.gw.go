@@ -286,6 +286,38 @@ func local_request_Fairfeed_SeekSubscription_0(ctx context.Context, marshaler ru
 	return msg, metadata, err
 }
 
+func request_Fairfeed_VerifySubscription_0(ctx context.Context, marshaler runtime.Marshaler, client extFairfeedv1.FairfeedClient, req *http.Request, pathParams map[string]string) (extFairfeedv1.Fairfeed_VerifySubscriptionClient, runtime.ServerMetadata, error) {
+	var (
+		protoReq extFairfeedv1.VerifySubscriptionRequest
+		metadata runtime.ServerMetadata
+		err      error
+	)
+	if err := marshaler.NewDecoder(req.Body).Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if req.Body != nil {
+		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	val, ok := pathParams["name"]
+	if !ok {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "missing parameter %s", "name")
+	}
+	protoReq.Name, err = runtime.String(val)
+	if err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "name", err)
+	}
+	stream, err := client.VerifySubscription(ctx, &protoReq)
+	if err != nil {
+		return nil, metadata, err
+	}
+	header, err := stream.Header()
+	if err != nil {
+		return nil, metadata, err
+	}
+	metadata.HeaderMD = header
+	return stream, metadata, nil
+}
+
 var filter_Fairfeed_DeleteSubscription_0 = &utilities.DoubleArray{Encoding: map[string]int{"name": 0}, Base: []int{1, 1, 0}, Check: []int{0, 1, 2}}
 
 func request_Fairfeed_DeleteSubscription_0(ctx context.Context, marshaler runtime.Marshaler, client extFairfeedv1.FairfeedClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
@@ -730,6 +762,13 @@ func RegisterFairfeedHandlerServer(ctx context.Context, mux *runtime.ServeMux, s
 		}
 		forward_Fairfeed_SeekSubscription_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+
+	mux.Handle(http.MethodPost, pattern_Fairfeed_VerifySubscription_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		err := status.Error(codes.Unimplemented, "streaming calls are not yet supported in the in-process transport")
+		_, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+		return
+	})
 	mux.Handle(http.MethodDelete, pattern_Fairfeed_DeleteSubscription_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -1026,6 +1065,23 @@ func RegisterFairfeedHandlerClient(ctx context.Context, mux *runtime.ServeMux, c
 		}
 		forward_Fairfeed_SeekSubscription_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodPost, pattern_Fairfeed_VerifySubscription_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateContext(ctx, mux, req, "/fairfeed.v1.Fairfeed/VerifySubscription", runtime.WithHTTPPathPattern("/v1/subscriptions/{name}/verify"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := request_Fairfeed_VerifySubscription_0(annotatedContext, inboundMarshaler, client, req, pathParams)
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Fairfeed_VerifySubscription_0(annotatedContext, mux, outboundMarshaler, w, req, func() (proto.Message, error) { return resp.Recv() }, mux.GetForwardResponseOptions()...)
+	})
 	mux.Handle(http.MethodDelete, pattern_Fairfeed_DeleteSubscription_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -1189,6 +1245,7 @@ var (
 	pattern_Fairfeed_UpdateSubscription_0   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "subscriptions", "name"}, ""))
 	pattern_Fairfeed_ChangeSubscription_0   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "subscriptions", "name", "change"}, ""))
 	pattern_Fairfeed_SeekSubscription_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "subscriptions", "name", "seek"}, ""))
+	pattern_Fairfeed_VerifySubscription_0   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "subscriptions", "name", "verify"}, ""))
 	pattern_Fairfeed_DeleteSubscription_0   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "subscriptions", "name"}, ""))
 	pattern_Fairfeed_ExportSubscriptions_0  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "export"}, ""))
 	pattern_Fairfeed_ImportSubscriptions_0  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "import"}, ""))
@@ -1207,6 +1264,7 @@ var (
 	forward_Fairfeed_UpdateSubscription_0   = runtime.ForwardResponseMessage
 	forward_Fairfeed_ChangeSubscription_0   = runtime.ForwardResponseMessage
 	forward_Fairfeed_SeekSubscription_0     = runtime.ForwardResponseMessage
+	forward_Fairfeed_VerifySubscription_0   = runtime.ForwardResponseStream
 	forward_Fairfeed_DeleteSubscription_0   = runtime.ForwardResponseMessage
 	forward_Fairfeed_ExportSubscriptions_0  = runtime.ForwardResponseMessage
 	forward_Fairfeed_ImportSubscriptions_0  = runtime.ForwardResponseMessage

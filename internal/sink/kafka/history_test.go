@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/sink/tally"
 )
 
 func TestATallyGivesWholeHistoriesWhateverRoomItHas(t *testing.T) {
@@ -21,27 +22,27 @@ func TestATallyGivesWholeHistoriesWhateverRoomItHas(t *testing.T) {
 	for range 6000 {
 		n := nature(random.IntN(16))
 		r := noted{fmt.Sprint("k", random.IntN(2000)), history{n, n, version{random.Uint64N(3), random.Uint64N(9)}, fmt.Sprint(random.IntN(3)), int64(n)}}
-		records, want[r.key] = append(records, r), want[r.key].then(r.history)
+		records, want[r.key] = append(records, r), want[r.key].Then(r.history)
 	}
 	for _, room := range []struct {
 		memory int
 		disk   int64
 	}{{1 << 20, 0}, {8 << 10, 0}, {8 << 10, 20 << 10}, {8 << 10, 1 << 20}, {500, 1 << 20}} {
 		disk, got, passes := scratch.Open(t.TempDir(), room.disk), map[string]history{}, 0
-		for wanted, done := allHashes, false; !done; passes++ {
-			tally := newTally(wanted, room.memory, newSpill(t.Context(), disk))
+		for wanted, more := tally.All, true; more; passes++ {
+			histories := tally.New[history](t.Context(), wanted, room.memory, disk)
 			for _, r := range records {
-				tally.add(r.key, r.history)
+				histories.Add(r.key, r.history)
 			}
-			must(t, tally.each(func(group map[string]history) error {
-				if len(group)*entryBytes > room.memory {
+			must(t, histories.Each(func(group map[string]history) error {
+				if len(group)*tally.EntryBytes > room.memory {
 					t.Fatalf("%+v: %d histories are in memory", room, len(group))
 				}
 				maps.Copy(got, group)
 				return nil
 			}))
-			tally.spill.close()
-			wanted.from, done = tally.to+1, tally.to == allHashes.to
+			histories.Close()
+			wanted, more = histories.Rest()
 		}
 		if !maps.Equal(got, want) || disk.Used() != 0 || room.disk == 1<<20 && passes != 1 {
 			t.Errorf("%+v: %d histories of %d in %d passes, and %d bytes left on disk", room, len(got), len(want), passes, disk.Used())
@@ -52,9 +53,11 @@ func TestATallyGivesWholeHistoriesWhateverRoomItHas(t *testing.T) {
 func TestASpillEndsWithItsPart(t *testing.T) {
 	disk := scratch.Open(t.TempDir(), 1<<20)
 	ctx, end := context.WithCancel(t.Context())
-	s := newSpill(ctx, disk)
-	must(t, s.write(map[string]history{"k": {}}))
-	for end(); !s.isLost(); {
+	s := tally.New[history](ctx, tally.All, 1, disk)
+	if s.Add("k", history{}); disk.Used() == 0 {
+		t.Fatal("nothing is on disk")
+	}
+	for end(); !s.IsLost(); {
 		time.Sleep(time.Millisecond)
 	}
 	if disk.Used() != 0 {

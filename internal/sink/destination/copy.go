@@ -1,0 +1,52 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// ErrNotWhole says that a copy is not the store as of any one time just now.
+var ErrNotWhole = errors.New("the copy has no watermark, as during a snapshot or a schema change")
+
+// Verifiable is a Destination whose rows can be read back.
+type Verifiable interface {
+	Destination
+	// Freeze returns the copy as it is now, which stays so while writers go on and ctx lasts. It may fail with ErrNotWhole.
+	Freeze(ctx context.Context, env Environment, source Source, disk *scratch.Disk) (Copy, error)
+}
+
+// Copy is a destination's rows at one time. Expect and Scan may run side by side.
+type Copy interface {
+	// Checkpoints has what each part has stored, with its watermark even if rows were skipped or left out.
+	Checkpoints() []Checkpoint
+	// Expect returns what Scan should find of one of the store's rows. A row of a table comes decoded too.
+	Expect(c *change.Change, table *fairfeedv1.Table, values []row.Value) Entry
+	// Scan visits every row. tableOf gives the table of a key in the store, as of its part's watermark, or nil.
+	Scan(tableOf func(key []byte) *fairfeedv1.Table, visit func(*Entry)) error
+	// Discard deletes rows by their locators, unless they have changed since Scan. The copy can then only be closed.
+	Discard(locators []any) error
+	Close()
+}
+
+// Entry sums up a row. Its bytes last until the next one is made.
+type Entry struct {
+	Table *fairfeedv1.Table
+	// Key is the row's in the store, if that is known.
+	Key []byte
+	// Row, unless nil, is text by which the copy tells the table's rows apart. Key does otherwise.
+	Row    []byte
+	Digest uint64
+	// Locate is set if Scan knows no Key. It returns a locator, and works only during the visit.
+	Locate func() any
+}
+
+var digestSeed = maphash.MakeSeed()
+
+// Digest means something only within one process, whose seed no data can be chosen to suit.
+func Digest(content []byte) uint64 { return maphash.Bytes(digestSeed, content) }

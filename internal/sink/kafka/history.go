@@ -1,0 +1,62 @@
+package kafka
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/fairfeed/fairfeed/internal/sink/tally"
+)
+
+// tallyBytes bounds the histories in memory.
+const tallyBytes = 4 << 20
+
+// version orders a key's records by the readers' rule.
+type version struct{ epoch, commitTS uint64 }
+
+func (v version) below(other version) bool {
+	return cmp.Or(cmp.Compare(v.epoch, other.epoch), cmp.Compare(v.commitTS, other.commitTS)) < 0
+}
+
+// nature is what a clear needs to know of one record.
+type nature uint8
+
+const (
+	// isRow is unset for a delete.
+	isRow nature = 1 << iota
+	// isOwned says that the record is the clear's to undo, and isForeign that it is another subscription's.
+	isOwned
+	isForeign
+	// isOfEpoch says that the subscription wrote it in the clear's own epoch.
+	isOfEpoch
+)
+
+func (n nature) has(all nature) bool { return n&all == all }
+
+// history sums up one key's records in a partition. Some readers go by the last, and some by the one of the highest version.
+type history struct {
+	last, highest nature
+	version       version
+	// keyBytes is the last record's header of that name. Only tables' rows have its offset.
+	keyBytes string
+	offset   int64
+}
+
+func (h history) Then(later history) history {
+	if later.version.below(h.version) {
+		later.highest, later.version = h.highest, h.version
+	}
+	return later
+}
+
+func (h history) Size() int { return len(h.keyBytes) }
+
+func (h history) Append(data []byte) []byte {
+	for _, number := range []uint64{uint64(h.last), uint64(h.highest), h.version.epoch, h.version.commitTS, uint64(h.offset)} {
+		data = binary.AppendUvarint(data, number)
+	}
+	return tally.AppendText(data, h.keyBytes)
+}
+
+func (history) Read(r *tally.Reader) history {
+	return history{last: nature(r.Number()), highest: nature(r.Number()), version: version{r.Number(), r.Number()}, offset: int64(r.Number()), keyBytes: r.Text()}
+}

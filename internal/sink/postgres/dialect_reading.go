@@ -1,0 +1,52 @@
+package postgres
+
+import (
+	"bytes"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+const beginFrozen = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+
+func (dialect) Freeze() []string { return []string{beginFrozen, "SET LOCAL enable_seqscan = on"} }
+
+func (s *session) Scan(query string, visit func(cells [][]byte)) error {
+	return s.watch(func() error {
+		result := s.conn.PgConn().ExecParams(s.ctx, query, nil, nil, nil, nil)
+		for result.NextRow() {
+			visit(result.Values())
+		}
+		_, err := result.Close()
+		return classify(err)
+	})
+}
+
+func (dialect) Select(c *fairfeedv1.Column, name string) string {
+	if c.Type == fairfeedv1.Column_TIMESTAMP {
+		return name + "::timestamp"
+	}
+	return name
+}
+
+// AppendSelected gives a value that PostgreSQL cannot hold its substitute. If the URI allows none, its row is missing.
+func (dialect) AppendSelected(dst []byte, v row.Value) []byte {
+	escaped, _ := dialect{substitutes: true}.appendField(dst, v)
+	if bytes.IndexByte(escaped[len(dst):], '\\') < 0 {
+		return escaped
+	}
+	plain := escaped[:len(dst)]
+	for i := len(dst); i < len(escaped); i++ {
+		b := escaped[i]
+		if b == '\\' {
+			i++
+			b = byte(bytes.IndexByte(escapes[:], escaped[i]))
+		}
+		plain = append(plain, b)
+	}
+	return plain
+}
+
+func (d dialect) Literal(_ *fairfeedv1.Column, selected []byte) string {
+	return d.Text(string(selected))
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/jsontext"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// digester sums up the rows of one table, as the server gives them or as it should. It belongs to one goroutine.
+type digester struct {
+	conn   Conn
+	source *fairfeedv1.Table
+	table  *Table
+	// columns are the source's, and then those of the sink's own that the table has. key has places in it.
+	columns []*fairfeedv1.Column
+	key     []int
+
+	cells               [][]byte
+	text, content, name []byte
+}
+
+func newDigester(conn Conn, source *fairfeedv1.Table, t *Table) *digester {
+	d := &digester{conn: conn, source: source, table: t, columns: slices.Clip(source.Columns), text: []byte{}, name: []byte{}}
+	for _, id := range []int64{rowIDColumnID, partitionColumnID} {
+		if t.has(id) {
+			d.columns = append(d.columns, ownColumn(id, 0))
+		}
+	}
+	for _, c := range t.KeyColumns() {
+		if place := slices.IndexFunc(d.columns, func(from *fairfeedv1.Column) bool { return from.Id == c.ID }); place >= 0 {
+			d.key = append(d.key, place)
+		}
+	}
+	return d
+}
+
+func (d *digester) quoted(c *fairfeedv1.Column) string {
+	return d.conn.Quote(d.table.Column(c.Id).Name)
+}
+
+func (d *digester) query() string {
+	return "SELECT " + Join(d.columns, func(c *fairfeedv1.Column) string { return d.conn.Select(c, d.quoted(c)) }) + " FROM " + d.table.SQL(d.conn)
+}
+
+func (d *digester) condition(cells [][]byte) string {
+	var terms []string
+	for _, place := range d.key {
+		terms = append(terms, d.quoted(d.columns[place])+" = "+d.conn.Literal(d.columns[place], cells[place]))
+	}
+	return strings.Join(terms, " AND ")
+}
+
+func (d *digester) ofValues(key []byte, values []row.Value) destination.Entry {
+	d.cells, d.text = d.cells[:0], d.text[:0]
+	physicalID, handle, _ := row.SplitKey(key)
+	for i, c := range d.columns {
+		var v row.Value
+		switch c.Id {
+		case rowIDColumnID:
+			v = row.IntValue(row.IntHandle(handle))
+		case partitionColumnID:
+			v = row.IntValue(physicalID)
+		default:
+			v = values[i]
+		}
+		var cell []byte
+		if start := len(d.text); !v.IsNull() {
+			d.text = d.conn.AppendSelected(d.text, v)
+			cell = d.text[start:]
+		}
+		d.cells = append(d.cells, cell)
+	}
+	entry := d.ofCells(d.cells)
+	entry.Key = key
+	return entry
+}
+
+func (d *digester) ofCells(cells [][]byte) destination.Entry {
+	d.content, d.name = d.content[:0], d.name[:0]
+	for i, c := range d.columns {
+		if cells[i] == nil {
+			d.content = binary.LittleEndian.AppendUint32(d.content, math.MaxUint32)
+			continue
+		}
+		start := len(d.content)
+		d.content = appendCanonical(d.content, c, cells[i])
+		d.content = binary.LittleEndian.AppendUint32(d.content, uint32(len(d.content)-start))
+	}
+	digest := destination.Digest(d.content)
+	for i, place := range d.key {
+		if i > 0 {
+			d.name = append(d.name, ", "...)
+		}
+		d.name, d.content = append(append(d.name, d.columns[place].Name...), '='), appendCanonical(d.content[:0], d.columns[place], cells[place])
+		if len(d.content) > 0 && len(bytes.TrimLeft(d.content, "-.0123456789")) == 0 {
+			d.name = append(d.name, d.content...)
+		} else {
+			d.name = strconv.AppendQuote(d.name, string(d.content))
+		}
+	}
+	return destination.Entry{Table: d.source, Row: d.name, Digest: digest}
+}
+
+// appendCanonical gives one spelling to a value that the servers and TiDB print in several ways.
+func appendCanonical(dst []byte, c *fairfeedv1.Column, text []byte) []byte {
+	switch c.Type {
+	case fairfeedv1.Column_FLOAT:
+		return appendFloat(dst, text, 32)
+	case fairfeedv1.Column_DOUBLE:
+		return appendFloat(dst, text, 64)
+	case fairfeedv1.Column_JSON:
+		return jsontext.AppendCanonical(dst, text)
+	case fairfeedv1.Column_VECTOR:
+		for element := range bytes.SplitSeq(bytes.Trim(text, "[]{}"), []byte(",")) {
+			dst = append(appendFloat(dst, bytes.TrimSpace(element), 32), ',')
+		}
+		return dst
+	case fairfeedv1.Column_DECIMAL, fairfeedv1.Column_DATETIME, fairfeedv1.Column_TIMESTAMP, fairfeedv1.Column_TIME:
+		if bytes.IndexByte(text, '.') >= 0 {
+			text = bytes.TrimSuffix(bytes.TrimRight(text, "0"), []byte("."))
+		}
+		if string(text) == "-0" {
+			text = text[1:]
+		}
+	default:
+	}
+	return append(dst, text...)
+}
+
+func appendFloat(dst, text []byte, bits int) []byte {
+	f, err := strconv.ParseFloat(string(text), bits)
+	if err != nil {
+		return append(dst, text...)
+	}
+	return strconv.AppendFloat(dst, f+0, 'g', -1, bits) // That takes the sign from a zero.
+}

@@ -1,0 +1,125 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+const streamBytes = 8 << 20
+
+// storeScan reads each part's rows as of its watermark. It peeks at a position that owes them all, so to the pullers it is one more snapshot.
+type storeScan struct {
+	*comparison
+	ctx context.Context
+	// tables has each part's, or nil for keys. listed is done once the last part's are there.
+	tables []*row.Tables
+	listed sync.WaitGroup
+}
+
+func newStoreScan(ctx context.Context, c *comparison) *storeScan {
+	s := &storeScan{comparison: c, ctx: ctx, tables: make([]*row.Tables, len(c.watermarks))}
+	s.listed.Add(1)
+	return s
+}
+
+func (s *storeScan) tableOf(key []byte) *fairfeedv1.Table {
+	s.listed.Wait()
+	for part, tables := range s.tables {
+		if tables != nil && (len(s.tables) == 1 || s.Territories[part].Contains(key)) {
+			return tables.Table(physicalID(key))
+		}
+	}
+	return nil
+}
+
+func physicalID(key []byte) int64 {
+	id, _, _ := row.SplitKey(key)
+	return id
+}
+
+func (s *storeScan) run(visit func(*destination.Entry)) error {
+	allListed := sync.OnceFunc(s.listed.Done)
+	defer allListed()
+	for part := range s.watermarks {
+		listed := func() {}
+		if part == len(s.watermarks)-1 {
+			listed = allListed
+		}
+		if err := s.readPart(part, listed, visit); err != nil {
+			return errors.New(status.Convert(err).Message()) // Its code is not the comparison's.
+		}
+	}
+	return nil
+}
+
+func (s *storeScan) readPart(part int, listed func(), visit func(*destination.Entry)) error {
+	reader := proto.CloneOf(s.Reader)
+	reader.Part, reader.Exact = uint32(part), true
+	start, err := position.Encode(reader, position.Position{TS: s.watermarks[part], Unscanned: keys.Set{keys.Everything}})
+	if err != nil {
+		return err
+	}
+	stream, err := s.API.Subscribe(s.ctx, reader.Name, client.Options{Part: reader.Part, Peek: true, Position: start, MemoryBytes: streamBytes})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	// Batches have each row once, also if the stream must reconnect.
+	batches := stream.Batches(client.BatchOptions{MemoryBytes: streamBytes, Disk: s.Disk})
+	defer batches.Close()
+	for first := true; ; first = false {
+		batch, err := batches.Next(s.ctx)
+		if err != nil {
+			return err
+		}
+		if batch.Epoch != reader.Epoch {
+			return ErrChanged
+		}
+		if first && batch.Tables != nil {
+			var tracker row.Tracker
+			tracker.List(batch.Tables, false)
+			s.tables[part] = tracker.Current()
+		}
+		listed()
+		if err := s.readBatch(part, batch, visit); err != nil {
+			return err
+		}
+		if _, at, err := position.Decode(batch.Position); err != nil || len(at.Unscanned) == 0 || at.TS > s.watermarks[part] {
+			return err
+		}
+	}
+}
+
+func (s *storeScan) readBatch(part int, batch *client.Batch, visit func(*destination.Entry)) (err error) {
+	var (
+		c       client.Change
+		decoded row.Row
+		buffer  row.Buffer
+		entry   destination.Entry
+	)
+	for c, err = range batch.Changes() {
+		if err == nil && c.CommitTS > s.watermarks[part] {
+			continue
+		}
+		if buffer.Reset(); err == nil && s.tables[part] != nil {
+			err = s.tables[part].Decode(&decoded, &buffer, &c)
+		}
+		if err != nil {
+			return err
+		}
+		entry = s.copy.Expect(&c, decoded.Table, decoded.Values)
+		visit(&entry)
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+const (
+	// With so many buckets, a billion rows leave under 4,000 in each.
+	buckets = 1 << 18
+	// suspectBytes bounds the rows that the second reading keeps, and rowBytes is about what each takes besides its key.
+	suspectBytes = 16 << 20
+	rowBytes     = 112
+	// An outcome lists differences up to either limit. It may have two such lists, and must fit in a message.
+	maxDifferences, maxDifferenceBytes = 10_000, 1 << 20
+)
+
+type side int
+
+const (
+	inStore side = iota
+	inCopy
+	sides
+)
+
+type sum struct{ digests, bytes uint64 }
+
+// sums has each side's buckets.
+type sums [sides][]sum
+
+var seed = maphash.MakeSeed()
+
+func newSums() sums { return sums{make([]sum, buckets), make([]sum, buckets)} }
+
+// name tells a row from the others of its table.
+func name(e *destination.Entry) []byte {
+	if e.Row != nil {
+		return e.Row
+	}
+	return e.Key
+}
+
+func hashOfName(e *destination.Entry) uint64 {
+	return maphash.Comparable(seed, [2]uint64{uint64(e.Table.GetId()), maphash.Bytes(seed, name(e))})
+}
+
+// add hashes the name and the digest together, or two rows could swap their values unnoticed.
+func (s sums) add(of side, e *destination.Entry) {
+	hash := hashOfName(e)
+	bucket := &s[of][hash%buckets]
+	bucket.digests += maphash.Comparable(seed, [2]uint64{hash, e.Digest})
+	bucket.bytes += uint64(rowBytes + len(e.Key) + len(name(e)))
+}
+
+// suspects collects the rows of some buckets.
+type suspects struct {
+	buckets map[uint64]bool
+	// more says that others differ too.
+	more bool
+
+	mu   sync.Mutex
+	rows map[rowName]suspect
+}
+
+type rowName struct {
+	table int64
+	name  string
+}
+
+type suspect struct {
+	table   *fairfeedv1.Table
+	key     string
+	locator any
+	digests [sides]uint64
+	counts  [sides]uint16
+	named   bool
+}
+
+// suspects chooses as many of the buckets that differ as fit in maxBytes, and at least one.
+func (s sums) suspects(maxBytes uint64) *suspects {
+	found := &suspects{buckets: map[uint64]bool{}, rows: map[rowName]suspect{}}
+	var taken uint64
+	for i := range uint64(buckets) {
+		switch stored, copied := s[inStore][i], s[inCopy][i]; {
+		case stored.digests == copied.digests:
+		case taken < maxBytes:
+			found.buckets[i], taken = true, taken+max(stored.bytes, copied.bytes)
+		default:
+			found.more = true
+		}
+	}
+	return found
+}
+
+func (s *suspects) any() bool { return len(s.buckets) > 0 }
+
+func (s *suspects) add(of side, e *destination.Entry) {
+	if !s.buckets[hashOfName(e)%buckets] {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	id := rowName{e.Table.GetId(), string(name(e))}
+	r := s.rows[id]
+	r.table, r.key, r.named = e.Table, cmp.Or(r.key, string(e.Key)), e.Row != nil
+	if r.digests[of], r.counts[of] = r.digests[of]+e.Digest, min(r.counts[of]+1, 2); e.Locate != nil {
+		r.locator = e.Locate()
+	}
+	if r.counts[inStore] > 0 {
+		r.locator = nil
+	}
+	s.rows[id] = r
+}
+
+// differences also returns the locators of the extra rows that it lists.
+func (s *suspects) differences() (listed []*fairfeedv1.Difference, locators []any, more bool) {
+	type found struct {
+		*fairfeedv1.Difference
+		locator any
+	}
+	var all []found
+	size := 0
+	for id, r := range s.rows {
+		if r.counts[inStore] == r.counts[inCopy] && r.digests[inStore] == r.digests[inCopy] {
+			continue
+		}
+		if more = len(all) == maxDifferences || size > maxDifferenceBytes; more {
+			break
+		}
+		d := r.difference(id.name)
+		all, size = append(all, found{d, r.locator}), size+proto.Size(d)
+	}
+	slices.SortFunc(all, func(a, b found) int {
+		return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.Table, b.Table), bytes.Compare(a.Key, b.Key), cmp.Compare(a.Row, b.Row))
+	})
+	for _, f := range all {
+		if listed = append(listed, f.Difference); f.locator != nil {
+			locators = append(locators, f.locator)
+		}
+	}
+	return listed, locators, more || s.more
+}
+
+func (r suspect) difference(name string) *fairfeedv1.Difference {
+	d := &fairfeedv1.Difference{Kind: fairfeedv1.Difference_CHANGED, Database: r.table.GetDatabase(), Table: r.table.GetName(), Key: []byte(r.key)}
+	switch {
+	case r.counts[inCopy] == 0:
+		d.Kind = fairfeedv1.Difference_MISSING
+	case r.counts[inStore] == 0:
+		d.Kind = fairfeedv1.Difference_EXTRA
+	}
+	switch _, handle, _ := row.SplitKey(d.Key); {
+	case r.named:
+		d.Row = strings.ToValidUTF8(name, "?")
+	case r.table.GetHandle() == fairfeedv1.Table_INTEGER && len(handle) == 8 && row.IntHandle(handle) >= 0: // A negative one may be unsigned.
+		d.Row = fmt.Sprint(r.table.Indexes[0].Parts[0].Column, "=", row.IntHandle(handle))
+	}
+	return d
+}

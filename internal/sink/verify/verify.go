@@ -1,0 +1,175 @@
+// Package verify compares a sink's copy with the store, as of the copy's watermark.
+//
+// The two give their rows in different orders. So a first reading only adds up the rows' digests, in buckets by their keys.
+// If some buckets differ, a second reading keeps the rows of those. journal/verify.md has the reasons.
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// ErrChanged ends a comparison whose two sides may no longer be of the same keys.
+var ErrChanged = errors.New("the subscription has been changed, sought or imported meanwhile; verify it again")
+
+var freezing = wait.Backoff{First: 50 * time.Millisecond, Max: time.Second}
+
+// Subject is the subscription whose copy it is.
+type Subject struct {
+	// Reader lacks only a part.
+	Reader      *pullerv1.Reader
+	Territories []keys.Share
+	// HoldHistory blocks until ctx ends.
+	HoldHistory func(ctx context.Context, ts uint64)
+}
+
+// Config describes one comparison.
+type Config struct {
+	Subject
+	Freeze   func(context.Context) (destination.Copy, error)
+	API      *client.Client
+	Disk     *client.Disk
+	Progress *Progress
+	// Patience is how long the copy may have no watermark.
+	Patience time.Duration
+	// Discard has the extra rows deleted that have no key in the store.
+	Discard bool
+}
+
+// Progress is safe for concurrent use, once it has begun.
+type Progress struct {
+	activity  atomic.Pointer[string]
+	watermark atomic.Uint64
+	rows      [sides]atomic.Uint64
+}
+
+// Begin starts an activity, with no rows read.
+func (p *Progress) Begin(activity string) {
+	p.activity.Store(&activity)
+	p.rows[inStore].Store(0)
+	p.rows[inCopy].Store(0)
+}
+
+// Report says how far it has come.
+func (p *Progress) Report() *fairfeedv1.Verification {
+	return &fairfeedv1.Verification{Activity: *p.activity.Load(), Watermark: p.watermark.Load(), StoreRows: p.rows[inStore].Load(), CopyRows: p.rows[inCopy].Load()}
+}
+
+type comparison struct {
+	Config
+	copy destination.Copy
+	// watermarks has each part's.
+	watermarks []uint64
+}
+
+// Run returns the outcome.
+func Run(ctx context.Context, config Config) (*fairfeedv1.Verification, error) {
+	var holding sync.WaitGroup
+	defer holding.Wait()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	c := &comparison{Config: config}
+	if err := c.freeze(ctx); err != nil {
+		return nil, err
+	}
+	defer c.copy.Close()
+	c.Progress.watermark.Store(slices.Min(c.watermarks))
+	holding.Go(func() { c.HoldHistory(ctx, slices.Min(c.watermarks)) })
+
+	c.Progress.Begin("comparing")
+	totals := newSums()
+	if err := c.readBoth(ctx, fail, totals.add); err != nil {
+		return nil, err
+	}
+	outcome, found := c.Progress.Report(), totals.suspects(suspectBytes)
+	if found.any() {
+		c.Progress.Begin("finding the rows that differ")
+		if err := c.readBoth(ctx, fail, found.add); err != nil {
+			return nil, err
+		}
+	}
+	var locators []any
+	outcome.Differences, locators, outcome.MoreDifferences = found.differences()
+	outcome.Activity, outcome.Done, outcome.Equal = "", true, len(outcome.Differences) == 0 && !outcome.MoreDifferences
+	if c.Discard && len(locators) > 0 {
+		return outcome, c.copy.Discard(locators)
+	}
+	return outcome, nil
+}
+
+func (c *comparison) freeze(ctx context.Context) (err error) {
+	c.Progress.Begin("waiting for the copy's watermark")
+	for began, tries := time.Now(), 1; ; tries++ {
+		if c.copy, err = c.Freeze(ctx); err == nil {
+			if err = c.takeWatermarks(); err != nil {
+				c.copy.Close()
+			}
+		}
+		switch {
+		case !errors.Is(err, destination.ErrNotWhole):
+			return err
+		case time.Since(began) > c.Patience || !freezing.Sleep(ctx, tries):
+			return fmt.Errorf("%w; try again once `describe` says that the subscription is running, and its sink delivering", err)
+		}
+	}
+}
+
+func (c *comparison) takeWatermarks() error {
+	c.watermarks = nil
+	for _, checkpoint := range c.copy.Checkpoints() {
+		reader, _, _ := position.Decode(checkpoint.Position)
+		switch {
+		case reader.GetEpoch() > c.Reader.Epoch:
+			return ErrChanged
+		case reader.GetEpoch() < c.Reader.Epoch || checkpoint.Watermark == 0:
+			return destination.ErrNotWhole
+		}
+		c.watermarks = append(c.watermarks, checkpoint.Watermark)
+	}
+	if len(c.watermarks) != len(c.Territories) {
+		return destination.ErrNotWhole
+	}
+	return nil
+}
+
+// readBoth visits the rows of the two sides, each side in a goroutine of its own.
+func (c *comparison) readBoth(ctx context.Context, fail context.CancelCauseFunc, visit func(side, *destination.Entry)) error {
+	read := func(s side, what string, scan func(func(*destination.Entry)) error) {
+		// A damaged file must not take down the sinks and streams beside it.
+		defer func() {
+			if failure := recover(); failure != nil {
+				fail(fmt.Errorf("reading the %s has met a bug in fairfeed: %v", what, failure))
+			}
+		}()
+		const betweenReports = 1024
+		var rows uint64
+		err := scan(func(e *destination.Entry) {
+			if rows++; rows%betweenReports == 0 {
+				c.Progress.rows[s].Store(rows)
+			}
+			visit(s, e)
+		})
+		if c.Progress.rows[s].Store(rows); err != nil {
+			fail(fmt.Errorf("reading the %s: %w", what, err))
+		}
+	}
+	store := newStoreScan(ctx, c)
+	var reading sync.WaitGroup
+	reading.Go(func() { read(inStore, "store", store.run) })
+	read(inCopy, "copy", func(visit func(*destination.Entry)) error { return c.copy.Scan(store.tableOf, visit) })
+	reading.Wait()
+	return context.Cause(ctx)
+}
