@@ -104,7 +104,7 @@ func (g replicaRig) measure(t *testing.T) {
 		report("snapshot", snapshot, rate(g.bareWriter(t, loaded, g.bulkLoad)))
 		ts = write(changed)
 		report("changes", rate(func() { r.command("resume", ""); wholeAt(ts) }), rate(g.bareWriter(t, changed, g.upserts)))
-		if same := r.query("SELECT count(*) FROM bare.t AS b NATURAL JOIN " + r.name + ".t")[0][0]; same != fmt.Sprint(*rateRows) {
+		if same := r.query("SELECT count(CASE WHEN (b.k, b.c, b.pad) = (t.k, t.c, t.pad) THEN 1 END) FROM bare.t AS b JOIN " + r.name + ".t USING (id)")[0][0]; same != fmt.Sprint(*rateRows) {
 			t.Fatalf("only %s rows are right", same)
 		}
 		r.command("delete", "--force")

@@ -83,6 +83,10 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 		if err := w.disown(o); err != nil {
 			return err
 		}
+		if w.reloads(source) {
+			w.loading[source.Id] = true
+			t = w.designFor(source, t.Serial, false)
+		}
 		w.owned[source.Id] = t
 		return w.step(intent{Witness: t.Name, Added: []*Table{t}}, w.conn.Create(t)...)
 	case o.table == nil:

@@ -184,12 +184,12 @@ func newSerial() string { return strings.ToLower(rand.Text()[:10]) }
 // alter gives a table the definition of source, and deletes the rows that source no longer has.
 func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
 	lost := slices.DeleteFunc(slices.Clone(old.PhysicalIDs), func(id int64) bool { return w.sources[id] == source })
-	next := design(w.conn, source, old.Serial, !old.has(rowIDColumnID))
+	next := w.designFor(source, old.Serial, !old.has(rowIDColumnID))
 	empty := len(lost) == len(old.PhysicalIDs) || w.reloads(source) && (!slices.Equal(old.Columns, next.Columns) || !reflect.DeepEqual(old.Indexes, next.Indexes))
 	var err error
 	switch {
 	case empty:
-		next = design(w.conn, source, old.Serial, false)
+		next = w.designFor(source, old.Serial, false)
 		err = w.step(intent{}, w.unmarkAll(old), "TRUNCATE TABLE "+old.SQL(w.conn))
 	case reflect.DeepEqual(old, next):
 		return nil

@@ -45,6 +45,8 @@ type writer struct {
 	// Until the next settle, due has the ids at which those two may differ, and listed the ones that are older than the stream.
 	// cleared has the physical ids whose rows all come again.
 	due, listed, cleared map[int64]bool
+	// loading has the ids of the tables that were created for a snapshot, until its end.
+	loading map[int64]bool
 	// encoders is by physical id.
 	encoders map[int64]*encoder
 	// placed counts the tables that were given a part of their own.
@@ -60,7 +62,7 @@ type writer struct {
 func (r *replica) Open(ctx context.Context, env destination.Environment, turn destination.Part) (_ destination.Writer, err error) {
 	w := &writer{
 		replica: r, turn: turn, wanted: map[int64]*fairfeedv1.Table{}, sources: map[int64]*fairfeedv1.Table{}, owned: map[int64]*Table{}, missing: map[string]bool{},
-		due: map[int64]bool{}, listed: map[int64]bool{}, cleared: map[int64]bool{}, encoders: map[int64]*encoder{},
+		due: map[int64]bool{}, listed: map[int64]bool{}, cleared: map[int64]bool{}, loading: map[int64]bool{}, encoders: map[int64]*encoder{},
 	}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer func() {
@@ -173,7 +175,13 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 			return w.note(err)
 		}
 	}
-	if err := w.commit(checkpoint); err != nil {
+	err := w.commit(checkpoint)
+	if err == nil && len(w.loading) > 0 && checkpoint.Watermark != 0 {
+		if err = w.endLoads(); err == nil {
+			err = w.commit(checkpoint)
+		}
+	}
+	if err != nil {
 		return w.note(err)
 	}
 	w.failed, w.hasRows = w.failed && !w.hasRows, false
@@ -190,7 +198,7 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 	}
 	next, shown := w.progress, checkpoint.Watermark
 	next.Position, next.ResumeTS, next.Watermark, next.LeftOut = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark, w.mu.leftOut.List()
-	if w.skipped || w.mu.leftOut.Any() || shown < next.AheadTS {
+	if w.skipped || len(w.loading) > 0 || w.mu.leftOut.Any() || shown < next.AheadTS {
 		shown = 0
 	}
 	if err := w.inEach(w.parts[1:], func(p *part) error { return p.commit(next, shown) }); err != nil {
