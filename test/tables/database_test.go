@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,8 +82,8 @@ type sqlReplica struct {
 	front      *front
 	source     *session
 	kind, name string
-	// stoppedAt tells a stop that was expected from a later one, since a status lags behind a remedy.
-	stoppedAt time.Time
+	// expected is the reason for the last stop. A status lags behind a remedy, and a part that moves stops again.
+	expected string
 }
 
 func (f *front) newReplica(source *session, d *database, name string) *sqlReplica {
@@ -127,9 +128,11 @@ func (r *sqlReplica) reach(column string) {
 	}
 }
 
-// newStop returns nil unless the sink has stopped again.
+var timestamps = regexp.MustCompile(`\d{18}`)
+
+// newStop returns nil unless the sink has stopped for another reason.
 func (r *sqlReplica) newStop() *fairfeedv1.SinkStatus {
-	if status := r.status(); status.GetState() == fairfeedv1.SinkStatus_STOPPED && status.LastErrorTime.AsTime().After(r.stoppedAt) {
+	if status := r.status(); status.GetState() == fairfeedv1.SinkStatus_STOPPED && timestamps.ReplaceAllString(status.LastError, "") != r.expected {
 		return status
 	}
 	return nil
@@ -142,6 +145,13 @@ func (r *sqlReplica) mustBeRunning() {
 	}
 }
 
+// seek pauses first, so that no watermark of the old generation can come after it.
+func (r *sqlReplica) seek(flags string) {
+	r.pause()
+	r.command("seek", "--force "+flags)
+	r.command("resume", "")
+}
+
 func (r *sqlReplica) pause() {
 	r.command("pause", "")
 	await(r.t, r.name+" is paused", func() bool { return r.status().GetRunner() == "" })
@@ -152,7 +162,7 @@ func (r *sqlReplica) mustStop(wants ...string) (reason string) {
 	await(r.t, r.name+" stops", func() bool {
 		stop := r.newStop()
 		if stop != nil {
-			reason, r.stoppedAt = stop.LastError, stop.LastErrorTime.AsTime()
+			reason, r.expected = stop.LastError, timestamps.ReplaceAllString(stop.LastError, "")
 		}
 		return stop != nil
 	})

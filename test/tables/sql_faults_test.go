@@ -22,7 +22,8 @@ var userDDL = regexp.MustCompile(`(?:(?:CREATE|ALTER|DROP|TRUNCATE) TABLE (?:IF 
 type cutter struct {
 	target string
 	mu     sync.Mutex
-	sent   map[string]int
+	// sent counts the tries at each statement, and done the times that MySQL said it had succeeded.
+	sent, done map[string]int
 }
 
 func (c *cutter) count(statement []byte) int {
@@ -42,9 +43,15 @@ func (c *cutter) serve(ctx context.Context, sink net.Conn) {
 	}
 	defer server.Close()
 	var deaf atomic.Bool
+	var running atomic.Pointer[string]
 	go func() {
 		defer sink.Close()
 		_, _ = io.Copy(writerFunc(func(reply []byte) (int, error) {
+			if statement := running.Swap(nil); statement != nil && len(reply) > 4 && reply[4] == 0 {
+				c.mu.Lock()
+				c.done[*statement]++
+				c.mu.Unlock()
+			}
 			if deaf.Load() {
 				return 0, io.EOF
 			}
@@ -58,6 +65,7 @@ func (c *cutter) serve(ctx context.Context, sink net.Conn) {
 			if tries == 1 {
 				return 0, io.EOF
 			}
+			running.Store(new(string(statement)))
 			uncommitted = tries == 2 && bytes.Contains(statement, []byte(`"crashes"`)) // In PostgreSQL it is done only with the commit.
 			deaf.Store(tries == 2 && !uncommitted)
 		} else if uncommitted && bytes.Contains(request, []byte("COMMIT")) {
@@ -72,7 +80,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func (g replicaRig) crashAroundEachDDL(t *testing.T) {
-	c, listener := &cutter{target: g.target.address, sent: make(map[string]int)}, testtool.Listen(t)
+	c, listener := &cutter{target: g.target.address, sent: map[string]int{}, done: map[string]int{}}, testtool.Listen(t)
 	go func() {
 		for sink, err := listener.Accept(); err == nil; sink, err = listener.Accept() {
 			go c.serve(t.Context(), sink)
@@ -90,13 +98,13 @@ func (g replicaRig) crashAroundEachDDL(t *testing.T) {
 	r.command("delete", "--force")
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.sent) < 10 {
-		t.Errorf("only %d statements were cut off", len(c.sent))
+	if len(c.sent) < 10 || len(c.done) == 0 && g.target.kind != postgreSQL {
+		t.Errorf("only %d statements were cut off, and %d seen to succeed", len(c.sent), len(c.done))
 	}
 	// PostgreSQL rolls back those that share a transaction with one that is cut off, and emptying a table twice does no harm.
-	for statement, tries := range c.sent {
-		if tries != 2 && g.target.kind != postgreSQL && !strings.HasPrefix(statement, "TRUNCATE") {
-			t.Errorf("the server got this %d times: %s", tries-1, statement)
+	for statement, times := range c.done {
+		if times > 1 && g.target.kind != postgreSQL && !strings.HasPrefix(statement, "TRUNCATE") {
+			t.Errorf("the server ran this %d times: %s", times, statement)
 		}
 	}
 }
@@ -158,7 +166,7 @@ func (g replicaRig) seek(t *testing.T) {
 	s.run(`UPDATE t SET u = 'x' WHERE id = 1; ALTER TABLE t ADD n INT DEFAULT 7; UPDATE t SET u = 'y', n = 8 WHERE id = 1; UPDATE t SET u = 'x' WHERE id = 2;
 		INSERT keyless VALUES (3); RENAME TABLE keyless TO bag; CREATE TABLE late SELECT 1 AS n`)
 	r.mustEqual()
-	r.command("seek", fmt.Sprint("--force --to ", before))
+	r.seek(fmt.Sprint("--to ", before))
 	r.mustEqual()
 
 	r.pause()
@@ -174,6 +182,7 @@ func (g replicaRig) seek(t *testing.T) {
 
 	r.run("INSERT INTO sought.t VALUES (9, 'planted', 0)")
 	r.command("change", "--rescan-table sought.t --force")
+	await(t, "the planted row is swept", func() bool { return len(r.query("SELECT 1 FROM sought.t WHERE id = 9")) == 0 })
 	r.mustEqual()
 }
 

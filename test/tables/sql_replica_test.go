@@ -26,7 +26,7 @@ func TestReplicas(t *testing.T) {
 			t.Parallel()
 			rig := replicaRig{target: startDatabase(t, kind), front: startFront(t, "--row-format", "mixed")}
 			var playing errgroup.Group
-			playing.SetLimit(8) // they mostly wait
+			playing.SetLimit(6) // They mostly wait, and one puller has room for so many.
 			play := func(name string, test func(*testing.T)) {
 				playing.Go(func() error {
 					t.Run(name, test)
