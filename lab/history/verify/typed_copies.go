@@ -63,6 +63,11 @@ func (g *generation) makeTypedCopies(kept copies) {
 			_, highest := g.acknowledged(part, record.Period{}, func(*checkpoint) {})
 			c.typedSince = max(c.typedSince, highest)
 		}
+		for _, s := range g.Streams {
+			if s.Inherited { // Its position is that of a copy which was not kept.
+				c.typedSince = max(c.typedSince, g.exported().event(*s.From).TS)
+			}
+		}
 	}
 }
 
