@@ -153,6 +153,11 @@ func (s *subscription) seek(ctx context.Context, from start) error {
 	old := s.supersede()
 	g := &record.Generation{Subscription: s.name, Keys: s.keys(), PreviousValues: old.PreviousValues, KeepsCopies: from.snapshot && s.fleet.Extras.Has(extras.Edits)}
 	err := s.sendSeek(ctx, g, from)
+	if asksForClaim(err) && old.LostTS != 0 && s.fleet.HoldsLapse { // Its status said only that it had failed, until the restore was noticed.
+		if err = s.claim(ctx); err == nil {
+			err = s.sendSeek(ctx, g, from)
+		}
+	}
 	if hasPast := len(s.generations) > 1 || len(old.Edits) > 0; err != nil && record.AsksForCopy(err.Error()) && s.copyUnsaid && len(old.Parts) > 1 && hasPast {
 		if err = s.sayCopy(ctx); err == nil {
 			err = s.sendSeek(ctx, g, from)
