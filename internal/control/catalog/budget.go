@@ -3,10 +3,10 @@ package catalog
 import (
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -47,7 +47,8 @@ type writeBudget struct {
 }
 
 func newWriteBudget() *writeBudget {
-	b := &writeBudget{positions: newAllowance(positionBytesPerSecond, positionBurstBytes), heads: newAllowance(headBytesPerSecond, headBurstBytes)}
+	b := &writeBudget{}
+	b.positions.balance, b.heads.balance = positionBurstBytes, headBurstBytes
 	b.setRoom(math.MaxInt64)
 	return b
 }
@@ -119,28 +120,55 @@ func (c *cache) AckWait() time.Duration {
 }
 
 // allowance is a token bucket of bytes. It is charged after the fact, so it may be in debt.
-type allowance struct{ *rate.Limiter }
-
-func newAllowance(perSecond rate.Limit, burst int) allowance {
-	return allowance{rate.NewLimiter(perSecond, burst)}
+type allowance struct {
+	mu             sync.Mutex
+	perSecond      float64
+	burst, balance float64
+	at             time.Time
 }
 
-func (a allowance) limit(perSecond, burst float64) {
-	a.SetLimit(rate.Limit(perSecond))
-	a.SetBurst(int(burst))
-}
-
-func (a allowance) charge(bytes int) {
-	for burst := a.Burst(); bytes > 0; bytes -= burst { // A reservation cannot be larger.
-		a.ReserveN(time.Now(), min(bytes, burst))
+func (a *allowance) refillLocked() {
+	now := time.Now()
+	a.balance, a.at = a.balance+now.Sub(a.at).Seconds()*a.perSecond, now
+	if a.perSecond > 0 {
+		a.balance = min(a.balance, a.burst)
 	}
 }
 
-func (a allowance) debt() float64 { return max(-a.Tokens(), 0) }
-func (a allowance) isLow() bool   { return a.Tokens() < float64(a.Burst())/2 }
+func (a *allowance) limit(perSecond, burst float64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.refillLocked()
+	a.perSecond, a.burst = perSecond, burst
+}
 
-func (a allowance) timeToEarn(bytes float64) time.Duration {
+func (a *allowance) charge(bytes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.refillLocked()
+	a.balance -= float64(bytes)
+}
+
+func (a *allowance) debt() float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.refillLocked()
+	return max(-a.balance, 0)
+}
+
+func (a *allowance) isLow() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.refillLocked()
+	return a.balance < a.burst/2
+}
+
+func (a *allowance) timeToEarn(bytes float64) time.Duration {
 	return time.Duration(bytes / a.earnedIn(time.Second) * float64(time.Second))
 }
 
-func (a allowance) earnedIn(d time.Duration) float64 { return d.Seconds() * float64(a.Limit()) }
+func (a *allowance) earnedIn(d time.Duration) float64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return d.Seconds() * a.perSecond
+}

@@ -19,7 +19,12 @@ const (
 type share struct{ takeovers, seeks allowance }
 
 func newShare() *share {
-	return &share{newAllowance(shareBytesPerSecond, shareBurstBytes), newAllowance(shareBytesPerSecond, shareBurstBytes)}
+	s := new(share)
+	for _, a := range []*allowance{&s.takeovers, &s.seeks} {
+		a.balance = shareBurstBytes
+		a.limit(shareBytesPerSecond, shareBurstBytes)
+	}
+	return s
 }
 
 // admitTakeover keeps the second half of the budget for heads for subscriptions that are within their share.
