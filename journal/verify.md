@@ -38,6 +38,7 @@ In MySQL one race is left: the source inserts the very same row meanwhile. The s
 | MySQL 8.4 | 52 s | 58 s | 65 s |
 | PostgreSQL | 39 s | 53 s | 73 s |
 | Parquet | 40 s | 57 s | |
-| NDJSON | 147 s | 186 s | |
+| NDJSON | 64 s | 92 s | |
+| The same as first built, with `encoding/json` in place of `jsonlite` | 147 s | 186 s | |
 
 In a profile of the heap during PostgreSQL's, the comparison held 8 MiB of sums and 8 MiB of its stream. The puller's pages took 221 MiB, within their own share.
