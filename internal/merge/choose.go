@@ -43,8 +43,8 @@ type answer struct {
 	final bool
 }
 
-// ready reports whether a move to that puller would cost nothing.
-func (a answer) ready() bool { return a.GetAbreast() && a.GetCovers() }
+// ready reports whether a move to that puller would cost little.
+func (a answer) ready() bool { return a.GetAbreast() && (a.GetCovers() || a.GetNearlyCovers()) }
 
 // lacks reports whether that puller is known to need the store for the leg.
 func (a answer) lacks() bool { return a.ProbeResponse != nil && !a.Covers }

@@ -129,3 +129,12 @@ func TestASnapshotLeavesAThrottledPullerForAnIdleOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapInAFewShardsDoesNotKeepALegAtASuspectedPuller(t *testing.T) {
+	for nearly, want := range map[bool]int{false: 0, true: 1} {
+		heir := answer{ProbeResponse: &pullerv1.ProbeResponse{Abreast: true, NearlyCovers: nearly}}
+		if got, _ := pick([]answer{{}, heir}, 0, place{suspected: true}); got != want {
+			t.Errorf("with an heir that answers %v, it picked puller %d", heir, got)
+		}
+	}
+}

@@ -15,6 +15,9 @@ import (
 // beatWithin is also how often a leg tries again while a send is blocked.
 const beatWithin = 50 * time.Millisecond
 
+// The store brings briefGap of fewShards in less time than a reader would spend on making sure that its puller is gone.
+const briefGap, fewShards = 10 * time.Second, 16
+
 // Probe says whether this puller could take a leg over.
 func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
 	sub, err := s.admit(ctx, request.Reader)
@@ -36,8 +39,9 @@ func (s *Service) Probe(ctx context.Context, request *pullerv1.Leg) (*pullerv1.P
 	case resolved == 0:
 		s.config.Starts.Hear(request)
 	case tso.Add(resolved, feed.ResolvedSpread) >= progress.TS || tso.Add(s.config.Feed.CaughtUp(ranges), feed.ResolvedSpread) >= progress.TS:
-		missing, _ := s.missing(ranges, sub, progress)
+		missing, upTo := s.missing(ranges, sub, progress)
 		answer.Abreast, answer.Covers = true, len(missing) == 0
+		answer.NearlyCovers = !answer.Covers && tso.Sub(upTo, progress.TS) <= briefGap && s.config.Feed.Count(missing).Total <= fewShards
 		if answer.Covers {
 			s.config.Log.Expect(ranges, progress.TS)
 		}

@@ -258,6 +258,12 @@ func TestProbeSaysWhetherTheLogCouldServeALeg(t *testing.T) {
 				t.Errorf("%s: it answered %v", name, got)
 			}
 		}
+		for progress, nearly := range map[uint64]bool{began: false, tso.Add(gap, -3*time.Second): true} {
+			got := catalogtest.Must(service.Probe(t.Context(), &pullerv1.Leg{Reader: new(pullerv1.Reader), ProgressTs: progress}))
+			if got.NearlyCovers != nearly {
+				t.Errorf("lacking %v of one shard, it answered %v", tso.Sub(gap, progress), got)
+			}
+		}
 	})
 }
 

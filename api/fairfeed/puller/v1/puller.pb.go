@@ -1202,7 +1202,9 @@ type ProbeResponse struct {
 	// The bytes a second that a snapshot could have there. It is infinite unless the link or the processors have lately been full.
 	ScanRoom float64 `protobuf:"fixed64,10,opt,name=scan_room,json=scanRoom,proto3" json:"scan_room,omitempty"`
 	// It is reading no snapshot and no history.
-	Idle          bool `protobuf:"varint,11,opt,name=idle,proto3" json:"idle,omitempty"`
+	Idle bool `protobuf:"varint,11,opt,name=idle,proto3" json:"idle,omitempty"`
+	// Its log lacks only a moment of a few shards, as after a gap, and the store would soon bring that.
+	NearlyCovers  bool `protobuf:"varint,14,opt,name=nearly_covers,json=nearlyCovers,proto3" json:"nearly_covers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1291,13 @@ func (x *ProbeResponse) GetScanRoom() float64 {
 func (x *ProbeResponse) GetIdle() bool {
 	if x != nil {
 		return x.Idle
+	}
+	return false
+}
+
+func (x *ProbeResponse) GetNearlyCovers() bool {
+	if x != nil {
+		return x.NearlyCovers
 	}
 	return false
 }
@@ -1402,7 +1411,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
 	"lost_nodes\x18\x1e \x01(\rR\tlostNodes\x12\x1d\n" +
 	"\n" +
-	"next_bytes\x18( \x01(\x04R\tnextBytesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\f\"\x83\x02\n" +
+	"next_bytes\x18( \x01(\x04R\tnextBytesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\f\"\xa8\x02\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +
@@ -1412,7 +1421,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\aheld_by\x18\r \x01(\x04R\x06heldBy\x12\x1b\n" +
 	"\tscan_room\x18\n" +
 	" \x01(\x01R\bscanRoom\x12\x12\n" +
-	"\x04idle\x18\v \x01(\bR\x04idleJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xac\x02\n" +
+	"\x04idle\x18\v \x01(\bR\x04idle\x12#\n" +
+	"\rnearly_covers\x18\x0e \x01(\bR\fnearlyCoversJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xac\x02\n" +
 	"\x06Puller\x12?\n" +
 	"\x04Open\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x18.fairfeed.puller.v1.Plan\x12M\n" +
 	"\tGetLayout\x12$.fairfeed.puller.v1.GetLayoutRequest\x1a\x1a.fairfeed.puller.v1.Layout\x12M\n" +
