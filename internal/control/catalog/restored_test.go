@@ -407,3 +407,21 @@ func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportThatIsLaterOnlyInItsSettingsSendsNoRowsAgain(t *testing.T) {
+	w := newWorld(t)
+	w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
+	acked := w.Acked(w.settle("orders"), 0).TS
+	etcd := w.backUpEtcd()
+	must(w.SetSink(w.ctx, w.settle("orders"), topicURI+"?later"))
+	must(w.Update(w.ctx, "orders", nil, new(uint64(7))))
+	export := must(w.Export(w.ctx))
+
+	restored := w.start(etcd, Config{})
+	sub := must(restored.Import(w.ctx, export, noCensus))[0]
+	if uri, _ := sub.Sink(); sub.ScanRowsPerSecond != 7 || uri != topicURI+"?later" {
+		t.Errorf("it has %v", sub.Options())
+	}
+	wantPosition(t, restored.Acked(sub, 0), acked) // Its replay may have begun, so the export's would be too far.
+	restored.wantGoesOn("orders", 0, false)
+}

@@ -142,7 +142,7 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 		})
 		return nil, err
 	}
-	if err := cmp.Or(c.settle(ctx, names...), c.importClusterState(ctx, export)); err != nil {
+	if err := cmp.Or(forEach(ctx, all, c.importSettings), c.settle(ctx, names...), c.importClusterState(ctx, export)); err != nil {
 		return nil, err
 	}
 	subs := make([]*Subscription, len(all))
