@@ -51,6 +51,7 @@ These seeds are of the model in `2bfdc723`.
 | A sink can be held for the keys of one that a restored cluster has since deleted. Its status says to remove them from that one. `resume --claim` frees it, as the manual says, but the status does not | [A status](bugs/sink-held-for-a-deleted-one.md) |
 | After PD's etcd went back, a puller served before the one that could tell had looked | [Wrong copy](bugs/puller-serves-before-its-witness.md) |
 | A mirror of the ledger kept writes that a restore had undone | [Stop](bugs/subscription-waits-for-ever.md) |
+| A sink took keys from one that had just lost its name to a third, and did not wait for it to stop | Wrong copy |
 | Two moves of one sink at once made the puller panic. `9638e84` has that too | Crash |
 
 The model leaves out two cases in which it failed, which are the [stated limit](../docs/backups.md#restoring-etcd). For the same reason it lets no time pass after a restore of PD until every puller runs.

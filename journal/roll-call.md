@@ -15,10 +15,12 @@ The ledger records the term in which a roll call last ended.
 | Yes | No | None |
 | Yes | Yes | 3 s. A snapshot's restore can give the same term again, and a clone of the catalog changes none |
 | No | No | 3 s, for pullers that joined after the backup |
-| No | Yes | 75 s if this puller has just started or was cut off for that long, and otherwise 3 s |
+| No | Yes | 75 s if this puller has an empty disk or was away for that long, and otherwise 3 s |
 
 Only takeovers wait, and within the request, unless the puller was away and the term is unchecked. Then no stream was running there, and none is served. A subscription that was created since does not wait.
 Creates, seeks, changes and imports wait while a puller that has just started awaits one of its own catalog, since it may be on [a clone](bugs/fresh-clone-stops-its-original.md).
+
+At first every puller that had just started waited the 75 s. A scenario then stopped all streams for that long: two pullers restarted, and the third stopped while PD was down.
 
 ## Options
 

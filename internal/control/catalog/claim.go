@@ -289,6 +289,8 @@ func (c *Catalog) swap(sub *Subscription, prior record, batch *ledgerBatch) (ver
 		for _, other := range c.neighbours(sub.Name, next.Place) {
 			if len(other.keys.Intersect(touched)) > 0 {
 				formers = append(formers, l.mayStillServe(other.record)...)
+			} else if other.touchedAfter(0, touched) { // The sink that it has replaced may have had them.
+				formers = append(formers, slices.DeleteFunc(l.mayStillServe(other.record), func(id uint64) bool { return id == other.CatalogId })...)
 			}
 		}
 	}

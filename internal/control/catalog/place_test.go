@@ -166,6 +166,19 @@ func TestASinkLeavesItsStraysToAnotherClustersThatFollowsThem(t *testing.T) {
 	}
 }
 
+func TestASinkWaitsForOneThatHadItsKeysAndHasLostItsName(t *testing.T) {
+	second := newStillWorld(t)
+	second.ctx = Stepped(second.ctx)
+	first := second.start(catalogtest.Etcd(t), Config{Self: "first"})
+	must(first.Create(first.ctx, sinkHere("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m")), admission.Census{}))
+	namesake := sinkHere("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("n", "z"))
+	namesake.Claim = true
+	must(second.Create(second.ctx, namesake, admission.Census{}))
+	must(second.Create(second.ctx, sinkHere("taker", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m")), admission.Census{}))
+	_, err := second.TakeOverSink(second.ctx, "taker", 0, anyOwner)
+	wantError(t, err, codes.Unavailable, "waiting until puller first")
+}
+
 func TestAMoveThatAnotherUpdateHasOvertakenIsRefused(t *testing.T) {
 	w := newWorld(t)
 	checked := w.createAt("orders", span("a", "z"))

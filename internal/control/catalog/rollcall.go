@@ -29,6 +29,8 @@ type rollCall struct {
 	isOpen bool
 	// wasAway says that the process has just started, or has not been listed for a while.
 	wasAway bool
+	// knowsNothing says that it has no recent memory of the ledger either.
+	knowsNothing bool
 	// ledgerTerm and catalogTerm are those of the two etcds' leaders. elected says that the latter's has changed.
 	ledgerTerm, catalogTerm uint64
 	elected                 bool
@@ -45,8 +47,10 @@ type rollCall struct {
 func (c *Catalog) callRoll(mayEnd bool) {
 	l, roll, catalogTerm := c.ledger, *c.roll.Load(), c.term.Load()
 	if elected := roll.catalogTerm != 0 && roll.catalogTerm != catalogTerm; elected || roll.ledgerTerm != l.term {
-		wasAway := roll.isOpen && roll.wasAway || tso.Sub(l.now, l.pulse.ts) >= listedFor
-		roll = rollCall{ts: l.now, isOpen: true, wasAway: wasAway, ledgerTerm: l.term, elected: elected, mayBeClone: roll.mayBeClone}
+		lapsed := tso.Sub(l.now, l.pulse.ts) >= listedFor
+		remembers := l.witness.count > 0 && tso.Sub(l.now, l.get(pullersDir+c.self).GetStamp()) < listedFor
+		wasAway, knowsNothing := lapsed || roll.isOpen && roll.wasAway, lapsed && !remembers || roll.stopsAll && roll.knowsNothing
+		roll = rollCall{ts: l.now, isOpen: true, wasAway: wasAway, knowsNothing: knowsNothing, ledgerTerm: l.term, elected: elected, mayBeClone: roll.mayBeClone}
 	}
 	roll.catalogTerm, roll.awaited = catalogTerm, ""
 	roll.mayBeClone = roll.mayBeClone && !mayEnd
@@ -61,7 +65,7 @@ func (c *Catalog) callRoll(mayEnd bool) {
 	mayBeRestored := checked.Claim != nil && checked.Term != l.term
 	var patience time.Duration
 	switch {
-	case roll.awaited != "" && mayBeRestored && roll.wasAway:
+	case roll.awaited != "" && mayBeRestored && roll.knowsNothing:
 		patience = listedFor
 	case roll.awaited != "" || mayBeRestored || roll.elected:
 		patience = shortRollCall
@@ -75,7 +79,7 @@ func (c *Catalog) callRoll(mayEnd bool) {
 func (r *rollCall) delays(sub *Subscription) bool { return r.isOpen && sub.ID < r.ts }
 
 func (r *rollCall) String() string {
-	if r.awaited == "" || !r.stopsAll {
+	if r.awaited == "" || !r.stopsAll || !r.knowsNothing {
 		return fmt.Sprintf("waiting up to %s for other pullers to confirm that etcd was not restored", shortRollCall)
 	}
 	return fmt.Sprintf("waiting until puller %s has confirmed that PD's etcd was not restored, or is silent for %s", r.awaited, listedFor)

@@ -96,6 +96,18 @@ func TestARollCallEnds(t *testing.T) {
 	}
 }
 
+func TestAPullerThatRestartsWithItsDiskDoesNotWaitLongForADeadPeer(t *testing.T) {
+	pd, elect := electing(t, catalogtest.Etcd(t))
+	w := newListedWorld(t, pd)
+	w.consume("orders")
+	w.start(pd, Config{Self: "dead"})
+	elect()
+	w = w.start(pd, Config{Self: "peer", Witness: w.witness})
+	w.wantTakeoverWaits("waiting up to 3s")
+	w.fake.Advance(shortRollCall)
+	w.wantGoesOn("orders", 0, false)
+}
+
 func TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning(t *testing.T) {
 	w := newStillWorld(t)
 	w.ctx = Stepped(w.ctx)
