@@ -93,7 +93,7 @@ func TestAScanLargerThanItsEstimateSaysSo(t *testing.T) {
 }
 
 func TestSizingIsJudgedBeforeAnyLinkIsFull(t *testing.T) {
-	store, address := newLab(t, "writes=[{id: shop, range: [0, 20], changes_per_s: 2000}]"), proc.NewAddress()
+	store, address := newLab(t, "writes=[{id: shop, range: [0, 20], changes_per_s: 2000}]", "store.data.0.value_bytes=[[200, 1]]"), proc.NewAddress()
 	sh := store.shell(t)
 	sh.ok(`fairfeed subscription create all --range .. --start now`)
 	consumer := sh.start(`exec fairfeed consume all --ack > /dev/null`)
