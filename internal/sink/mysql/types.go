@@ -122,7 +122,7 @@ func (d dialect) typeOf(c *fairfeedv1.Column) string {
 	case fairfeedv1.Column_ENUM, fairfeedv1.Column_SET:
 		return name + "(" + replica.Join(c.Members, d.Text) + ")" + collation
 	case fairfeedv1.Column_JSON:
-		if d.mariaDB { // Its JSON is this with a check, which refuses some valid documents.
+		if d.mariaDB { // Its JSON is this with a check, which refuses deeply nested documents.
 			return "longtext" + d.collation("utf8mb4", "utf8mb4_bin")
 		}
 		return name
