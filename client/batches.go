@@ -103,6 +103,8 @@ type Batch struct {
 	TableChanges []*fairfeedv1.TableChange
 	// Keys is set if the tables are in several parts. Those three then concern only the rows with these keys.
 	Keys *Keys
+	// TablesTS is the timestamp as of which Tables lists them.
+	TablesTS uint64
 
 	tables *row.Tables
 	// held is nil once the batch has expired.
@@ -165,7 +167,7 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		switch event.Kind {
 		case Opened:
 			b.held.DropAll()
-			b.preface, b.keys, b.replanTS = Batch{}, event.Keys, event.replanTS
+			b.preface, b.keys, b.replanTS = Batch{TablesTS: event.TS}, event.Keys, event.replanTS
 		case Tables:
 			b.preface.Tables = append([]*fairfeedv1.Table{}, event.Tables...)
 		case SchemaChange:

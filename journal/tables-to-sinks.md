@@ -24,7 +24,21 @@ Two things that I had wrong:
 - I first listed files by table id. But `ALTER TABLE … PARTITION BY` ends by giving a table another id and the same partitions, with no rescan. The comparison with MySQL lost three rows to that in one run. Files now go by physical id.
   For the same reason a lone part of a webhook also waits for its acknowledgements: a list of tables from before that step would have had the receiver drop the table.
 
-**A limit.** A change of rules takes effect at each part's own position. If a table that it adds has had a DDL between the positions of two parts, the slower sends a few changes that are older than the definition which part 0 has announced. The table's snapshot supersedes them. If part 0 had also got past the change of rules itself, some snapshot rows could have the older columns too. That has not been seen.
+## Adding a table while a part is behind
+
+New rules take effect at each part's own position, and the barrier has kept the parts together only at the DDLs of the former rules. So part 0 could define an added table as it was after a DDL, and a slower part then wrote rows from before it.
+I first took that for harmless, since the table's snapshot supersedes them, and let the test's receiver skip such rows. That was wrong. With one part stalled across five DDLs, a receiver got dozens of rows that fitted no table.
+A topic kept that part's rows of a dropped and a truncated table for good, since only part 0 deletes those, and it never saw the DDLs.
+
+| Way | Verdict |
+|---|---|
+| The slow part drops an added table's changes up to part 0's position | Not built. It must remember both through a crash, and cannot drop rows of an exact snapshot |
+| The change waits until the parts are level | Not built. Removing a table is how one frees a stuck part |
+| Every part goes back to the slowest | Not built. It repeats more than is needed |
+| Part 0 alone goes back, and those that are ahead wait for it | Chosen. They already waited for a part 0 that was slow |
+
+It goes to one timestamp above the slowest, since a part that stands just below a DDL may have let part 0 make it. The cost is that part 0 takes over afresh at each change in place, and after one of rules repeats what it was ahead by.
+Like any position that goes back, that outdates earlier exports, as the change itself does. `TestTablesAreAddedWhileAPartIsBehindTheirDDLs` has the cases.
 
 ## Parquet
 

@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	// barrierPatience is how long a part waits before its status says so.
 	barrierPatience = 10 * time.Second
 )
+
+var errChanged = status.Error(codes.Aborted, "the subscription has changed")
 
 // Standing is how far a sink's parts have acknowledged.
 type Standing struct {
@@ -37,8 +40,8 @@ type PartStanding struct {
 // part has acknowledged all that precedes it, and the others go on once it has acknowledged the change. So no row is written
 // on the wrong side of one, and a change is repeated only with all that has followed it. A nil barrier holds nobody up.
 type barrier struct {
-	ctx  context.Context
-	part int
+	ctx         context.Context
+	part, parts int
 	// epoch is the latest that this owner knows of.
 	epoch    uint64
 	standing func() (Standing, error)
@@ -58,6 +61,9 @@ func (b *barrier) awaitListing(epoch uint64) error {
 	if b == nil {
 		return nil
 	}
+	if b.leads() && b.parts > 1 && epoch > b.epoch { // Only an owner that begins afresh is taken back to the slowest part.
+		return cmp.Or(b.acknowledge(), errChanged)
+	}
 	b.epoch = max(b.epoch, epoch)
 	return b.await("at the start of the stream", func(s Standing, part int) bool {
 		if b.leads() || part != 0 {
@@ -65,7 +71,7 @@ func (b *barrier) awaitListing(epoch uint64) error {
 		}
 		leader, own := s.Parts[0], s.Parts[b.part]
 		// A table that the epoch adds may have changed between the leader's position and this part's.
-		return !leader.Acknowledged || epoch > s.Epoch || epoch == s.Epoch && (!leader.Current || !own.Current && leader.TS < own.TS)
+		return !leader.Acknowledged || epoch != s.Epoch || !leader.Current || !own.Current && leader.TS < own.TS
 	})
 }
 
@@ -102,7 +108,7 @@ func (b *barrier) await(where string, behind func(s Standing, part int) bool) er
 			return nil
 		case s.Epoch > b.epoch:
 			// The others may be waiting for this part to begin the new epoch.
-			return status.Error(codes.Aborted, "the subscription has changed")
+			return errChanged
 		case time.Since(explained) > barrierPatience:
 			explained = time.Now()
 			b.explain(fmt.Errorf("it waits for part %d %s", last, where))

@@ -78,3 +78,16 @@ func TestAPartBeginsAnEpochOnlyOnceTheLeaderHasItsTables(t *testing.T) {
 		t.Errorf("it went on with %v before the leader had come to %v", err, leader)
 	}
 }
+
+func TestAPartBeginsAfreshUnlessItListsTheTablesOfItsEpoch(t *testing.T) {
+	// The leader's stream has gone on into epoch 2 from where it was. The other's is still in epoch 1.
+	for part, listed := range []uint64{2, 1} {
+		b := &barrier{ctx: t.Context(), part: part, parts: 2, epoch: 1, acknowledge: func() error { return nil }}
+		b.standing = func() (Standing, error) {
+			return Standing{Epoch: 2, Parts: []PartStanding{{TS: 9, Acknowledged: true}, {TS: 5, Acknowledged: true}}}, nil
+		}
+		if err := b.awaitListing(listed); status.Code(err) != codes.Aborted {
+			t.Errorf("part %d: %v", part, err)
+		}
+	}
+}

@@ -137,7 +137,7 @@ func (p *pump) preface(batch *client.Batch) error {
 	}
 	err := p.flush()
 	if err == nil && batch.Tables != nil {
-		err = p.tables.list(p.epoch.Load(), p.reachedTS, batch.Tables)
+		err = p.tables.list(p.epoch.Load(), batch.TablesTS, batch.Tables)
 	}
 	for _, cleared := range batch.Clear {
 		if err == nil {
@@ -198,7 +198,7 @@ func (p *pump) events(stream interface {
 			p.reachedTS = event.TS
 			return p.enter(event.Epoch)
 		case event.Kind == client.Tables:
-			return p.preface(&client.Batch{Tables: append([]*fairfeedv1.Table{}, event.Tables...)})
+			return p.preface(&client.Batch{Tables: append([]*fairfeedv1.Table{}, event.Tables...), TablesTS: p.reachedTS})
 		case event.Kind == client.SchemaChange:
 			return p.preface(&client.Batch{TableChanges: event.TableChanges})
 		case event.Kind == client.Checkpoint:

@@ -27,7 +27,7 @@ func (d *delivery) newTables(ctx context.Context, traits destination.Traits, tur
 	// Even a lone part must not repeat rows from before a schema change that its destination has seen.
 	if _, exact := writer.(destination.Committer); traits.SharedTables && (d.Parts > 1 || !exact) {
 		t.barrier = &barrier{
-			ctx: ctx, part: d.part, epoch: turn.Epoch, explain: d.recordError,
+			ctx: ctx, part: d.part, parts: d.Parts, epoch: turn.Epoch, explain: d.recordError,
 			standing:    func() (Standing, error) { return d.host.Catalog.Standing(d.Sink, d.part, turn.Session) },
 			acknowledge: func() error { return stream.Flush(ctx) },
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -163,6 +164,8 @@ func mustAllEqual(t *testing.T, what string, copied map[string][]map[string]stri
 // tableHook is a webhook's receiver with one copy for all the parts.
 type tableHook struct {
 	url string
+	// stalled says which parts' rows are turned away.
+	stalled [3]atomic.Bool
 
 	mu sync.Mutex
 	jsonCopy
@@ -173,8 +176,8 @@ type tableHook struct {
 	newest  map[int]hookRequest
 	epoch   uint64
 	applied jsonRow
-	// schemaTS is that of the last schema, and listedTS that of the epoch's first.
-	schemaTS, listedTS uint64
+	// schemaTS is that of the last schema.
+	schemaTS uint64
 }
 
 type hookRequest struct {
@@ -188,7 +191,7 @@ func newTableHook(t *testing.T) *tableHook {
 	h := &tableHook{jsonCopy: jsonCopy{t, map[int64]*jsonTable{}}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request hookRequest
-		if json.NewDecoder(r.Body).Decode(&request) != nil {
+		if json.NewDecoder(r.Body).Decode(&request) != nil || len(request.Payload) > 0 && h.stalled[request.Part].Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
@@ -219,19 +222,14 @@ func (h *tableHook) take(request hookRequest) {
 			h.schema.Tables = append(s.Tables, h.schema.Tables...)
 		}
 		if h.schema.Changes = append(h.schema.Changes, s.Changes...); !s.More {
-			if h.alter(h.schema); h.schemaTS == 0 {
-				h.listedTS = s.TS
-			}
+			h.alter(h.schema)
 			h.schema, h.schemaTS = encoding.Schema{}, s.TS
 		}
 	}
 	h.clear(request.Notice)
 	if request.Sequence == 0 {
 		for _, row := range request.Payload {
-			// The manual allows a slow part these, of a table that the epoch has added.
-			if predates := row.CommitTS < min(h.epoch, h.listedTS+1) && row.Op != "snapshot"; !predates || h.fits(row) {
-				h.apply(row)
-			}
+			h.apply(row)
 		}
 	} else if h.rows = append(h.rows, request.Payload...); !request.More {
 		h.applyTransactions()

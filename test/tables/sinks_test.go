@@ -30,9 +30,12 @@ func isBinary(sqlType string) bool {
 	return strings.HasSuffix(sqlType, "BLOB") || strings.HasSuffix(sqlType, "BINARY")
 }
 
-func (s *session) selectEverything() (all []selected) {
-	for _, name := range s.query(`SELECT table_schema, table_name FROM information_schema.tables
-		WHERE table_type = 'BASE TABLE' AND table_schema NOT IN ('mysql', 'sys', 'performance_schema')`) {
+func (s *session) selectEverything() []selected {
+	return s.selectWhere("table_schema NOT IN ('mysql', 'sys', 'performance_schema')")
+}
+
+func (s *session) selectWhere(condition string) (all []selected) {
+	for _, name := range s.query("SELECT table_schema, table_name FROM information_schema.tables WHERE table_type = 'BASE TABLE' AND " + condition) {
 		table, forms := selected{database: name[0], name: name[1]}, []string(nil)
 		for _, c := range s.query(`SELECT column_name, UPPER(data_type) FROM information_schema.columns
 			WHERE table_schema = ? AND table_name = ? AND extra NOT LIKE '%VIRTUAL%' ORDER BY ordinal_position`, name[0], name[1]) {

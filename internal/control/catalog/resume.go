@@ -55,15 +55,19 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 			"subscription %q no longer knows the keys that the position stands for; seek with a snapshot", sub.Name)
 	}
 	var acked PartProgress
+	var slowestTS uint64
 	if from == nil || from.Widened {
 		e := c.entry(sub.Name)
 		if e.sub == nil || !e.sub.sameAcceptance(sub) {
 			return Resumption{}, status.Errorf(codes.Unavailable, "subscription %q has just changed; try again", sub.Name)
 		}
-		acked = e.progress[part]
+		acked, slowestTS = e.progress[part], e.progress.Slowest().TS
 	}
 	if from == nil {
 		from, edition = new(acked.position(share.Ranges)), acked.edition
+		if part == 0 {
+			from.TS = sub.leadersStart(acked, slowestTS)
+		}
 	}
 	start := Resumption{From: *from, Edition: edition, At: editions.advance(*from, edition), MinPageTS: sub.Edition}
 	// A position that is past the start can owe rows only after a change in place.

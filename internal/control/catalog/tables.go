@@ -116,6 +116,21 @@ func (r *Resumption) ChangeTables(sub *Subscription, part uint32, added, removed
 	r.Clear = sub.Parts[part].Territory.Intersect(r.Clear.Bounds().Union(added).Union(removed))
 }
 
+// leadersStart returns the timestamp at which part 0 resumes. Where a sink's parts share each table, it defines the tables for all,
+// and must not be past a DDL before which another has rows to write. They have passed only the former rules' DDLs together,
+// so under new rules it goes back to the slowest. See journal/tables-to-sinks.md.
+func (s *Subscription) leadersStart(acked PartProgress, slowestTS uint64) uint64 {
+	uri := s.head.Spec.Sink
+	switch _, former := s.shape.editions.splitTables(acked.edition); {
+	case len(former) == 0 || uri == "" || KeepsPositions(uri):
+		return acked.TS
+	case slowestTS == s.StartTS: // That part may owe rows as of then.
+		return slowestTS
+	}
+	// A DDL just above the slowest may have been made, and others may have gone on. It must not be repeated.
+	return min(acked.TS, slowestTS+1)
+}
+
 // FindsRowsByAddress reports whether s fills a copy that knows no ids and no renames, as that of a topic's reader.
 func (s *Subscription) FindsRowsByAddress() bool {
 	scheme, rest, _ := strings.Cut(strings.ToLower(s.head.Spec.Sink), ":")
