@@ -5,7 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -112,4 +117,58 @@ func TestAPositionOfOtherPartsIsRefusedWithTheWayOut(t *testing.T) {
 	consumer := positionOf(client.Options{})
 	sh.ok(`fairfeed subscription delete kept --force; fairfeed subscription import saved.json`)
 	refused(consumer)
+}
+
+func TestWorkersOfAnyPartOutlastChangesOfPartsAndSeeks(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`fairfeed subscription create pool --prefix pool/ --start now --parts 16`)
+	defer sh.ok(`fairfeed subscription delete pool --force`)
+	var workers []*job
+	for range 4 {
+		workers = append(workers, sh.start(`exec fairfeed consume pool --ack --part any 2>&1`))
+		workers[len(workers)-1].await("Reading part")
+	}
+	sh.ok(`for parts in 15 2; do fairfeed subscription change pool --parts $parts --changes-only --force; done`)
+	for round, request := range []string{"describe pool", "seek pool --to now --force"} {
+		sh.ok(fmt.Sprintf(`fairfeed subscription %s; for i in $(seq 0 9); do put pool/%d$i x; done`, request, round))
+		for i := range 10 {
+			key := fmt.Sprintf("pool/%d%d", round, i)
+			workers[0].until("some worker prints "+key, func() bool {
+				return slices.ContainsFunc(workers, func(w *job) bool { return strings.Contains(w.stdout.String(), key) })
+			})
+		}
+	}
+	for _, worker := range workers {
+		if strings.Contains(worker.stdout.String(), "error:") {
+			t.Error(worker)
+		}
+	}
+}
+
+func TestASearchForAnyPartOutlastsAChangeToFewer(t *testing.T) {
+	sh, api := newShell(t), connect(t)
+	sh.ok(`fairfeed subscription create fewer --prefix fewer/ --start now --parts 16`)
+	defer sh.ok(`fairfeed subscription delete fewer --force`)
+	var searching sync.WaitGroup
+	defer searching.Wait()
+	var changed atomic.Bool
+	defer changed.Store(true)
+	found := make(chan bool, 1)
+	for range 3 {
+		searching.Go(func() {
+			for !changed.Load() {
+				if stream, err := api.Subscribe(t.Context(), "fewer", client.Options{AnyPart: true}); err == nil {
+					stream.Close()
+				} else if status.Code(err) != codes.Aborted { // A worker asks again after that.
+					t.Error(err)
+				}
+				select {
+				case found <- true:
+				default:
+				}
+			}
+		})
+	}
+	<-found
+	sh.ok(`fairfeed subscription change fewer --parts 3 --changes-only --force`)
 }

@@ -86,15 +86,22 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 		return err
 	})
 	return remote(cmd, func(in *invocation, args []string) error {
-		if err := c.open(in, args[0]); err != nil {
-			if cmd.Context().Err() != nil {
-				return c.shortfall()
+		for err := c.open(in, args[0]); ; err = c.subscribe(in, args[0]) {
+			if err == nil {
+				err = c.run(in.timeout)
+			} else if cmd.Context().Err() != nil {
+				err = c.shortfall()
 			}
-			return err
+			if !c.wantsAnotherPart(err) {
+				return err
+			}
 		}
-		defer c.stream.Close()
-		return c.run(in.timeout)
 	})
+}
+
+// wantsAnotherPart reports whether a worker has lost its part, to a spare, a seek or a change of parts, before it was done.
+func (c *consumer) wantsAnotherPart(ending error) bool {
+	return c.options.AnyPart && status.Code(ending) == codes.Aborted && c.rowsLeft > 0 && !c.reached && c.cmd.Context().Err() == nil
 }
 
 func (c *consumer) setPart(text string) error {
@@ -122,8 +129,6 @@ func (c *consumer) open(in *invocation, name string) error {
 	}
 	if !c.cmd.Flags().Changed("num") {
 		c.rowsLeft = math.MaxUint64
-	} else if c.ack {
-		c.oldest = &oldestRows{whole: c.transactions}
 	}
 	if c.until.set && c.until.ts == 0 {
 		c.until.ts = sub.GetNowTs()
@@ -140,6 +145,14 @@ func (c *consumer) open(in *invocation, name string) error {
 	c.options.Peek = !c.ack
 	// A sink cannot be displaced, and the puller's refusal says so better than "a consumer is connected".
 	c.options.UnlessConnected = c.ack && !c.takeOver && sub.GetSpec().GetSink() == ""
+	return c.subscribe(in, name)
+}
+
+func (c *consumer) subscribe(in *invocation, name string) (err error) {
+	c.kept = nil
+	if c.ack && c.cmd.Flags().Changed("num") {
+		c.oldest = &oldestRows{whole: c.transactions}
+	}
 	slow := time.AfterFunc(noteInterval, func() {
 		if c.options.AnyPart {
 			c.cmd.PrintErrln("Waiting for a part to become free.")
@@ -155,6 +168,7 @@ func (c *consumer) open(in *invocation, name string) error {
 }
 
 func (c *consumer) run(timeout time.Duration) error {
+	defer c.stream.Close()
 	ctx := c.cmd.Context()
 	if c.transactions && c.oldest == nil {
 		c.held = sorter.New(budget.New(sorter.DefaultMemoryBytes), client.NewDisk(sorter.DefaultDir(), sorter.DefaultDiskBytes))

@@ -34,7 +34,11 @@ func (c consumers) openAnyPart(ctx context.Context, request *fairfeedv1.Subscrib
 		// Of those who have found the same part free, only the first replaces this session.
 		pinned := proto.CloneOf(request)
 		pinned.Part, pinned.ReplacesSession, pinned.LastWatermark = part, new(sub.Parts[part].Session), 0
-		if plan, err := c.Service.Open(ctx, pinned); err != nil || plan.CurrentSession == nil {
+		plan, err := c.Service.Open(ctx, pinned)
+		if now := c.catalog.Cached(sub.Name); err != nil && now != nil && now.Division != sub.Division {
+			return c.openAnyPart(ctx, request) // The part may have gone during the search.
+		}
+		if err != nil || plan.CurrentSession == nil {
 			return plan, err
 		}
 	}
