@@ -20,6 +20,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 )
 
 // Each backup copies the log, whose files are allocated whole.
@@ -63,7 +65,7 @@ func (e *etcdServer) start(files volume, snapshotCount uint64) *etcdProcess {
 	cfg.InitialCluster, cfg.EnableGRPCGateway = cfg.InitialClusterFromName(cfg.Name), false
 	server := &etcdProcess{Etcd: must(embed.StartEtcd(cfg))}
 	server.reachable, server.hangUp = context.WithCancel(context.Background())
-	<-server.Server.ReadyNotify()
+	catalogtest.AwaitReads(server.Etcd)
 	return server
 }
 

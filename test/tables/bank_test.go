@@ -200,6 +200,7 @@ func TestReplicasThroughFaults(t *testing.T) {
 		for _, s := range sources {
 			f.newReplica(s, d.database, d.kind).mustEqual()
 		}
+		f.expect(t, "fairfeed subscription verify "+d.kind+" "+patiently, "equals the store")
 	}
 	stopAuditing()
 	check(t, audits.Wait())

@@ -64,7 +64,7 @@ func TestEveryInterfaceHasWholeTransactionsAcrossTables(t *testing.T) {
 	lab.expect(t, `fairfeed consume raw --transactions -n 1`+kinds, "begin put put commit\n")
 	lab.expect(t, `fairfeed consume raw --transactions -n 1 --json`, `{"type":"begin"`, `"start_ts"`, `"put"`, `"put"`, `{"type":"commit"`)
 	lab.expect(t, `curl -sN "$FAIRFEED_SERVER/v1/subscriptions/raw/events?transactions=true" | sed /transactions/q`, `{"transactions":[{"changes":[{"key"`, `"more":false`)
-	lab.expect(t, `for n in 3 1; do fairfeed consume raw --transactions --ack -n $n --until now | tail -3`+kinds+`; done`, "put put commit\nput put commit\n")
+	lab.expect(t, `for n in 3 1; do fairfeed consume raw --transactions --ack -n $n --until now 2> >(grep -v "^Waiting for" >&2) | tail -3`+kinds+`; done`, "put put commit\nput put commit\n")
 
 	for id := range int64(1000) {
 		source.tables[0].columns = append(source.tables[0].columns, 100+id)

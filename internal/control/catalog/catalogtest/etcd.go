@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
@@ -33,13 +34,23 @@ func EtcdWithQuota(t testing.TB, quotaBytes int64) *clientv3.Client {
 		t.Fatal(err)
 	}
 	t.Cleanup(server.Close)
-	<-server.Server.ReadyNotify()
+	AwaitReads(server)
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{server.Clients[0].Addr().String()}, Logger: zap.NewNop()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = client.Close() })
 	return client
+}
+
+// AwaitReads returns once a new server has answered a read. Its election can fail one even after it is ready.
+func AwaitReads(server *embed.Etcd) {
+	<-server.Server.ReadyNotify()
+	for {
+		if _, err := server.Server.Range(context.Background(), &etcdserverpb.RangeRequest{Key: []byte("any")}); err == nil {
+			return
+		}
+	}
 }
 
 // Background calls run until the test ends.
