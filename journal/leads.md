@@ -66,7 +66,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - Consumers' parts can share a copy of tables only by key. Tables with one definition for all parts would need the barrier that sinks have.
 - A copy that goes by tables' names, or keeps partitions that are no longer listed, would be wrong after a seek. That was read from the events, and not run.
-- Typed rows take 1.9 times the CPU of raw ones through the Go client, and 2.3 times through plain gRPC. Legs carry each update's whole previous value, of which the decoder needs only to know that it exists. Building, sizing and marshalling messages is 47% of a puller's profile, and decoding 9%.
+- A table's rows [wait for the next resolved timestamp](cost-of-typed-rows.md#what-is-left) of the definitions.
+- A replica adds a column to a table with no primary key. If its rows are at MySQL's limit of 65,535 bytes already, the sink stops.
 - An added table shows no scan until a consumer connects.
 - In a store that has definitions, a raw subscription leaves out `t\x80…` keys that belong to no table.
 
