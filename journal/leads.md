@@ -24,7 +24,9 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: a shard with a large purge each second lagged 16 s while four cores were shared among seven runs, and 2.5 s alone.
 - A huge message that moves slowly can hold the whole budget for sends.
 - Seen once, on a crowded machine: since `7909ac8`, healthy consumers of 450 KB rows beside 16 slow ones lagged up to 48 s, where they had 39.
-- A repair whose read hangs on an absent node keeps its other keys from rejoining.
+- A repair whose read hangs on an absent node keeps its other keys from being attached.
+- Seen once, at a load of about 300 on 32 cores: `narrow-return.yaml` was live at 329 s, where 240 is allowed.
+- A sink that must read previous values from the store waits for each group's round trips in turn. With 400 ms added to each, a test of 8 s took 43 s, and on a starved machine such a sink fell two minutes behind.
 - While memory stays short, a rolling snapshot whose every send blocks for over a second gets no rows.
 - With over eight held ranges in a slice, stamps are coarser, so a watermark may wait for another subscription's transaction.
 - Two full pullers that relay for each other can wait on each other until the eviction after 1 s.

@@ -88,7 +88,10 @@ But the code has grown, by the raw reads, the pauses and the sort. We weighed th
 |---|---|
 | That end, so that restarting consumers get only refills | Tried. In the model, one with a second of disk went from 2 to 4 minutes behind, and with none it gained nothing. A slow disk is now none |
 | Refills | Not tried again. A consumer whose lives are shorter than one read would never gain, [whatever the disk](catch-up.md) |
-| The second cursor, by moving the first back | Not built. It would have to remember where it was, and for which keys, which is the same thing |
+| The second cursor, by moving the first back | Done later, in `eff7d464` |
+
+A leg now has one cursor and two states for a key, and attaches keys by one path, at its start and after a repair. Watermarks go on while the cursor rereads.
+But the cursor must remember where it was, and for which keys, so the code has moved more than it has shrunk. Sending the other keys again instead was not built: behind an open transaction that could be minutes of changes for each repair.
 
 ## Tests
 

@@ -41,7 +41,7 @@ The first row also shows the order of registration by itself: small subscription
 **Go-live misses its goal, and neither of the last two steps gained anything clear.** They stay because each removes a wait that we can name, not on this evidence.
 A tenth of the scenario went live at 1.28, which misled us. Three faults each register two thirds of a node's shards again, at 5.5 s of its slots. So the scan is still running when a puller stops at 135 s, and the logs' disks are full soon after.
 The last slices then read 90,000 to 210,000 shards' history from the store, which takes 10 to 25 s.
-Left to try: a second copy halves how far back the log reaches, so let the disk keep only the slices that some reader still needs.
+A second copy halves how far back the log reaches, so a full disk now [keeps the slices that are awaited](log-by-slice.md).
 
 `slow-takeover.yaml` has a longest lag of 2.0 s, with a kill and with a stop.
 
@@ -61,6 +61,19 @@ The build was `e4025975` with the eight commits from `8576b9fc` to `7643f860`. T
 
 Every promise held in all six. With no fault, the pullers use about a quarter more CPU than [the 920 to 934 s of one copy](measurements.md#with-one-copy-and-progress-by-range).
 This build was not run with one copy, so some of that may come from other changes.
+
+## What the copy costs by itself
+
+[cost-of-a-copy.yaml](scenarios/cost-of-a-copy.yaml) has 25,000 shards and 20,000 changes a second. Three pairs ran side by side on five crowded cores, on `883375d4`. The figures include the start.
+
+| `--hot-standby` | `no` | `yes` | More, by the medians |
+|---|---|---|---|
+| Pullers' CPU | 40.8, 38.1, 41.5 s | 45.7, 41.1, 43.5 s | 7% |
+| Store's CPU | 18.9, 18.2, 18.9 s | 22.9, 21.6, 22.3 s | 18% |
+| Bytes of the feeds | 437 to 444 MB | 821 to 829 MB | 88% |
+| Largest puller | 167 to 168 MB | 194 to 204 MB | 17% |
+
+At this size much of a puller's CPU is fixed, so the share is likely to be higher at Larkspur's.
 
 ## The scan cap
 
@@ -90,7 +103,10 @@ What the default still costs there:
 | `paths/storage-link.yaml`: go-live | 14 s on `9638e84` | 22 s |
 | `overload/inbound-bound.yaml`: go-live | 22 s on `9638e84` | 27 s |
 
-A puller that restarts has forgotten its rest, and tries again. In the first of these that happened seven times.
+A puller that restarts has forgotten its rest, and tries again. In the first of these that happened seven times. [Packing](packing.md) has since won back more than the copies cost in the second.
+
+A priority that was raised on a narrow link had not taken effect 18 s later. The exchange waited as if it needed more room: 15 s after any recovery, and minutes after a shortage. It now takes the place of what is held, with no such wait.
+In those runs both copies filled 80 to 85% of the link, and not 70%. Probably that is because the rule counts no packet headers, and the shards that look quietest in a sample are not all so.
 
 ## A planned stop
 

@@ -20,6 +20,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Consumers that had kept up fall behind once they count as slow](slow-share-starves-current-consumers.md) (partly fixed)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
+- [Behind a huge transaction, a shard's history is read again at once](history-read-again-behind-huge-transaction.md)
 - [Keys that begin with `r` and are written without pause lag with the size of their shard](busy-r-keys-lag-with-shard-size.md)
 - [A heavy stream that the puller merges is the first to fall behind](merged-stream-starves-first.md)
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
