@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -61,8 +62,8 @@ func (r *Rig) BackUpEtcd() {
 // Loss says what has become of the etcd that has the subscriptions.
 type Loss string
 
-// The losses. With Spared, it was only PD's etcd that was lost or restored. With Forgotten, every
-// data directory went too, so that clients take the pullers for another cluster's.
+// The losses. With Spared, it was only PD's etcd that was lost or restored. With Forgotten, some
+// data directory was empty too. If its puller starts first, clients take them all for another cluster's.
 const (
 	Lost      Loss = "lost"
 	Restored  Loss = "restored"
@@ -78,6 +79,7 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 	victims := chance.Pick(random, all, all[:1], all[len(all)-1:], all[len(all)-1:])
 	unnoticedFor, losesDisks := chance.Pick(random, 0, chance.Between(random, time.Millisecond, 8*time.Second)), random.IntN(3) == 0
 	processes := slices.Concat(r.pullers, r.sinkRunners)
+	someIsBlank := losesDisks
 	var witness *member // If PD's etcd goes back, only a data directory can tell.
 	if loss == Restored && victims[0] == r.placement {
 		witness = chance.Pick(random, r.pullers...)
@@ -98,6 +100,7 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 			m.process.Load().Kill()
 			r.replaceDisk(m, map[Loss]string{Lost: emptyDisk, Restored: oldDisk}[loss])
 		}
+		someIsBlank = someIsBlank || slices.ContainsFunc(r.pullers, (*member).knowsNoCluster)
 		for _, m := range victims {
 			r.start(m)
 		}
@@ -114,13 +117,18 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 	if !slices.Contains(victims, all[len(all)-1]) {
 		loss = Spared
 	}
-	if loss == Lost && losesDisks {
+	if loss == Lost && someIsBlank {
 		if loss = Forgotten; r.gateway != nil {
 			defer seize([]*member{r.gateway})()
 			r.kill("restart gateway", r.gateway).play(ctx, 0)
 		}
 	}
 	return loss, ctx.Err()
+}
+
+func (m *member) knowsNoCluster() bool {
+	_, err := os.Stat(filepath.Join(m.dir, "cluster.json"))
+	return err != nil
 }
 
 // LedgerKept reports whether LoseEtcd has left PD's etcd alone.
