@@ -63,7 +63,7 @@ The model leaves out two cases in which it failed, which are the [stated limit](
 
 `-mutants` compiles the catalog with one statement put at the start of one function, through `go test -overlay`, so the product has no switches.
 
-All thirteen make it fail, each within 300 seeds. The two rules that ask for `--claim` fail the second test above, and the others leave a wrong copy.
+The first thirteen made it fail, each within 300 seeds, before the model was made to repeat. None has been run since, nor have the two for the roll call and for receivers. The two rules that ask for `--claim` fail the second test above, and the others leave a wrong copy.
 
 Three needed more than chance gave at first:
 
