@@ -122,3 +122,23 @@ These ran on five cores, on a busy machine.
 
 Seed 7008 is [the slow snapshots of small pullers](bugs/small-pullers-slow-snapshots.md), as far as its second failure shows. Faults go on while a backup of etcd waits for every operator, so on a starved machine they lasted four minutes.
 By then 48 shards had become over 200, and PD's restore refilled most subscriptions at once, with two slots a node. Nearly every stream said "scan slots", and snapshot rows still came when the check gave up. Seed 12 was as slow with five cores to itself, until it stuck.
+
+### The hundred seeds
+
+Seeds 9101 to 9200 were each played once, four at a time, at the full basic load with `--extras etcd,tables,http,gateway`. So they had **no sinks and none of the other extras**: with all, a seed costs about 400 seconds of CPU, and these cost 107.
+They ran on `8111bd2e`, `883375d4`, `029d2300` and `9dc2bb8d`, about a quarter on each. Together they had 25,000 faults, of which 3,500 were DDL, and read 16 million rows of keys and 2.3 million typed rows.
+
+**88 passed.** None of the other twelve had a wrong row or a wrong copy.
+
+| Seeds | Cause | Since |
+|---|---|---|
+| 9110, 9130, 9158, 9182, 9190 | **The product's.** A subscription was paused after the backup, and its later export was imported after the restore. That export is current, and yet every row came again | `6a40c4d1` fixes it. Played again, 9110 and 9130 pass, and 9158 showed the fault below |
+| 9136, 9141, 9145 | The check's. A Go client repeated an acknowledgement, and the restored etcd took it before the new epoch | Allowed, if its session and edition are in the backup. The same records pass |
+| 9163 | The check's. A new copy inherited a position, and was asked for a change from before it | The same record passes |
+| 9159 | A seek of a subscription that had lost its history was refused until it was claimed. The manual had left that step out | The manual has it, and the operator follows the refusal. Not played again |
+| 9181, 9196 | A puller with an empty disk was the first to start on the lost etcd, and so began a new lineage. Go clients and the gateway then wait until they are restarted, as [the manual](../docs/cluster.md) says | The operator restarts them. Played again, 9181 passes, though the race need not have recurred |
+
+Before those, 9001 to 9003 all broke `genuine`, by [updates that arrived as inserts](history-of-tables.md#what-it-found).
+
+**Open.** In its second run, 9158 held and refilled a subscription to tables that nobody had changed. A new consumer's first stored acknowledgement owed the rows of an import that had just ended.
+By a reading of `storeProgress`, that is taken for a copy that has gone back, which outdates every export and backup. It costs a scan, and no right answer. It has no test yet.
