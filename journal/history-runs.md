@@ -141,4 +141,4 @@ They ran on `8111bd2e`, `883375d4`, `029d2300` and `9dc2bb8d`, about a quarter o
 Before those, 9001 to 9003 all broke `genuine`, by [updates that arrived as inserts](history-of-tables.md#what-it-found).
 
 **Open.** In its second run, 9158 held and refilled a subscription to tables that nobody had changed. A new consumer's first stored acknowledgement owed the rows of an import that had just ended.
-By a reading of `storeProgress`, that is taken for a copy that has gone back, which outdates every export and backup. It costs a scan, and no right answer. It has no test yet.
+By a reading of `storeProgress`, that is taken for a copy that has gone back, which outdates every export and backup. It costs a scan, and no right answer. It is [a known issue](bugs/takeover-in-a-ddls-scan-outdates-exports.md).

@@ -55,6 +55,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
+- [A consumer that takes over during the scan that a DDL or an import brings outdates every export and backup](takeover-in-a-ddls-scan-outdates-exports.md)
 
 ### Statuses and alerts
 
