@@ -73,6 +73,10 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - An added table shows no scan until a consumer connects.
 - In a store that has definitions, a raw subscription leaves out `t\x80…` keys that belong to no table.
 
+## Webhooks that name no receiver
+
+- A webhook that has yet to acknowledge its search for strays blocks a new unnamed one, on any keys. `create` waits 10 s for it, and `update --sink` refuses at once. Both name the remedy.
+
 ## Exports and imports
 
 - Seen twice: stray keys after an import through a puller of `9d9df55`. That was taken for that release's bug, and not confirmed.

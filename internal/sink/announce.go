@@ -9,7 +9,8 @@ import (
 )
 
 // ackPatience is how long rows may wait so that a watermark need not wait for the next flush.
-const ackPatience = 100 * time.Millisecond
+// The first gets longer, since a destination that keeps failing may take no second flush from any writer.
+const ackPatience, firstAckPatience = 100 * time.Millisecond, 2 * time.Second
 
 // acker is the part of a stream that stores positions.
 type acker interface {
@@ -53,11 +54,15 @@ func (a *announcer) Flush(checkpoint destination.Checkpoint) error {
 			acking <- 0
 		}
 	})
+	patience := ackPatience
+	if a.acked == 0 {
+		patience = firstAckPatience
+	}
 	select {
 	case watermark := <-acking:
 		a.took(watermark)
 		return a.flushAcked(checkpoint)
-	case <-time.After(ackPatience):
+	case <-time.After(patience):
 		return nil
 	}
 }

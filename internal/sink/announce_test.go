@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -58,6 +59,18 @@ func TestAWatermarkFollowsItsAcknowledgementAndRowsDoNotWaitForThat(t *testing.T
 		flush("the last epoch's", 6, 0)
 		stream <- nil
 		a.running.Wait()
+	})
+}
+
+func TestAWriterThatFlushesOnlyOnceAnnouncesAWatermark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer, stream := new(announcements), make(answers, 1)
+		a := &announcer{Writer: writer, ctx: t.Context(), stream: stream}
+		time.AfterFunc(time.Second, func() { stream <- nil })
+		sinktest.Must(t, a.Flush(destination.Checkpoint{Watermark: 1}))
+		if a.running.Wait(); !slices.Contains(writer.watermarks, 1) {
+			t.Errorf("the flush has the watermarks %v", writer.watermarks)
+		}
 	})
 }
 

@@ -147,7 +147,8 @@ func largeRowStopsKafka(t *testing.T, r *rig) {
 func failuresAreShownAndSecretsAreNot(t *testing.T, r *rig) {
 	hook := startReceiver(r, direct)
 	r.create("shown", hook.uri("shown", "authorization="+r.secret("bearer", "Bearer hunter2")+"&query="+r.secret("query", "token=hunter2")), "--start", "now")
-	r.run("subscription", "update", "shown", "--sink", hook.uri("", "authorization=secret:bearer&query=secret:query&path="+r.secret("path", "/hunter2")))
+	withSecretPath := hook.uri("shown", "authorization=secret:bearer&query=secret:query&path="+r.secret("path", "/hunter2"))
+	r.run("subscription", "update", "shown", "--sink", strings.Replace(withSecretPath, "/shown?", "/?", 1))
 	heal := hook.fail()
 	r.put("shown/1", "a")
 	r.awaitReason("shown", fairfeedv1.Subscription_RUNNING, "the sink is retrying: "+hook.address+" answered")
