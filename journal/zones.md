@@ -2,7 +2,7 @@
 
 ## The problem
 
-A third of the nodes and pullers freeze together with placement's leader. `scenarios/zone-lost.yaml` plays that. The figures here are single runs of its small copy and of variants, on 4 cores of a busy machine.
+A third of the nodes and pullers freeze together with placement's leader. `scenarios/zone-lost.yaml` plays that. Unless a section says otherwise, figures are single runs of its small copy and of variants, on 4 cores of a busy machine.
 
 ## A new consumer waited a minute
 
@@ -32,8 +32,40 @@ In the slow run the slots were busy throughout. Two of the four nodes finished 8
 That last part was a fault. An heir began its keys at its legs' progress, but the outage of etcd also ended the gateways' streams, and their successors began at the watermark, a moment earlier.
 Keys now start at the acknowledged position if that is within 4 s. The cause is an inference from the logs, and the slow run was not repeated.
 
+## At full size
+
+We sampled the pullers' queues and the store's slots every 2 s, on 32 cores. Each row is one run. The host's wait is how long it kept the processors waiting, in all.
+
+| Build | Scenario | Host's wait | Fresh again at | Longest lag from 92 s | Newcomer | Reads of a shard in 5 s |
+|---|---|---|---|---|---|---|
+| [Before](second-copies.md#with-every-step-in) | Whole | At most 9 s | **78 s** | 4.7 s | **Not live** | **108** |
+| The first two changes below | Whole | 72 s | **About 80 s** | **6.4 s** | **Not live** | At most 10 |
+| The same | To 90 s | 2 s | Just under 77 s | | | At most 10 |
+| And no return to a puller that is recovering | To 141 s | 7 s | **79 s** | **6.5 s** | | At most 10 |
+| The same | [Every third node](scenarios/zone-lost-evenly.yaml) | 49 s | **About 80 s** | 4.96 s | Live at 239 s | **11** |
+| `5017cfbb`: all that was kept | Whole | 147 s | **About 80 s** | **16.6 s** | **Not live** | At most 10 |
+
+**Only the reads are shown to be fixed.** [The rest is open](bugs/slow-recovery-from-lost-zone.md). The runs differ more by their host than by their build, so the other changes rest on the waits that they remove.
+
+| What we saw | Change | Its own gain |
+|---|---|---|
+| The 108 were no reads. A frozen node wakes to every abandoned attempt to open a feed, and the lab counts all calls that register nothing as one shard's | `d4787284`: a call begins with its first registration | From 108 to at most 10 |
+| A puller that had recovered its own shards registered second copies as fast as the others recovered theirs | `46f4537f`: a standby's window stays narrow then, and its slot closes no window of its puller's recoveries | Not isolated |
+| Pages and standbys each kept a slot of the last node | The same commit: they sit out a failover | None shown. Pages held 11 slots in place of 40 |
+| Woken pullers queued 288,000 recoveries of 80 s each, which nobody read | `61f6de4e`: those begin afresh, in a lower class | Pages had nearly all slots again by 156 s, where it had taken until 160 to 170 s |
+| Six subscriptions share a shard, which was read 11 times, probably for two gaps | `9dc2bb8d`: they wait 60 ms for each other | Six reads become one, in a unit test |
+| By reading: one such gap makes an heir count as not ready | `5017cfbb` | Not measured |
+
+We guessed wrong three times:
+
+- **That streams returned too early to a woken puller.** We built a probe's flag against that, and the lag stayed at 6.5 s with the streams still at the heirs. It was dropped before it was committed.
+- **That a node's stale address played a part.** No node moves here. It was a bug all the same, and addresses are now looked up every 3 s.
+- **That the newcomer outlasted the logs.** It was still reading pages.
+
+With these changes, `pullers-fail.yaml` meets its three bounds on lag on three seeds, and [misses that on go-live](../docs/performance.md#pullers).
+A tenth of `larkspur-chaos.yaml` had a longest lag of **20.1 s** before the standby's window was narrowed, and 13.9 s in a shorter run after, on a busy machine.
+
 ## Not changed
 
 - **An heir with no second copy [waits for placement](bugs/heirs-wait-for-placement.md).** A GC hold is no proof that history is whole, since a collector may pass it. With second copies, which are the default, `metadata-outage.yaml` has a longest lag of 0.23 s.
 - **Five seconds without placement** cost 5.9 s of lag when it is paused, and 6.8 s when it is killed, in a quiet store of 500,000 shards. The [11 s of a busy one](bugs/placement-outage-lag.md) are the stand-in's restart.
-- **A woken puller once opened 60 reads of one shard in 5 s.** The small variants did not show it. Their most was 17, before any fault.

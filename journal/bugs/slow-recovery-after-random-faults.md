@@ -29,6 +29,8 @@ In the worst run, recoveries then went at 100 to 250 a second for 25 s, where ot
 The likely cause is that a wait for CPU counts as a slow node: once answers take over 30 ms, [the window](../../docs/scheduler.md#registrations) shrinks to one. That is not proven.
 The same four faults alone gave 14.1 s, and 25.0 s beside six busy loops, but there the windows stayed wide and recoveries went at 900 a second.
 
+At full size on 32 cores, with the faults ending at 225 s, `5017cfbb` had a longest lag of under 7 s on seed 1, and 17 s on seed 2.
+
 A subscription that rescans has no watermark until its pages are read. Rescans of 500 shards, at catch-ups of 60 ms, usually cost it 4 s of lag. While two of three pullers died and returned they cost 30 s, and 17 s since `0d9c114f`.
 
 **Test.** No test asserts a speed. These show it. The first reports the time, and does not judge it:
