@@ -237,6 +237,7 @@ func (p *Puller) assemble(now uint64) {
 		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, Logger: config.Logger,
 		Imports: imports.New(imports.Config{Etcd: p.pdEtcd, Placement: p.store, FirstRow: p.backfill.FirstRow, Logger: config.Logger}),
 		Read: func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error {
+			leases.AwaitFirstListing(ctx) // A request may come sooner, and its client does not try again as a stream does.
 			return p.legs.ReadOwn(ctx, set, ts, snapshot, take)
 		},
 	})

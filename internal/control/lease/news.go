@@ -28,6 +28,16 @@ func (s *Service) CheckListed() error {
 	return nil
 }
 
+// AwaitFirstListing gives a puller that has just started some time to get among the grantors.
+func (s *Service) AwaitFirstListing(ctx context.Context) {
+	const patience, poll = 10 * time.Second, 10 * time.Millisecond
+	for began := time.Now(); s.listedUntil.Load() == nil && time.Since(began) < patience; {
+		if !wait.Sleep(ctx, poll) {
+			return
+		}
+	}
+}
+
 // Hear returns once the puller's catalog has a revision.
 func (s *Service) Hear(ctx context.Context, request *pullerv1.HearRequest) (*pullerv1.HearResponse, error) {
 	return &pullerv1.HearResponse{}, s.config.Catalog.AwaitRevision(ctx, request.Revision)
