@@ -3,6 +3,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 STAMP = -X github.com/fairfeed/fairfeed/internal/base/version.release=$(VERSION)
 RELEASE = fairfeed-$(VERSION)-$(PLATFORM)
+GO_TEST = GOGC=400 go test -exec 'env -u GOGC' -count=1 -timeout 20m -vet=off
 
 # Debug information is an eighth of a first build, and only debuggers use it. Tests and the demo share what they compile.
 build test test-faults: export GOFLAGS := $(shell go env GOFLAGS) -gcflags=all=-dwarf=false -ldflags=-s
@@ -20,11 +21,13 @@ demo: build
 
 # Half of a first run is compiling, which a lazier garbage collector speeds up; vetting is left to lint.
 # The tests mostly wait, so more run than there are cores. The long ones go first.
+# Those of tables run alone: beside the rest, their databases and JVMs starve etcd and outlast locks.
 # They are uncached, since Go cannot see what their child processes depend on.
 test:
 	GOGC=400 go list -export ./... >/dev/null
-	GOGC=400 go test -exec 'env -u GOGC' -count=1 -timeout 20m -vet=off -p $$(($$(nproc) + 2)) -parallel $$(($$(nproc) + 2)) \
-		./cmd/... ./test/sinks ./lab/... ./test ./...
+	$(GO_TEST) -p $$(($$(nproc) / 4 + 4)) -parallel $$(($$(nproc) + 2)) \
+		./cmd/... ./test/sinks ./lab/... ./test $$(go list ./... | grep -v '/test/tables$$')
+	$(GO_TEST) -parallel $$(($$(nproc) / 2 + 2)) ./test/tables
 
 # Builds the archive and installs from git, then runs the demo from each.
 test-release:

@@ -142,3 +142,6 @@ Before those, 9001 to 9003 all broke `genuine`, by [updates that arrived as inse
 
 **Open.** In its second run, 9158 held and refilled a subscription to tables that nobody had changed. A new consumer's first stored acknowledgement owed the rows of an import that had just ended.
 By a reading of `storeProgress`, that is taken for a copy that has gone back, which outdates every export and backup. It costs a scan, and no right answer. It is [a known issue](bugs/takeover-in-a-ddls-scan-outdates-exports.md).
+
+Seeds 9201 to 9244 were then played once each on `541ea555`, with the same extras. 43 passed.
+**9230 broke `delivered`,** with two scan slots and 128 MiB. A subscription to tables was refilled although its state was current, and had not finished at the end. That looks like the same fault beside slow snapshots, but was not traced.
