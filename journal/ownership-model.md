@@ -63,7 +63,29 @@ The model leaves out two cases in which it failed, which are the [stated limit](
 
 `-mutants` compiles the catalog with one statement put at the start of one function, through `go test -overlay`, so the product has no switches.
 
-The first thirteen made it fail, each within 300 seeds, before the model was made to repeat. None has been run since, nor have the two for the roll call and for receivers. The two rules that ask for `--claim` fail the second test above, and the others leave a wrong copy.
+On `ebd5bf40` it caught 14 of the 15. Seeds ran from 0, twelve at a time, until one failed. Each seed below passes with the rule on.
+
+| Rule | Seed | What fails |
+|---|---|---|
+| Another cluster's name needs a claim | 0 | A request with no claim stops a subscription |
+| Another cluster's keys need a claim | 27 | The same |
+| Only the owner serves | 3 | A copy lacks a row |
+| A new owner waits for the former | 8 | The same |
+| A backward acknowledgement gets a stamp | 12 | The same |
+| Only equal stamps prove a record current | 8 | The same |
+| Changes are replayed from where later stamps began | 20 | The same |
+| A restored catalog is another | 11 | The same |
+| A puller lets its peers look before it believes the ledger | 11 | The same, and also if `callRoll` is given no patience |
+| Each key at a place has one writer | 9 | The same |
+| Any two URLs may lead to one receiver | 141 | The same |
+| Another sink's writes outdate a record | 9 | The same |
+| The data directory shows that the ledger went back | 25 | A copy has a stale row |
+| A first snapshot clears | 37 | The same |
+| No stamp proves anything after the ledger went back | **None of 1,884** | |
+
+**The last is no longer caught, so `-mutants` fails.** An earlier model and catalog showed it at seed 14. We do not know whether other rules now cover it, or the model no longer reaches its case.
+
+In seed 11 one cluster gets the other's backup. So it shows the roll call's guard against a clone, and not its wait after a restore of PD. The 16 seeds of an ordinary run include those of nine rules.
 
 Three needed more than chance gave at first:
 
