@@ -10,8 +10,16 @@ All runs are on one machine of 32 cores, at a resolved interval of 1 s, and alte
 | Raw keys, `b618f9d6` | 1.27, 1.27 s | 109, 109 s | 1,122, 1,131 s | 833, 863 s | 1,253, 1,286 s |
 | The same on a contended host | 2.25 s | 128 s | 1,342 s | 997 s | 1,583 s |
 | Tables, the same code | 5.99, 31.2 s | Not by 175 s | 1,575, 1,566 s | 1,833, 1,883 s | 1,977, 1,942 s |
+| Raw keys, `541ea555` | 1.28, 1.27, 1.26 s | 109, 108, 108 s | 1,205, 1,120, 1,125 s | 894, 888, 881 s | 1,262, 1,227, 1,230 s |
+| Tables, `a7414230` | 2.14, 2.01, 1.86 s | **Not by 175 s,** 146 s, **not by 175 s** | 1,263, 1,207, 1,237 s | 1,700, 1,794, 1,688 s | 1,737, 1,556, 1,740 s |
 
-A third run of tables passed its wall limit. The worst subscription was always the busiest plain gRPC one, whose rows one goroutine decodes.
+On `b618f9d6` a third run of tables passed its wall limit. The worst subscription was always the busiest plain gRPC one, whose rows one goroutine decodes.
+
+The last two rows have the changes below, and their code differs only in sinks. Tables now keep the promise of 5 s, but **all three runs fail the scenario,** on the goals for lag and go-live.
+The pullers take 1.05 to 1.10 times the CPU of raw keys, and the consumers 1.9 to 2.0 times, with the lab's checks. Only the second run delivered everything.
+
+**In the first and third runs the new subscription never went live.** At the end it was "catching up" and 139 s behind. In the last 5 s, with the writers stopped, it fell 5 s further behind, and in the third run no row came at all.
+Both runs also fail `drained`, and `no_silent_stall` with 20.6 and 17.0 s of no progress and no true reason. The cause has not been looked for.
 
 ## What was tried
 
