@@ -84,6 +84,7 @@ On `ebd5bf40` it caught 14 of the 15. Seeds ran from 0, twelve at a time, until 
 | No stamp proves anything after the ledger went back | **None of 1,884** | |
 
 **The last is no longer caught, so `-mutants` fails.** An earlier model and catalog showed it at seed 14. We do not know whether other rules now cover it, or the model no longer reaches its case.
+Two tests of the catalog do fail without it: `TestAfterPDIsRestoredNoStampProvesAnything` and `TestARunningPullerNoticesThatTheLedgerWasLost`.
 
 In seed 11 one cluster gets the other's backup. So it shows the roll call's guard against a clone, and not its wait after a restore of PD. The 16 seeds of an ordinary run include those of nine rules.
 
