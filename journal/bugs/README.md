@@ -13,6 +13,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [Pullers that fail during a scan take lag past 5 s](pullers-fail-in-scan.md)
 - [After a zone is lost in a large scan, streams recover slowly and the scan is late](slow-recovery-from-lost-zone.md)
+- [A large new subscription to tables can stop short of going live, if DDL comes during its scan](snapshot-of-tables-stalls-at-full-size.md)
 - [After random faults, streams can take over 30 s to be fresh](slow-recovery-after-random-faults.md)
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
