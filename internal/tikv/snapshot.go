@@ -3,9 +3,7 @@ package tikv
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -14,7 +12,6 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
-	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -45,35 +42,6 @@ type PageRequest struct {
 	Answering func()
 }
 
-// Page is the rows from the start of the span up to End.
-type Page struct {
-	Rows []*kvrpcpb.KvPair
-	End  string
-	// Locks, if any, begin at End, and must be resolved before reading on.
-	Locks []*kvrpcpb.LockInfo
-
-	space *pageSpace
-}
-
-// Recycle lets a later page use the memory of Rows. It is optional.
-func (p Page) Recycle() {
-	if p.space != nil {
-		bufpool.Put(p.space.encoded)
-		p.space.encoded = nil
-		clear(p.space.pairs)
-		sparePages.Put(p.space)
-	}
-}
-
-// pageSpace is what a page's rows point into.
-type pageSpace struct {
-	encoded []byte
-	pairs   []kvrpcpb.KvPair
-	rows    []*kvrpcpb.KvPair
-}
-
-var sparePages = sync.Pool{New: func() any { return new(pageSpace) }}
-
 // ReadPage reads one page of a snapshot. It does not check the GC safepoint.
 func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	conn, err := s.readConn(ctx, r.Route.Node)
@@ -89,8 +57,8 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	}
 	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
 	s.giveWayToTransactions(request.Context)
-	codec := new(pageCodec)
-	response, err := scan(ctx, conn, request, r.Answering, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(codec))
+	decoder := &pageDecoder{request: &r}
+	err = scan(ctx, conn, request, decoder, r.Answering, grpc.MaxCallRecvMsgSize(r.MaxBytes), grpc.ForceCodecV2(pageCodec{}))
 	switch size := overReceiveLimit(err, r.MaxBytes); {
 	case size > 0:
 		return Page{}, &PageTooLargeError{Bytes: size}
@@ -98,38 +66,25 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 		return Page{}, &ShardError{Reason: Busy}
 	case err != nil:
 		return Page{}, err
-	case response.RegionError != nil:
-		return Page{}, regionError(response.RegionError)
-	case response.Error != nil:
-		return lockedPage(r.Span, []*kvrpcpb.KvPair{{Error: response.Error}})
 	}
-	pairs := response.Pairs
-	if slices.ContainsFunc(pairs, isLocked) {
-		return lockedPage(r.Span, pairs)
-	}
-	s.config.Room.Sweep(ctx, len(codec.space.encoded))
-	page := Page{Rows: pairs, End: r.Span.End, space: codec.space}
-	if len(pairs) >= r.MaxRows {
-		page.End = keys.Next(string(pairs[len(pairs)-1].Key))
-	}
-	return page, nil
+	s.config.Room.Sweep(ctx, len(decoder.page.Changes)+len(decoder.held))
+	return decoder.finish()
 }
 
 // scan calls KvScan as a stream, which shows when the reply's headers come. A node sends them with the finished page.
-func scan(ctx context.Context, conn *grpc.ClientConn, request *kvrpcpb.ScanRequest, answering func(), options ...grpc.CallOption) (*kvrpcpb.ScanResponse, error) {
+func scan(ctx context.Context, conn *grpc.ClientConn, request *kvrpcpb.ScanRequest, decoder *pageDecoder, answering func(), options ...grpc.CallOption) error {
 	stream, err := conn.NewStream(ctx, new(grpc.StreamDesc), "/tikvpb.Tikv/KvScan", options...)
 	if err == nil {
 		err = stream.SendMsg(request)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	headers, _ := stream.Header() // RecvMsg gives any error
 	if headers != nil && answering != nil {
 		answering()
 	}
-	response := new(kvrpcpb.ScanResponse)
-	return response, stream.RecvMsg(response)
+	return stream.RecvMsg(decoder)
 }
 
 // giveWayToTransactions marks a read as bulk work, which the database's own reads go before.
@@ -154,57 +109,17 @@ func overReceiveLimit(err error, limit int) (bytes int) {
 	return bytes
 }
 
-func isLocked(pair *kvrpcpb.KvPair) bool { return pair.Error != nil }
+// pageCodec hands a reply's buffers to a pageDecoder.
+type pageCodec struct{ feedCodec }
 
-// lockedPage keeps the rows before the first lock.
-func lockedPage(span keys.Range, pairs []*kvrpcpb.KvPair) (Page, error) {
-	first := slices.IndexFunc(pairs, isLocked)
-	page := Page{Rows: pairs[:first], End: span.Start}
-	if first > 0 {
-		page.End = keys.Next(string(pairs[first-1].Key))
+func (pageCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	decoder := v.(*pageDecoder)
+	decoder.Begin(data.Len())
+	for _, buffer := range data {
+		decoder.Take(buffer.ReadOnlyData())
 	}
-	for _, pair := range pairs[first:] {
-		switch {
-		case pair.Error.GetLocked() != nil:
-			page.Locks = append(page.Locks, pair.Error.Locked)
-		case isLocked(pair):
-			return Page{}, fmt.Errorf("the store refused a snapshot read: %s", pair.Error.GetAbort()+pair.Error.GetRetryable())
-		}
-	}
-	return page, nil
-}
-
-// pageCodec decodes one page's rows in place. The generated code allocates three times for each.
-type pageCodec struct {
-	feedCodec
-	space *pageSpace
-}
-
-func (c *pageCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	response, space := v.(*kvrpcpb.ScanResponse), sparePages.Get().(*pageSpace)
-	c.space, space.encoded = space, bufpool.Get(data.Len())[:data.Len()]
-	data.CopyTo(space.encoded)
-	space.pairs, space.rows = space.pairs[:0], space.rows[:0]
-	for at := 0; at < len(space.encoded); {
-		var pair kvrpcpb.KvPair
-		encoded, end := takeBytes(space.encoded, at, 2, nil)
-		read := 0
-		pair.Key, read = takeBytes(encoded, read, 2, nil)
-		pair.Value, read = takeBytes(encoded, read, 3, nil)
-		if end == at || read < len(encoded) {
-			return response.Unmarshal(space.encoded) // it has an error, or something new
-		}
-		space.pairs, at = append(space.pairs, pair), end
-	}
-	for i := range space.pairs {
-		space.rows = append(space.rows, &space.pairs[i])
-	}
-	response.Pairs = space.rows
 	return nil
 }
-
-// Pair is a key and its value, as a scan returns them.
-type Pair = kvrpcpb.KvPair
 
 // Lock is a transaction's lock, as a scan reports it.
 type Lock = kvrpcpb.LockInfo

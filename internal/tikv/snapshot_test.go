@@ -42,7 +42,7 @@ func TestReadPage(t *testing.T) {
 			answers := 0
 			request := PageRequest{Route: wholeRoute, Span: span("a", "z"), TS: 100, MaxRows: 3, MaxBytes: 1 << 10, Answering: func() { answers++ }}
 			page, err := store.ReadPage(t.Context(), request)
-			if (err != nil) != test.fails || answers != 1 || len(page.Rows) != test.rows || len(page.Locks) != test.locks || page.End != test.end {
+			if (err != nil) != test.fails || answers != 1 || page.Rows != test.rows || len(page.Locks) != test.locks || page.End != test.end {
 				t.Fatalf("got %+v and error %v", page, err)
 			}
 		})
@@ -67,7 +67,7 @@ func TestAPageThatTheNodeIsServingOutlastsADisconnect(t *testing.T) {
 	}})
 	stores <- store
 	page, err := store.ReadPage(t.Context(), PageRequest{Route: wholeRoute, Span: span("a", "z"), MaxRows: 2, MaxBytes: 1 << 10})
-	if err != nil || len(page.Rows) != 1 {
+	if err != nil || page.Rows != 1 {
 		t.Fatalf("got %+v and error %v", page, err)
 	}
 }
@@ -79,7 +79,7 @@ func TestCompressedPageBeyondItsMemoryIsTooLargeAndNotBusy(t *testing.T) {
 	request := PageRequest{Route: wholeRoute, Span: span("a", "z"), MaxRows: 1, MaxBytes: 1 << 10}
 	for range 10 {
 		page, err := store.ReadPage(t.Context(), request)
-		if len(page.Rows) == 1 {
+		if page.Rows == 1 {
 			return
 		}
 		large, ok := errors.AsType[*PageTooLargeError](err)

@@ -33,7 +33,7 @@ func TestNothingIsReadFromAnotherStoresNode(t *testing.T) {
 	})
 
 	if got, err := r.ReadPage(r.ctx, page); err == nil {
-		t.Errorf("read %d of its rows", len(got.Rows))
+		t.Errorf("read %d of its rows", got.Rows)
 	}
 	if _, _, err := r.ScanLocks(r.ctx, route, now); err == nil {
 		t.Error("read its locks")

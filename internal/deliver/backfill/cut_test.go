@@ -34,7 +34,7 @@ func (s sortedStore) ReadPage(_ context.Context, r tikv.PageRequest) (tikv.Page,
 		page.End = keys.Next(s.keys[to-1])
 	}
 	for _, key := range s.keys[from:to] {
-		page.Rows = append(page.Rows, &tikv.Pair{Key: []byte(key), Value: value})
+		page.Add([]byte(key), value, r.TS)
 	}
 	time.Sleep(setupTime + time.Duration(to-from)*rowTime)
 	return page, nil

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
@@ -48,12 +50,14 @@ func (p *Pool) seek(ctx context.Context, request *tikv.PageRequest) (key, value 
 	one := *request
 	one.Route, one.Span = routes[0], request.Span.Intersect(routes[0].Range)
 	page, err := p.Store.ReadPage(ctx, one)
-	defer page.Recycle()
+	defer bufpool.Put(page.Changes)
 	switch ticket.Release(); {
 	case err != nil:
 		return nil, nil, err
-	case len(page.Rows) > 0:
-		return bytes.Clone(page.Rows[0].Key), bytes.Clone(page.Rows[0].Value), nil
+	case page.Rows > 0:
+		var row change.Change
+		change.Next(page.Changes, &row)
+		return bytes.Clone(row.Key), bytes.Clone(row.Value), nil
 	}
 	var blocked bool
 	if request.Span.Start = page.End; len(page.Locks) > 0 {

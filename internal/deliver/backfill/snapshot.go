@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -41,6 +39,8 @@ type Snapshot struct {
 	TS func() uint64
 	// Rolling says that TS rises, so that a page which the store has collected under can be read again.
 	Rolling bool
+	// KeysOnly has the keys whose values need not be read.
+	KeysOnly keys.Set
 
 	mu sync.Mutex
 	// rowBytes and pageBytes are the largest that the first pages of recent shards have had.
@@ -129,11 +129,10 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 	err = r.inSlot(ticket, func(ctx context.Context, _ func()) (err error) {
 		page, err = store.ReadPage(ctx, tikv.PageRequest{
 			Route: t.route, Span: span, TS: r.oldest, MaxRows: maxRows, MaxBytes: r.maxBytes,
-			KeyOnly: state.tooLarge, Bypass: state.bypass, Answering: answering,
+			KeyOnly: state.tooLarge || len(s.KeysOnly) > 0 && len(r.wanted.Subtract(s.KeysOnly.Clip(span))) == 0, Bypass: state.bypass, Answering: answering,
 		})
 		return err
 	})
-	defer page.Recycle()
 	switch large, tooLarge := errors.AsType[*tikv.PageTooLargeError](err); {
 	case tooLarge && suspected && large.Bytes > maxReplyBytes:
 		return fmt.Errorf("%w: the one with key %q", ErrRowTooLarge, span.Start)
@@ -142,15 +141,15 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 		return nil
 	case err != nil:
 		return t.setback(err)
-	case state.tooLarge && len(page.Rows) > 0:
+	case state.tooLarge && page.Rows > 0:
 		// The page ends before that key. If the job does not want it, the task moves on to the next that it does.
-		key := string(page.Rows[0].Key)
+		key := string(change.Key(page.Changes))
 		state.tooLarge, state.suspect = false, keys.Range{Start: key, End: keys.Next(key)}
-		page.Rows, page.Locks, page.End = nil, nil, key
+		page = tikv.Page{End: key}
 	}
 	r.slotTime = time.Since(began)
-	if len(page.Rows) == maxRows && began.Sub(asked) < r.slotTime { // the shard has more, and the node has slots to spare
-		t.cutAfter = keys.Range{Start: string(page.Rows[0].Key), End: page.End}
+	if page.Rows == maxRows && began.Sub(asked) < r.slotTime { // the shard has more, and the node has slots to spare
+		t.cutAfter = keys.Range{Start: string(change.Key(page.Changes)), End: page.End}
 	}
 	if len(page.Locks) > 0 {
 		var blocked bool
@@ -163,7 +162,7 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 		}
 	}
 	done := keys.Step{Range: keys.Range{Start: t.span.Start, End: page.End}, TS: r.oldest}
-	r.result = newResult([]storedPage{{Page: Page{Step: done, Changes: s.encode(r, page.Rows)}}}, r)
+	r.result = newResult([]storedPage{{Page: Page{Step: done, Changes: s.wantedRows(r, page)}}}, r)
 	return nil
 }
 
@@ -174,24 +173,24 @@ func (s *Snapshot) askForLess(state *snapshotState, maxRows, bytes int) {
 	state.maxRows = max(min(maxRows/growth, maxRows*maxPageBytes/bytes), 1)
 }
 
-func (s *Snapshot) encode(r *read, rows []*tikv.Pair) []byte {
-	if len(rows) == 0 {
+// wantedRows learns from a page, and removes the rows that lie between the job's ranges.
+func (s *Snapshot) wantedRows(r *read, page tikv.Page) []byte {
+	if page.Rows == 0 {
 		return nil
 	}
-	size := 0
-	for _, row := range rows {
-		size += len(row.Key) + len(row.Value) + changeOverheadBytes
+	r.linkBytes = int64(len(page.Changes))
+	s.learn(&r.task.snapshot, page.Rows, len(page.Changes))
+	if len(r.wanted) == 1 {
+		return page.Changes
 	}
-	r.linkBytes = int64(size)
-	s.learn(&r.task.snapshot, len(rows), size)
-
-	encoded := bufpool.Get(size)
-	for _, row := range rows {
-		if len(r.wanted) == 1 || r.wanted.Contains(string(row.Key)) {
-			encoded = change.Append(encoded, &change.Change{Key: row.Key, Value: row.Value, CommitTS: r.oldest, Op: fairfeedv1.Change_SNAPSHOT})
+	kept := page.Changes[:0]
+	for rest := page.Changes; len(rest) > 0; {
+		row := change.First(rest)
+		if rest = rest[len(row):]; r.wanted.Contains(string(change.Key(row))) {
+			kept = append(kept, row...)
 		}
 	}
-	return encoded
+	return kept
 }
 
 func (s *Snapshot) learn(state *snapshotState, rows, bytes int) {

@@ -27,10 +27,8 @@ func (s *hugeRowStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.P
 		meanwhile(s)
 	}
 	page, err := s.fakeStore.ReadPage(ctx, r)
-	for _, row := range page.Rows {
-		if r.KeyOnly {
-			row.Value = nil
-		} else if string(row.Key) == key(hugeKey) && !s.shrunk {
+	for row := range change.All(page.Changes) {
+		if !r.KeyOnly && string(row.Key) == key(hugeKey) && !s.shrunk {
 			return tikv.Page{}, &tikv.PageTooLargeError{Bytes: 2 * MaxRowBytes}
 		}
 	}

@@ -180,13 +180,18 @@ func (s *fakeStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page
 		switch {
 		case !r.Span.Contains(key(k)):
 			continue
-		case len(page.Rows) == r.MaxRows:
+		case page.Rows == r.MaxRows:
 			return page, nil
 		case s.troubled():
 			page.Locks = []*kvrpcpb.LockInfo{{Key: []byte(key(k))}}
 			return page, nil
 		}
-		page.Rows, page.End = append(page.Rows, &kvrpcpb.KvPair{Key: []byte(key(k)), Value: s.value(k, r.TS)}), keys.Next(key(k))
+		value := s.value(k, r.TS)
+		if r.KeyOnly {
+			value = nil
+		}
+		page.Add([]byte(key(k)), value, r.TS)
+		page.End = keys.Next(key(k))
 	}
 	page.End = r.Span.End
 	return page, nil

@@ -58,7 +58,8 @@ func (s largeStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page
 	if size > r.MaxBytes {
 		return tikv.Page{}, &tikv.PageTooLargeError{Bytes: size * r.MaxRows}
 	}
-	page.Rows[0].Value = make([]byte, size)
+	page = tikv.Page{End: page.End}
+	page.Add([]byte(r.Span.Start), make([]byte, size), r.TS)
 	return page, err
 }
 

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
@@ -262,7 +260,9 @@ func (storeOf) Lookup(context.Context, keys.Set, int) (routes []tikv.Route, rest
 
 func (storeOf) ReadPage(_ context.Context, r tikv.PageRequest) (tikv.Page, error) {
 	time.Sleep(200 * time.Millisecond)
-	return tikv.Page{Rows: []*kvrpcpb.KvPair{{Key: []byte(r.Span.Start)}}, End: r.Span.End}, nil
+	page := tikv.Page{End: r.Span.End}
+	page.Add([]byte(r.Span.Start), nil, r.TS)
+	return page, nil
 }
 
 func (s storeOf) History(_ context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error {

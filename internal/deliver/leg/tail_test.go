@@ -143,7 +143,7 @@ func (mergedStore) Lookup(context.Context, keys.Set, int) ([]tikv.Route, keys.Se
 func (mergedStore) ReadPage(_ context.Context, r tikv.PageRequest) (page tikv.Page, _ error) {
 	for _, letter := range letters {
 		if r.Span.Contains(string(letter)) {
-			page.Rows = append(page.Rows, &tikv.Pair{Key: []byte{byte(letter)}})
+			page.Add([]byte{byte(letter)}, nil, r.TS)
 		}
 	}
 	page.End = r.Span.End

@@ -57,6 +57,20 @@ func Append(dst []byte, c *Change) []byte {
 	return dst
 }
 
+// BeginRow is Append for a snapshot's row, but for the bytes of its value, which the caller appends.
+func BeginRow(dst, key []byte, valueBytes int, ts uint64) []byte {
+	size := 1 + protowire.SizeBytes(len(key)) + stampBytes
+	if valueBytes > 0 {
+		size += 1 + protowire.SizeBytes(valueBytes)
+	}
+	dst = appendField(binary.AppendUvarint(append(dst, tagChange), uint64(size)), tagKey, key)
+	dst = append(binary.LittleEndian.AppendUint64(append(dst, tagCommitTS), ts), tagOp, byte(fairfeedv1.Change_SNAPSHOT))
+	if valueBytes > 0 {
+		dst = binary.AppendUvarint(append(dst, tagValue), uint64(valueBytes))
+	}
+	return dst
+}
+
 // Size returns the bytes that Append would add.
 func Size(c *Change) int { return 1 + protowire.SizeBytes(c.bodySize()) }
 
