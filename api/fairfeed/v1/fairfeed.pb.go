@@ -1602,8 +1602,10 @@ type ScanStatus struct {
 	Advice string `protobuf:"bytes,15,opt,name=advice,proto3" json:"advice,omitempty"`
 	// The last shards hold far more than the store estimated. share_done is then too high, and the estimates are 0.
 	Underestimated bool `protobuf:"varint,20,opt,name=underestimated,proto3" json:"underestimated,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The other subscriptions with which it has shared a read of the store in the last ten seconds. At most 20, in order.
+	SharedWith    []string `protobuf:"bytes,30,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanStatus) Reset() {
@@ -1746,6 +1748,13 @@ func (x *ScanStatus) GetUnderestimated() bool {
 		return x.Underestimated
 	}
 	return false
+}
+
+func (x *ScanStatus) GetSharedWith() []string {
+	if x != nil {
+		return x.SharedWith
+	}
+	return nil
 }
 
 type Pacing struct {
@@ -7164,7 +7173,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bSTARTING\x10\x05\"-\n" +
 	"\tPassedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xe5\x04\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\x86\x05\n" +
 	"\n" +
 	"ScanStatus\x12!\n" +
 	"\fshards_total\x18\x01 \x01(\x04R\vshardsTotal\x12\x1f\n" +
@@ -7185,7 +7194,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0ebytes_estimate\x18\r \x01(\x04R\rbytesEstimate\x12\x18\n" +
 	"\arolling\x18\x0e \x01(\bR\arolling\x12\x16\n" +
 	"\x06advice\x18\x0f \x01(\tR\x06advice\x12&\n" +
-	"\x0eunderestimated\x18\x14 \x01(\bR\x0eunderestimated\"~\n" +
+	"\x0eunderestimated\x18\x14 \x01(\bR\x0eunderestimated\x12\x1f\n" +
+	"\vshared_with\x18\x1e \x03(\tR\n" +
+	"sharedWith\"~\n" +
 	"\x06Pacing\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12(\n" +
 	"\x10shards_held_back\x18\x02 \x01(\x04R\x0eshardsHeldBack\x122\n" +

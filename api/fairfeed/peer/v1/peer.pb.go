@@ -602,6 +602,8 @@ type LegReport struct {
 	HeldBack bool `protobuf:"varint,14,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// How much further than the clock sent_ts has moved in the last few seconds. The consumer has had no time to acknowledge that.
 	SecondsGained float64 `protobuf:"fixed64,15,opt,name=seconds_gained,json=secondsGained,proto3" json:"seconds_gained,omitempty"`
+	// Some of the subscriptions with which its snapshot has lately shared a page.
+	SharedWith    []string `protobuf:"bytes,30,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +741,13 @@ func (x *LegReport) GetSecondsGained() float64 {
 		return x.SecondsGained
 	}
 	return 0
+}
+
+func (x *LegReport) GetSharedWith() []string {
+	if x != nil {
+		return x.SharedWith
+	}
+	return nil
 }
 
 // What snapshots have lately cost on one storage node.
@@ -1008,7 +1017,7 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12 \n" +
 	"\fcaught_up_ts\x18\x03 \x01(\x04R\n" +
 	"caughtUpTs\x120\n" +
-	"\x06shards\x18\x04 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\"\x8a\x05\n" +
+	"\x06shards\x18\x04 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\"\xab\x05\n" +
 	"\tLegReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x127\n" +
@@ -1027,7 +1036,9 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x11consumer_keeps_up\x18\f \x01(\bR\x0fconsumerKeepsUp\x12'\n" +
 	"\x0fseconds_blocked\x18\r \x01(\x01R\x0esecondsBlocked\x12\x1b\n" +
 	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12%\n" +
-	"\x0eseconds_gained\x18\x0f \x01(\x01R\rsecondsGained\"B\n" +
+	"\x0eseconds_gained\x18\x0f \x01(\x01R\rsecondsGained\x12\x1f\n" +
+	"\vshared_with\x18\x1e \x03(\tR\n" +
+	"sharedWith\"B\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01\x12\v\n" +
