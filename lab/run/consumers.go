@@ -138,6 +138,10 @@ func (r *consumerRole) plan(e scenario.Event) {
 			r.schedule.addFault(e, i, len(selected), s.lane(), r.planChange(e, s), nil)
 			continue
 		}
+		if e.Do == scenario.SetPriority {
+			r.schedule.addFault(e, i, len(selected), s.lane(), func(ctx context.Context) error { return r.setPriority(ctx, s, e.Priority) }, nil)
+			continue
+		}
 		for _, c := range s.planReaders {
 			do, undo := r.consumerFault(e, c)
 			r.schedule.addFault(e, i, len(selected), s.lane(), c.ifReading(do), c.ifReading(undo))

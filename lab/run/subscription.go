@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -73,7 +74,7 @@ func (r *consumerRole) deal(member scenario.Member, creation *scenario.Event) *s
 
 // spec depends on the scenario alone, so the machines that share a subscription may all create it.
 func (r *consumerRole) spec(s *subscription, selected selection) *fairfeedv1.SubscriptionSpec {
-	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Start: fairfeedv1.SubscriptionSpec_NOW}
+	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Start: fairfeedv1.SubscriptionSpec_NOW, Priority: priority(s.Priority)}
 	for _, t := range selected.tables {
 		spec.Tables = append(spec.Tables, t.String())
 	}
@@ -89,6 +90,17 @@ func (r *consumerRole) spec(s *subscription, selected selection) *fairfeedv1.Sub
 		spec.Start, spec.StartTs = fairfeedv1.SubscriptionSpec_TIMESTAMP, r.timestamp(s.creation.At-s.creation.Ago)
 	}
 	return spec
+}
+
+func priority(level string) fairfeedv1.SubscriptionSpec_Priority {
+	return fairfeedv1.SubscriptionSpec_Priority(fairfeedv1.SubscriptionSpec_Priority_value[strings.ToUpper(level)])
+}
+
+func (r *consumerRole) setPriority(ctx context.Context, s *subscription, level string) error {
+	return call(ctx, func(ctx context.Context) error {
+		_, err := r.api.UpdateSubscription(ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: s.ID, Priority: new(priority(level))})
+		return err
+	})
 }
 
 // keyRanges leaves out those that have no rows.
@@ -201,7 +213,8 @@ func (r *consumerRole) open(c *reader, checking check.Config, created *fairfeedv
 		}
 	}
 	if len(config.Confinements) > 0 || slices.ContainsFunc(r.events, func(e scenario.Event) bool {
-		return e.Do != scenario.DeleteSubscription && e.Do != scenario.ChangeSubscription && e.Subs.Matches(c.trace.Member, c.trace.Standing)
+		return e.Do != scenario.DeleteSubscription && e.Do != scenario.ChangeSubscription && e.Do != scenario.SetPriority &&
+			e.Subs.Matches(c.trace.Member, c.trace.Standing)
 	}) {
 		config.Relay = func() *exec.Cmd { return withCores(r.labCores(4), r.LabBin, RelayCommand) }
 	}

@@ -81,6 +81,7 @@ const (
 	KillConsumer       = "kill_consumer"
 	RestartConsumer    = "restart_consumer"
 	PauseConsumer      = "pause_consumer"
+	SetPriority        = "set_priority"
 	SetConsumerRate    = "set_consumer_rate"
 )
 
@@ -93,8 +94,9 @@ const (
 
 // eventFields lists what each event takes beside at_s, do, over_s, every_s and times.
 var eventFields = map[string]fields{
-	CreateSubscription: {"id range", "by_name count stride max_rows_per_s pieces cover parts via start ago_s for_s"},
+	CreateSubscription: {"id range", "by_name count stride max_rows_per_s pieces cover parts via priority start ago_s for_s"},
 	ChangeSubscription: {"subs", "add remove rescan parts"},
+	SetPriority:        {"subs priority", ""},
 	DeleteSubscription: {"subs", ""},
 	SetWriteRate:       {"stream changes_per_s", "for_s"},
 	Transaction:        {"range rows", "open_s outcome delete_share"},

@@ -20,6 +20,7 @@ type Subscription struct {
 	Cover       float64 `yaml:"cover"`
 	Parts       int     `yaml:"parts"`
 	Via         string  `yaml:"via"`
+	Priority    string  `yaml:"priority"`
 	Line        int     `yaml:"-"`
 }
 
@@ -41,6 +42,7 @@ type Member struct {
 	MaxRowsPerS      float64
 	Parts            int
 	Gateway, Sidecar bool
+	Priority         string
 	// ByName is whether it follows, in place of those keys, the tables that begin in Ranges.
 	ByName bool
 }
@@ -50,6 +52,7 @@ func (s Subscription) Members() []Member {
 	members := make([]Member, max(s.Count, 1))
 	for i := range members {
 		m := Member{ID: s.ID, Group: s.ID, MaxRowsPerS: s.MaxRowsPerS, Parts: max(s.Parts, 1), Gateway: s.Via == ViaGateway, Sidecar: s.Via == ViaSidecar, ByName: s.ByName}
+		m.Priority = s.Priority
 		if s.Count > 0 {
 			m.ID = fmt.Sprintf("%s-%d", s.ID, i)
 		}

@@ -142,6 +142,9 @@ func (v *validator) subscription(sub Subscription) {
 	if sub.Via != "" {
 		v.oneOf("via", sub.Via, ViaGateway, ViaSidecar)
 	}
+	if sub.Priority != "" {
+		v.priority(sub.Priority)
+	}
 	v.require(sub.Parts <= maxExpansion, "parts is limited to %d", maxExpansion)
 	shift := float64(max(sub.Count-1, 0)) * sub.Stride
 	v.keyRange(Range{sub.Range[0] + shift, sub.Range[1] + shift})
@@ -153,6 +156,8 @@ func (v *validator) subscription(sub Subscription) {
 		}
 	}
 }
+
+func (v *validator) priority(level string) { v.oneOf("priority", level, "high", "normal", "low") }
 
 func (v *validator) event(e Event) {
 	v.place = where(e.Line)
@@ -179,6 +184,8 @@ func (v *validator) event(e Event) {
 		v.require(e.Start == StartPast || e.Ago == 0, "ago_s needs start: past")
 	case ChangeSubscription:
 		v.change(e)
+	case SetPriority:
+		v.priority(e.Priority)
 	case SetWriteRate:
 		v.require(slices.ContainsFunc(v.Writes, func(w Write) bool { return w.ID == e.Stream }), "there is no stream %q", e.Stream)
 	case Transaction:

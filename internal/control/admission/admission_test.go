@@ -45,7 +45,7 @@ func TestForecast(t *testing.T) {
 	behind := func(scans int, census Census) Rivals {
 		tickets := make([]Ticket, scans)
 		for i := range tickets {
-			tickets[i] = Ticket{Name: "older", Rank: 1, Shards: larkspur.Shards, Left: larkspur.Shards, Nodes: 60}
+			tickets[i] = Ticket{Name: "older", ID: 1, Shards: larkspur.Shards, Left: larkspur.Shards, Nodes: 60}
 		}
 		return NewLine(tickets).Rivals(Ticket{Shards: census.Shards, Nodes: len(census.ByNode)})
 	}
@@ -78,7 +78,7 @@ func TestForecast(t *testing.T) {
 
 func TestOnlyOlderSnapshotsOfLikeSizeGoFirst(t *testing.T) {
 	ticket := func(name string, rank, shards uint64) Ticket {
-		return Ticket{Name: name, Rank: rank, Shards: shards, Left: shards / 2, Nodes: 10}
+		return Ticket{Name: name, ID: rank, Shards: shards, Left: shards / 2, Nodes: 10}
 	}
 	first, second := ticket("first", 1, 4000), ticket("second", 2, 5000)
 	line := NewLine([]Ticket{second, ticket("small", 3, 20), first})

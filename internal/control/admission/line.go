@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -10,17 +11,33 @@ import (
 // Ticket is a snapshot's place in the Line.
 type Ticket struct {
 	Name string
-	// Rank orders a lane, lowest first. It is 0 for a snapshot that has yet to join, which counts as the last.
-	Rank uint64
+	// ID rises from one subscription to the next. It is 0 for a snapshot that has yet to join, which counts as the youngest.
+	ID       uint64
+	Priority queue.Priority
+	Rolling  bool
 	// Shards is its size at acceptance, Left how many it has to go, and Nodes how many hold them.
 	Shards, Left uint64
 	Nodes        int
 }
 
 // Lane is the scheduler's: snapshots within a factor of about eight in size share one, and lanes take turns.
-func (t Ticket) Lane() queue.Lane { return queue.BySize(queue.Page, t.Shards) }
+func (t Ticket) Lane() queue.Lane {
+	lane := queue.BySize(queue.Page, t.Shards)
+	lane.Priority = t.Priority
+	return lane
+}
 
-func compareRanks(a, b Ticket) int { return cmp.Compare(a.Rank, b.Rank) }
+// Rank orders a lane, lowest first. Exact snapshots lead, since the store keeps every old version while they wait. Then the oldest does.
+// Ranks are even, so that a job can put some of its reads before its others.
+func (t Ticket) Rank() uint64 {
+	rank := cmp.Or(t.ID, math.MaxInt64>>1) << 1
+	if t.Rolling {
+		rank |= 1 << 63
+	}
+	return rank
+}
+
+func compareRanks(a, b Ticket) int { return cmp.Compare(a.Rank(), b.Rank()) }
 
 // Line is the unfinished snapshots, in the order that the scheduler serves them. The zero value is empty.
 type Line struct {
@@ -66,9 +83,6 @@ func (l Line) Rivals(ticket Ticket) Rivals {
 			continue
 		}
 		older, _ := slices.BinarySearchFunc(places, ticket, func(p place, t Ticket) int { return compareRanks(p.Ticket, t) })
-		if ticket.Rank == 0 {
-			older = len(places)
-		}
 		if older > 0 {
 			rivals.Ahead, rivals.Behind = float64(places[older-1].through)/nodes, places[older-1].Name
 		}

@@ -70,7 +70,9 @@ func (c *Catalog) drawUpLine(subs []*Subscription) admission.Line {
 // Ticket returns the place of s's snapshot among the others, for the scheduler and for forecasts alike.
 // The oldest subscription goes first. If a seek lost that place, a queue that outlasts the store's history would never move.
 func (s *Subscription) Ticket() admission.Ticket {
-	return admission.Ticket{Name: s.Name, Rank: s.ID, Shards: s.Census.Shards, Nodes: len(s.Census.ByNode)}
+	return admission.Ticket{
+		Name: s.Name, ID: s.ID, Priority: ScanPriority(s.Priority), Rolling: s.Rolling, Shards: s.Census.Shards, Nodes: len(s.Census.ByNode),
+	}
 }
 
 // Snapshot sums the parts' progress in the snapshot. It leaves the timestamp out.

@@ -51,6 +51,8 @@ type Pool struct {
 
 	// slotWaits counts the reads that have their memory, and wait for a slot.
 	jobs, slotWaits atomic.Int64
+	// newcomers counts the jobs of the class Page by priority.
+	newcomers [queue.Priorities]atomic.Int64
 	// unbounded counts the reads of history that take any message.
 	unbounded atomic.Int64
 	// lastMeanBytes is the latest meanBytes of any job, from which the next one starts.
@@ -61,15 +63,14 @@ type Pool struct {
 // Jobs returns how many are running.
 func (p *Pool) Jobs() int { return int(p.jobs.Load()) }
 
-// share is the memory that each job may hold. One more is kept for the next to come.
-func (p *Pool) share() int64 { return p.Gate.Memory() / (p.jobs.Load() + 1) }
-
 // Request says what to read, and in whose turn.
 type Request struct {
 	Ranges keys.Set
 	Source Source
 	Lane   queue.Lane
 	Rank   uint64
+	// Priority, if set, gives that of Lane, which may change while the job runs.
+	Priority func() queue.Priority
 	// Clock says since when the job's nth shard has waited, and when it is due.
 	Clock func(n int) (since, due time.Time)
 	// Recall, if set, is called again and again while others need the memory of a batch that the receiver is slow to finish.
@@ -117,10 +118,10 @@ func (j *Job) Start(ctx context.Context) {
 	lenient, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	j.lenient, j.routes.life = lenient, ctx
 	context.AfterFunc(ctx, func() { time.AfterFunc(j.request.Source.grace(), abandon) })
-	j.pool.jobs.Add(1)
+	j.count(1)
 	go func() {
 		defer close(j.outbox.pages)
-		defer j.pool.jobs.Add(-1)
+		defer j.count(-1)
 		j.err = j.run(ctx)
 		cancel()
 		j.stop()
@@ -162,6 +163,7 @@ func (j *Job) run(ctx context.Context) error {
 				return err
 			}
 		case <-poll.C:
+			j.followPriority()
 			j.outbox.shrink()
 			j.routes.poll(ctx)
 		case <-hurry.C:
@@ -173,7 +175,7 @@ func (j *Job) run(ctx context.Context) error {
 // dispatch starts reads while the job is within its share of memory, which the last may pass.
 // A paused catch-up has its memory already. While one waits for the receiver, another would only make it wait longer.
 func (j *Job) dispatch(ctx context.Context) {
-	share := j.pool.share()
+	share := j.pool.share(&j.request)
 	for j.outbox.hasRoom() {
 		t := j.routes.nextPaused()
 		if t == nil && j.reservedBytes+j.outbox.bytes < share && !j.outbox.delaysCatchUp() {
@@ -183,9 +185,7 @@ func (j *Job) dispatch(ctx context.Context) {
 			return
 		}
 		r := &read{job: j, task: t, wanted: j.request.Ranges.Clip(t.span), inLine: t.node.inLine, result: new(result)}
-		if !t.hurried {
-			r.rank = j.request.Rank
-		}
+		r.turn = j.turn(t)
 		j.request.Source.plan(r, int(max(share/pagesPerShare, minPageBytes)))
 		r.cost = j.request.memory(int64(r.maxBytes) + r.messageMemory())
 		r.cost.Bytes = min(j.meanBytes, int64(r.maxBytes))

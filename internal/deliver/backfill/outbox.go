@@ -40,7 +40,7 @@ func (o *outbox) empty() bool { return len(o.reads) == 0 && len(o.batch) == 0 }
 
 func (o *outbox) stalled() bool { return len(o.batch) > 0 && time.Since(o.readyAt) > stalledAfter }
 
-func (o *outbox) maxBytes() int64 { return min(o.pool.share()/4, maxUnsentBytes) }
+func (o *outbox) maxBytes() int64 { return min(o.pool.share(o.request)/4, maxUnsentBytes) }
 
 func (o *outbox) hasRoom() bool { return o.bytes < o.maxBytes() && !o.stalled() }
 
@@ -116,7 +116,7 @@ func (o *outbox) shrink() {
 	if !short || !o.stalled() {
 		return
 	}
-	keepBytes := o.pool.share() / 2
+	keepBytes := o.pool.share(o.request) / 2
 	if lasted > starvedAfter {
 		keepBytes = 0
 	}

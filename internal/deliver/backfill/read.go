@@ -66,8 +66,8 @@ type read struct {
 	maxBytes int
 	// messageBytes, for history, is the largest message that it may take from the node. No request bounds that.
 	messageBytes int
-	// rank is its job's, or 0 if the task is hurried. It waits for its turn only while inLine lasts.
-	rank   uint64
+	// It waits for its turn only while inLine lasts.
+	turn   queue.Turn
 	inLine context.Context
 	// cost is what it asks of the gate, and paid what it has taken from there.
 	cost, paid queue.Cost
@@ -118,7 +118,7 @@ func (r *read) discard() {
 func (r *read) pay(cost queue.Cost) error {
 	j, t, asked := r.job, r.task, time.Now()
 	defer j.status.count(atGate)()
-	err := j.pool.Gate.Wait(r.inLine, headroom.Request{Lane: j.request.Lane, Rank: r.rank, Due: t.due, Cost: cost})
+	err := j.pool.Gate.Wait(r.inLine, headroom.Request{Lane: r.turn.Lane, Rank: r.turn.Rank, Due: t.due, Cost: cost})
 	if err == nil {
 		r.paid, t.since = cost, t.since.Add(time.Since(asked)) // that wait is announced apart
 	}
@@ -134,12 +134,12 @@ func (r *read) acquire() (*slots.Ticket, error) {
 	defer j.status.count(atNode)()
 	j.pool.slotWaits.Add(1)
 	defer j.pool.slotWaits.Add(-1)
-	owner := j.request.Lane.Owner
+	owner := r.turn.Owner
 	if _, history := j.request.Source.(*History); history && j.pool.Long != nil && j.pool.Long(t.span.Start, r.oldest) {
 		owner = slots.LongOwner
 	}
 	return j.pool.Slots.Acquire(r.inLine, slots.Task{
-		Node: t.route.Node, Class: j.request.Lane.Class, Owner: owner, Rank: r.rank, Since: t.since, Due: t.due,
+		Node: t.route.Node, Class: r.turn.Class, Priority: r.turn.Priority, Owner: owner, Rank: r.turn.Rank, Since: t.since, Due: t.due,
 	})
 }
 

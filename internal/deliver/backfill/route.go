@@ -46,6 +46,8 @@ type task struct {
 	retryAt          time.Time
 	// begun says that it has had a page. If it has not, it may be hurried.
 	begun, hurried bool
+	// looks counts the times that hurry has found it waiting since its last page.
+	looks int
 	// deserted says that its last read went unanswered until the shard's leader had left the node.
 	deserted bool
 
@@ -151,7 +153,7 @@ func (r *router) enqueue(t *task) {
 
 // advance follows a read of t whose pages are on their way to the receiver.
 func (r *router) advance(t *task) {
-	t.failures, t.stalls, t.since, t.begun, t.hurried = 0, 0, time.Now(), true, false
+	t.failures, t.stalls, t.looks, t.since, t.begun, t.hurried = 0, 0, 0, time.Now(), true, false
 	r.status.setTrouble("")
 	if t.span.Empty() {
 		r.drop(t)

@@ -12,6 +12,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 // errRecalled says that a fetch has given up its pages, because it waited for its consumer while others needed their memory.
@@ -33,6 +34,9 @@ func (l *leg) fetch(ctx context.Context, request backfill.Request, shown *atomic
 		if l.awaitsConsumer() {
 			cancel(errRecalled)
 		}
+	}
+	if request.Lane.Class == queue.Page {
+		request.Priority = l.priority
 	}
 	if l.recalled.Load() {
 		request.Lane.Owner = recalledLane

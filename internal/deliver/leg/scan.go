@@ -53,7 +53,7 @@ func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64
 	request := backfill.Request{Ranges: unscanned, Source: &backfill.Snapshot{TS: ts, Rolling: l.request.Rolling}, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
 	return l.fetch(ctx, request, &l.status.snapshot, func(ctx context.Context, bytes, _ int) error {
 		_, due := request.Clock(0)
-		if err := l.awaitTurn(ctx, turn, due, bytes, nil); err != nil {
+		if err := l.awaitTurn(ctx, snapshotTurn(l.sub.Load()), due, bytes, nil); err != nil {
 			return err
 		}
 		return l.awaitWindow(ctx)

@@ -24,8 +24,10 @@ func (t turn) request(due time.Time, bytes int) headroom.Request {
 // snapshotTurn is the same for all of a newcomer's legs and on every puller, so that they agree on who goes first.
 func snapshotTurn(sub *catalog.Subscription) turn {
 	ticket := sub.Ticket()
-	return turn{ticket.Lane(), ticket.Rank}
+	return turn{ticket.Lane(), ticket.Rank()}
 }
+
+func (l *leg) priority() queue.Priority { return l.sub.Load().Ticket().Priority }
 
 // changesTurn is for the changes that the leg owes in ranges. Repairs of about one size go one
 // after another: by turns they could all take longer than the log lasts, and none would rejoin it.
@@ -37,7 +39,8 @@ func (l *leg) changesTurn(ranges keys.Set) turn {
 	config, ts := &l.service.config, l.progress().Min(ranges)
 	debt := config.Feed.Count(ranges).Total * uint64(max(tso.Sub(config.Feed.Now(), ts)/time.Second, 1))
 	if !established {
-		return turn{queue.BySize(queue.Page, debt), newcomer.rank}
+		newcomer.lane.Owner = queue.BySize(queue.Page, debt).Owner
+		return newcomer
 	}
 	return turn{queue.BySize(queue.History, debt), ts}
 }

@@ -22,8 +22,9 @@ type Backlog[T any] struct {
 type classBacklog[T any] struct {
 	size int
 	// lanes is in the order of their turns. They are few, and none is empty.
-	lanes []*lane[T]
-	since btree.Map[time.Duration, int] // how many began to wait in each interval
+	lanes   []*lane[T]
+	streaks streaks
+	since   btree.Map[time.Duration, int] // how many began to wait in each interval
 }
 
 type lane[T any] struct {
@@ -85,6 +86,7 @@ func (b *Backlog[T]) Remove(t *Task[T]) {
 func (b *Backlog[T]) Take(t *Task[T]) {
 	c := &b.classes[t.Class]
 	l, i := b.find(t.Lane)
+	c.streaks.take(t.Priority)
 	l.taken++
 	if l.taken >= len(l.ranks) {
 		l.taken, c.lanes = 0, append(slices.Delete(c.lanes, i, i+1), l)
@@ -134,8 +136,8 @@ func (b *Backlog[T]) InTurn() (first *Task[T]) {
 }
 
 func (b *Backlog[T]) inTurnOf(class Class) (first *Task[T]) {
-	if lanes := b.classes[class].lanes; len(lanes) > 0 {
-		first, _ = lanes[0].tasks.Min()
+	if c := &b.classes[class]; len(c.lanes) > 0 {
+		first, _ = slices.MinFunc(c.lanes, func(a, b *lane[T]) int { return c.streaks.compare(a.Priority, b.Priority) }).tasks.Min()
 	}
 	return first
 }

@@ -44,8 +44,9 @@ func (c Class) Registers() bool { return c < History }
 
 // Lane groups the tasks that take one turn together.
 type Lane struct {
-	Owner uint64
-	Class Class
+	Owner    uint64
+	Class    Class
+	Priority Priority
 }
 
 // BySize returns the lane of a job with that much to do. Jobs within a factor of about eight share one.

@@ -5,8 +5,8 @@
 // memory. A read of the store passes its puller's Budget first and takes a slot
 // last, so nothing waits while it holds a slot.
 //
-// Both follow one order. Classes share by weight (class.go), the lanes of a class
-// take turns, one for each rank that waits, and a lane serves its lowest rank first.
+// Both follow one order. Classes share by weight (class.go), and a class gives nearly all turns to its highest priority
+// (priority.go). The lanes of a priority take turns, one for each rank that waits, and a lane serves its lowest rank first.
 // Bulk work has a lane for each size of job and is ranked by age. So jobs of one size
 // give their turns to the oldest, and a small one still passes a large one.
 //

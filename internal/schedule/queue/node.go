@@ -21,6 +21,7 @@ type Node[T any] struct {
 	starts     uint64
 	classTurns [Classes]uint64
 	laneTurns  map[Lane]laneTurn
+	streaks    [Classes]streaks
 }
 
 // laneTurn is when a lane's last round ended, and how many turns it has taken since.
@@ -106,6 +107,7 @@ func (n *Node[T]) Next(now time.Duration) *Claim[T] {
 		turn = laneTurn{ended: n.starts}
 	}
 	n.classTurns[c.Class], n.laneTurns[c.Lane] = n.starts, turn
+	n.streaks[c.Class].take(c.Priority)
 	n.count(c.Holder, c.Class, 1)
 	return c
 }
@@ -128,6 +130,7 @@ func (n *Node[T]) pick(now time.Duration) *Claim[T] {
 			cmp.Compare(share(a.Class), share(b.Class)),
 			cmp.Compare(n.classTurns[a.Class], n.classTurns[b.Class]),
 			cmp.Compare(a.Class, b.Class),
+			n.streaks[a.Class].compare(a.Priority, b.Priority),
 			cmp.Compare(n.laneTurns[a.Lane].ended, n.laneTurns[b.Lane].ended),
 			cmp.Compare(a.Owner, b.Owner),
 			cmp.Compare(a.Rank, b.Rank),

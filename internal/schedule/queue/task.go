@@ -17,6 +17,17 @@ type Task[T any] struct {
 	arrival uint64 // breaks ties; 0 unless waiting
 }
 
+// Turn is where a job's tasks stand among those of other jobs.
+type Turn struct {
+	Lane
+	Rank uint64
+}
+
+// Compare is negative if t is the more urgent.
+func (t Turn) Compare(u Turn) int {
+	return cmp.Or(cmp.Compare(t.Class, u.Class), cmp.Compare(t.Priority, u.Priority), cmp.Compare(t.Owner, u.Owner), cmp.Compare(t.Rank, u.Rank))
+}
+
 // Order is all that decides when a task's turn comes.
 type Order struct {
 	Lane

@@ -159,12 +159,13 @@ func (b *borrower) takeStarting() []*Ticket {
 }
 
 // handOn gives the slot of a finished task to the next of its lane, or else back to the home.
-// It goes back early if any other lane of this puller's is waiting for its turn. Standbys need no such haste, and their short
+// It goes back early if any other lane of this puller's is waiting for its turn, but for those of its class with a lower priority. Standbys need no such haste, and their short
 // tasks would spend most of their share on the way to the home if they gave way to each page.
 func (n *backlog) handOn(finished *Ticket, now time.Duration) {
 	keeps := now < finished.termEnd && finished.task.Owner != LongOwner // the home must know when each of those starts
 	for lane := range n.waiting.Lanes() {
-		keeps = keeps && (lane == finished.task.Lane || lane.Class == queue.Standby || finished.task.Class == queue.Standby && !lane.Class.Registers())
+		outranked := lane.Class == finished.task.Class && lane.Priority > finished.task.Priority
+		keeps = keeps && (lane == finished.task.Lane || outranked || lane.Class == queue.Standby || finished.task.Class == queue.Standby && !lane.Class.Registers())
 	}
 	if !keeps || !n.use(finished.task.Lane, finished.termEnd) {
 		n.touch()

@@ -110,7 +110,7 @@ func (b *Broker) SetMembers(addrs []string) {
 func (b *Broker) Submit(task Task) *Ticket {
 	t := &Ticket{start: task.Start}
 	t.task = queue.Task[*Ticket]{
-		Order: queue.Order{Lane: queue.Lane{Class: task.Class, Owner: task.Owner}, Rank: task.Rank, Due: b.offset(task.Due)},
+		Order: queue.Order{Lane: queue.Lane{Class: task.Class, Priority: task.Priority, Owner: task.Owner}, Rank: task.Rank, Due: b.offset(task.Due)},
 		Since: b.offset(task.Since),
 		Value: t,
 	}

@@ -119,7 +119,7 @@ func (b *borrower) receive(l *link, resp *peerv1.BorrowResponse, now time.Durati
 		if n := b.nodes[g.NodeId]; n != nil && n.home == l && g.Class < uint32(queue.Classes) {
 			n.touch()
 			if prompt {
-				n.use(queue.Lane{Class: queue.Class(g.Class), Owner: g.Owner}, now+term)
+				n.use(queue.Lane{Class: queue.Class(g.Class), Priority: queue.Priority(g.Priority), Owner: g.Owner}, now+term)
 			}
 			n.takeLeave(prompt && g.WidensWindow, now)
 		}
@@ -164,7 +164,7 @@ func (n *backlog) usage(now time.Duration) *peerv1.NodeUsage {
 		}
 		first, tasks, ranks := n.waiting.First(lane)
 		usage.Demands = append(usage.Demands, &peerv1.SlotDemand{
-			Class: uint32(lane.Class), Owner: lane.Owner, Waiting: uint64(tasks), Ranks: uint32(ranks),
+			Class: uint32(lane.Class), Priority: int32(lane.Priority), Owner: lane.Owner, Waiting: uint64(tasks), Ranks: uint32(ranks),
 			Rank: first.Rank, DueInNanos: int64(first.Due - now), TookNanos: int64(n.took[lane.Class]),
 		})
 	}

@@ -147,7 +147,7 @@ func (a *account) update(usage *peerv1.NodeUsage, now time.Duration) {
 		c.waiting = 0
 	}
 	for _, d := range usage.Demands {
-		lane := queue.Lane{Class: queue.Class(d.Class), Owner: d.Owner}
+		lane := queue.Lane{Class: queue.Class(d.Class), Priority: queue.Priority(d.Priority), Owner: d.Owner}
 		c := a.claims[lane]
 		if c == nil {
 			c = &claim{account: a}

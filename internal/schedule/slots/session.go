@@ -45,7 +45,9 @@ func (s *session) grant(c *claim, now time.Duration) {
 	if widens {
 		a.wide, a.widenedBy = true, s.settled+uint64(len(s.unseen))
 	}
-	s.unsent = append(s.unsent, &peerv1.SlotGrant{NodeId: a.pool.id, Class: uint32(c.queued.Class), Owner: c.queued.Owner, WidensWindow: widens})
+	s.unsent = append(s.unsent, &peerv1.SlotGrant{
+		NodeId: a.pool.id, Class: uint32(c.queued.Class), Priority: int32(c.queued.Priority), Owner: c.queued.Owner, WidensWindow: widens,
+	})
 	s.wake.Raise()
 }
 
@@ -75,6 +77,9 @@ func (s *session) validate(req *peerv1.BorrowRequest) error {
 		for _, d := range usage.Demands {
 			if d.Class >= uint32(queue.Classes) {
 				return fmt.Errorf("node %d has tasks of unknown class %d", usage.NodeId, d.Class)
+			}
+			if d.Priority < int32(queue.High) || d.Priority > int32(queue.Low) {
+				return fmt.Errorf("node %d has tasks of unknown priority %d", usage.NodeId, d.Priority)
 			}
 		}
 	}

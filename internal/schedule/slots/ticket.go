@@ -24,8 +24,9 @@ const LongOwner = math.MaxUint64
 
 // Task is work that needs a slot on one storage node.
 type Task struct {
-	Node  uint64
-	Class queue.Class
+	Node     uint64
+	Class    queue.Class
+	Priority queue.Priority
 	// Owner is whom the task takes turns for. An owner's tasks start in order of Rank, then of Due.
 	Owner, Rank uint64
 	// Since is when the wait began, and Due when the task becomes urgent. The zero time means now.

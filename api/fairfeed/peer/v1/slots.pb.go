@@ -287,7 +287,7 @@ func (x *NodeUsage) GetWideWindow() bool {
 	return false
 }
 
-// The waiting tasks of one class and owner.
+// The waiting tasks of one class, priority and owner.
 type SlotDemand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 recovery, 1 start, 2 standby, 3 history, 4 page.
@@ -300,7 +300,9 @@ type SlotDemand struct {
 	// How many ranks wait.
 	Ranks uint32 `protobuf:"varint,7,opt,name=ranks,proto3" json:"ranks,omitempty"`
 	// How long the last page or read of history of this class spent at the node, or 0 if none has ended lately.
-	TookNanos     int64 `protobuf:"varint,8,opt,name=took_nanos,json=tookNanos,proto3" json:"took_nanos,omitempty"`
+	TookNanos int64 `protobuf:"varint,8,opt,name=took_nanos,json=tookNanos,proto3" json:"took_nanos,omitempty"`
+	// -1 high, 0 normal, 1 low.
+	Priority      int32 `protobuf:"zigzag32,9,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *SlotDemand) GetTookNanos() int64 {
 	return 0
 }
 
+func (x *SlotDemand) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 type BorrowResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grants        []*SlotGrant           `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
@@ -436,14 +445,15 @@ func (x *BorrowResponse) GetStamp() *Stamp {
 	return nil
 }
 
-// One slot, for the first waiting task of this class and owner.
+// One slot, for the first waiting task of this class, priority and owner.
 type SlotGrant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Class  uint32                 `protobuf:"varint,2,opt,name=class,proto3" json:"class,omitempty"`
 	Owner  uint64                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The borrower's window may hold more than one registration, for two terms.
-	WidensWindow  bool `protobuf:"varint,5,opt,name=widens_window,json=widensWindow,proto3" json:"widens_window,omitempty"`
+	WidensWindow  bool  `protobuf:"varint,5,opt,name=widens_window,json=widensWindow,proto3" json:"widens_window,omitempty"`
+	Priority      int32 `protobuf:"zigzag32,6,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +516,13 @@ func (x *SlotGrant) GetWidensWindow() bool {
 	return false
 }
 
+func (x *SlotGrant) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 var File_fairfeed_peer_v1_slots_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
@@ -533,7 +550,7 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"unanswered\x18\x04 \x01(\bR\n" +
 	"unanswered\x12\x1f\n" +
 	"\vwide_window\x18\x05 \x01(\bR\n" +
-	"wideWindow\"\xc3\x01\n" +
+	"wideWindow\"\xdf\x01\n" +
 	"\n" +
 	"SlotDemand\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\rR\x05class\x12\x14\n" +
@@ -544,15 +561,17 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"\x04rank\x18\x06 \x01(\x04R\x04rank\x12\x14\n" +
 	"\x05ranks\x18\a \x01(\rR\x05ranks\x12\x1d\n" +
 	"\n" +
-	"took_nanos\x18\b \x01(\x03R\ttookNanosJ\x04\b\x04\x10\x05\"t\n" +
+	"took_nanos\x18\b \x01(\x03R\ttookNanos\x12\x1a\n" +
+	"\bpriority\x18\t \x01(\x11R\bpriorityJ\x04\b\x04\x10\x05\"t\n" +
 	"\x0eBorrowResponse\x123\n" +
 	"\x06grants\x18\x01 \x03(\v2\x1b.fairfeed.peer.v1.SlotGrantR\x06grants\x12-\n" +
-	"\x05stamp\x18\x02 \x01(\v2\x17.fairfeed.peer.v1.StampR\x05stamp\"{\n" +
+	"\x05stamp\x18\x02 \x01(\v2\x17.fairfeed.peer.v1.StampR\x05stamp\"\x97\x01\n" +
 	"\tSlotGrant\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\x04R\x05owner\x12#\n" +
-	"\rwidens_window\x18\x05 \x01(\bR\fwidensWindowJ\x04\b\x04\x10\x052X\n" +
+	"\rwidens_window\x18\x05 \x01(\bR\fwidensWindow\x12\x1a\n" +
+	"\bpriority\x18\x06 \x01(\x11R\bpriorityJ\x04\b\x04\x10\x052X\n" +
 	"\x05Slots\x12O\n" +
 	"\x06Borrow\x12\x1f.fairfeed.peer.v1.BorrowRequest\x1a .fairfeed.peer.v1.BorrowResponse(\x010\x01B:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
 

@@ -1,0 +1,46 @@
+package backfill
+
+import "github.com/fairfeed/fairfeed/internal/schedule/queue"
+
+// share is the memory that the job of a request may hold. One more is kept for the next to come.
+// Jobs of a lower priority do not count: the slots that a job has no memory for would be theirs.
+func (p *Pool) share(r *Request) int64 {
+	jobs := p.jobs.Load()
+	for lower := r.Lane.Priority + 1; lower <= queue.Low; lower++ {
+		jobs -= p.newcomers[lower.Index()].Load()
+	}
+	return p.Gate.Memory() / (max(jobs, 1) + 1)
+}
+
+// count adds the job to its pool's counts, or takes it out.
+func (j *Job) count(delta int64) {
+	j.pool.jobs.Add(delta)
+	if lane := j.request.Lane; lane.Class == queue.Page {
+		j.pool.newcomers[lane.Priority.Index()].Add(delta)
+	}
+}
+
+// followPriority applies a change of priority, also to the reads that are in line.
+func (j *Job) followPriority() {
+	if j.request.Priority == nil {
+		return
+	}
+	if lane, priority := &j.request.Lane, j.request.Priority(); priority != lane.Priority {
+		j.pool.newcomers[lane.Priority.Index()].Add(-1)
+		j.pool.newcomers[priority.Index()].Add(1)
+		lane.Priority = priority
+		j.routes.recall()
+	}
+}
+
+// turn returns where the next read of t stands.
+func (j *Job) turn(t *task) queue.Turn {
+	turn := queue.Turn{Lane: j.request.Lane, Rank: j.request.Rank}
+	if t.hurried {
+		turn.Rank = 0
+	}
+	if t.aged() {
+		turn.Priority = queue.High
+	}
+	return turn
+}
