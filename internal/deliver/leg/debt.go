@@ -41,8 +41,6 @@ type debt struct {
 	storeUpTo uint64
 	// A consumer that came back gets a refill while it owes less than sortsBelow.
 	sortsBelow time.Duration
-	// owedAtRefill is what it owed when it last met a schema change, or 0 if it has caught up since.
-	owedAtRefill time.Duration
 }
 
 func (l *leg) reader() refill.Reader {
@@ -99,13 +97,6 @@ func (d *debt) cut(from uint64, owed time.Duration) (sorted bool, end uint64) {
 		return false, tso.Add(from, time.Duration(length))
 	}
 	return false, math.MaxUint64
-}
-
-// refillsGain reports whether refills have shrunk the debt so far. Where they do not, the disk is too small or too slow.
-func (d *debt) refillsGain(owed time.Duration) bool {
-	last := d.owedAtRefill
-	d.owedAtRefill = owed
-	return (last == 0 || owed < last) && d.RefillPace.Err() == nil
 }
 
 // leaveDebt notes a long debt as the leg ends, so that the consumer's next stream is known to have come back.

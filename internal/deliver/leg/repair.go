@@ -91,11 +91,9 @@ func (r *repair) run(ctx context.Context) (err error) {
 		return err
 	}
 	began, debt := time.Now(), r.resolvedDebt()
-	inTimeOrder, partWillDo, end := r.stream == streamNew && debt > maxStride, r.cameBack, uint64(math.MaxUint64)
+	inTimeOrder, end := r.stream == streamNew && debt > maxStride, uint64(math.MaxUint64)
 	if r.cameBack {
 		inTimeOrder, end = r.debt.cut(r.from(), r.wholeDebt())
-	} else if debt > maxStride && r.spansSchemaChange() && r.debt.refillsGain(r.wholeDebt()) {
-		inTimeOrder, partWillDo = true, true
 	}
 	if debt > maxStride {
 		defer func() {
@@ -104,7 +102,7 @@ func (r *repair) run(ctx context.Context) (err error) {
 		}()
 	}
 	if inTimeOrder {
-		err = r.sendRefill(ctx, partWillDo)
+		err = r.sendRefill(ctx)
 	} else {
 		err = r.sendInKeyOrder(ctx, end)
 	}
@@ -112,13 +110,6 @@ func (r *repair) run(ctx context.Context) (err error) {
 		return nil // the leg's next repair takes the keys that are still lacking
 	}
 	return err
-}
-
-// spansSchemaChange reports whether key order would be mostly in vain. A stream passes on nothing
-// that follows a schema change until it has all that precedes it, and drops what it has no memory for.
-func (r *repair) spansSchemaChange() bool {
-	leg := r.leg.request.Leg
-	return leg.Selection != nil && !leg.Selection.Schemas && r.service.config.Selector.SchemaChanges(r.sub.Load(), leg, r.from(), r.resolved())
 }
 
 // awaitDue also returns once the repair is outdated. An open transaction could keep it waiting
@@ -219,7 +210,7 @@ func (r *repair) sendInKeyOrder(ctx context.Context, end uint64) error {
 }
 
 // sendRefill sends as much of the debt in time order as the disk holds. It costs a read of the whole debt.
-func (r *repair) sendRefill(ctx context.Context, partWillDo bool) (err error) {
+func (r *repair) sendRefill(ctx context.Context) (err error) {
 	refills := r.service.config.Refills
 	order := refill.Order{Request: r.request(), From: r.from(), To: r.resolved(), PreviousValues: r.sub.Load().PreviousValues}
 	_, order.NotBefore = r.sub.Load().FromStore(order.From) // for the reason in Service.missing
@@ -230,7 +221,7 @@ func (r *repair) sendRefill(ctx context.Context, partWillDo bool) (err error) {
 	}
 	r.status.history.Store(claimed.Job())
 	for !claimed.Finished() {
-		if claimed.Overflowed() && !partWillDo {
+		if claimed.Overflowed() && !r.cameBack {
 			return nil
 		}
 		if _, _, err := awaitUntil(ctx, r.leg, claimed.Ready(), time.After(resolvePoll)); err != nil {

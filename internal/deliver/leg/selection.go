@@ -23,8 +23,6 @@ type Selector interface {
 	SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error
 	// ProbeSchemas corrects what the feed has answered for such a leg.
 	ProbeSchemas(leg *pullerv1.Leg, answer *pullerv1.ProbeResponse)
-	// SchemaChanges reports whether some schema change above from, and up to to, is known to concern a leg's stream.
-	SchemaChanges(sub *catalog.Subscription, leg *pullerv1.Leg, from, to uint64) bool
 	// TableKeys returns where DDLs and imports may change the keys of set, if anywhere.
 	TableKeys(ctx context.Context, set keys.Set) keys.Set
 	// WithoutTables returns a context that ends once they may.

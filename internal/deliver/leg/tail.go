@@ -139,9 +139,6 @@ func (t *tail) mend(ctx context.Context) {
 	if len(t.lacking) == 0 {
 		t.setPin(nil)
 	}
-	if len(t.lacking) == 0 && t.repair == nil {
-		t.debt.owedAtRefill = 0
-	}
 	if !t.needsMending() {
 		return
 	}

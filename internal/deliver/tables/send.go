@@ -3,7 +3,6 @@ package tables
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -76,24 +75,6 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		sent = resolved
 	}
 	return w.err
-}
-
-// SchemaChanges implements leg.Selector.
-func (s *Service) SchemaChanges(sub *catalog.Subscription, leg *pullerv1.Leg, from, to uint64) bool {
-	found := errors.New("found")
-	w := &stepWriter{importing: make(importing), send: func(*pullerv1.ReadResponse) error { return found }}
-	s.mu.Lock()
-	var commits []schema.Commit
-	if f := s.followerLocked(from); f.loaded {
-		w.audience, commits = f.audience(sub, sub.Parts[leg.Reader.Part].Ranges), f.history.After(from)
-	}
-	s.mu.Unlock()
-	for i := 0; i < len(commits) && commits[i].TS <= to; i++ {
-		if w.addCommit(commits[i]); len(w.encoded) > 0 || w.err != nil {
-			return true
-		}
-	}
-	return false
 }
 
 // ProbeSchemas implements leg.Selector. A puller that has restarted has the definitions' shards long before it has read a large schema.
