@@ -52,6 +52,13 @@ type Disk = scratch.Disk
 // NewDisk returns a Disk of limitBytes in dir. Nothing in it is needed after a restart.
 func NewDisk(dir string, limitBytes int64) *Disk { return scratch.Open(dir, limitBytes) }
 
+func diskOrDefault(disk *Disk) *Disk {
+	if disk == nil {
+		return NewDisk(sorter.DefaultDir(), sorter.DefaultDiskBytes)
+	}
+	return disk
+}
+
 // Batches regroups a stream by commit time. It belongs to one goroutine.
 type Batches struct {
 	next func(context.Context) (Event, error)
@@ -132,10 +139,7 @@ func (s *Stream) Batches(options BatchOptions) *Batches {
 }
 
 func newBatches(next func(context.Context) (Event, error), options BatchOptions) *Batches {
-	if options.Disk == nil {
-		options.Disk = NewDisk(sorter.DefaultDir(), sorter.DefaultDiskBytes)
-	}
-	held := sorter.New(budget.New(cmp.Or(options.MemoryBytes, sorter.DefaultMemoryBytes)), options.Disk)
+	held := sorter.New(budget.New(cmp.Or(options.MemoryBytes, sorter.DefaultMemoryBytes)), diskOrDefault(options.Disk))
 	return &Batches{next: next, maySplit: options.Split, held: held, inCommitOrder: options.InCommitOrder}
 }
 

@@ -62,6 +62,9 @@ type Options struct {
 	// MemoryBytes bounds the record of rows delivered above the watermark, which hides a change
 	// of puller. Past it, such a change is a Rewind. The default is 1 GiB.
 	MemoryBytes int64
+	// Disk takes the changes that come ahead of a DDL and do not fit in MemoryBytes, as they may after a long absence.
+	// Past it, they are read again. The default is 10 GiB in the system's temporary directory.
+	Disk *Disk
 }
 
 // Stream is one consumer's view of a subscription. One goroutine calls Next; any may call the rest.

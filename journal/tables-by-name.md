@@ -29,7 +29,7 @@ A DDL that brings rows, which is rare, does start all pieces again. That is unse
 Holding back only the tables that a DDL names would keep other rows flowing. Holding back all of them gives a simpler promise: a checkpoint just below the DDL, then the DDL, then the rest.
 A replica then applies each DDL exactly once by committing it with its position. That was chosen. The others' rows wait no longer than their watermark does.
 
-What is held is bounded in two steps. Pieces that have passed the limit stop reading. One that has not, as under an open transaction, must be read on, so when memory runs out everything above the limit is dropped and read again.
+What is held is bounded in two steps. Pieces that have passed the limit stop reading. One that has not, as under an open transaction, must be read on, so when memory runs out everything above the limit is dropped and read again. [A disk now comes between](schema-changes-in-a-debt.md).
 
 A change that shares its commit timestamp with a DDL is read with the new definition, where TiCDC uses the old one. TiDB keeps neighbouring definitions compatible, and one rule then serves changes and snapshot rows alike.
 

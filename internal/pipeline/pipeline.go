@@ -27,11 +27,11 @@ type Source struct {
 	Open  Open
 	// ThroughPuller has a puller merge the stream, for good. It is nil in a puller.
 	ThroughPuller func(context.Context, *fairfeedv1.SubscribeRequest, Output) error
-	// Sorting is needed if Merge.Plain is set.
+	// Sorting needs its Memory only if Merge.Plain is set.
 	Sorting Sorting
 }
 
-// Sorting is what a server's streams share for putting transactions in order.
+// Sorting is what a server's streams share for putting transactions in order. Disk also takes the changes that wait for a schema change.
 type Sorting struct {
 	Memory *budget.Bytes
 	Disk   *scratch.Disk
@@ -61,13 +61,7 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 		if isNarrowed(plan) && s.ThroughPuller != nil {
 			return s.ThroughPuller(ctx, request, Output{config.Changes, out.Event})
 		}
-		run := merge.Run
-		if plan.Tables {
-			run = mergeTables
-		} else if plan.TableKeys != nil {
-			run = mergeTableKeys
-		}
-		err := run(ctx, config)
+		err := s.merge(ctx, config)
 		if !position.IsChanged(err) {
 			return err
 		}
@@ -79,6 +73,16 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 			return status.Error(codes.Unavailable, "the subscription's keys have changed, and this puller has not heard how; try another")
 		}
 	}
+}
+
+func (s Source) merge(ctx context.Context, config merge.Config) error {
+	switch plan := config.Plan; {
+	case plan.Tables:
+		return mergeTables(ctx, config, newSequencer(config, s.Sorting.Disk))
+	case plan.TableKeys != nil:
+		return mergeTableKeys(ctx, config, newSequencer(config, s.Sorting.Disk))
+	}
+	return merge.Run(ctx, config)
 }
 
 func isNarrowed(plan *pullerv1.Plan) bool { return len(plan.Columns)+len(plan.Where) > 0 }

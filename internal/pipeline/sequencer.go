@@ -7,6 +7,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -23,7 +24,7 @@ type sequencer struct {
 	out     Output
 	schemas *schemaReader
 	// held has the changes of tables above limit. Once they are many, gate stops the pieces that are past that. One that is behind must be read on, so
-	// they may overflow still. They are then dropped, as are those that follow, and read again. So it needs no disk.
+	// they may fill the memory still, as history in key order does. If they fill the disk too they are dropped, as are those that follow, and read again.
 	held       *sorter.Sorter
 	memory     *budget.Bytes
 	gate       gate
@@ -50,10 +51,10 @@ type sequencer struct {
 	explained time.Time
 }
 
-func newSequencer(config merge.Config) *sequencer {
+func newSequencer(config merge.Config, disk *scratch.Disk) *sequencer {
 	ts := config.Plan.ResumeTs
 	return &sequencer{
-		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(), held: sorter.New(config.Memory, nil), memory: config.Memory,
+		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(), held: sorter.New(config.Memory, disk), memory: config.Memory,
 		part: keys.SetFromProto(config.Plan.Ranges), schemaTS: ts, limit: ts, imports: make([]awaitedImport, 1),
 	}
 }
@@ -112,7 +113,7 @@ func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
 		s.limit = limit
 		err = s.release()
 	}
-	s.gate.set(s.overflowed || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit)
+	s.gate.set(s.overflowed || s.held.Spilled() || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit)
 	course.Limit, course.WaitingFor = s.limit, s.waitingFor
 	return course, err
 }

@@ -13,9 +13,9 @@ import (
 )
 
 // mergeTableKeys is merge.Run for a subscription to keys among which TiDB keeps tables.
-func mergeTableKeys(ctx context.Context, config merge.Config) error {
+func mergeTableKeys(ctx context.Context, config merge.Config, s *sequencer) error {
 	k := &keyStream{
-		sequencer: newSequencer(config), share: keys.ShareFromProto(config.Plan.TableKeys), selection: new(pullerv1.Selection), shown: make(map[string]bool),
+		sequencer: s, share: keys.ShareFromProto(config.Plan.TableKeys), selection: new(pullerv1.Selection), shown: make(map[string]bool),
 	}
 	k.filter, k.others = k.visible, k.part.Subtract(keys.Set{schema.TableKeys})
 	k.begin = func(first *schemaChange) error {

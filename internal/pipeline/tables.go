@@ -21,8 +21,8 @@ import (
 )
 
 // mergeTables is merge.Run for a subscription to tables.
-func mergeTables(ctx context.Context, config merge.Config) error {
-	t := &tableStream{sequencer: newSequencer(config), ids: make(map[int64]bool)}
+func mergeTables(ctx context.Context, config merge.Config, s *sequencer) error {
+	t := &tableStream{sequencer: s, ids: make(map[int64]bool)}
 	t.filter, t.begin = t.followed, t.listTables
 	t.out.Event = func(event *fairfeedv1.SubscribeResponse) error { return config.Event(t.withIDs(event)) }
 	if t.narrow = func(whole []*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error) { return whole, nil }; isNarrowed(config.Plan) {

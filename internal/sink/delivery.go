@@ -172,6 +172,7 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 	}
 	defer api.Close()
 	stream, err := api.Subscribe(ctx, d.Name, client.Options{
+		Disk: d.host.Disk,
 		Part: uint32(d.part), Session: turn.Session, Position: from.Position, LastWatermark: from.Watermark, MemoryBytes: partBytes / 4,
 	})
 	if err != nil {

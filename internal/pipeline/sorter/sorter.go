@@ -68,6 +68,9 @@ func (s *Sorter) Add(encoded []byte) error {
 // InMemory returns how many bytes it holds there.
 func (s *Sorter) InMemory() int64 { return s.inMemory }
 
+// Spilled reports whether some of its changes have gone to the disk.
+func (s *Sorter) Spilled() bool { return len(s.runs) > 0 && s.runs[0].level > 0 }
+
 func (s *Sorter) charge(bytes int64) {
 	s.inMemory += bytes
 	s.memory.Add(bytes)

@@ -70,7 +70,7 @@ func (s *storeScan) readPart(part int, listed func(), visit func(*destination.En
 	if err != nil {
 		return err
 	}
-	stream, err := s.API.Subscribe(s.ctx, reader.Name, client.Options{Part: reader.Part, Peek: true, Position: start, MemoryBytes: streamBytes})
+	stream, err := s.API.Subscribe(s.ctx, reader.Name, client.Options{Part: reader.Part, Peek: true, Position: start, MemoryBytes: streamBytes, Disk: s.Disk})
 	if err != nil {
 		return err
 	}
