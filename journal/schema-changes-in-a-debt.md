@@ -9,6 +9,6 @@ At full size that is about 6 GB against a memory of 1 GiB. So the stream must dr
 | Option | Reads of the debt | |
 |---|---|---|
 | Hold only the tables that a DDL names | One | Not built. Every sink and check relies on a DDL having one place among all rows |
-| The puller sorts such a debt by time, in as many refills as its disk needs | One for each diskful | Built, in "Refill a debt that spans a schema change". The store sent 6.1 GB of catch-ups where key order took 2.0, and the stream was live at 181 s against 114. One run each on three saturated cores, so the bytes say more than the times |
+| The puller sorts such a debt by time, in as many refills as its disk needs | One for each diskful | Built, in `9aa92515`. The store sent 6.1 GB of catch-ups where key order took 2.0, and the stream was live at 181 s against 114. One run each on three saturated cores, so the bytes say more than the times |
 | End each read in key order at the next DDL | One for each DDL | Not built. It saves the consumer's link, but TiKV's catch-up has no upper end |
 | **The stream holds the rest on disk** | One | Its sorter could already spill. Past the disk's limit it reads again, as before |
