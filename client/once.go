@@ -64,17 +64,21 @@ func (s *Stream) checkGiven() error {
 	if given == nil || cmp.Or(cmp.Compare(given.Ts, s.predecessor.Ts), cmp.Compare(given.SnapshotRows, s.predecessor.SnapshotRows)) >= 0 {
 		return nil
 	}
+	// A later session's position was issued once that predecessor had stopped. The pullers may have forgotten who came between.
+	if given.Session > cmp.Or(s.predecessor.Session, given.Session) {
+		return nil
+	}
 	s.cancel(errOvertaken)
 	return s.ended(errOvertaken)
 }
 
 // handedAt returns nil for no position.
 func handedAt(token []byte) *pullerv1.Handed {
-	_, at, err := position.Decode(token)
+	reader, at, err := position.Decode(token)
 	if err != nil {
 		return nil
 	}
-	return &pullerv1.Handed{Ts: at.TS, SnapshotRows: at.Rows}
+	return &pullerv1.Handed{Ts: at.TS, SnapshotRows: at.Rows, Session: reader.Session}
 }
 
 // batchGuard keeps a batch's changes within its stream's lease. It is nil for a peek.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -13,8 +14,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // ledger is a database that counts how often each key was changed, and stores a position with that.
@@ -41,8 +44,8 @@ func connect(t *testing.T, options ...grpc.DialOption) *client.Client {
 	return api
 }
 
-func (l *ledger) subscribe(options client.Options) *client.Batches {
-	stream, err := connect(l.t).Subscribe(l.t.Context(), l.name, options)
+func (l *ledger) subscribe(options client.Options, dial ...grpc.DialOption) *client.Batches {
+	stream, err := connect(l.t, dial...).Subscribe(l.t.Context(), l.name, options)
 	check(l.t, err)
 	l.t.Cleanup(stream.Close)
 	batches := stream.Batches(client.BatchOptions{})
@@ -146,6 +149,28 @@ func TestASuccessorThatReadItsPositionTooEarlyIsStopped(t *testing.T) {
 
 	successor = l.subscribe(client.Options{Position: l.stored()})
 	l.write(successor, "3")
+	check(t, l.repeated())
+}
+
+// The puller that saw the second consumer leave is gone, so the others tell the third how far the first came.
+func TestAPositionFromAfterTheDisplacedConsumerIsNotOvertaken(t *testing.T) {
+	l := newLedger(t, "not-overtaken")
+	writeOnce := func(key string, dial ...grpc.DialOption) {
+		batches := l.subscribe(client.Options{Position: l.stored()}, dial...)
+		defer batches.Close()
+		l.write(batches, key)
+	}
+	writeOnce("1")
+	first, _, err := position.Decode(l.stored())
+	check(t, err)
+	writeOnce("2")
+	writeOnce("3", grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, reply, conn, options...)
+		if turn, ok := reply.(*pullerv1.AwaitTurnResponse); ok {
+			turn.Handed = &pullerv1.Handed{Ts: math.MaxUint64, Session: first.Session}
+		}
+		return err
+	}))
 	check(t, l.repeated())
 }
 

@@ -329,6 +329,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [An export from before a seek hid a takeover from a consumer with no position](older-export-hides-takeover.md)
 - [`unless_connected` displaced a healthy consumer in a rolling restart](unless-connected-displaces-in-rolling-restart.md)
 - [After a change in place, `unless_connected` displaced a healthy consumer](change-disarms-unless-connected.md)
+- [A consumer of batches was told that its own latest position was stale](forgotten-departure-refuses-position.md)
 
 ### Destinations that are behind, or another's
 

@@ -166,6 +166,7 @@ type Handed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
 	SnapshotRows  uint64                 `protobuf:"varint,2,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
+	Session       uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +211,13 @@ func (x *Handed) GetTs() uint64 {
 func (x *Handed) GetSnapshotRows() uint64 {
 	if x != nil {
 		return x.SnapshotRows
+	}
+	return 0
+}
+
+func (x *Handed) GetSession() uint64 {
+	if x != nil {
+		return x.Session
 	}
 	return 0
 }
@@ -920,10 +928,11 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x05value:\x028\x01\x1aU\n" +
 	"\vHandedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x05value:\x028\x01\"=\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x05value:\x028\x01\"W\n" +
 	"\x06Handed\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12#\n" +
-	"\rsnapshot_rows\x18\x02 \x01(\x04R\fsnapshotRows\"\xe8\x01\n" +
+	"\rsnapshot_rows\x18\x02 \x01(\x04R\fsnapshotRows\x12\x18\n" +
+	"\asession\x18\x03 \x01(\x04R\asession\"\xe8\x01\n" +
 	"\fHoldResponse\x12\x19\n" +
 	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x12\x1c\n" +
 	"\tdisplaced\x18\x02 \x03(\x04R\tdisplaced\x12G\n" +

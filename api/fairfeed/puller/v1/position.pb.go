@@ -37,6 +37,8 @@ type Token struct {
 	Cleared bool `protobuf:"varint,21,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	// Set if it is widened and not cleared.
 	Origin *Origin `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`
+	// For the unscanned keys that a DDL, an import or new rules brought, the timestamp or the edition of that.
+	OwedSince *Timeline `protobuf:"bytes,7,opt,name=owed_since,json=owedSince,proto3" json:"owed_since,omitempty"`
 	// Added by a sink that stores the position with its rows.
 	Receipt       *v1.SinkReceipt `protobuf:"bytes,15,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -136,6 +138,13 @@ func (x *Token) GetOrigin() *Origin {
 	return nil
 }
 
+func (x *Token) GetOwedSince() *Timeline {
+	if x != nil {
+		return x.OwedSince
+	}
+	return nil
+}
+
 func (x *Token) GetReceipt() *v1.SinkReceipt {
 	if x != nil {
 		return x.Receipt
@@ -208,7 +217,7 @@ var File_fairfeed_puller_v1_position_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\x9c\x03\n" +
+	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xd9\x03\n" +
 	"\x05Token\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
@@ -218,7 +227,9 @@ const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12\x18\n" +
 	"\awidened\x18\x14 \x01(\bR\awidened\x12\x18\n" +
 	"\acleared\x18\x15 \x01(\bR\acleared\x122\n" +
-	"\x06origin\x18\x16 \x01(\v2\x1a.fairfeed.puller.v1.OriginR\x06origin\x122\n" +
+	"\x06origin\x18\x16 \x01(\v2\x1a.fairfeed.puller.v1.OriginR\x06origin\x12;\n" +
+	"\n" +
+	"owed_since\x18\a \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\towedSince\x122\n" +
 	"\areceipt\x18\x0f \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"g\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x0e\n" +
@@ -251,13 +262,14 @@ var file_fairfeed_puller_v1_position_proto_depIdxs = []int32{
 	3, // 1: fairfeed.puller.v1.Token.unscanned:type_name -> fairfeed.v1.KeyRange
 	4, // 2: fairfeed.puller.v1.Token.ahead:type_name -> fairfeed.puller.v1.Timeline
 	1, // 3: fairfeed.puller.v1.Token.origin:type_name -> fairfeed.puller.v1.Origin
-	5, // 4: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
-	3, // 5: fairfeed.puller.v1.Origin.uncleared:type_name -> fairfeed.v1.KeyRange
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 4: fairfeed.puller.v1.Token.owed_since:type_name -> fairfeed.puller.v1.Timeline
+	5, // 5: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
+	3, // 6: fairfeed.puller.v1.Origin.uncleared:type_name -> fairfeed.v1.KeyRange
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_position_proto_init() }
