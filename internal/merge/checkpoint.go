@@ -66,6 +66,7 @@ func (m *merger) checkpoint() error {
 	if len(scanned) > 0 && len(m.at.Unscanned) > 0 {
 		// An outline keeps the position small, however many ranges the subscription has.
 		m.at.Unscanned = m.ranges.Outline(m.at.Unscanned.Subtract(keys.NewSet(scanned...)))
+		m.at.OwedSince = m.at.OwedSince.Only(m.at.Unscanned)
 	}
 	if m.inSnapshot && len(m.at.Unscanned) == 0 {
 		m.inSnapshot = false

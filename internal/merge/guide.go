@@ -61,8 +61,9 @@ func (m *merger) take(ctx context.Context, course Course) {
 	if course.Ranges != nil {
 		m.ranges = course.Ranges
 		m.at.Unscanned = m.at.Unscanned.Subtract(course.Added.Reached(1))
-		m.at = m.at.Owing(course.Scan)
-		m.at.Unscanned = m.ranges.Outline(m.at.Unscanned)
+		outline := m.ranges.Outline(m.at.Unscanned.Union(course.Scan))
+		m.at = m.at.Owing(outline.Subtract(m.at.Unscanned).Union(course.Scan), m.at.TS+1)
+		m.at.Unscanned = outline
 	}
 	switch {
 	case course.Restart:

@@ -101,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 		at: position.Position{TS: plan.ResumeTs, Unscanned: keys.SetFromProto(plan.Unscanned), Rows: plan.SnapshotRows, Bytes: plan.SnapshotBytes},
 	}
 	_, from, _ := position.Decode(plan.Position) // A plan with none owes nothing that was widened.
-	m.at.Widened = from.Widened
+	m.at.Widened, m.at.OwedSince = from.Widened, from.OwedSince
 	if config.Ranges != nil {
 		m.ranges = config.Ranges(plan)
 	}

@@ -56,7 +56,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
-- [A consumer that takes over during the scan that a DDL or an import brings outdates every export and backup](takeover-in-a-ddls-scan-outdates-exports.md)
 
 ### Statuses and alerts
 
@@ -289,6 +288,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 - [One etcd member that was cut off from its peers stopped every consumer and sink](one-etcd-member-cut-off.md)
 - [The import of an outdated export left a consumer's copy wrong](outdated-import-leaves-consumer-wrong.md)
+- [A consumer that took over during the scan that a DDL or an import brings outdated every export and backup](takeover-in-a-ddls-scan-outdates-exports.md)
 
 ### Consumers, takeovers and gateways
 

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -48,7 +49,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 		next.receipt = e.receiptAfter(reader.Part, reader.Session, token)
 		done := fresh
 		if moved || next.receipt != e.progress[reader.Part].receipt {
-			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), e.progress[reader.Part], next); err != nil {
+			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), e.progress[reader.Part], next, at); err != nil {
 				return err
 			}
 		}
@@ -62,7 +63,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 }
 
 // storeProgress reports false if sub or the part's position has changed meanwhile.
-func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, last, next PartProgress) (bool, error) {
+func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, last, next PartProgress, acked position.Position) (bool, error) {
 	now, err := c.Now(ctx)
 	if err != nil {
 		return false, err
@@ -76,7 +77,7 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	write := progressWrite(sub, part, next)
 	// A destination that stores its position may be behind when it was only idle, and resumes from there after an import too.
 	isBehind := next.TS < last.TS && !KeepsPositions(sub.head.Spec.Sink) || next.edition < last.edition
-	owesAgain := next.session != last.session && slices.ContainsFunc(next.Owed.Subtract(last.Owed), sub.Parts[part].Ranges.Overlaps)
+	owesAgain := next.session != last.session && slices.ContainsFunc(sub.owedAgain(acked, last), sub.Parts[part].Ranges.Overlaps)
 	if !isBehind && !owesAgain {
 		return c.groupCommit(ctx, write)
 	}
@@ -91,6 +92,18 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	write.update.revision = sub.revision
 	c.apply(write.update)
 	return true, c.settle(ctx, sub.Name)
+}
+
+// owedAgain returns the keys that acked owes, and that a stream from last would never scan.
+func (s *Subscription) owedAgain(acked position.Position, last PartProgress) keys.Set {
+	again := acked.Unscanned.Subtract(last.Owed)
+	for since, brought := range acked.OwedSince.ByTS() {
+		isEdition := slices.ContainsFunc(s.shape.editions.edits, func(e edit) bool { return e.edition == since })
+		if isEdition && since > last.edition || !isEdition && since > last.TS {
+			again = again.Subtract(brought)
+		}
+	}
+	return again
 }
 
 // CheckPast refuses a timestamp that the store has not reached.

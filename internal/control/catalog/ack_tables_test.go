@@ -1,24 +1,28 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-func TestATakeoverDuringADDLsScanOutdatesNoExport(t *testing.T) {
+func TestATakeoverInADDLsScanOutdatesOnlyExportsFromAfterThatDDL(t *testing.T) {
 	w := newWorld(t)
 	w.create("shop", 1, span("t", "u"))
-	takeOverOwing := func(unscanned keys.Set) uint64 {
+	takeOverOwing := func(table keys.Set, since uint64) (stamp uint64) {
 		sub := must(w.TakeOver(w.ctx, "shop", 0, nil))
-		check(t, w.Ack(w.ctx, "shop", token(sub, 0, must(w.Now(w.ctx)), unscanned...)))
+		reader, at, err := position.Decode(token(sub, 0, must(w.Now(w.ctx))))
+		check(t, err)
+		check(t, w.Ack(w.ctx, "shop", must(position.Encode(reader, at.Owing(table, since)))))
 		return must(w.Refresh(w.ctx, "shop")).head.Stamp
 	}
-	var wrong error
-	if before := takeOverOwing(nil); takeOverOwing(keys.Set{span("t\x80\x01", "t\x80\x02")}) != before {
-		wrong = errors.New("the copy counts as restored")
+	before := takeOverOwing(nil, 0)
+	table, ddlTS := keys.Set{span("t\x80\x01", "t\x80\x02")}, must(w.Now(w.ctx))
+	if takeOverOwing(table, ddlTS) != before || takeOverOwing(nil, 0) != before {
+		t.Error("a copy that went on counts as restored")
 	}
-	testtool.KnownIssue(t, "takeover-in-a-ddls-scan-outdates-exports", wrong)
+	if takeOverOwing(table, ddlTS) == before {
+		t.Error("a copy that has lost the table's rows again does not count as restored")
+	}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -89,6 +90,11 @@ func (e editions) current() uint64 {
 	return e.edits[len(e.edits)-1].edition
 }
 
+// after returns the edits that are later than an edition, or a timestamp.
+func (e editions) after(ts uint64) []edit {
+	return e.edits[sort.Search(len(e.edits), func(i int) bool { return e.edits[i].edition > ts }):]
+}
+
 func (e editions) knows(edition uint64) bool {
 	next := slices.IndexFunc(e.edits, func(edit edit) bool { return edit.edition >= edition })
 	return edition == e.base || edition > e.base && next >= 0 && (e.edits[next].edition == edition || e.edits[next].merged)
@@ -148,6 +154,7 @@ func (e edit) unheardBy(at position.Position) position.Position {
 	}
 	if len(e.scan) > 0 {
 		at.Rows, at.Bytes = 0, 0 // The counts begin again, as the census does.
+		at.OwedSince = at.OwedSince.Only(at.Unscanned.Subtract(e.scan))
 	}
 	return at
 }

@@ -112,7 +112,11 @@ func (r *Resumption) ChangeTables(sub *Subscription, part uint32, added, removed
 	if !sub.WantsRows() {
 		added = nil
 	}
-	r.At = r.At.Owing(added)
+	var firstUnheard uint64
+	for _, edit := range sub.shape.editions.after(r.Edition) {
+		firstUnheard = earlier(firstUnheard, edit.edition)
+	}
+	r.At = r.At.Owing(added, firstUnheard)
 	r.Clear = sub.Parts[part].Territory.Intersect(r.Clear.Bounds().Union(added).Union(removed))
 }
 

@@ -209,7 +209,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 	}
 	reader.Edition, reader.Epoch = start.Edition, sub.Epoch
 	from := start.From
-	from.Unscanned = sub.Ranges.Outline(from.Unscanned)
+	from.Unscanned, from.OwedSince = sub.Ranges.Outline(from.Unscanned), start.At.OwedSince
 	token, err := position.Encode(reader, from)
 	if err != nil {
 		return nil, err

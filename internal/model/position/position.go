@@ -18,6 +18,8 @@ import (
 const (
 	formatVersion = 1
 	headerBytes   = 5
+	// A token goes without an OwedSince that is larger than this. At worst that outdates an export.
+	maxOwedSinceBytes = 8 << 10
 )
 
 var errDamaged = errors.New("the position is damaged, or is not a fairfeed position")
@@ -28,6 +30,9 @@ type Position struct {
 	TS uint64
 	// Unscanned is the keys whose rows as of TS are still owed.
 	Unscanned keys.Set
+	// OwedSince says when a DDL, an import or new rules brought some of those, as a timestamp or an edition. Every stream
+	// from before then comes to owe them too. That tells a position that has gone on from one of a restored copy.
+	OwedSince keys.Timeline
 	// Rows and Bytes count the snapshot delivered so far.
 	Rows, Bytes uint64
 	// Widened says that Unscanned also has keys that are not owed. If Cleared too, its stream had cleared those that are.
@@ -74,6 +79,9 @@ func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
 	body := &pullerv1.Token{
 		Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes, Widened: p.Widened, Cleared: p.Cleared,
 	}
+	if since := p.OwedSince.Proto(); proto.Size(since) <= maxOwedSinceBytes {
+		body.OwedSince = since
+	}
 	if origin := p.Origin; origin != nil {
 		body.Origin = &pullerv1.Origin{Edition: origin.Edition, Ts: origin.TS, Uncleared: origin.Uncleared.Proto()}
 	}
@@ -108,7 +116,7 @@ func Decode(token []byte) (*pullerv1.Reader, Position, error) {
 	}
 	p := Position{
 		TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned), Rows: body.SnapshotRows, Bytes: body.SnapshotBytes,
-		Widened: body.Widened, Cleared: body.Cleared,
+		Widened: body.Widened, Cleared: body.Cleared, OwedSince: keys.TimelineFromProto(body.OwedSince),
 	}
 	if origin := body.Origin; origin != nil {
 		p.Origin = &Origin{Edition: origin.Edition, TS: origin.Ts, Uncleared: keys.SetFromProto(origin.Uncleared)}
@@ -130,11 +138,12 @@ func decodeBody(token []byte) (*pullerv1.Token, error) {
 	return body, nil
 }
 
-// Owing returns p with more keys to scan. If it had none, the counts begin again.
-func (p Position) Owing(more keys.Set) Position {
+// Owing returns p with more keys to scan since a timestamp or an edition. If it had none, the counts begin again.
+func (p Position) Owing(more keys.Set, since uint64) Position {
 	if len(p.Unscanned) == 0 && len(more) > 0 {
 		p.Rows, p.Bytes = 0, 0
 	}
 	p.Unscanned = p.Unscanned.Union(more)
+	p.OwedSince = p.OwedSince.Only(p.Unscanned.Subtract(more)).Join(keys.Timeline{{Range: keys.Everything, TS: since}}.Only(more))
 	return p
 }
