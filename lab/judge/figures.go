@@ -7,6 +7,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/lab/report"
 	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/control"
 )
 
 const lagTitle = "Watermark lag of each subscription (s)"
@@ -58,6 +59,7 @@ func (j *judge) figures() map[string]float64 {
 	}
 	j.linkFigures(f)
 	j.amplificationFigures(f)
+	j.messageFigures(f)
 	f["snapshot_repeats"] = float64(repeats)
 	var cpu float64
 	for _, p := range j.Pullers {
@@ -69,6 +71,17 @@ func (j *judge) figures() map[string]float64 {
 		j.compareWithBareReader(f)
 	}
 	return f
+}
+
+func (j *judge) messageFigures(f map[string]float64) {
+	add := func(kind, times string, m control.Messages) {
+		f[kind+"_messages"], f[kind+"_mean_bytes"] = float64(m.Count), share(m.Bytes, m.Count)
+		f[kind+times+"_s"], f[kind+times+"_sd_s"] = m.Times.Mean(), m.Times.Deviation()
+	}
+	add("store_row", "_gap", j.Store.Rows)
+	add("store_resolved", "_gap", j.Store.Resolved)
+	add("store_catchup", "_slot", j.Store.Catchups)
+	add("store_page", "_slot", j.Store.Pages)
 }
 
 // compareWithBareReader leaves out the first seconds, in which caches and heaps still grow.

@@ -20,6 +20,8 @@ type Usage struct {
 	Feeds, FreshLockScans int64
 	// PageClasses counts snapshot pages by how they were asked for.
 	PageClasses map[PageClass]int64
+	// Rows is the messages with live rows or errors.
+	Rows, Resolved, Catchups, Pages Messages
 }
 
 // PageClass is what lets an operator of TiKV recognize and throttle a read.
@@ -39,6 +41,10 @@ func (u *Usage) Add(other Usage) {
 	u.StatusChecks += other.StatusChecks
 	u.Feeds += other.Feeds
 	u.FreshLockScans += other.FreshLockScans
+	u.Rows.add(other.Rows)
+	u.Resolved.add(other.Resolved)
+	u.Catchups.add(other.Catchups)
+	u.Pages.add(other.Pages)
 	for class, pages := range other.PageClasses {
 		if u.PageClasses == nil {
 			u.PageClasses = map[PageClass]int64{}

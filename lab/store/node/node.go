@@ -26,6 +26,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store"
+	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
 	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
@@ -46,9 +47,12 @@ type node struct {
 	clusterID atomic.Uint64
 	// unsent counts the bytes of live rows queued on all streams.
 	unsent atomic.Int64
-	// feedBytes and catchupBytes count what pullers were sent since the last beat.
-	feedBytes, catchupBytes atomic.Int64
-	sharedSpeed             *rate.Limiter
+	// sent is what feeds have carried to pullers since the last beat.
+	sent struct {
+		sync.Mutex
+		control.Usage
+	}
+	sharedSpeed *rate.Limiter
 	// wantTick asks for a beat ahead of time.
 	wantTick chan struct{}
 
@@ -87,6 +91,17 @@ type node struct {
 	lastCommand uint64
 }
 
+func newNode(s *scenario.Scenario, number topology.Node) *node {
+	n := &node{
+		scenario: s, config: &s.Store, layout: workload.NewLayout(s), number: number, sharedSpeed: newSharedSpeed(&s.Store),
+		wantTick: make(chan struct{}, 1), ticked: make(chan struct{}), clock: clock{started: time.Now()},
+		byID: map[uint64]*shard{}, successors: map[uint64]topology.Node{}, pinned: map[*shard][]storedLock{},
+		streams: map[*stream]struct{}{}, awaiting: map[uint64]chan []byte{},
+	}
+	n.slots = newSlots(s, &n.recorder)
+	return n
+}
+
 // Run serves until ctx ends, and then returns nil. It waits for placement for as long as it takes.
 func Run(ctx context.Context, config store.Config) error {
 	streamTimeout := config.Scenario.Store.StreamTimeout.Duration()
@@ -101,13 +116,7 @@ func Run(ctx context.Context, config store.Config) error {
 	}
 	defer conn.Close()
 
-	n := &node{
-		scenario: config.Scenario, config: &config.Scenario.Store, layout: workload.NewLayout(config.Scenario), number: topology.Node(config.Node),
-		wantTick: make(chan struct{}, 1), ticked: make(chan struct{}), clock: clock{started: time.Now()},
-		byID: map[uint64]*shard{}, successors: map[uint64]topology.Node{}, pinned: map[*shard][]storedLock{},
-		streams: map[*stream]struct{}{}, awaiting: map[uint64]chan []byte{},
-	}
-	n.slots, n.sharedSpeed = newSlots(n.scenario, &n.recorder), newSharedSpeed(n.config)
+	n := newNode(config.Scenario, topology.Node(config.Node))
 	alive, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	if err := n.recorder.open(config.Dir, fail); err != nil {

@@ -43,6 +43,14 @@ func (r *recorder) count(pages, catchups, registrations int) {
 	l.NodePages, l.NodeTasks = l.Pages, max(l.NodeTasks, r.pages+r.catchups)
 }
 
+func (r *recorder) slotKept(page bool, d time.Duration) {
+	if page {
+		r.Usage.Pages.Times.Add(d)
+	} else {
+		r.Usage.Catchups.Times.Add(d)
+	}
+}
+
 // backlog notes the work that waited on the crowded node. The bucket may have been reported already.
 func (r *recorder) backlog(bucket uint64, work time.Duration) {
 	if r.Backlogs == nil {
@@ -112,5 +120,8 @@ func (n *node) charge(ctx context.Context, work control.Usage) {
 
 func pageUsage(c *kvrpcpb.Context, bytes int) control.Usage {
 	class := control.PageClass{Priority: c.Priority, Source: c.RequestSource, ResourceGroup: c.ResourceControlContext.GetResourceGroupName()}
-	return control.Usage{PageBytes: int64(bytes), LargestPageBytes: int64(bytes), PageClasses: map[control.PageClass]int64{class: 1}}
+	return control.Usage{
+		PageBytes: int64(bytes), LargestPageBytes: int64(bytes), PageClasses: map[control.PageClass]int64{class: 1},
+		Pages: control.Messages{Count: 1, Bytes: int64(bytes)},
+	}
 }

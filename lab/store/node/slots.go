@@ -33,8 +33,9 @@ type ticket struct {
 	// readBytes grows as the task reads, without the node's lock.
 	readBytes atomic.Int64
 
-	queued *list.Element
-	held   bool // from request to release
+	queued  *list.Element
+	held    bool // from request to release
+	started time.Time
 	// The ticket waited in the crowds after lastBefore, up to and including lastIn.
 	lastBefore, lastIn *crowd
 }
@@ -93,6 +94,7 @@ func (s *slots) release(t *ticket) {
 		s.dequeue(t)
 	default:
 		s.running--
+		s.recorder.slotKept(t.page, time.Since(t.started))
 	}
 	s.count(t, -1)
 	for c, bytes := t.lastBefore, t.readBytes.Load(); c != t.lastIn && bytes > 0; {
@@ -109,6 +111,7 @@ func (s *slots) fill() {
 		t := s.waiting.Front().Value.(*ticket)
 		s.dequeue(t)
 		s.running++
+		t.started = time.Now()
 		t.start()
 	}
 	// Only an arrival adds to what waits, so these moments include every peak.

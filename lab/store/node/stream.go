@@ -8,6 +8,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
+
+	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
 // TiKV's limits on a response, and on the scan rows queued for one stream.
@@ -32,6 +34,8 @@ type stream struct {
 	wake        chan struct{}
 	// blockedSince is the node's local time when the send in progress began, or 0.
 	blockedSince atomic.Uint64
+	// These are the sender's: the local times of its last message of each kind.
+	lastRows, lastResolved uint64
 
 	// The node's lock guards these.
 	version       clientVersion
@@ -147,27 +151,25 @@ func (st *stream) pump(out grpc.ServerStream) error {
 	var scratch []byte
 	for {
 		var message mem.Buffer
+		catchupBytes := 0
 		select {
 		case <-st.ctx.Done():
 			return context.Cause(st.ctx)
 		case <-st.wake:
 			message = st.takeLive()
 		case c := <-st.chunks:
-			scratch = st.appendChunk(scratch[:0], c)
-			for i := 1; i < maxMessageEvents && len(scratch) < maxMessageBytes && len(st.chunks) > 0; i++ {
-				scratch = st.appendChunk(scratch, <-st.chunks)
-			}
-			if len(scratch) > 0 {
+			if scratch, catchupBytes = st.appendChunks(scratch[:0], c); len(scratch) > 0 {
 				message = mem.Copy(scratch, buffers)
 			}
 		}
 		if message == nil {
 			continue
 		}
+		now := st.node.clock.local()
 		if st.endpoint > 0 {
-			st.node.feedBytes.Add(int64(message.Len()))
+			st.count(message.ReadOnlyData(), catchupBytes, now)
 		}
-		st.blockedSince.Store(st.node.clock.local())
+		st.blockedSince.Store(now)
 		if err := out.SendMsg(message); err != nil {
 			return err
 		}
@@ -175,21 +177,42 @@ func (st *stream) pump(out grpc.ServerStream) error {
 	}
 }
 
-// appendChunk runs just before the send. An error queued later is sent later,
-// so nothing follows it; and so is any resolved timestamp that the last chunk allows.
-func (st *stream) appendChunk(message []byte, c chunk) []byte {
-	reg := c.registration
-	if reg.ended.Load() {
-		return message
+// count records a message that is about to be sent.
+func (st *stream) count(message []byte, catchupBytes int, now uint64) {
+	sent := &st.node.sent
+	sent.Lock()
+	defer sent.Unlock()
+	kind, last := &sent.Rows, &st.lastRows
+	if catchupBytes > 0 {
+		kind, last = &sent.Catchups, new(uint64)
+	} else if message[0] == tagResolved {
+		kind, last = &sent.Resolved, &st.lastResolved
 	}
-	if c.last {
-		st.node.initialized(reg)
+	sent.FeedBytes += int64(len(message))
+	sent.CatchupBytes += int64(catchupBytes)
+	kind.Count++
+	kind.Bytes += int64(len(message))
+	const burst = workload.Millisecond
+	if *last != 0 && now-*last > burst {
+		kind.Times.Add(workload.Duration(now - *last))
 	}
-	if reg.silent.Load() {
-		return message
+	*last = now
+}
+
+// appendChunks appends c and those queued behind it, just before the send. An error queued later
+// is sent later, so nothing follows it; and so is any resolved timestamp that a last chunk allows.
+func (st *stream) appendChunks(message []byte, c chunk) (_ []byte, rowBytes int) {
+	for events := 1; ; events, c = events+1, <-st.chunks {
+		reg := c.registration
+		ended := reg.ended.Load()
+		if c.last && !ended {
+			st.node.initialized(reg)
+		}
+		if !ended && !reg.silent.Load() {
+			message, rowBytes = appendEvent(message, reg.identity, tagEntries, c.rows), rowBytes+len(c.rows)
+		}
+		if events == maxMessageEvents || len(message) >= maxMessageBytes || len(st.chunks) == 0 {
+			return message, rowBytes
+		}
 	}
-	if st.endpoint > 0 {
-		st.node.catchupBytes.Add(int64(len(c.rows)))
-	}
-	return appendEvent(message, reg.identity, tagEntries, c.rows)
 }

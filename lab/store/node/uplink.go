@@ -134,7 +134,10 @@ func (u *uplink) beat(reports, publishes bool) *link.Beat {
 	if !reports {
 		return &link.Beat{}
 	}
-	u.recorder.Usage.Add(control.Usage{FeedBytes: u.feedBytes.Swap(0), CatchupBytes: u.catchupBytes.Swap(0)})
+	u.sent.Lock()
+	u.recorder.Usage.Add(u.sent.Usage)
+	u.sent.Usage = control.Usage{}
+	u.sent.Unlock()
 	u.reportRetriesLocked()
 	beat := u.recorder.beat()
 	beat.Asked, u.askedFor = u.askedFor, nil

@@ -155,8 +155,13 @@ func (e *Endpoints) Succeeded(ctx context.Context) bool {
 	return p != ports[len(ports)-1]
 }
 
-// Index returns the number of the endpoint that a request came through.
-func Index(ctx context.Context) int { return portOf(ctx).index }
+// Index returns the number of the endpoint that a request came through, or 0 for a call within the process.
+func Index(ctx context.Context) int {
+	if _, remote := peer.FromContext(ctx); !remote {
+		return 0
+	}
+	return portOf(ctx).index
+}
 
 func portOf(ctx context.Context) *Port {
 	p, _ := peer.FromContext(ctx)
