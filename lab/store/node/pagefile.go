@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/fairfeed/fairfeed/lab/store/control"
+	"github.com/fairfeed/fairfeed/lab/store/internal/rawio"
 )
 
 // pageFileName carries the format's version.
@@ -17,8 +18,8 @@ const pageFileName = "pages-v1"
 // process to report if this one is killed. A page is served only once, so
 // without its record the shard would seem to have waited for ever.
 type pageFile struct {
-	file *os.File
-	used bool
+	file    *os.File
+	entries int
 	// fail is told of every error.
 	fail func(error)
 }
@@ -45,21 +46,28 @@ func openPageFile(dir string, fail func(error)) (*pageFile, []pageEntry, error) 
 	if err := errors.Join(err, decoding, file.Truncate(int64(len(left)*size))); err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
-	return &pageFile{file: file, used: len(left) > 0, fail: fail}, left, nil
+	return &pageFile{file: file, entries: len(left), fail: fail}, left, nil
 }
 
 func (f *pageFile) add(entry pageEntry) {
-	f.used = true
-	if err := binary.Write(f.file, binary.LittleEndian, entry); err != nil {
+	f.entries++
+	data, _ := binary.Append(nil, binary.LittleEndian, entry) // its size is fixed
+	file, err := f.file.SyscallConn()
+	if err == nil {
+		_, err = rawio.Write(file, data)
+	}
+	if err != nil {
 		f.fail(err)
 	}
 }
 
+// clear is for when placement has every entry. Truncating is slow, so a few may stay: placement ignores repeats.
 func (f *pageFile) clear() {
-	if !f.used {
+	const few = 256
+	if f.entries <= few {
 		return
 	}
-	f.used = false
+	f.entries = 0
 	if err := f.file.Truncate(0); err != nil {
 		f.fail(err)
 	}

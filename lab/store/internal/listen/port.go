@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"strconv"
+
+	"github.com/fairfeed/fairfeed/lab/store/internal/rawio"
 )
 
 // Port is a listener whose connections can say that they came through it.
@@ -46,6 +48,9 @@ func (p *Port) shut() {
 // Accept returns a connection that ends when the port is shut.
 func (p *Port) Accept() (net.Conn, error) {
 	c, err := p.Listener.Accept()
+	if err == nil {
+		c, err = rawio.Conn(c)
+	}
 	if err != nil {
 		return nil, err
 	}
