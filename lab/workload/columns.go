@@ -136,8 +136,8 @@ func (v Version) Added(i int) int64 {
 func (v Version) AppendNote(dst []byte) []byte {
 	const eachByte = 0x0101010101010101
 	end := len(dst) + v.Size - v.form.fixedBytes
-	for i := 0; len(dst) < end; i++ {
-		dst = binary.LittleEndian.AppendUint64(dst, noise(v.seed, i)&(63*eachByte)+'0'*eachByte)
+	for x := v.seed; len(dst) < end; x += golden {
+		dst = binary.LittleEndian.AppendUint64(dst, noise(x)&(63*eachByte)+'0'*eachByte)
 	}
 	return dst[:end]
 }

@@ -20,12 +20,14 @@ func Hash(a, b uint64) uint64 {
 // unit maps the low 32 bits of a hash to [0, 1).
 func unit(hash uint64) float64 { return float64(uint32(hash)) / (1 << 32) }
 
-// noise returns the i-th word of a value. One multiplication is enough to defeat compression.
-func noise(seed uint64, i int) uint64 {
-	x := seed + uint64(i)*golden
+// noise returns a word of a value: the i-th has x = seed + i*golden. One multiplication is enough to defeat compression.
+func noise(x uint64) uint64 {
 	hi, lo := bits.Mul64(x, x^0xe7037ed1a0b428db)
 	return hi ^ lo
 }
+
+// Multiples of golden, for loops that take four words at a time.
+const golden2, golden3, golden4 = 2 * golden % (1 << 64), 3 * golden % (1 << 64), 4 * golden % (1 << 64)
 
 // AppendValue appends the value of a version to dst; a delete has none.
 func (v Version) AppendValue(dst []byte) []byte {
@@ -34,11 +36,17 @@ func (v Version) AppendValue(dst []byte) []byte {
 	}
 	n := len(dst)
 	dst = slices.Grow(dst, v.Size)[:n+v.Size]
-	rest, i := dst[n:], 0
-	for ; len(rest) >= 8; rest, i = rest[8:], i+1 {
-		binary.LittleEndian.PutUint64(rest, noise(v.seed, i))
+	rest, x, le := dst[n:], v.seed, binary.LittleEndian
+	for ; len(rest) > 32; rest, x = rest[32:], x+golden4 {
+		le.PutUint64(rest, noise(x))
+		le.PutUint64(rest[8:], noise(x+golden))
+		le.PutUint64(rest[16:], noise(x+golden2))
+		le.PutUint64(rest[24:], noise(x+golden3))
 	}
-	for j, word := 0, noise(v.seed, i); j < len(rest); j, word = j+1, word>>8 {
+	for ; len(rest) >= 8; rest, x = rest[8:], x+golden {
+		le.PutUint64(rest, noise(x))
+	}
+	for j, word := 0, noise(x); j < len(rest); j, word = j+1, word>>8 {
 		rest[j] = byte(word)
 	}
 	return dst
@@ -53,11 +61,15 @@ func (v Version) HasValue(value []byte) bool {
 		return bytes.Equal(value, v.appendTiDBValue(make([]byte, 0, v.Size)))
 	}
 	var diff uint64
-	i := 0
-	for ; len(value) >= 8; value, i = value[8:], i+1 {
-		diff |= binary.LittleEndian.Uint64(value) ^ noise(v.seed, i)
+	x, le := v.seed, binary.LittleEndian
+	for ; len(value) > 32; value, x = value[32:], x+golden4 {
+		diff |= (le.Uint64(value) ^ noise(x)) | (le.Uint64(value[8:]) ^ noise(x+golden)) |
+			(le.Uint64(value[16:]) ^ noise(x+golden2)) | (le.Uint64(value[24:]) ^ noise(x+golden3))
 	}
-	for j, word := 0, noise(v.seed, i); j < len(value); j, word = j+1, word>>8 {
+	for ; len(value) >= 8; value, x = value[8:], x+golden {
+		diff |= le.Uint64(value) ^ noise(x)
+	}
+	for j, word := 0, noise(x); j < len(value); j, word = j+1, word>>8 {
 		diff |= uint64(value[j] ^ byte(word))
 	}
 	return diff == 0

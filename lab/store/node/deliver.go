@@ -56,6 +56,9 @@ func (b *batch) within(keys *keyRange) (rows []byte, commits int64) {
 
 func (n *node) quota() int64 { return int64(n.config.SendQuotaMiB * (1 << 20)) }
 
+// unsentLocked returns the bytes that count against the quota.
+func (n *node) unsentLocked() int64 { return n.queuedBytes.Load() + n.unsealedBytes }
+
 // deliverLocked queues the batch. If the quota runs out, the shard fails for everyone.
 func (n *node) deliverLocked(s *shard) {
 	b := &n.batch
@@ -70,7 +73,7 @@ func (n *node) deliverLocked(s *shard) {
 		if len(rows) == 0 {
 			continue
 		}
-		if n.unsent.Load()+int64(len(rows)) > n.quota() {
+		if n.unsentLocked()+int64(len(rows)) > n.quota() {
 			n.recorder.Congested++
 			n.noteLocked(link.Failed, s, 0)
 			n.failAllLocked(s, &cdcpb.Error{Congested: &cdcpb.Congested{RegionId: s.ID}})

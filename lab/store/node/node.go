@@ -45,8 +45,8 @@ type node struct {
 	number   topology.Node
 	// clusterID is 0 until placement has answered.
 	clusterID atomic.Uint64
-	// unsent counts the bytes of live rows queued on all streams.
-	unsent atomic.Int64
+	// queuedBytes counts the live messages queued on all streams.
+	queuedBytes atomic.Int64
 	// sent is what feeds have carried to pullers since the last beat.
 	sent struct {
 		sync.Mutex
@@ -80,11 +80,13 @@ type node struct {
 
 	streams  map[*stream]struct{}
 	unsealed []*stream
-	batch    batch
-	slots    *slots
-	rounds   rounds
-	recorder recorder
-	retries  retries
+	// unsealedBytes counts the messages that are still being built.
+	unsealedBytes int64
+	batch         batch
+	slots         *slots
+	rounds        rounds
+	recorder      recorder
+	retries       retries
 
 	commands    chan *link.Command // nil while there is no link
 	awaiting    map[uint64]chan []byte
@@ -124,7 +126,7 @@ func Run(ctx context.Context, config store.Config) error {
 	}
 	defer n.recorder.kept.close()
 
-	options := append(rpc.ServerOptions(), grpc.WaitForHandlers(true), grpc.UnaryInterceptor(n.withinCluster))
+	options := append(rpc.ServerOptions(), grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.withinCluster, sendPagesAsBuilt))
 	if streamTimeout > 0 {
 		options = append(options, grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: streamTimeout}))
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
 	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
+	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
 // reader reads one shard at one timestamp.
@@ -82,37 +83,30 @@ func (r *reader) read(h history) (change, *kvrpcpb.KeyError) {
 	return h.value(n), nil
 }
 
-// pairs returns up to limit of a range's values and locks, and the bytes read.
-func (r *reader) pairs(keys keyRange, limit int, keyOnly bool) (pairs []*kvrpcpb.KvPair, size int) {
-	const arenaBytes, maxReplyBytes = 16 << 10, 1 << 31
-	var found []kvrpcpb.KvPair
-	var arena []byte
+// page encodes up to limit of a range's values and locks as a ScanResponse, and returns the bytes read.
+func (r *reader) page(keys keyRange, limit int, keyOnly bool) (page []byte, size int) {
+	const maxReplyBytes, largestGuess = 1 << 31, 16 << 20
+	rows := r.workload.RowsIn(keys.start, keys.end)
+	if rows.Hi = min(rows.Hi, rows.Lo+workload.Row(limit)); !keyOnly {
+		page = reserve(nil, int(min(1.1*r.workload.Bytes(rows), largestGuess)))
+	}
 	for h := range r.histories(keys) {
-		if len(found) == limit || size > maxReplyBytes {
+		if limit == 0 || size > maxReplyBytes {
 			break
 		}
 		v, err := r.read(h)
 		if err != nil {
-			found = append(found, kvrpcpb.KvPair{Error: err})
+			locked, _ := (&kvrpcpb.ScanResponse{Pairs: []*kvrpcpb.KvPair{{Error: err}}}).Marshal() // it cannot fail
+			page, limit = append(reserve(page, len(locked)), locked...), limit-1
 		} else if !v.deletes {
 			if keyOnly {
 				v.value = value{}
 			}
 			key := h.key()
-			need := len(key) + v.value.size()
-			if cap(arena) < need {
-				arena = make([]byte, 0, max(need, arenaBytes))
-			}
-			arena = v.value.appendTo(append(arena, key...))
-			found = append(found, kvrpcpb.KvPair{Key: arena[:len(key)], Value: arena[len(key):]})
-			arena, size = arena[need:], size+need
+			page, size, limit = appendPair(page, key, &v.value), size+len(key)+v.value.size(), limit-1
 		}
 	}
-	pairs = make([]*kvrpcpb.KvPair, len(found))
-	for i := range found {
-		pairs[i] = &found[i]
-	}
-	return pairs, size
+	return page, size
 }
 
 func (k *kv) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
@@ -157,13 +151,21 @@ func (k *kv) KvBufferBatchGet(ctx context.Context, request *kvrpcpb.BufferBatchG
 
 // get returns one pair or none.
 func (r *reader) get(key []byte, needCommitTS bool) []*kvrpcpb.KvPair {
-	pairs, _ := r.pairs(only(key), 1, false)
-	if needCommitTS && len(pairs) == 1 && pairs[0].Error == nil {
-		for h := range r.histories(only(key)) {
-			pairs[0].CommitTs = h.version(h.at(min(r.ts, r.frontier))).commitTS
+	for h := range r.histories(only(key)) {
+		v, err := r.read(h)
+		if err != nil {
+			return []*kvrpcpb.KvPair{{Error: err}}
 		}
+		if v.deletes {
+			continue
+		}
+		pair := &kvrpcpb.KvPair{Key: key, Value: v.value.appendTo(nil)}
+		if needCommitTS {
+			pair.CommitTs = h.version(h.at(min(r.ts, r.frontier))).commitTS
+		}
+		return []*kvrpcpb.KvPair{pair}
 	}
-	return pairs
+	return nil
 }
 
 func (k *kv) KvScanLock(ctx context.Context, request *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
@@ -236,7 +238,7 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 	}
 	k.unlock()
 	keys, _ := k.keysOf(r.shard, request.StartKey, request.EndKey)
-	pairs, size := r.pairs(keys, int(request.Limit), request.KeyOnly)
+	page, size := r.page(keys, int(request.Limit), request.KeyOnly)
 	k.charge(ctx, pageUsage(request.Context, size))
 	slot.readBytes.Add(int64(size))
 	if !pace.read(ctx, size) {
@@ -246,7 +248,16 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 	if k.config.CompressPages {
 		_ = grpc.SetSendCompressor(ctx, gzip.Name) // unless the client does not accept it
 	}
-	return &kvrpcpb.ScanResponse{Pairs: pairs}, nil
+	return &kvrpcpb.ScanResponse{XXX_unrecognized: page}, nil
+}
+
+// sendPagesAsBuilt spares a page the copy that generated code would make of it.
+func sendPagesAsBuilt(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	reply, err := handle(ctx, request)
+	if scan, _ := reply.(*kvrpcpb.ScanResponse); scan != nil && scan.XXX_unrecognized != nil {
+		return handOver(scan.XXX_unrecognized), nil
+	}
+	return reply, err
 }
 
 // endsPast compares encoded keys, as TiKV does, so it holds for the very key that an unencoded boundary stands before.

@@ -142,7 +142,7 @@ func (n *node) publishLocked(tick uint64) {
 			}
 			switch st := reg.stream; {
 			case !st.multiplexed && !st.version.atLeast(4, 0, 8):
-				st.extend(appendOldStyleResolved(st.open, reg.identity, ts))
+				st.extend(appendOldStyleResolved(st.room(0), reg.identity, ts))
 			case ts < round.TS:
 				reg.group.held = append(reg.group.held, heldShard{s.ID, ts})
 			default:
@@ -153,7 +153,7 @@ func (n *node) publishLocked(tick uint64) {
 	})
 	for st := range n.streams {
 		for id, r := range st.requests {
-			if n.unsent.Load() < n.quota() && st.version.atLeast(4, 0, 8) {
+			if n.unsentLocked() < n.quota() && st.version.atLeast(4, 0, 8) {
 				st.publish(id, r, round.TS)
 			}
 			r.held, r.free = r.held[:0], r.free[:0]
@@ -200,7 +200,7 @@ func summarize(round link.Round) []link.Hold {
 func (n *node) abortIfStuckLocked(st *stream) {
 	const patience = 5 * time.Minute
 	since := st.blockedSince.Load()
-	if since != 0 && n.clock.local() > since+workload.Ticks(patience) && n.unsent.Load() >= n.quota()-n.quota()/1000 {
+	if since != 0 && n.clock.local() > since+workload.Ticks(patience) && n.unsentLocked() >= n.quota()-n.quota()/1000 {
 		st.abort(status.Error(codes.Unknown, "the connection has been idle for too long"))
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 
@@ -20,7 +21,8 @@ const (
 	chunkBytes       = 32 << 10
 )
 
-var buffers = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20, 4<<20, 8<<20)
+// eventRoom is enough for all of an event but its body.
+const eventRoom = 48
 
 // stream is one EventFeed call. Live rows, errors and resolved timestamps share
 // a queue that only the node's quota bounds. Catch-ups have a short queue of their own.
@@ -44,6 +46,7 @@ type stream struct {
 	requests      map[uint64]*request
 	open          []byte // the message being built
 	openEvents    int
+	usualBytes    int  // the size of recent messages, for which a new one gets room
 	listed        bool // in node.unsealed
 	closed        bool
 
@@ -66,14 +69,17 @@ type chunk struct {
 
 // add appends an event to the open message, under the node's lock.
 func (st *stream) add(id identity, tag byte, body []byte) {
-	st.extend(appendEvent(st.open, id, tag, body))
+	st.extend(appendEvent(st.room(len(body)), id, tag, body))
+}
+
+// room returns the open message, with space for an event whose body is at most that long.
+func (st *stream) room(body int) []byte {
+	st.open = reserve(st.open, max(eventRoom+body, st.usualBytes-len(st.open)))
+	return st.open
 }
 
 func (st *stream) extend(longer []byte) {
-	st.node.unsent.Add(int64(len(longer) - len(st.open)))
-	if st.endpoint > 0 {
-		st.node.recorder.Usage.LiveBytes += int64(len(longer) - len(st.open))
-	}
+	st.node.unsealedBytes += int64(len(longer) - len(st.open))
 	st.open = longer
 	st.openEvents++
 	if st.openEvents == maxMessageEvents || len(st.open) >= maxMessageBytes {
@@ -91,7 +97,7 @@ func (st *stream) addError(id identity, err *cdcpb.Error) {
 // addResolved queues a message of its own, behind every row so far.
 func (st *stream) addResolved(request, ts uint64, regions []uint64) {
 	st.seal()
-	st.extend(appendResolved(st.open, request, ts, regions))
+	st.extend(appendResolved(st.room(binary.MaxVarintLen64*len(regions)), request, ts, regions))
 	st.seal()
 }
 
@@ -100,8 +106,15 @@ func (st *stream) seal() {
 	if len(st.open) == 0 {
 		return
 	}
-	message := mem.Copy(st.open, buffers)
-	st.open, st.openEvents = st.open[:0], 0
+	size := int64(len(st.open))
+	st.node.unsealedBytes -= size
+	st.node.queuedBytes.Add(size)
+	if st.endpoint > 0 {
+		st.node.recorder.Usage.LiveBytes += size
+	}
+	st.usualBytes = min(max(len(st.open), st.usualBytes-st.usualBytes/8), chunkBytes)
+	message := handOver(st.open)
+	st.open, st.openEvents = nil, 0
 	st.enqueue(queued{message: message})
 }
 
@@ -142,7 +155,7 @@ func (st *stream) takeLive() mem.Buffer {
 	if len(st.live) > 0 {
 		st.signal()
 	}
-	st.node.unsent.Add(-int64(message.Len()))
+	st.node.queuedBytes.Add(-int64(message.Len()))
 	return message
 }
 
@@ -159,7 +172,7 @@ func (st *stream) pump(out grpc.ServerStream) error {
 			message = st.takeLive()
 		case c := <-st.chunks:
 			if scratch, catchupBytes = st.appendChunks(scratch[:0], c); len(scratch) > 0 {
-				message = mem.Copy(scratch, buffers)
+				message = mem.Copy(scratch, &buffers)
 			}
 		}
 		if message == nil {

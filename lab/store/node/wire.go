@@ -11,8 +11,8 @@ import (
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
-// The change feed is encoded by hand, so that a computed value is generated
-// straight into its message. These are the tags of cdcpb.proto's fields.
+// The change feed and pages are encoded by hand, so that a computed value is generated
+// straight into its message. These are the tags of the fields.
 const (
 	varintField, bytesField = 0, 2
 
@@ -30,6 +30,9 @@ const (
 
 	tagRegions                        = 1<<3 | bytesField // ResolvedTs
 	tagResolvedTS, tagResolvedRequest = 2<<3 | varintField, 3<<3 | varintField
+
+	tagPairs                 = 2<<3 | bytesField                    // ScanResponse
+	tagPairKey, tagPairValue = 2<<3 | bytesField, 3<<3 | bytesField // KvPair
 )
 
 // maxShortValue is the longest value that TiKV keeps in a lock or a commit record.
@@ -153,4 +156,12 @@ func appendResolved(b []byte, request, ts uint64, regions []uint64) []byte {
 		b = binary.AppendUvarint(b, id)
 	}
 	return appendNumber(appendNumber(b, tagResolvedTS, ts), tagResolvedRequest, request)
+}
+
+// appendPair appends one of ScanResponse.Pairs to a buffer from reserve.
+func appendPair(b, key []byte, v *value) []byte {
+	size := bytesSize(len(key)) + bytesSize(v.size())
+	b = appendNumber(reserve(b, bytesSize(size)), tagPairs, uint64(size))
+	b = append(appendNumber(b, tagPairKey, uint64(len(key))), key...)
+	return v.appendTo(appendNumber(b, tagPairValue, uint64(v.size())))
 }
