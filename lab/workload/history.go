@@ -52,7 +52,23 @@ func (w *Workload) History(row Row) (h History) {
 
 func (w *Workload) load(h *History, row Row) {
 	z := w.zoneOf(row)
-	*h = History{Row: row, w: w, seed: Hash(Hash(w.scenario.Seed, 0), uint64(row)), sizes: &z.segment.sizes, absent: z.segment.empty, Physical: z.physical}
+	w.enter(h, z)
+	h.moveTo(z, row)
+}
+
+// enter sets what all the rows of a zone share.
+func (w *Workload) enter(h *History, z *zone) {
+	*h = History{}
+	h.w, h.sizes, h.Physical = w, &z.segment.sizes, z.physical
+	if z.stream != nil {
+		h.clock = w.plan.Load().clocks[z.clock]
+	}
+}
+
+// moveTo makes h that of a row in the zone that it has entered.
+func (h *History) moveTo(z *zone, row Row) {
+	w := h.w
+	h.Row, h.seed, h.absent, h.stream, h.definition, h.skip = row, Hash(w.seed, uint64(row)), z.segment.empty, nil, nil, 0
 	if z.stream == nil {
 		if w.defining.Contains(row) {
 			h.definition, h.absent = &w.definitions[row-w.defining.Lo], false
@@ -63,10 +79,16 @@ func (w *Workload) load(h *History, row Row) {
 	if h.share == 0 {
 		return
 	}
-	h.stream, h.clock, h.shift = z.stream, w.plan.Load().clocks[z.clock], -1-unit(h.seed)
-	if h.periods(1) <= 0 {
-		h.skip = 1
+	h.stream, h.shift = z.stream, -1-unit(h.seed)
+	h.skip = oneIf(h.periods(1) <= 0)
+}
+
+// oneIf compiles to no branch, which matters where the outcome is a coin's toss.
+func oneIf(holds bool) (n int64) {
+	if holds {
+		n = 1
 	}
+	return n
 }
 
 // Background reports whether the key is a background row and not a transaction's.
@@ -114,11 +136,15 @@ func (h *History) At(ts uint64) (n int64) {
 		}
 		return n
 	}
-	n = int64(float64(h.clock.work(ts)*h.share)-h.shift) - h.skip
-	if n > 0 && h.CommitTS(n) > min(ts, Never-1) {
-		n--
+	if n = h.period(ts); n <= 0 {
+		return 0
 	}
-	return max(n, 0)
+	return n - oneIf(h.CommitTS(n) > min(ts, Never-1))
+}
+
+// period returns the number of the version whose period holds ts. It may commit before or after that.
+func (h *History) period(ts uint64) int64 {
+	return int64(float64(h.clock.work(ts)*h.share)-h.shift) - h.skip
 }
 
 // Deleted reports whether the key has no value in version n.
@@ -177,7 +203,13 @@ func (h *History) StartTS(v Version) uint64 {
 
 // Change returns the change committed at exactly commitTS, if there is one. It has no StartTS.
 func (h *History) Change(commitTS uint64) (Version, bool) {
-	v := h.Value(h.At(commitTS))
+	var n int64
+	if h.stream != nil && commitTS > h.w.origin {
+		n = max(h.period(commitTS), 0)
+	} else {
+		n = h.At(commitTS)
+	}
+	v := h.Value(n)
 	v.CommitTS = h.CommitTS(v.N)
 	return v, v.CommitTS == commitTS && (v.N > 0 || !v.Delete)
 }

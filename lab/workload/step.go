@@ -1,5 +1,7 @@
 package workload
 
+import "iter"
+
 // StepKind is what a step does to its key.
 type StepKind uint8
 
@@ -34,12 +36,40 @@ func (h *History) Quiet(from, to uint64) bool {
 	if h.stream == nil {
 		return h.puts == nil && h.definition == nil
 	}
+	return h.quietDuring(h.clock.around(h.stream, from, to))
+}
+
+// around returns the stream's work at the first and last moments at which a commit could disturb [from, to].
+func (c clock) around(s *stream, from, to uint64) (first, last float64) {
 	const margin = maxApplyDelay + 8 // and rounding
-	first := h.clock.work(max(from, margin)-margin) * h.share
-	last := h.clock.work(to+2*h.stream.open+margin) * h.share
+	return c.work(max(from, margin) - margin), c.work(to + 2*s.open + margin)
+}
+
+func (h *History) quietDuring(firstWork, lastWork float64) bool {
+	first, last := firstWork*h.share, lastWork*h.share
 	n := int64(first-h.shift) - h.skip
 	commit := h.periods(n)
-	return int64(last-h.shift)-h.skip == n && (commit < first || commit > last)
+	return int64(last-h.shift)-h.skip == n && oneIf(commit < first)|oneIf(commit > last) == 1
+}
+
+// ActiveRows yields the background rows of a span that are not Quiet in [from, to]. The History is reused.
+func (w *Workload) ActiveRows(rows Span, from, to uint64) iter.Seq[*History] {
+	return func(yield func(*History) bool) {
+		var h History
+		for row := rows.Lo; row < rows.Hi; {
+			z := w.zoneOf(row)
+			var first, last float64
+			if w.enter(&h, z); z.stream != nil {
+				first, last = h.clock.around(z.stream, from, to)
+			}
+			for end := min(rows.Hi, z.Hi); row < end; row++ {
+				h.moveTo(z, row)
+				if (h.definition != nil || h.stream != nil && !h.quietDuring(first, last)) && !yield(&h) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Next returns the first step of a background row after the given time.

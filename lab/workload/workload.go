@@ -50,6 +50,7 @@ type Workload struct {
 	*Layout
 	scenario *scenario.Scenario
 	origin   uint64
+	seed     uint64 // of the rows
 	streams  []*stream
 	zones    []zone
 	// switched has the numbers of the zones with clocks of their own.
@@ -66,7 +67,7 @@ type plan struct {
 
 // New returns the workload of a valid scenario whose store first started at origin.
 func New(s *scenario.Scenario, origin uint64) *Workload {
-	w := &Workload{Layout: NewLayout(s), scenario: s, origin: origin}
+	w := &Workload{Layout: NewLayout(s), scenario: s, origin: origin, seed: Hash(s.Seed, 0)}
 	w.divide()
 	w.SetZero(0)
 	return w
@@ -131,7 +132,7 @@ func (w *Workload) Planned(from, to uint64) float64 {
 }
 
 // Find returns the history of a computed key. Any other key is a client's.
-func (w *Workload) Find(key []byte) (History, bool) {
+func (w *Workload) Find(key []byte) (h History, computed bool) {
 	row, ok := w.parse(key)
 	if !ok {
 		return History{}, false
@@ -139,39 +140,62 @@ func (w *Workload) Find(key []byte) (History, bool) {
 	if w.hasSuffix(row, key) {
 		return w.findTransactionKey(key)
 	}
-	h := w.History(row)
+	w.load(&h, row)
 	return h, !h.absent
 }
 
 // Histories yields every computed key in [start, end) in key order, whether or
 // not it ever has a value. An empty end is unbounded. The History is reused.
 func (w *Workload) Histories(start, end []byte) iter.Seq[*History] {
+	rows := w.RowsIn(start, end)
+	return w.withTransactions(start, end, func(yield func(*History) bool) {
+		var h History
+		for row := rows.Lo; row < rows.Hi; {
+			z := w.zoneOf(row)
+			for w.enter(&h, z); row < min(rows.Hi, z.Hi); row++ {
+				if h.moveTo(z, row); !h.absent && !yield(&h) {
+					return
+				}
+			}
+		}
+	})
+}
+
+// ActiveHistories is Histories without the keys that are Quiet in [from, to].
+func (w *Workload) ActiveHistories(start, end []byte, from, to uint64) iter.Seq[*History] {
+	return w.withTransactions(start, end, w.ActiveRows(w.RowsIn(start, end), from, to))
+}
+
+// withTransactions adds the transactions' keys in [start, end) to some of its rows.
+func (w *Workload) withTransactions(start, end []byte, rows iter.Seq[*History]) iter.Seq[*History] {
+	if len(w.Runs()) == 0 {
+		return rows
+	}
 	return func(yield func(*History) bool) {
-		rows := w.RowsIn(start, end)
 		var cursors []runCursor
 		for _, run := range w.Runs() {
 			if lo, hi := run.Within(start, end); lo < hi && run.victim == nil {
 				cursors = append(cursors, runCursor{run, lo, hi})
 			}
 		}
-		var h History
-		for row := rows.Lo; ; row++ {
-			// Transaction keys sort just after the row that anchors them.
+		var key History
+		// They sort just after the row that anchors them.
+		yieldBefore := func(row Row) bool {
 			for c := firstBefore(cursors, row); c != nil; c = firstBefore(cursors, row) {
-				h = c.run.History(c.next)
+				key = c.run.History(c.next)
 				c.next++
-				if !yield(&h) {
-					return
+				if !yield(&key) {
+					return false
 				}
 			}
-			if row >= rows.Hi {
-				return
-			}
-			w.load(&h, row)
-			if !h.absent && !yield(&h) {
+			return true
+		}
+		for h := range rows {
+			if !yieldBefore(h.Row) || !yield(h) {
 				return
 			}
 		}
+		yieldBefore(w.rows)
 	}
 }
 

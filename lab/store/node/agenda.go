@@ -1,34 +1,36 @@
 package node
 
-// agenda is a min-heap by time. It is on the path of every background change,
-// where container/heap's interface calls and boxing would show.
-type agenda[T any] []appointment[T]
+import "github.com/fairfeed/fairfeed/lab/workload"
 
-type appointment[T any] struct {
-	at   uint64
-	what T
+// agenda is a min-heap of rows, by their next steps. It is on the path of every background change,
+// where container/heap's interface calls and boxing would show.
+type agenda []appointment
+
+type appointment struct {
+	at  uint64
+	row workload.Row
 }
 
-func (a agenda[T]) dueBy(ts uint64) bool { return len(a) > 0 && a[0].at <= ts }
+func (a agenda) dueBy(ts uint64) bool { return len(a) > 0 && a[0].at <= ts }
 
-func (a *agenda[T]) add(at uint64, what T) {
-	*a = append(*a, appointment[T]{at, what})
+func (a *agenda) add(at uint64, row workload.Row) {
+	*a = append(*a, appointment{at, row})
 	for h, i := *a, len(*a)-1; i > 0 && h[i].at < h[(i-1)/2].at; i = (i - 1) / 2 {
 		h[i], h[(i-1)/2] = h[(i-1)/2], h[i]
 	}
 }
 
-func (a *agenda[T]) dropFirst() {
+func (a *agenda) dropFirst() {
 	h, last := *a, len(*a)-1
-	h[0], h[last] = h[last], appointment[T]{}
+	h[0], h[last] = h[last], appointment{}
 	*a = h[:last]
 	if last > 0 {
 		a.postponeFirst(h[0].at)
 	}
 }
 
-func (a agenda[T]) postponeFirst(at uint64) {
-	moving, i := appointment[T]{at, a[0].what}, 0
+func (a agenda) postponeFirst(at uint64) {
+	moving, i := appointment{at, a[0].row}, 0
 	for child := 1; child < len(a); i, child = child, 2*child+1 {
 		if child+1 < len(a) && a[child+1].at < a[child].at {
 			child++

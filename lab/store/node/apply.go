@@ -53,13 +53,10 @@ func (n *node) advanceLocked() {
 		lateBefore = now - tooLate
 	}
 	n.behind = now > n.frontier+tooLate
-	for n.due.dueBy(now) {
-		var some [32]*shard
-		shards := some[:0]
-		for ; len(shards) < len(some) && n.due.dueBy(now); n.due.dropFirst() {
-			shards = append(shards, n.due[0].what)
-		}
-		prefetch(shards)
+	n.dueNow = n.due.take(n.dueNow, now)
+	for shards := range slices.Chunk(n.dueNow, prefetched) {
+		prefetchRows(shards)
+		prefetchRegistrations(shards)
 		for _, s := range shards {
 			if !s.dropped {
 				n.due.add(n.advanceShardLocked(s, now, lateBefore), s)
@@ -68,24 +65,6 @@ func (n *node) advanceLocked() {
 	}
 	n.advanceTransactionsLocked(now)
 	n.frontier = now
-}
-
-// prefetch reads what advancing the shards will, in loops whose cache misses can overlap.
-//
-//go:noinline
-func prefetch(shards []*shard) (junk uint64) {
-	for _, s := range shards {
-		junk += uint64(len(s.rows)+len(s.locks)) + s.ID
-	}
-	for _, s := range shards {
-		for i := 0; i < min(len(s.rows), 16); i += 4 {
-			junk += s.rows[i].at
-		}
-		for _, reg := range s.registrations {
-			junk += reg.region + uint64(reg.phase)
-		}
-	}
-	return junk
 }
 
 // scheduleLocked spreads the first horizons, so that shards do not all look ahead at once.
@@ -98,7 +77,7 @@ func (n *node) scheduleLocked(s *shard) {
 
 // replanLocked forgets what was worked out before time 0 was known.
 func (n *node) replanLocked() {
-	n.due = nil
+	n.due = calendar{taken: n.frontier}
 	for _, s := range n.shards.Values() {
 		n.scheduleLocked(s)
 	}
@@ -107,17 +86,13 @@ func (n *node) replanLocked() {
 // planLocked works out a shard's locks at the frontier, and its rows with steps up to horizon.
 func (n *node) planLocked(s *shard, horizon uint64) {
 	s.rows, s.locks, s.horizon = s.rows[:0], s.locks[:0], horizon
-	for row, end := s.Span.Lo, n.layout.Background(s.Span).Hi; row < end; row++ {
-		h := n.workload.History(row)
-		if h.Quiet(n.frontier, horizon) {
-			continue
-		}
+	for h := range n.workload.ActiveRows(n.layout.Background(s.Span), n.frontier, horizon) {
 		step := h.Next(n.frontier)
 		if step.At <= horizon {
-			s.rows.add(step.At, row)
+			s.rows.add(step.At, h.Row)
 		}
 		if step.Holds() {
-			s.locks = append(s.locks, rowLock{row, step.Version.StartTS})
+			s.locks = append(s.locks, rowLock{h.Row, step.Version.StartTS})
 		}
 	}
 }
@@ -135,7 +110,7 @@ func (n *node) advanceShardLocked(s *shard, now, lateBefore uint64) uint64 {
 		n.planLocked(s, now+lookAhead)
 	}
 	for s.rows.dueBy(now) {
-		h := n.workload.History(s.rows[0].what)
+		h := n.workload.History(s.rows[0].row)
 		step := h.Next(s.rows[0].at - 1)
 		for ; step.At <= now; step = h.Next(step.At) {
 			if step.At < lateBefore && (step.Kind == workload.Commit || step.Kind == workload.OnePhase) {

@@ -58,10 +58,7 @@ type catchUp struct {
 
 // run sends, for each key, its lock and then its versions above the checkpoint, newest first.
 func (c *catchUp) run(ctx context.Context, snap *snapshot, keys keyRange) {
-	for h := range snap.histories(keys) {
-		if h.untouched(c.registration.checkpoint) {
-			continue
-		}
+	for h := range snap.historiesSince(keys, c.registration.checkpoint) {
 		lock, locked, latest := h.state()
 		from := h.at(c.registration.checkpoint) + 1
 		if from == 1 && c.registration.checkpoint < snap.workload.BaseTS() {

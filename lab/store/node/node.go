@@ -75,7 +75,8 @@ type node struct {
 	// pinned holds the locks on raw-looking keys that a shard's first registration
 	// found. No live write removes one, so they last as long as any registration does.
 	pinned map[*shard][]storedLock
-	due    agenda[*shard]
+	due    calendar
+	dueNow []*shard // scratch
 	data   mvcc.Store
 
 	streams  map[*stream]struct{}

@@ -125,9 +125,14 @@ func oldestOf(locks []storedLock, keys *keyRange) uint64 {
 func (n *node) publishLocked(tick uint64) {
 	round := link.Round{At: n.clock.now(), TS: tick}
 	holds := n.holdsLocked(nil, nil)
-	idle := n.recorder.Registrations+len(n.due)+len(holds.stored)+len(holds.runs) == 0
-	n.shards.Scan(func(_ workload.Row, s *shard) bool {
-		whole := min(round.TS, holds.oldest(s, nil))
+	idle := n.recorder.Registrations+n.due.len+len(holds.stored)+len(holds.runs) == 0
+	// elsewhere is whether there are locks that a shard does not list itself.
+	elsewhere := len(holds.stored)+len(holds.runs)+len(n.pinned) > 0
+	for s := range n.eachShard {
+		whole := round.TS
+		if elsewhere || len(s.locks) > 0 || s.inversion != nil {
+			whole = min(whole, holds.oldest(s, nil))
+		}
 		if whole < round.TS {
 			round.Holds = append(round.Holds, link.Hold{Span: s.Span, TS: whole})
 		}
@@ -149,8 +154,10 @@ func (n *node) publishLocked(tick uint64) {
 				reg.group.free = append(reg.group.free, s.ID)
 			}
 		}
-		return !idle
-	})
+		if idle {
+			break
+		}
+	}
 	for st := range n.streams {
 		for id, r := range st.requests {
 			if n.unsentLocked() < n.quota() && st.version.atLeast(4, 0, 8) {

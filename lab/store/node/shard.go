@@ -17,18 +17,21 @@ import (
 
 // shard is one term of leadership. Any change to the topology makes a new one.
 type shard struct {
-	dropped       bool
-	registrations []*registration
-
+	// The fields are in the order of use, since on a cold shard cache misses are most of a row's cost.
+	due     uint64
+	nextDue *shard
 	// rows holds the background rows that have a step before horizon.
-	rows    agenda[workload.Row]
+	rows    agenda
 	horizon uint64
-	locks   []rowLock
+	dropped bool
+
+	// The first few registrations and locks are kept inline.
+	fewLocks         [1]rowLock
+	locks            []rowLock
+	registrations    []*registration
+	fewRegistrations [2]*registration
 	// inversion is a commit that is being kept back, or nil.
 	inversion *inversion
-	// The first few registrations and locks are kept inline: on a cold shard, cache misses are most of a row's cost.
-	fewRegistrations [2]*registration
-	fewLocks         [1]rowLock
 
 	topology.Shard
 	// nextRound is the round that will list it, if listing is late.

@@ -30,8 +30,6 @@ type history interface {
 	version(n int64) change
 	// value is version without the timestamps.
 	value(n int64) change
-	// untouched reports cheaply that the key has no lock and no version above ts. It may miss that.
-	untouched(ts uint64) bool
 	// state returns the key's lock if any, what that would write, and the last version applied.
 	state() (lock *mvcc.Lock, locked change, latest int64)
 }
@@ -50,6 +48,19 @@ func (s *snapshot) lost(h history, n int64) bool { return s.lostAt != 0 && n <= 
 
 // histories yields the keys of a range in order. The values that it yields are reused.
 func (s *snapshot) histories(keys keyRange) iter.Seq[history] {
+	return s.withStored(keys, s.workload.Histories(keys.start, keys.end))
+}
+
+// historiesSince leaves out most of the keys that have no lock and no version above ts.
+func (s *snapshot) historiesSince(keys keyRange, ts uint64) iter.Seq[history] {
+	if ts < s.workload.BaseTS() {
+		return s.histories(keys)
+	}
+	return s.withStored(keys, s.workload.ActiveHistories(keys.start, keys.end, min(ts, s.frontier), s.frontier))
+}
+
+// withStored adds a range's stored keys to some of its computed ones.
+func (s *snapshot) withStored(keys keyRange, some iter.Seq[*workload.History]) iter.Seq[history] {
 	return func(yield func(history) bool) {
 		computed, stored := &computedKey{snapshot: s}, &storedKey{}
 		next := s.firstStored(keys)
@@ -58,7 +69,7 @@ func (s *snapshot) histories(keys keyRange) iter.Seq[history] {
 			next = s.firstStored(keyRange{append([]byte(next.Key), 0), keys.end})
 			return yield(stored)
 		}
-		for h := range s.workload.Histories(keys.start, keys.end) {
+		for h := range some {
 			computed.History = h
 			for next != nil && next.Key < string(computed.key()) {
 				if !yieldStored() {
@@ -99,10 +110,6 @@ func (k *computedKey) at(ts uint64) int64     { return k.At(ts) }
 func (k *computedKey) version(n int64) change { return computedChange(k.Version(n)) }
 func (k *computedKey) value(n int64) change   { return computedChange(k.Value(n)) }
 
-func (k *computedKey) untouched(ts uint64) bool {
-	return ts >= k.snapshot.workload.BaseTS() && k.Quiet(min(ts, k.snapshot.frontier), k.snapshot.frontier)
-}
-
 func (k *computedKey) state() (*mvcc.Lock, change, int64) {
 	if lock, v := k.snapshot.data.ComputedLock(k.History, k.snapshot.frontier); lock != nil {
 		return lock, computedChange(v), v.N - 1
@@ -112,10 +119,9 @@ func (k *computedKey) state() (*mvcc.Lock, change, int64) {
 
 type storedKey struct{ mvcc.Entry }
 
-func (k *storedKey) key() []byte           { return []byte(k.Key) }
-func (k *storedKey) at(ts uint64) int64    { return int64(k.At(ts)) }
-func (k *storedKey) untouched(uint64) bool { return false }
-func (k *storedKey) value(n int64) change  { return k.version(n) }
+func (k *storedKey) key() []byte          { return []byte(k.Key) }
+func (k *storedKey) at(ts uint64) int64   { return int64(k.At(ts)) }
+func (k *storedKey) value(n int64) change { return k.version(n) }
 
 func (k *storedKey) version(n int64) change {
 	if n == 0 {

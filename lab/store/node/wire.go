@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -152,8 +153,10 @@ func appendResolved(b []byte, request, ts uint64, regions []uint64) []byte {
 	}
 	b = appendNumber(b, tagResolved, uint64(bytesSize(packed)+numberSize(ts)+numberSize(request)))
 	b = appendNumber(b, tagRegions, uint64(packed))
+	at := len(b)
+	b = slices.Grow(b, packed)[:at+packed]
 	for _, id := range regions {
-		b = binary.AppendUvarint(b, id)
+		at += binary.PutUvarint(b[at:], id)
 	}
 	return appendNumber(appendNumber(b, tagResolvedTS, ts), tagResolvedRequest, request)
 }

@@ -1,0 +1,48 @@
+package node
+
+import "github.com/fairfeed/fairfeed/lab/workload"
+
+// Most shards are cold whenever they are visited. So some are read at a time, in loops whose cache misses overlap.
+const prefetched = 64
+
+//go:noinline
+func prefetchRows(shards []*shard) (junk uint64) {
+	for _, s := range shards {
+		junk += s.horizon + s.ID
+		for i := 0; i < min(len(s.rows), 16); i += 4 {
+			junk += s.rows[i].at
+		}
+	}
+	return junk
+}
+
+//go:noinline
+func prefetchRegistrations(shards []*shard) (junk uint64) {
+	for _, s := range shards {
+		junk += uint64(len(s.registrations)) + s.ID
+	}
+	for _, s := range shards {
+		for _, reg := range s.registrations {
+			junk += reg.request + uint64(reg.phase)
+		}
+	}
+	return junk
+}
+
+// eachShard yields the shards in key order, with their registrations prefetched.
+func (n *node) eachShard(yield func(*shard) bool) {
+	shards, wanted := make([]*shard, 0, prefetched), true
+	flush := func() bool {
+		prefetchRegistrations(shards)
+		for _, s := range shards {
+			wanted = wanted && yield(s)
+		}
+		shards = shards[:0]
+		return wanted
+	}
+	n.shards.Scan(func(_ workload.Row, s *shard) bool {
+		shards = append(shards, s)
+		return len(shards) < prefetched || flush()
+	})
+	flush()
+}
