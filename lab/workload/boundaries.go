@@ -36,11 +36,12 @@ func (l *Layout) appendStart(dst []byte, row Row) []byte {
 
 // Bounds returns the keys that enclose a shard. Shards cover the whole key space, so the first start and the last end are empty.
 func (l *Layout) Bounds(s Span) (start, end []byte) {
+	space := make([]byte, 2*l.keyLen)
 	if s.Lo > 0 {
-		start = l.appendStart(make([]byte, 0, l.keyLen), s.Lo)
+		start = l.appendStart(space[:0:l.keyLen], s.Lo)
 	}
 	if s.Hi < l.End() {
-		end = l.appendStart(make([]byte, 0, l.keyLen), s.Hi)
+		end = l.appendStart(space[l.keyLen:l.keyLen], s.Hi)
 	}
 	return start, end
 }

@@ -23,7 +23,8 @@ const (
 )
 
 func (n *node) keepTime(ctx context.Context) error {
-	for gap := stepGap; sleep(ctx, gap); {
+	for gap := stepGap; ctx.Err() == nil; {
+		time.Sleep(gap)
 		n.mu.Lock()
 		gap = idleGap
 		if n.workload != nil {

@@ -11,11 +11,10 @@ import (
 // startCatchUpLocked takes the snapshot from which live rows flow. They
 // overtake the scan, which has its setup time still to pay. With
 // catchup_waits_for_backlog it first waits, in its slot, for all that its stream has queued.
-func (n *node) startCatchUpLocked(reg *registration) {
+func (n *node) startCatchUpLocked(reg *registration, keys keyRange) {
 	n.noteLocked(link.Served, reg.shard, reg.stream.endpoint)
 	ctx, cancel := context.WithCancel(context.Background())
 	snap := n.snapshotLocked(reg.shard)
-	keys, _ := n.keysOf(reg.shard, nil, nil)
 	n.pinLocked(reg.shard, snap, keys)
 	reg.first = !reg.shard.observed()
 	reg.phase, reg.cancelScan = scanning, cancel
@@ -94,14 +93,24 @@ func (c *catchUp) add(ctx context.Context, r *row) bool {
 // flush keeps the slot for as long as the stream's queue is full.
 func (c *catchUp) flush(ctx context.Context, last bool) bool {
 	c.registration.ticket.readBytes.Add(int64(c.readBytes))
-	if !c.pace.read(ctx, c.readBytes) {
+	patience := ctx
+	if last { // A plain sleep is cheaper, and whoever cancels meanwhile frees the slot.
+		patience = context.Background()
+	}
+	if c.pace.read(patience, c.readBytes); ctx.Err() != nil {
 		return false
+	}
+	next := chunk{c.registration, c.rows, last}
+	c.rows, c.readBytes = nil, 0
+	select {
+	case c.registration.stream.chunks <- next: // without making ctx a channel
+		return true
+	default:
 	}
 	select {
 	case <-ctx.Done():
 		return false
-	case c.registration.stream.chunks <- chunk{c.registration, c.rows, last}:
-		c.rows, c.readBytes = nil, 0
+	case c.registration.stream.chunks <- next:
 		return true
 	}
 }

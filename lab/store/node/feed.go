@@ -71,12 +71,13 @@ func (r keyRange) intersect(other keyRange) keyRange {
 	return r
 }
 
-// keysOf returns the part of a shard that is in [start, end).
-func (n *node) keysOf(s *shard, start, end []byte) (keys keyRange, whole bool) {
-	var all keyRange
+func (r keyRange) equal(other keyRange) bool {
+	return bytes.Equal(r.start, other.start) && bytes.Equal(r.end, other.end)
+}
+
+func (n *node) bounds(s *shard) (all keyRange) {
 	all.start, all.end = n.layout.Bounds(s.Span)
-	keys = all.intersect(keyRange{start, end})
-	return keys, bytes.Equal(keys.start, all.start) && bytes.Equal(keys.end, all.end)
+	return all
 }
 
 // clientVersion is major, minor and patch. Anything but bare semver counts as 0.0.0.
@@ -141,8 +142,9 @@ func (n *node) serve(call grpc.ServerStream, multiplexed bool) error {
 }
 
 func (n *node) receive(st *stream, call grpc.ServerStream) error {
+	var r cdcpb.ChangeDataRequest
 	for first := true; ; first = false {
-		var r cdcpb.ChangeDataRequest
+		r.Reset()
 		if err := call.RecvMsg(&r); err != nil {
 			return err
 		}
@@ -188,18 +190,18 @@ func (n *node) registerLocked(st *stream, id identity, r *cdcpb.ChangeDataReques
 	}
 	reg := &registration{identity: id, stream: st, shard: s, checkpoint: r.CheckpointTs}
 	// One bound that is empty or not encoded discards both.
-	_, start, startErr := codec.DecodeBytes(r.StartKey, nil)
-	_, end, endErr := codec.DecodeBytes(r.EndKey, nil)
-	if startErr == nil && endErr == nil {
-		if keys, whole := n.keysOf(s, start, end); !whole {
-			reg.keys = &keys
-		}
+	var space [2][48]byte
+	_, start, startErr := codec.DecodeBytes(r.StartKey, space[0][:0])
+	_, end, endErr := codec.DecodeBytes(r.EndKey, space[1][:0])
+	all := n.bounds(s)
+	if keys := all.intersect(keyRange{start, end}); startErr == nil && endErr == nil && !keys.equal(all) {
+		reg.keys = &keyRange{bytes.Clone(keys.start), bytes.Clone(keys.end)}
 	}
-	n.noteRetryLocked(reg)
+	n.noteRetryLocked(reg, all)
 	st.registrations[id], s.registrations = reg, append(s.registrations, reg)
 	st.join(reg)
 	n.recorder.count(0, 0, 1)
-	reg.ticket.start = func() { n.startCatchUpLocked(reg) }
+	reg.ticket.start = func() { n.startCatchUpLocked(reg, all) }
 	n.slots.request(&reg.ticket)
 	return nil
 }

@@ -78,6 +78,8 @@ type node struct {
 	due    calendar
 	dueNow []*shard // scratch
 	data   mvcc.Store
+	// frozen is a copy of data that snapshots share until the next update, or nil.
+	frozen *mvcc.Store
 
 	streams  map[*stream]struct{}
 	unsealed []*stream
@@ -127,7 +129,7 @@ func Run(ctx context.Context, config store.Config) error {
 	}
 	defer n.recorder.kept.close()
 
-	options := append(rpc.ServerOptions(), grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.withinCluster, sendPagesAsBuilt))
+	options := append(rpc.ServerOptions(uint32(4*len(config.Endpoints)+n.config.ScanSlotsPerNode)), grpc.WaitForHandlers(true), grpc.ChainUnaryInterceptor(n.withinCluster, sendPagesAsBuilt))
 	if streamTimeout > 0 {
 		options = append(options, grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: streamTimeout}))
 	}
@@ -163,7 +165,9 @@ func (n *node) unlock() {
 
 // sleep reports whether the whole time passed before ctx ended.
 func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
+	if ctx.Done() == nil {
+		time.Sleep(d)
+	} else if d > 0 {
 		timer := time.NewTimer(d)
 		defer timer.Stop()
 		select {

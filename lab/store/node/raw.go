@@ -72,7 +72,7 @@ func (k *kv) RawScan(ctx context.Context, request *kvrpcpb.RawScanRequest) (*kvr
 		return &kvrpcpb.RawScanResponse{RegionError: regionErr}, nil
 	}
 	reply, pace, size := &kvrpcpb.RawScanResponse{}, k.pace(0), 0
-	keys, _ := k.keysOf(r.shard, start, end)
+	keys := k.bounds(r.shard).intersect(keyRange{start, end})
 	for h := range r.histories(keys) {
 		from := uint64(math.MaxUint64)
 		if bytes.Equal(h.key(), start) {

@@ -180,7 +180,7 @@ func (k *kv) KvScanLock(ctx context.Context, request *kvrpcpb.ScanLockRequest) (
 	if err != nil {
 		return reply, nil
 	}
-	keys, _ := k.keysOf(r.shard, request.StartKey, request.EndKey)
+	keys := k.bounds(r.shard).intersect(keyRange{request.StartKey, request.EndKey})
 	wanted := func(l *mvcc.Lock) bool { return l != nil && l.StartTS <= request.MaxVersion }
 	// As in TiKV, each holder of a shared lock counts towards the limit, though the key has one entry.
 	room := int(cmp.Or(request.Limit, math.MaxInt32))
@@ -237,7 +237,7 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 		k.recorder.firstPage(r.ts, control.Page{Span: r.shard.Span, At: k.clock.now()})
 	}
 	k.unlock()
-	keys, _ := k.keysOf(r.shard, request.StartKey, request.EndKey)
+	keys := k.bounds(r.shard).intersect(keyRange{request.StartKey, request.EndKey})
 	page, size := r.page(keys, int(request.Limit), request.KeyOnly)
 	k.charge(ctx, pageUsage(request.Context, size))
 	slot.readBytes.Add(int64(size))

@@ -60,9 +60,9 @@ func (n *node) noteOpenedLocked(st *stream) {
 }
 
 // noteRetryLocked notices a client that registers the same keys again and again behind a lock.
-func (n *node) noteRetryLocked(reg *registration) {
+func (n *node) noteRetryLocked(reg *registration, all keyRange) {
 	s, this := reg.shard, attempt{stream: reg.stream.use, checkpoint: reg.checkpoint, at: n.clock.now()}
-	holds := n.holdsLocked(n.layout.Bounds(s.Span))
+	holds := n.holdsLocked(all.start, all.end)
 	if holds.oldest(s, reg.keys) > this.at-blockingAge {
 		return
 	}

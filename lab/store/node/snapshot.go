@@ -18,7 +18,10 @@ type snapshot struct {
 }
 
 func (n *node) snapshotLocked(s *shard) *snapshot {
-	return &snapshot{n.workload, n.data.Snapshot(), n.frontier, n.tick.SafePoint, s.LostAt}
+	if n.frozen == nil {
+		n.frozen = n.data.Snapshot()
+	}
+	return &snapshot{n.workload, n.frozen, n.frontier, n.tick.SafePoint, s.LostAt}
 }
 
 // history is a computed or a stored key. Versions count from 0, the state before any write.
@@ -62,10 +65,10 @@ func (s *snapshot) historiesSince(keys keyRange, ts uint64) iter.Seq[history] {
 // withStored adds a range's stored keys to some of its computed ones.
 func (s *snapshot) withStored(keys keyRange, some iter.Seq[*workload.History]) iter.Seq[history] {
 	return func(yield func(history) bool) {
-		computed, stored := &computedKey{snapshot: s}, &storedKey{}
+		computed := &computedKey{snapshot: s}
 		next := s.firstStored(keys)
 		yieldStored := func() bool {
-			stored.Entry = *next
+			stored := storedKey{next}
 			next = s.firstStored(keyRange{append([]byte(next.Key), 0), keys.end})
 			return yield(stored)
 		}
@@ -86,6 +89,9 @@ func (s *snapshot) withStored(keys keyRange, some iter.Seq[*workload.History]) i
 }
 
 func (s *snapshot) firstStored(keys keyRange) *mvcc.Entry {
+	if s.data.Len() == 0 {
+		return nil
+	}
 	for e := range s.data.Entries(keys.start, keys.end) {
 		return &e
 	}
@@ -117,20 +123,20 @@ func (k *computedKey) state() (*mvcc.Lock, change, int64) {
 	return nil, change{}, k.At(k.snapshot.frontier)
 }
 
-type storedKey struct{ mvcc.Entry }
+type storedKey struct{ *mvcc.Entry }
 
-func (k *storedKey) key() []byte          { return []byte(k.Key) }
-func (k *storedKey) at(ts uint64) int64   { return int64(k.At(ts)) }
-func (k *storedKey) value(n int64) change { return k.version(n) }
+func (k storedKey) key() []byte          { return []byte(k.Key) }
+func (k storedKey) at(ts uint64) int64   { return int64(k.At(ts)) }
+func (k storedKey) value(n int64) change { return k.version(n) }
 
-func (k *storedKey) version(n int64) change {
+func (k storedKey) version(n int64) change {
 	if n == 0 {
 		return change{deletes: true}
 	}
 	return storedChange(k.Versions[n-1])
 }
 
-func (k *storedKey) state() (lock *mvcc.Lock, locked change, latest int64) {
+func (k storedKey) state() (lock *mvcc.Lock, locked change, latest int64) {
 	if k.Lock != nil {
 		locked = storedChange(k.Lock.Version)
 	}

@@ -160,6 +160,7 @@ func (u *uplink) apply(update *link.Update) error {
 	n := u.node
 	n.mu.Lock()
 	defer n.unlock()
+	n.frozen = nil
 	if update.Origin != 0 {
 		if n.workload == nil {
 			n.workload, n.frontier = workload.New(n.scenario, update.Origin), update.Tick.TS

@@ -79,7 +79,7 @@ func (e *etcd) measure(g *gauges) {
 }
 
 // newServer returns a gRPC server with etcd's services, for PD's to join.
-func (e *etcd) newServer(endpoints *listen.Endpoints) *grpc.Server {
+func (e *etcd) newServer(endpoints *listen.Endpoints, nodes int) *grpc.Server {
 	// A client that refreshes its endpoints must stay on its own.
 	keepEndpoint := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		reply, err := handle(ctx, request)
@@ -91,5 +91,5 @@ func (e *etcd) newServer(endpoints *listen.Endpoints) *grpc.Server {
 		}
 		return reply, err
 	}
-	return v3rpc.Server(e.Server, nil, keepEndpoint, append(rpc.ServerOptions(), grpc.WaitForHandlers(true))...)
+	return v3rpc.Server(e.Server, nil, keepEndpoint, append(rpc.ServerOptions(uint32(nodes+16*len(endpoints.Addresses))), grpc.WaitForHandlers(true))...)
 }

@@ -101,7 +101,7 @@ func Run(parent context.Context, config store.Config) error {
 		return fmt.Errorf("read the store in %s: %w", config.Dir, err)
 	}
 	defer s.journal.close()
-	grpcServer, api := s.etcd.newServer(endpoints), &pd{server: s}
+	grpcServer, api := s.etcd.newServer(endpoints, len(s.members)), &pd{server: s}
 	pdpb.RegisterPDServer(grpcServer, api)
 	keyspacepb.RegisterKeyspaceServer(grpcServer, &keyspaces{pd: api})
 	meta_storagepb.RegisterMetaStorageServer(grpcServer, &metaStorage{server: s})

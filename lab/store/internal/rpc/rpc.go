@@ -73,10 +73,12 @@ func dial(ctx context.Context, address string) (net.Conn, error) {
 }
 
 // ServerOptions returns what every server of the store needs.
-func ServerOptions() []grpc.ServerOption {
+func ServerOptions(workers uint32) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(math.MaxInt32),
+		// Workers keep their grown stacks. A call that finds none idle gets a new goroutine.
+		grpc.NumStreamWorkers(workers),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Millisecond, PermitWithoutStream: true}),
 	}
