@@ -9,7 +9,9 @@ import (
 
 	"github.com/fairfeed/fairfeed/lab/bare"
 	"github.com/fairfeed/fairfeed/lab/consumer"
+	"github.com/fairfeed/fairfeed/lab/proc"
 	"github.com/fairfeed/fairfeed/lab/run"
+	"github.com/fairfeed/fairfeed/lab/store"
 	"github.com/fairfeed/fairfeed/lab/store/node"
 	"github.com/fairfeed/fairfeed/lab/store/placement"
 )
@@ -17,13 +19,21 @@ import (
 // childCommands are the processes that a run starts.
 func childCommands() []*cobra.Command {
 	return []*cobra.Command{
-		childCommand(run.PlacementCommand, placement.Run),
-		childCommand(run.NodeCommand, node.Run),
+		childCommand(run.PlacementCommand, thrifty(placement.Run)),
+		childCommand(run.NodeCommand, thrifty(node.Run)),
 		childCommand(run.BareReaderCommand, bare.Run),
 		childCommand(run.RivalCommand, run.Rival),
 		{Use: run.RelayCommand, Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error {
 			return consumer.ServeRelay(cmd.Context(), os.Stdin, os.Stdout)
 		}},
+	}
+}
+
+// thrifty makes a process of the store trade memory for CPU.
+func thrifty(serve func(context.Context, store.Config) error) func(context.Context, store.Config) error {
+	return func(ctx context.Context, config store.Config) error {
+		proc.AdviseHugeHeap(256 << 20)
+		return serve(ctx, config)
 	}
 }
 
