@@ -17,7 +17,7 @@ func prefetchRows(shards []*shard) (junk uint64) {
 }
 
 //go:noinline
-func prefetchRegistrations(shards []*shard) (junk uint64) {
+func prefetchRegistrations(shards []*shard) (junk uint64) { //nolint:unparam // the result keeps the reads
 	for _, s := range shards {
 		junk += uint64(len(s.registrations)) + s.ID
 	}

@@ -138,7 +138,7 @@ func transcribe(t *testing.T, s *scenario.Scenario) (summaries []string) {
 	}
 	running.Go(func() {
 		for _, shard := range shards[:60] {
-			time.Sleep(17)
+			time.Sleep(17 * time.Nanosecond)
 			region, peer := shard.Describe(n.layout)
 			c := &kvrpcpb.Context{RegionId: shard.ID, RegionEpoch: region.RegionEpoch, Peer: peer}
 			start, _ := n.layout.Bounds(shard.Span)
