@@ -56,7 +56,8 @@ type fakeCluster struct {
 	startTS uint64
 	// commits lists each subscribed key's timestamps above startTS. Every key has a snapshot row.
 	commits map[string][]uint64
-	rolling bool
+	// live has its legs say that they are established.
+	rolling, live bool
 	// A leg breaks at one message in breakEvery, skips one commit in invertEvery, and replays a key after one message in gapEvery; 0 is never.
 	breakEvery, invertEvery, gapEvery int
 
@@ -70,8 +71,10 @@ type fakeCluster struct {
 	open map[string]int
 	// reads and probes count all calls. The first so many legs are lost: they say nothing more, though their pullers are well.
 	reads, probes, lost int
-	probeRest           time.Duration
-	sentBytes           int
+	// joins counts the legs of joined pieces.
+	joins     int
+	probeRest time.Duration
+	sentBytes int
 	// pause and probeDelay are the least that a message and a probe take.
 	pause, probeDelay time.Duration
 }
@@ -196,7 +199,8 @@ func (c *fakeCluster) Probe(ctx context.Context, puller string, leg *pullerv1.Le
 func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
 	c.locked(func() { c.open[puller]++ })
 	defer c.locked(func() { c.open[puller]-- })
-	l := &fakeLeg{fakeCluster: c, ctx: ctx, puller: puller, deliver: deliver, span: keys.FromProto(request.Leg.Span)}
+	l := &fakeLeg{fakeCluster: c, ctx: ctx, puller: puller, deliver: deliver, span: keys.FromProto(request.Leg.Span), own: c.ranges.OfLeg(request.Leg)}
+	c.locked(func() { c.joins += min(len(request.Leg.Spans), 1) })
 	c.locked(func() { l.number, c.reads = c.reads, c.reads+1 })
 	l.progress = keys.ProgressOf(request.Leg)
 	l.sent = l.progress.Within(l.span)
@@ -204,7 +208,7 @@ func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1
 	for !request.Rolling && len(l.owed) > 0 {
 		l.snapshot(request.Leg.ProgressTs)
 	}
-	l.send(&pullerv1.ReadResponse{ResolvedTs: l.sent.Min(c.ranges.Clip(l.span))})
+	l.send(&pullerv1.ReadResponse{ResolvedTs: l.sent.Min(l.own)})
 	if c.oneIn(2) {
 		l.history()
 	}
@@ -219,6 +223,7 @@ type fakeLeg struct {
 	puller  string
 	number  int
 	span    keys.Range
+	own     keys.Set
 	deliver func(*pullerv1.ReadResponse) error
 	// sent is how far each key's changes have gone, and progress how far the stream has been told that they have.
 	sent     keys.Timeline
@@ -246,12 +251,17 @@ func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
 	if l.err == nil && l.oneIn(l.breakEvery) {
 		l.err = errUnavailable
 	}
+	message.Established = l.live && len(l.owed) == 0
 	message.LayoutVersion, message.LostNodes = l.view.layoutVersion, uint32(min(l.view.state.heldBy, 1))
 	if l.err == nil {
 		l.progress = l.progress.After(message)
 		l.locked(func() { l.sentBytes += len(message.Changes) })
 		l.err = l.deliver(message)
 	}
+}
+
+func (l *fakeLeg) ownKeys() []string {
+	return slices.DeleteFunc(l.keysIn(l.span), func(k string) bool { return !l.own.Contains(k) })
 }
 
 // pages cuts set into a range for each key, in random order.
@@ -286,7 +296,7 @@ func (l *fakeLeg) snapshot(ts uint64) {
 
 // history reads half of the keys from the store. Some pages bring their progress in a second message.
 func (l *fakeLeg) history() {
-	pages, upTo := l.pages(l.ranges.Clip(l.span)), l.view.resolved
+	pages, upTo := l.pages(l.own), l.view.resolved
 	for _, page := range pages[:len(pages)/2] {
 		message := &pullerv1.ReadResponse{Changes: encode(nil, page.Start, l.take(page.Start, upTo))}
 		if l.oneIn(3) {
@@ -302,7 +312,7 @@ func (l *fakeLeg) history() {
 func (l *fakeLeg) tail() {
 	for l.err == nil {
 		message, skipped := &pullerv1.ReadResponse{ResolvedTs: l.view.resolved}, ""
-		for _, k := range l.keysIn(l.span) {
+		for _, k := range l.ownKeys() {
 			commits := l.take(k, l.view.received)
 			if len(commits) > 0 && skipped == "" && l.oneIn(l.invertEvery) {
 				skipped, commits, message.ResolvedTs = k, commits[1:], 0
@@ -314,7 +324,7 @@ func (l *fakeLeg) tail() {
 		}
 		l.send(message)
 		if skipped == "" && l.oneIn(l.gapEvery) {
-			own := l.keysIn(l.span)
+			own := l.ownKeys()
 			skipped = own[l.roll(len(own))]
 		}
 		if skipped != "" {

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -77,8 +78,10 @@ func (m *merger) take(ctx context.Context, course Course) {
 }
 
 func (m *merger) restart(ctx context.Context, course Course) {
-	for _, p := range m.pieces {
-		p.stop()
+	for _, p := range slices.Clone(m.pieces) {
+		if p.stop(); p.members != nil {
+			m.separate(p)
+		}
 	}
 	defer m.retire(m.pieces)
 	if len(course.Scan) > 0 {

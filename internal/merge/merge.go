@@ -4,7 +4,7 @@
 // A subscription is cut into one piece per slice. Each piece reads a leg from the slice's owner, or from
 // its heir while the owner is away. On any change of leg it resumes from its own progress, which it keeps by key
 // range, and drops what it has delivered. No two pieces share a key, so changes pass straight through,
-// and the watermark is the pieces' minimum.
+// and the watermark is the pieces' minimum. Steady pieces of one puller join into one for as long as they stay so.
 //
 // A message goes from piece.deliver, on its piece's goroutine, to merger.handle, on the caller's.
 package merge
@@ -59,9 +59,11 @@ type report struct {
 	piece   *piece
 	message *pullerv1.ReadResponse
 	// scanning says that the piece still owes snapshot rows after message.
-	scanning bool
-	rewind   *fairfeedv1.Rewind
-	err      error
+	scanning    bool
+	steadyBytes int
+	rewind      *fairfeedv1.Rewind
+	// err is final, unless the piece is joined.
+	err error
 }
 
 // inTimeOrder reports whether r can bring the watermark nearer at once. Pages from the store cannot, until the last.
@@ -175,7 +177,7 @@ func (m *merger) loop(ctx context.Context) (err error) {
 			m.recut(ctx, layout, nil)
 		case <-news:
 		case r := <-reports:
-			err = m.handle(r)
+			err = m.handle(ctx, r)
 		case <-m.heartbeat.C:
 			err = m.beat()
 		}
@@ -183,11 +185,15 @@ func (m *merger) loop(ctx context.Context) (err error) {
 	return err
 }
 
-func (m *merger) handle(r report) error {
+func (m *merger) handle(ctx context.Context, r report) error {
 	if r.inTimeOrder() {
 		r.piece.offers.Add(-1)
 	}
 	switch {
+	case r.err != nil && r.piece.members != nil && !Final(r.err):
+		m.separate(r.piece)
+		m.startPieces(ctx)
+		return nil
 	case r.err != nil:
 		return r.err
 	case r.rewind != nil:
@@ -202,10 +208,11 @@ func (m *merger) handle(r report) error {
 			return err
 		}
 	}
-	merged.ts, merged.scanning = max(merged.ts, message.ResolvedTs), r.scanning
+	merged.ts, merged.scanning, merged.steadyBytes = max(merged.ts, message.ResolvedTs), r.scanning, r.steadyBytes
 	if message.Snapshot {
 		m.noteScanned(r.piece, message)
 	}
+	m.joinSteady(ctx, r.piece)
 	if (message.ResolvedTs != 0 || message.Snapshot) && m.affordsCheckpoint() && m.moved() {
 		return m.checkpoint()
 	}

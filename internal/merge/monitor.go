@@ -52,7 +52,7 @@ func (at place) watched() bool { return at.away || at.scanning }
 func (p *piece) place() place {
 	return place{
 		progress: p.progress.Progress, established: p.progress.established, scanning: len(p.progress.unscanned) > 0,
-		away: p.puller != (*p.pullers.Load())[0], probeRest: p.progress.probeRest, lostNodes: p.progress.lostNodes, lostAfter: max(p.lostAfter, deadAfter),
+		away: p.puller != p.owner(), probeRest: p.progress.probeRest, lostNodes: p.progress.lostNodes, lostAfter: max(p.lostAfter, deadAfter),
 	}
 }
 
@@ -61,7 +61,11 @@ func (p *piece) monitor(ctx context.Context, end context.CancelCauseFunc) (healt
 	// idle holds a token between looks, so that they never overlap.
 	idle := wait.NewSignal()
 	defer idle.Raise()
-	health = newLegHealth(p.place(), func() {
+	at := p.place()
+	if p.members == nil {
+		at.lostNodes = 0 // That was the last leg's puller.
+	}
+	health = newLegHealth(at, p.inherited, func() {
 		<-idle
 		defer idle.Raise()
 		if ctx.Err() != nil {
@@ -70,6 +74,8 @@ func (p *piece) monitor(ctx context.Context, end context.CancelCauseFunc) (healt
 		switch lost, probe := health.check(); {
 		case lost:
 			end(errSilent)
+		case probe && p.members != nil:
+			end(errUnsteady)
 		case probe:
 			if best := p.choose(ctx, health.read); best != p.puller {
 				end(&betterPuller{best})
@@ -100,10 +106,27 @@ type legHealth struct {
 	gaps [2]time.Duration
 }
 
-func newLegHealth(at place, look func()) *legHealth {
+// symptoms is what a leg's health has seen of late.
+type symptoms struct {
+	silent, stalled time.Duration
+	gaps            [2]time.Duration
+}
+
+func (h *legHealth) symptoms() *symptoms {
+	silent := h.read().silent
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return &symptoms{silent: silent, stalled: time.Since(h.lastProgress), gaps: h.gaps}
+}
+
+func newLegHealth(at place, inherited *symptoms, look func()) *legHealth {
 	now := time.Now()
-	at.lostNodes = 0 // That was the last leg's puller.
 	h := &legHealth{alarm: time.AfterFunc(stallAfter, look), place: at, opened: now, lastHeard: now, lastProgress: now, probed: now}
+	if inherited != nil {
+		h.lastHeard, h.lastProgress, h.gaps = now.Add(-inherited.silent), now.Add(-inherited.stalled), inherited.gaps
+		h.opened, h.probed = h.lastHeard, time.Time{}
+		h.alarm.Reset(0)
+	}
 	h.watch.SetRest(pingRests * at.probeRest)
 	h.watch.OnSuspicion = func() {
 		h.mu.Lock()

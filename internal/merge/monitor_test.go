@@ -13,7 +13,7 @@ import (
 func TestAStallIsLongerThanTheUsualGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const ms = time.Millisecond
-		h := newLegHealth(place{}, func() {})
+		h := newLegHealth(place{}, nil, func() {})
 		for i, step := range []struct{ gap, want time.Duration }{
 			{200 * ms, stallAfter}, {200 * ms, stallAfter},
 			{3000 * ms, stallAfter}, // one stall sets no habit

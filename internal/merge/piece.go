@@ -19,11 +19,13 @@ import (
 // reopenBackoff spaces the legs of a piece that get nowhere.
 var reopenBackoff = wait.Backoff{First: 50 * time.Millisecond, Max: 400 * time.Millisecond}
 
-// piece is a stream's keys within one slice.
+// piece is a stream's keys within one slice, or within several if it is joined.
 type piece struct {
 	merger *merger
 	ranges keys.Set
 	span   keys.Range
+	// members is nil unless it is joined. They do not run.
+	members []*piece
 	// pullers lists the slice's owner, then its heir.
 	pullers   atomic.Pointer[[]string]
 	selection atomic.Pointer[pullerv1.Selection]
@@ -38,6 +40,9 @@ type piece struct {
 	merged struct {
 		ts       uint64
 		scanning bool
+		// steadyBytes is as of its last message. steadySince is renewed at each try to join.
+		steadyBytes int
+		steadySince time.Time
 		// waitingFor is what its last message said, and resolved whether that brought a resolved timestamp.
 		waitingFor string
 		resolved   bool
@@ -55,12 +60,20 @@ type piece struct {
 	// movedForRoom says that its snapshot has left a puller for one with more room.
 	movedForRoom bool
 	// lostAfter is 0 unless legs have fallen silent since it last got on briskly.
-	lostAfter time.Duration
+	lostAfter  time.Duration
+	steadiness steadiness
+	// joinFailures counts the joins in a row that have not lasted.
+	joinFailures int
+	// inherited is how a joined leg ended. Its members' first legs go on from there, so they notice a failure no later.
+	inherited *symptoms
 }
+
+func (p *piece) owner() string { return (*p.pullers.Load())[0] }
 
 func (p *piece) start(ctx context.Context) {
 	ctx, p.cancel = context.WithCancel(ctx)
 	p.done = make(chan struct{})
+	p.offers.Store(0)
 	go func() {
 		defer close(p.done)
 		if err := p.run(ctx); ctx.Err() == nil {
@@ -106,17 +119,17 @@ func Final(err error) bool {
 }
 
 func (p *piece) run(ctx context.Context) error {
-	p.puller = cmp.Or(p.puller, (*p.pullers.Load())[0])
+	p.puller = cmp.Or(p.puller, p.owner())
 	for failures := 0; ctx.Err() == nil; {
-		from := p.progress.TS
+		from, separated := p.progress.TS, p.inherited != nil
 		last, err := p.read(ctx)
 		switch better, moving := errors.AsType[*betterPuller](err); {
 		case moving:
 			p.puller = better.address
 			continue
-		case Final(err):
+		case Final(err) || p.members != nil:
 			return err
-		case p.progress.TS > from:
+		case p.progress.TS > from || separated:
 			failures = 0
 		default:
 			failures++
@@ -139,6 +152,7 @@ func (p *piece) read(ctx context.Context) (place, error) {
 	request := p.request()
 	health, stopMonitor := p.monitor(legCtx, cancel)
 	lastProgress := time.Now()
+	p.steadiness, p.inherited = steadiness{}, nil
 	err := p.merger.Cluster.Read(health.watch.Attach(legCtx), p.puller, request, func(message *pullerv1.ReadResponse) error {
 		health.received()
 		// Changes go on during a rolling snapshot, but only its pages bring the piece nearer to a watermark.
@@ -149,9 +163,10 @@ func (p *piece) read(ctx context.Context) (place, error) {
 			}
 			lastProgress = time.Now()
 		}
+		highTS := p.progress.highTS
 		err := p.deliver(ctx, message)
 		health.delivered(progressed, p.place())
-		return err
+		return cmp.Or(err, p.noteSteadiness(message, highTS))
 	})
 	cancel(err)
 	stopMonitor()
@@ -159,14 +174,24 @@ func (p *piece) read(ctx context.Context) (place, error) {
 	if errors.Is(err, errSilent) {
 		p.lostAfter = min(2*last.lostAfter, maxDeadAfter)
 	}
+	if ctx.Err() == nil {
+		p.steadiness = steadiness{}
+		if p.members != nil {
+			p.inherited = health.symptoms()
+		}
+	}
 	return last, err
 }
 
 func (p *piece) leg(at place) *pullerv1.Leg {
-	return &pullerv1.Leg{
+	leg := &pullerv1.Leg{
 		Reader: p.merger.Plan.Reader, Span: p.span.Proto(), ProgressTs: at.progress.TS, Ahead: at.progress.Ahead.Proto(), Established: at.established,
 		Selection: p.selection.Load(),
 	}
+	for _, member := range p.members {
+		leg.Spans = append(leg.Spans, member.span.Proto())
+	}
+	return leg
 }
 
 func (p *piece) request() *pullerv1.ReadRequest {
@@ -203,7 +228,7 @@ func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) err
 
 // pass hands a message to the merger, and only then counts it as progress.
 func (p *piece) pass(ctx context.Context, message *pullerv1.ReadResponse) error {
-	if err := p.hand(ctx, report{message: message, scanning: p.scanningAfter(message)}); err != nil {
+	if err := p.hand(ctx, report{message: message, scanning: p.scanningAfter(message), steadyBytes: p.steadyBytes()}); err != nil {
 		return err
 	}
 	p.progress.record(message)

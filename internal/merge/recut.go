@@ -11,13 +11,15 @@ import (
 // recut makes one piece per slice. A piece whose keys are unchanged carries on;
 // the others stop, and their successors take over their progress. added has that of the keys which no piece had.
 func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout, added keys.Timeline) {
-	var pieces []*piece
+	m.separateOutdated(layout)
+	joined := slices.DeleteFunc(slices.Clone(m.pieces), func(p *piece) bool { return p.members == nil })
+	pieces := slices.Clone(joined)
 	for _, slice := range layout.Slices {
 		ranges := m.ranges.Clip(keys.FromProto(slice.Range))
-		if len(ranges) == 0 {
+		if len(ranges) == 0 || slices.ContainsFunc(joined, func(p *piece) bool { return p.ranges.Contains(ranges[0].Start) }) {
 			continue
 		}
-		parents := slices.DeleteFunc(slices.Clone(m.pieces), func(p *piece) bool { return !ranges.Overlaps(p.span) })
+		parents := slices.DeleteFunc(slices.Clone(m.pieces), func(p *piece) bool { return p.members != nil || !ranges.Overlaps(p.span) })
 		var p *piece
 		if len(parents) == 1 && slices.Equal(parents[0].ranges, ranges) {
 			p = parents[0]
@@ -29,7 +31,11 @@ func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout, added keys.
 	}
 	m.retire(slices.DeleteFunc(m.pieces, func(p *piece) bool { return slices.Contains(pieces, p) }))
 	m.pieces = pieces
-	for _, p := range pieces {
+	m.startPieces(ctx)
+}
+
+func (m *merger) startPieces(ctx context.Context) {
+	for _, p := range m.pieces {
 		if p.cancel == nil {
 			p.start(ctx)
 		}

@@ -36,7 +36,7 @@ func (x *watchIndex) renew(all map[*Watch]struct{}) {
 func (x *watchIndex) each(touches func(keys.Range) bool, visit func(*Watch)) {
 	x.tree.each(touches, visit)
 	for _, w := range x.newer {
-		if touches(w.span) {
+		if w.concerns(touches) {
 			visit(w)
 		}
 	}
@@ -75,10 +75,26 @@ func (t *watchTree) search(from, to int, touches func(keys.Range) bool, visit fu
 		return
 	}
 	t.search(from, root, touches, visit)
-	if w := t.watches[root]; touches(w.span) {
+	if w := t.watches[root]; w.concerns(touches) {
 		visit(w)
 	}
 	t.search(root+1, to, touches, visit)
+}
+
+func (f *Feed) spansLocked(ranges keys.Set) (spans []keys.Range) {
+	for _, slice := range f.output.slices {
+		if ranges.Overlaps(slice) {
+			spans = append(spans, ranges.SpanIn(slice))
+		}
+	}
+	return spans
+}
+
+func (w *Watch) concerns(touches func(keys.Range) bool) bool {
+	if len(w.spans) < 2 {
+		return touches(w.span)
+	}
+	return slices.ContainsFunc(w.spans, touches)
 }
 
 // touch tells w that the log's newest block may have its changes. blocks is the log's length with that block.

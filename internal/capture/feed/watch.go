@@ -11,9 +11,11 @@ import (
 
 // Watch is one reader's claim on some ranges: they are followed until it is closed.
 type Watch struct {
-	feed           *Feed
-	ranges         keys.Set
-	span           keys.Range
+	feed   *Feed
+	ranges keys.Set
+	span   keys.Range
+	// spans is span by slice, so that a watch of several is not woken for the keys between them.
+	spans          []keys.Range
 	previousValues bool
 	gapTS          atomic.Uint64
 	wake           wait.Signal
@@ -43,6 +45,7 @@ func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	w := &Watch{feed: f, ranges: ranges, span: ranges.Span(), previousValues: previousValues, wake: wait.NewSignal()}
+	w.spans = f.spansLocked(ranges)
 	w.mark.Store(new(Mark))
 	f.watches[w], f.output.advanced = struct{}{}, true
 	w.touched.Store(f.output.blocks)

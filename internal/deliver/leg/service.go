@@ -139,7 +139,7 @@ func (s *Service) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*pulle
 }
 
 func legRanges(sub *catalog.Subscription, l *pullerv1.Leg) keys.Set {
-	return sub.Parts[l.Reader.Part].Ranges.Clip(keys.FromProto(l.Span))
+	return sub.Parts[l.Reader.Part].Ranges.OfLeg(l)
 }
 
 // Read serves a leg over gRPC.

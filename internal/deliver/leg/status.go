@@ -212,8 +212,15 @@ func (l *leg) waitingFor() string {
 }
 
 func (l *leg) addReport(to *peerv1.SubscriptionReport) {
-	if l.request.Leg.Reader.Session != 0 && !l.request.Leg.GetSelection().GetSchemas() {
+	if l.request.Leg.Reader.Session == 0 || l.request.Leg.GetSelection().GetSchemas() {
+		return
+	}
+	if len(l.request.Leg.Spans) == 0 {
 		to.Legs = append(to.Legs, l.report())
+	}
+	for _, span := range l.request.Leg.Spans {
+		report := l.report()
+		report.Span, to.Legs = span, append(to.Legs, report)
 	}
 }
 

@@ -181,15 +181,15 @@ func (s *Starter) needs(wanted keys.Set, heard []report) (needs []need) {
 			all := sub.Parts[i].Ranges
 			unheard := all
 			for _, leg := range latestFirst[part{sub.ID, uint32(i)}] {
-				span, ranges, progress := keys.FromProto(leg.Span), all, keys.ProgressOf(leg)
+				ranges, progress := all, keys.ProgressOf(leg)
 				if peek := leg.Reader.Session == 0; !peek {
-					ranges, unheard = unheard, unheard.Subtract(keys.Set{span})
+					ranges, unheard = unheard, unheard.Subtract(keys.SpansOf(leg))
 					// A fault often makes the consumer open a new stream, from a moment earlier. That would read every shard again.
 					if len(progress.Ahead) == 0 && tso.Sub(progress.TS, acked.TS) < staleAfter {
 						progress.TS = min(progress.TS, acked.TS)
 					}
 				}
-				needs = append(needs, need{ranges: ranges.Clip(span), progress: progress, heard: true, established: leg.Established})
+				needs = append(needs, need{ranges: ranges.OfLeg(leg), progress: progress, heard: true, established: leg.Established})
 			}
 			established := s.Established(sub, position.Position{TS: acked.TS, Unscanned: acked.Owed})
 			needs = append(needs, need{ranges: unheard, progress: keys.Progress{TS: acked.TS}, established: established})

@@ -21,6 +21,22 @@ func ProgressOf(leg *pullerv1.Leg) Progress {
 	return Progress{}.Advance(leg.GetProgressTs(), TimelineFromProto(leg.GetAhead()))
 }
 
+// SpansOf returns where a leg has keys.
+func SpansOf(leg *pullerv1.Leg) Set {
+	if len(leg.Spans) == 0 {
+		return NewSet(FromProto(leg.Span))
+	}
+	return SetFromProto(leg.Spans).Clip(FromProto(leg.Span))
+}
+
+// OfLeg returns those of the keys that a leg has.
+func (s Set) OfLeg(leg *pullerv1.Leg) Set {
+	if len(leg.Spans) == 0 {
+		return s.Clip(FromProto(leg.Span)) // which may share the memory of s
+	}
+	return s.Intersect(SpansOf(leg))
+}
+
 // At returns how far key has come.
 func (p Progress) At(key []byte) uint64 { return max(p.TS, p.Ahead.At(key)) }
 

@@ -595,7 +595,9 @@ type Leg struct {
 	// The stream has been live, so its changes go before any newcomer's work.
 	Established bool `protobuf:"varint,5,opt,name=established,proto3" json:"established,omitempty"`
 	// Set if the plan has tables or table_keys.
-	Selection     *Selection `protobuf:"bytes,7,opt,name=selection,proto3" json:"selection,omitempty"`
+	Selection *Selection `protobuf:"bytes,7,opt,name=selection,proto3" json:"selection,omitempty"`
+	// If set, the leg has only the keys of span that are in one of these, which are each within a slice. It reads no snapshot.
+	Spans         []*v1.KeyRange `protobuf:"bytes,8,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *Leg) GetEstablished() bool {
 func (x *Leg) GetSelection() *Selection {
 	if x != nil {
 		return x.Selection
+	}
+	return nil
+}
+
+func (x *Leg) GetSpans() []*v1.KeyRange {
+	if x != nil {
+		return x.Spans
 	}
 	return nil
 }
@@ -1358,7 +1367,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"2\n" +
 	"\bTimeline\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\fR\x06starts\x12\x0e\n" +
-	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\x9e\x02\n" +
+	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\xcb\x02\n" +
 	"\x03Leg\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x12\x1f\n" +
@@ -1366,7 +1375,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"progressTs\x122\n" +
 	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12 \n" +
 	"\vestablished\x18\x05 \x01(\bR\vestablished\x12;\n" +
-	"\tselection\x18\a \x01(\v2\x1d.fairfeed.puller.v1.SelectionR\tselectionJ\x04\b\x04\x10\x05\"S\n" +
+	"\tselection\x18\a \x01(\v2\x1d.fairfeed.puller.v1.SelectionR\tselection\x12+\n" +
+	"\x05spans\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spansJ\x04\b\x04\x10\x05\"S\n" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
@@ -1479,26 +1489,27 @@ var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	13, // 12: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
 	5,  // 13: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
 	7,  // 14: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
-	17, // 15: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
-	13, // 16: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 17: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	13, // 18: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	9,  // 19: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 20: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	13, // 21: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	18, // 22: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 23: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	10, // 24: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 25: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 26: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 27: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	11, // 28: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	12, // 29: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	26, // [26:30] is the sub-list for method output_type
-	22, // [22:26] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 15: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
+	17, // 16: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
+	13, // 17: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 18: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	13, // 19: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 20: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 21: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	13, // 22: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	18, // 23: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 24: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	10, // 25: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 26: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 27: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 28: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	11, // 29: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	12, // 30: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	27, // [27:31] is the sub-list for method output_type
+	23, // [23:27] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }

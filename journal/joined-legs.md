@@ -1,0 +1,43 @@
+# One leg for a stream's light slices at one puller
+
+## The problem
+
+A stream had a leg for each slice, and each puller owns four. A leg's message cost about 28 µs at the puller and 44 at the consumer, whatever it held: a wake-up, a cursor's read, a write on its own connection, and three goroutines at the other end.
+In a profile of 60,000 changes a second to 30 subscriptions, legs and their writes were 41% of the pullers' CPU.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| One connection for all legs, written once a tick | A prototype gave 1.03 of the pullers' CPU, or 0.86 when corrected by the store's. The legs stay separate above the socket |
+| Many legs inside one gRPC stream | Not built. It saves what the first does. A piece may be held up alone, behind a schema change or a refill, so each leg would need a credit of its own beside HTTP/2's |
+| One slice for each puller | A prototype gave 0.86 and 0.71 for the consumers. A lost puller's load would all go to one heir |
+| One leg for each puller, always | Not built. Snapshots would lose their four connections, and choosing a puller is by slice |
+| **One leg while nothing is wrong** | Chosen |
+
+The merge could already hand progress from some pieces to others, for a recut. Joining uses that, and the puller only learns to serve several spans.
+A joined piece never chooses a puller. Where another would probe, it separates, and its members go on from the silence and the stall that it had seen. So trouble runs the code that it ran before, and as soon.
+
+A new leg repeats what is above the watermark, and the reader drops that. So a join must be earned: by 100 messages in a row, and by four times as many after each join that did not last. An idle leg takes over a minute for that.
+Heavy pieces stay apart. At Larkspur's load one busy slice fills a message, and a network may limit each flow.
+If such a limit is lower still, the changes come later and later, and that separates the pieces.
+
+## What it gives
+
+Three pullers, six nodes, 12,500 shards and Larkspur's 30 subscriptions, with a tick of 10 ms, all on four cores. Cores in use, in alternating runs:
+
+| Changes a second | | Before | Joined |
+|---|---|---|---|
+| 60,000 | Pullers | 1.50, 1.50, 1.45 | 1.40, 1.43, 1.37 |
+| | Consumers, with the checker | 1.29, 1.31, 1.32 | 1.10, 1.10, 1.08 |
+| | The pullers' writes a second | 14,800 | 10,200 |
+| 15,000, to 24 subscriptions | Pullers | 1.26, 1.35 | 1.22, 1.13 |
+| | Consumers | 0.84, 0.91 | 0.76, 0.66 |
+
+At the higher load the cores were full, and rows' p99 was 120 to 200 ms before and 110 to 540 after. At the lower it was 29 and 47 ms before, and 35 and 27 after.
+
+## What we nearly missed
+
+- A watch was woken by any block that touched its span. A joined span includes other slices, so an idle leg would have woken at every tick. Watches now have a span for each slice.
+- A joined piece's progress seems to cover the keys between its spans. It is therefore separated before any recut that changes a member.
+- The simulation's faults are so frequent that pieces joined only twice in 60 seeds. With the thresholds at 1 message and no wait, and six slices, they joined 9,000 times, and every seed passed.
