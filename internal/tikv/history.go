@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -205,4 +206,20 @@ func (r *historyRead) withdraw(registration Request, batch *Batch) error {
 		batch, err = r.receive()
 	}
 	return err
+}
+
+// maxGuessedBytes bounds the guess at the size of a compressed message.
+const maxGuessedBytes = 32 << 20
+
+// overReceiveLimit returns the size of a reply that this client refused, or 0. A node gives the same code for other reasons.
+func overReceiveLimit(err error, limit int) (bytes int) {
+	refusal := status.Convert(err)
+	if refusal.Code() != codes.ResourceExhausted {
+		return 0
+	}
+	if strings.HasPrefix(refusal.Message(), "grpc: received message after decompression larger than max") {
+		return max(limit+1, min(2*limit, maxGuessedBytes))
+	}
+	_, _ = fmt.Sscanf(refusal.Message(), "grpc: received message larger than max (%d", &bytes) // leaves 0 for any other
+	return bytes
 }

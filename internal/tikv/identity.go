@@ -74,10 +74,13 @@ func isMismatch(err error) bool {
 	return strings.Contains(message, nodeMismatch) || strings.Contains(message, tikverr.MismatchClusterID)
 }
 
-// greet is the cheapest call that names the cluster: a node answers it without its read pool.
-func (s *Store) greet(ctx context.Context, conn *grpc.ClientConn, options ...grpc.CallOption) error {
-	request := &kvrpcpb.GetHealthFeedbackRequest{Context: &kvrpcpb.Context{ClusterId: s.clusterID}}
-	_, err := tikvpb.NewTikvClient(conn).GetHealthFeedback(ctx, request, options...)
+// greeting is the cheapest request that names the cluster: a node answers it without its read pool.
+func (s *Store) greeting() *kvrpcpb.GetHealthFeedbackRequest {
+	return &kvrpcpb.GetHealthFeedbackRequest{Context: &kvrpcpb.Context{ClusterId: s.clusterID}}
+}
+
+func (s *Store) greet(ctx context.Context, conn *grpc.ClientConn) error {
+	_, err := tikvpb.NewTikvClient(conn).GetHealthFeedback(ctx, s.greeting())
 	if status.Code(err) == codes.Unimplemented {
 		return nil // An earlier TiKV still checks each registration and read.
 	}

@@ -3,6 +3,7 @@ package tikv
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/tikv/unary"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 	// readGrace allows for a feed that is silent only because its packets were lost.
 	// Reads that the node is still serving would give up their slots too early.
 	readGrace = time.Second
+	// silenceTimeout is how long a connection for reads waits for a ping or a packet to be acknowledged.
+	silenceTimeout = 5 * time.Second
 	// addressInterval is the time between looks at where the nodes are.
 	addressInterval = 3 * time.Second
 )
@@ -58,16 +62,20 @@ func marksTiFlash(label *metapb.StoreLabel) bool {
 // nodeClient is guarded by Store.mu.
 type nodeClient struct {
 	address string
-	// reads carries pages and old history. The live feed has a connection of
-	// its own, so that it never queues behind them.
+	// pages carries those of snapshots, and reads all other reads, such as of old history.
+	// The live feed has a connection of its own, so that it never queues behind them.
+	pages *unary.Conn
 	reads *grpc.ClientConn
 }
 
 func (n *nodeClient) disconnect() {
+	if n.pages != nil {
+		n.pages.Close()
+	}
 	if n.reads != nil {
 		_ = n.reads.Close()
-		n.reads = nil
 	}
+	n.pages, n.reads = nil, nil
 }
 
 func (n *nodeClient) moveTo(address string) {
@@ -92,10 +100,9 @@ func (s *Store) Disconnect(node uint64) {
 	s.sleepers.doubt(node, true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n := s.mu.nodes[node]; n != nil && n.reads != nil {
-		reads := n.reads
-		n.reads = nil
-		time.AfterFunc(readGrace, func() { _ = reads.Close() })
+	if n := s.mu.nodes[node]; n != nil {
+		time.AfterFunc(readGrace, new(*n).disconnect)
+		n.pages, n.reads = nil, nil
 	}
 }
 
@@ -135,11 +142,40 @@ func (s *Store) followMoves(ctx context.Context) {
 	}
 }
 
-func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, error) {
+// meet makes sure that the node is in s.mu.nodes.
+func (s *Store) meet(ctx context.Context, node uint64) (err error) {
 	if s.Address(node) == "" {
-		if _, err := s.locate(ctx, node); err != nil {
-			return nil, err
-		}
+		_, err = s.locate(ctx, node)
+	}
+	return err
+}
+
+func (s *Store) pageConn(ctx context.Context, node uint64) (*unary.Conn, error) {
+	if err := s.meet(ctx, node); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := s.mu.nodes[node]
+	if address := n.address; n.pages == nil || n.pages.Spent() {
+		dial := func(ctx context.Context) (net.Conn, error) { return s.dialPages(ctx, address) }
+		n.pages = unary.Open(unary.Server{Authority: address, Secure: s.config.TLS.CA != "", Dial: dial, ConnectTimeout: connectTimeout})
+	}
+	return n.pages, nil
+}
+
+func (s *Store) dialPages(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := s.config.Dial(ctx, address)
+	if err == nil {
+		limitRetransmission(conn)
+		conn, _, err = s.credentials.ClientHandshake(ctx, address, conn)
+	}
+	return conn, err
+}
+
+func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, error) {
+	if err := s.meet(ctx, node); err != nil {
+		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -155,7 +191,7 @@ func (s *Store) dial(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		Reconnect, grpc.WithContextDialer(s.config.Dial),
 		grpc.WithTransportCredentials(s.credentials),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: silenceTimeout}),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(readsInFlightBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 	)

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/tikv/unary"
 )
 
 // refusalWithin is how soon a call fails if the node is down rather than out of reach.
@@ -18,12 +18,12 @@ const refusalWithin = 100 * time.Millisecond
 // It shares the connection of pages, and so meets whatever holds them up.
 func (s *Store) Probe(ctx context.Context, node uint64) {
 	began := time.Now()
-	for patient := false; ctx.Err() == nil; patient = true {
-		conn, err := s.readConn(ctx, node)
+	for ctx.Err() == nil {
+		conn, err := s.pageConn(ctx, node)
 		if err != nil {
 			return
 		}
-		err = s.greet(ctx, conn, grpc.WaitForReady(patient))
+		err = conn.Do(ctx, unary.Call{Method: "/tikvpb.Tikv/GetHealthFeedback", Request: s.greeting()})
 		// A connection that timed out, or that Disconnect closed, is no sign of life.
 		code := status.Code(err)
 		if code != codes.Canceled && (code != codes.Unavailable || time.Since(began) < refusalWithin) {

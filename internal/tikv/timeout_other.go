@@ -1,0 +1,7 @@
+//go:build !linux
+
+package tikv
+
+import "net"
+
+func limitRetransmission(net.Conn) {}

@@ -1,0 +1,261 @@
+package unary
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/tikv/headers"
+)
+
+// A server that owes replies and has been quiet for pingTicks is pinged, and is given up at deadTicks.
+// The ticks are the receiver's own, so a pause of the puller is not the server's silence.
+const (
+	keepaliveTick        = time.Second
+	pingTicks, deadTicks = 10, 15
+)
+
+// The socket's buffer is large only in the midst of a reply that is larger, since there is one for each node.
+const smallBufferBytes, largeBufferBytes = 32 << 10, 256 << 10
+
+var errGoingAway = errors.New("it takes no more calls")
+
+// receiver reads a connection's frames, in one goroutine.
+type receiver struct {
+	*Conn
+	conn net.Conn
+	// framer reads all but plain DATA frames, which it would copy.
+	framer *http2.Framer
+	// unread is the end of what has been read into buffer.
+	buffer, unread []byte
+	// expected is what is left of the reply that last got bytes.
+	expected int
+	// consumed is the part of the window that has not been given back.
+	consumed   int
+	quietTicks int
+}
+
+func newReceiver(c *Conn, conn net.Conn) *receiver {
+	r := &receiver{Conn: c, conn: conn}
+	r.framer = http2.NewFramer(nil, r)
+	r.framer.SetMaxReadFrameSize(windowBytes)
+	r.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	return r
+}
+
+// awaitGreeting lets calls begin, once the server has sent its settings.
+func (r *receiver) awaitGreeting() error {
+	frame, err := r.framer.ReadFrame()
+	settings, ok := frame.(*http2.SettingsFrame)
+	if !ok {
+		return errors.Join(errors.New("it does not greet as a gRPC server does"), err)
+	}
+	r.update(func() {
+		r.mu.conn = r.conn
+		r.mu.buffer.Reset(timedWriter{r.conn})
+		r.settleLocked(settings)
+	})
+	return r.conn.SetReadDeadline(time.Now().Add(keepaliveTick))
+}
+
+func (r *receiver) readFrame() error {
+	for len(r.unread) < frameHeaderBytes {
+		if err := r.fill(); err != nil {
+			return err
+		}
+	}
+	if h := r.unread; http2.FrameType(h[3]) == http2.FrameData && h[4] == 0 {
+		r.unread = h[frameHeaderBytes:]
+		return r.readData(binary.BigEndian.Uint32(h[5:])&math.MaxInt32, int(binary.BigEndian.Uint32(h)>>8))
+	}
+	frame, err := r.framer.ReadFrame()
+	if err != nil {
+		return err
+	}
+	k := r.find(frame.Header().StreamID)
+	switch f := frame.(type) {
+	case *http2.DataFrame:
+		if k = r.give(k, f.Data()); k != nil && f.StreamEnded() {
+			r.cancel(k, status.Error(codes.Internal, "the server ended the call without a status"))
+		}
+		r.consume(int(f.Length))
+	case *http2.MetaHeadersFrame:
+		if k != nil {
+			r.readHeaders(k, f)
+		}
+	default:
+		r.update(func() { r.controlLocked(k, frame) })
+	}
+	return nil
+}
+
+// find returns nil if the call has finished.
+func (r *receiver) find(id uint32) *call {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.mu.open[id]
+}
+
+// readData passes on a frame's bytes as they arrive.
+func (r *receiver) readData(id uint32, size int) error {
+	for k := r.find(id); size > 0; {
+		if len(r.unread) == 0 {
+			if err := r.fill(); err != nil {
+				return err
+			}
+		}
+		n := min(size, len(r.unread))
+		k = r.give(k, r.unread[:n])
+		r.unread, size = r.unread[n:], size-n
+		r.consume(n)
+	}
+	return nil
+}
+
+// give returns k, or nil if that has finished.
+func (r *receiver) give(k *call, data []byte) *call {
+	var err error
+	if r.expected = 0; k != nil {
+		r.expected, err = k.take(data)
+	}
+	if err != nil {
+		r.cancel(k, err)
+		return nil
+	}
+	return k
+}
+
+// consume gives the server back its window, a quarter at a time.
+func (r *receiver) consume(size int) {
+	if r.consumed += size; r.consumed >= windowBytes/4 {
+		r.update(func() { _ = r.mu.framer.WriteWindowUpdate(0, uint32(r.consumed)) })
+		r.consumed = 0
+	}
+}
+
+func (r *receiver) readHeaders(k *call, f *http2.MetaHeadersFrame) {
+	compression, err := headers.Read(f)
+	switch {
+	case err == nil:
+		k.begin(compression)
+		return
+	case errors.Is(err, io.EOF):
+		err = k.checkWhole()
+	}
+	r.update(func() {
+		if r.finishLocked(k, err) && (len(k.unsent) > 0 || !f.StreamEnded()) {
+			_ = r.mu.framer.WriteRSTStream(k.id, http2.ErrCodeCancel)
+		}
+	})
+}
+
+// controlLocked takes a frame that is no part of a reply. k is its call, if it has one.
+func (r *receiver) controlLocked(k *call, frame http2.Frame) {
+	switch f := frame.(type) {
+	case *http2.SettingsFrame:
+		r.settleLocked(f)
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			_ = r.mu.framer.WritePing(true, f.Data)
+		}
+	case *http2.WindowUpdateFrame:
+		if f.StreamID == 0 {
+			r.mu.window += int(f.Increment)
+		} else if k != nil {
+			k.window += int(f.Increment)
+		}
+	case *http2.RSTStreamFrame:
+		code := codes.Unavailable
+		if f.ErrCode == http2.ErrCodeEnhanceYourCalm { // as TiKV says when its gRPC buffers are full
+			code = codes.ResourceExhausted
+		}
+		if k != nil {
+			r.finishLocked(k, status.Errorf(code, "the server reset the stream: %v", f.ErrCode))
+		}
+	case *http2.GoAwayFrame:
+		r.spent.Store(true)
+		r.mu.err = status.Errorf(codes.Unavailable, "the server is going away: %v %q", f.ErrCode, f.DebugData())
+		r.refuseLocked(f.LastStreamID, r.mu.err)
+	}
+}
+
+func (r *receiver) settleLocked(f *http2.SettingsFrame) {
+	if f.IsAck() {
+		return
+	}
+	for i := range f.NumSettings() {
+		switch s := f.Setting(i); s.ID {
+		case http2.SettingInitialWindowSize:
+			r.mu.initialWindow = int(s.Val)
+		case http2.SettingMaxConcurrentStreams:
+			r.mu.maxOpen = int(s.Val)
+		case http2.SettingHeaderTableSize:
+			r.mu.encoder.SetMaxDynamicTableSize(s.Val)
+		}
+	}
+	_ = r.mu.framer.WriteSettingsAck()
+}
+
+// Read is for the framer.
+func (r *receiver) Read(p []byte) (n int, err error) {
+	if len(r.unread) == 0 {
+		err = r.fill()
+	}
+	n = copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, err
+}
+
+// fill adds to unread, which is shorter than a frame's header. It keeps the connection alive meanwhile.
+func (r *receiver) fill() error {
+	old, size := r.buffer, smallBufferBytes
+	if r.expected >= largeBufferBytes/2 || r.expected > smallBufferBytes && len(old) == largeBufferBytes {
+		size = largeBufferBytes
+	}
+	if len(old) != size {
+		r.buffer = bufpool.Get(size)[:size]
+	}
+	kept := copy(r.buffer, r.unread)
+	if len(old) != size {
+		bufpool.Put(old)
+	}
+	for {
+		n, err := r.conn.Read(r.buffer[kept:])
+		if r.unread = r.buffer[:kept+n]; n > 0 {
+			r.quietTicks = 0
+			return nil
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = r.tick(err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// tick pings with empty settings, which a server must acknowledge. PING frames make some gRPC servers hang up.
+func (r *receiver) tick(timeout error) error {
+	r.update(func() {
+		if r.quietTicks++; r.quietTicks == pingTicks && len(r.mu.open) == 0 {
+			r.quietTicks-- // until it owes one
+		} else if r.quietTicks == pingTicks {
+			_ = r.mu.framer.WriteSettings()
+		}
+	})
+	if r.quietTicks == deadTicks {
+		return fmt.Errorf("it does not answer pings: %w", timeout)
+	}
+	return r.conn.SetReadDeadline(time.Now().Add(keepaliveTick))
+}
