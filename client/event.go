@@ -53,6 +53,8 @@ type Event struct {
 	Snapshot   bool
 	Ranges     []*fairfeedv1.KeyRange
 	WaitingFor string
+	// KeysOnly, on Opened, says that every Value is empty, whatever was written, and that tables have just their primary keys.
+	KeysOnly bool
 	// Edition, on Opened, is the timestamp of the subscription's last change in place.
 	Edition uint64
 	// Generation, on Opened, is 1 until the subscription is sought.
@@ -105,7 +107,7 @@ func newEvent(response *fairfeedv1.SubscribeResponse) Event {
 	switch e := response.Event.(type) {
 	case *fairfeedv1.SubscribeResponse_Opened:
 		event := Event{Kind: Opened, TS: e.Opened.ResumeTs, Snapshot: e.Opened.Snapshot, Edition: e.Opened.Edition, Generation: e.Opened.Generation, Epoch: e.Opened.Epoch}
-		if e.Opened.Keys != nil {
+		if event.KeysOnly = e.Opened.KeysOnly; e.Opened.Keys != nil {
 			event.Keys = new(keys.ShareFromProto(e.Opened.Keys))
 		}
 		return event

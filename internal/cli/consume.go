@@ -133,7 +133,7 @@ func (c *consumer) open(in *invocation, name string) error {
 	if c.until.set && c.until.ts == 0 {
 		c.until.ts = sub.GetNowTs()
 	}
-	format := printer.Format{JSON: in.json, Encoding: printer.Text, PreviousValues: sub.GetSpec().GetPreviousValues()}
+	format := printer.Format{JSON: in.json, Encoding: printer.Text, PreviousValues: sub.GetSpec().GetPreviousValues(), KeysOnly: sub.GetSpec().GetKeysOnly()}
 	if c.encoding != nil {
 		format.Encoding = *c.encoding
 	} else if in.json {

@@ -90,6 +90,9 @@ func (p page) settings(sub *fairfeedv1.Subscription) {
 		p.row("Copy:", strings.ToLower(spec.GetCopy().String()))
 	}
 	p.row("Previous values:", map[bool]string{true: "yes", false: "no"}[spec.GetPreviousValues()])
+	if spec.GetKeysOnly() {
+		p.row("Keys only:", "yes")
+	}
 	p.priority(spec)
 	p.row("Created:", sub.GetCreateTime().AsTime().Format(notation.TimeLayout))
 	p.row("Start:", fmt.Sprintf("%s, generation %d", notation.Timestamp(sub.GetStartTs()), sub.GetGeneration()))

@@ -25,6 +25,10 @@ func newDraft(flags *pflag.FlagSet) *draft {
 		d.spec.PreviousValues, err = parseYesNo(text)
 		return err
 	})
+	flags.BoolFunc("keys-only", "deliver no values, and of tables only the primary key, as for invalidating a cache", func(text string) (err error) {
+		d.spec.KeysOnly, err = parseYesNo(text)
+		return err
+	})
 	copyFlag(flags, &d.spec.Copy)
 	flags.Uint32Var(&d.spec.Parts, "parts", 1, "share the keys among `N` consumers")
 	flags.Uint64Var(&d.spec.ScanRowsPerSecond, "scan-rate", 0, scanRateHelp)

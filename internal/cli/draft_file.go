@@ -31,6 +31,7 @@ var fileFields = map[string]struct {
 	"start":           {flag: "start"},
 	"snapshot":        {flag: "snapshot"},
 	"previous_values": {flag: "previous-values"},
+	"keys_only":       {flag: "keys-only"},
 	"copy":            {flag: "copy"},
 	"parts":           {flag: "parts"},
 	"priority":        {flag: "priority"},

@@ -147,6 +147,7 @@ func (m *merger) announce() error {
 	opened := &fairfeedv1.Opened{
 		Session: reader.Session, Generation: reader.Generation, Edition: reader.Edition, Epoch: reader.Epoch,
 		ResumeTs: m.at.TS, Snapshot: m.inSnapshot, PreviousValues: m.Plan.PreviousValues, Part: reader.Part, Keys: m.Plan.Keys,
+		KeysOnly: m.Plan.KeysOnly,
 	}
 	err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Opened{Opened: opened}})
 	for i := 0; i < len(m.Plan.Preface) && err == nil; i++ {

@@ -85,7 +85,9 @@ func (s Source) merge(ctx context.Context, config merge.Config) error {
 	return merge.Run(ctx, config)
 }
 
-func isNarrowed(plan *pullerv1.Plan) bool { return len(plan.Columns)+len(plan.Where) > 0 }
+func isNarrowed(plan *pullerv1.Plan) bool {
+	return len(plan.Columns)+len(plan.Where) > 0 || plan.Tables && plan.KeysOnly
+}
 
 // ResumeAtStart makes request open plan's stream again, as the same consumer. A
 // position names its generation, so the stream cannot carry on across a seek.

@@ -35,7 +35,7 @@ func mergeTables(ctx context.Context, config merge.Config, s *sequencer) error {
 
 // narrowTo has the stream leave out the columns and rows that its plan does.
 func (t *tableStream) narrowTo(config merge.Config) error {
-	rules, err := view.Parse(config.Plan.Columns, config.Plan.Where)
+	rules, err := view.Parse(config.Plan.Columns, config.Plan.Where, config.Plan.KeysOnly)
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}

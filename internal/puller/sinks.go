@@ -62,7 +62,7 @@ func (p *Puller) newClient(ctx context.Context) (*client.Client, error) {
 func sinkOf(sub *catalog.Subscription) sink.Sink {
 	uri, version := sub.Sink()
 	return sink.Sink{
-		Source: destination.Source{Name: sub.Name, ID: sub.ID, PreviousValues: sub.AsksPreviousValues(), Tables: len(sub.Tables) > 0},
+		Source: destination.Source{Name: sub.Name, ID: sub.ID, PreviousValues: sub.AsksPreviousValues(), Tables: len(sub.Tables) > 0, KeysOnly: sub.KeysOnly},
 		URI:    uri, Generation: sub.Generation, Version: version, Parts: len(sub.Parts), Imported: sub.ImportTS(),
 	}
 }
@@ -208,7 +208,8 @@ func stillOwns(sub *catalog.Subscription, s sink.Sink, part int, session uint64)
 type adminSinks struct{ *sink.Host }
 
 func (a adminSinks) Check(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) (*peerv1.CheckSinkResponse, error) {
-	return a.Host.Check(ctx, sink.Sink{Source: destination.Source{Name: spec.Name, ID: id, Tables: len(spec.Tables) > 0}, URI: spec.Sink, Parts: max(int(spec.Parts), 1)})
+	source := destination.Source{Name: spec.Name, ID: id, Tables: len(spec.Tables) > 0, KeysOnly: spec.KeysOnly}
+	return a.Host.Check(ctx, sink.Sink{Source: source, URI: spec.Sink, Parts: max(int(spec.Parts), 1)})
 }
 
 func (a adminSinks) Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus {

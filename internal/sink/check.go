@@ -48,7 +48,7 @@ func (h *Host) Check(ctx context.Context, sink Sink) (*peerv1.CheckSinkResponse,
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	request := &peerv1.CheckSinkRequest{Uri: sink.URI, Subscription: sink.Name, SubscriptionId: sink.ID, Tables: sink.Tables}
+	request := &peerv1.CheckSinkRequest{Uri: sink.URI, Subscription: sink.Name, SubscriptionId: sink.ID, Tables: sink.Tables, KeysOnly: sink.KeysOnly}
 	replies, failures := make([]*peerv1.CheckSinkResponse, len(runners)), make([]error, len(runners))
 	var asking sync.WaitGroup
 	for i, runner := range runners {
@@ -110,7 +110,7 @@ func (c checker) CheckSink(ctx context.Context, request *peerv1.CheckSinkRequest
 	var found destination.Finding
 	target, err := Parse(request.GetUri())
 	if err == nil && !finishes(ctx, checkPatience, func() {
-		found, err = target.Check(ctx, c.env, destination.Source{Name: request.Subscription, ID: request.SubscriptionId, Tables: request.Tables})
+		found, err = target.Check(ctx, c.env, destination.Source{Name: request.Subscription, ID: request.SubscriptionId, Tables: request.Tables, KeysOnly: request.KeysOnly})
 	}) {
 		return &peerv1.CheckSinkResponse{Problem: describe(context.Cause(ctx))}, nil
 	}

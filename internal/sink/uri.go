@@ -47,6 +47,10 @@ func (t Target) accepts(source destination.Source) error {
 		return destination.Permanentf("the subscription follows tables, and with these parameters the sink takes only keys")
 	case !source.Tables && !traits.Keys:
 		return destination.Permanentf("this sink takes only tables; choose them with --table, or for raw keys give a postgres:// URI a table=NAME")
+	case source.KeysOnly && !traits.PrimaryKeysOnly:
+		return destination.Permanentf("this sink keeps a copy of the rows, and the subscription has only their keys; send it to a webhook or Kafka, or create one without --keys-only")
+	case source.KeysOnly && !source.Tables && !traits.KeysOnly:
+		return destination.Permanentf("this protocol has whole rows, and the subscription has only their keys; use protocol=raw")
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ type Config struct {
 	StartTS uint64
 	// Snapshot is whether one was asked for, and Rolling whether its rows may be as of any time since the start.
 	Snapshot, Rolling bool
+	// KeysOnly is whether every value must be left out.
+	KeysOnly bool
 	// FirstReceipt is told of each change when it first arrives.
 	FirstReceipt func(commitTS, receivedTS uint64)
 	// Editions is set if the subscription will be changed in place. A part that a change adds starts with no keys.
@@ -170,6 +172,8 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 		return fmt.Sprintf("a snapshot row without the snapshot's timestamp, %d", start)
 	case !snapshot && change.Op != client.Put && change.Op != client.Delete:
 		return "unknown operation"
+	case c.config.KeysOnly && (len(change.Value) > 0 || change.HasPrevious()):
+		return "a value, but only keys were asked for"
 	case !snapshot && change.CommitTS <= start:
 		return fmt.Sprintf("not after the subscription's start, %d", start)
 	}
@@ -182,9 +186,9 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 			return outOfRange
 		}
 		if version, ingested := c.config.Workload.Ingested(change.Key); ingested {
-			return verifyIngested(change, version, c.config.Workload.IngestedAt(change.Key))
+			return c.verifyIngested(change, version, c.config.Workload.IngestedAt(change.Key))
 		}
-		b.written = append(b.written, writtenRow{NewWrite(change.Key, change.Value, change.Op == client.Delete, change.CommitTS), snapshot})
+		b.written = append(b.written, writtenRow{NewWrite(change.Key, change.Value, change.Op == client.Delete, change.CommitTS), snapshot, c.config.KeysOnly})
 		return ""
 	}
 	slot, ok := c.rows.slot(history.Row)
@@ -208,7 +212,7 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 		return "written to a table that had been truncated"
 	}
 	b.background = append(b.background, newDelivery(slot, uint32(version.N-base), change.CommitTS, snapshot))
-	if version.Delete != (change.Op == client.Delete) || c.config.Tables == nil && !version.HasValue(change.Value) {
+	if version.Delete != (change.Op == client.Delete) || c.config.Tables == nil && !c.config.KeysOnly && !version.HasValue(change.Value) {
 		return wrongValue
 	}
 	if snapshot && change.StartTS != 0 || !snapshot && change.StartTS != history.StartTS(version) {
@@ -221,11 +225,11 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 }
 
 // verifyIngested checks a row that need not arrive at all, since the store's live feed omits it.
-func verifyIngested(change *client.Change, version workload.Version, commitTS uint64) (fault string) {
+func (c *Checker) verifyIngested(change *client.Change, version workload.Version, commitTS uint64) (fault string) {
 	if change.CommitTS < commitTS || change.Op != client.Snapshot && change.CommitTS != commitTS {
 		return neverCommitted
 	}
-	if change.Op == client.Delete || !version.HasValue(change.Value) {
+	if change.Op == client.Delete || !c.config.KeysOnly && !version.HasValue(change.Value) {
 		return wrongValue
 	}
 	return ""

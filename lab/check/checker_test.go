@@ -135,6 +135,27 @@ func TestLegalReplaysPassAndAreCounted(t *testing.T) {
 	}
 }
 
+func TestKeysOnlyMeansEveryChangeAndNoValue(t *testing.T) {
+	w := newWorld(t)
+	whole := slices.Concat(w.snapshot, w.changes)
+	bare := slices.Clone(whole)
+	for i := range bare {
+		bare[i].Value = nil
+	}
+	passes := func(rows ...[]client.Change) bool {
+		s := w.open()
+		s.config.KeysOnly = true
+		s.send(slices.Concat(rows...))
+		s.mark(steps)
+		return s.verdict() == ""
+	}
+	for i, row := range whole {
+		if passes(bare[:i], bare[i+1:]) || passes(bare[:i], whole[i:i+1], bare[i+1:]) != (len(row.Value) == 0) {
+			t.Fatalf("the checker is wrong about a stream that lacks %q at %d, or has it whole", row.Key, row.CommitTS)
+		}
+	}
+}
+
 func TestAnyOneDamagedRowIsCaught(t *testing.T) {
 	w := newWorld(t)
 	all := slices.Concat(w.snapshot, w.changes)

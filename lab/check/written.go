@@ -90,7 +90,7 @@ func (k writtenKeys) commitTS(slot uint32, from uint64, number uint32) uint64 {
 // writtenRow is a change or a snapshot row, as received.
 type writtenRow struct {
 	Write
-	snapshot bool
+	snapshot, keyOnly bool
 }
 
 // verify is the counterpart of Checker.verify.
@@ -103,7 +103,7 @@ func (k writtenKeys) verify(got writtenRow, start uint64) (d delivery, fault str
 	switch want := k[slot][n-1]; {
 	case !got.snapshot && got.CommitTS != want.CommitTS:
 		return d, neverCommitted
-	case got.Delete != want.Delete || got.Sum != want.Sum:
+	case got.Delete != want.Delete || !got.keyOnly && got.Sum != want.Sum:
 		return d, wrongValue
 	}
 	return newDelivery(slot, n-k.count(slot, start), got.CommitTS, got.snapshot), ""

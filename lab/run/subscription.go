@@ -74,7 +74,7 @@ func (r *consumerRole) deal(member scenario.Member, creation *scenario.Event) *s
 
 // spec depends on the scenario alone, so the machines that share a subscription may all create it.
 func (r *consumerRole) spec(s *subscription, selected selection) *fairfeedv1.SubscriptionSpec {
-	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Start: fairfeedv1.SubscriptionSpec_NOW, Priority: priority(s.Priority)}
+	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Start: fairfeedv1.SubscriptionSpec_NOW, Priority: priority(s.Priority), KeysOnly: s.KeysOnly}
 	for _, t := range selected.tables {
 		spec.Tables = append(spec.Tables, t.String())
 	}
@@ -156,7 +156,7 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 	if len(changes) > 0 {
 		s.editions = check.NewEditions(parts)
 	}
-	s.checking = check.Config{Workload: r.workload, Tables: selected.tables, StartTS: created.StartTs, Snapshot: s.snapshot(), Rolling: s.rolling(), Editions: s.editions}
+	s.checking = check.Config{Workload: r.workload, Tables: selected.tables, StartTS: created.StartTs, Snapshot: s.snapshot(), Rolling: s.rolling(), Editions: s.editions, KeysOnly: s.KeysOnly}
 	for _, c := range s.readers[:min(len(s.readers), s.Parts)] {
 		config := s.checking
 		config.Keys = parts[c.trace.Part]

@@ -94,7 +94,7 @@ const (
 
 // eventFields lists what each event takes beside at_s, do, over_s, every_s and times.
 var eventFields = map[string]fields{
-	CreateSubscription: {"id range", "by_name count stride max_rows_per_s pieces cover parts via priority start ago_s for_s"},
+	CreateSubscription: {"id range", "by_name count stride max_rows_per_s pieces cover parts via priority keys_only start ago_s for_s"},
 	ChangeSubscription: {"subs", "add remove rescan parts"},
 	SetPriority:        {"subs priority", ""},
 	DeleteSubscription: {"subs", ""},

@@ -21,6 +21,7 @@ type Subscription struct {
 	Parts       int     `yaml:"parts"`
 	Via         string  `yaml:"via"`
 	Priority    string  `yaml:"priority"`
+	KeysOnly    bool    `yaml:"keys_only"`
 	Line        int     `yaml:"-"`
 }
 
@@ -43,6 +44,7 @@ type Member struct {
 	Parts            int
 	Gateway, Sidecar bool
 	Priority         string
+	KeysOnly         bool
 	// ByName is whether it follows, in place of those keys, the tables that begin in Ranges.
 	ByName bool
 }
@@ -52,7 +54,7 @@ func (s Subscription) Members() []Member {
 	members := make([]Member, max(s.Count, 1))
 	for i := range members {
 		m := Member{ID: s.ID, Group: s.ID, MaxRowsPerS: s.MaxRowsPerS, Parts: max(s.Parts, 1), Gateway: s.Via == ViaGateway, Sidecar: s.Via == ViaSidecar, ByName: s.ByName}
-		m.Priority = s.Priority
+		m.Priority, m.KeysOnly = s.Priority, s.KeysOnly
 		if s.Count > 0 {
 			m.ID = fmt.Sprintf("%s-%d", s.ID, i)
 		}

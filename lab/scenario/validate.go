@@ -137,6 +137,7 @@ func (v *validator) writes() {
 
 func (v *validator) subscription(sub Subscription) {
 	v.require(sub.ID != "" && sub.ID != "all" && sub.ID != "standing", "%q cannot be a subscription's id", sub.ID)
+	v.require(!sub.KeysOnly || !sub.ByName, "keys_only is checked only for raw keys, so leave out by_name")
 	v.require(sub.Cover <= 1, "cover is at most 1")
 	v.require(sub.Cover == 1 || sub.Pieces > 0, "cover needs pieces")
 	if sub.Via != "" {

@@ -981,9 +981,11 @@ type SubscriptionSpec struct {
 	// Rules that pick those tables' columns, such as "shop.orders: id, total" and "!password". No others leave the pullers.
 	Columns []string `protobuf:"bytes,21,rep,name=columns,proto3" json:"columns,omitempty"`
 	// Conditions that pick their rows, such as "shop.orders: total > 100". A row that stops matching is deleted.
-	Where         []string                  `protobuf:"bytes,22,rep,name=where,proto3" json:"where,omitempty"`
-	Copy          SubscriptionSpec_Copy     `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
-	Priority      SubscriptionSpec_Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
+	Where    []string                  `protobuf:"bytes,22,rep,name=where,proto3" json:"where,omitempty"`
+	Copy     SubscriptionSpec_Copy     `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
+	Priority SubscriptionSpec_Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
+	// Changes and snapshot rows have no values. Rows of tables have just the columns of their primary key.
+	KeysOnly      bool `protobuf:"varint,11,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1116,13 @@ func (x *SubscriptionSpec) GetPriority() SubscriptionSpec_Priority {
 		return x.Priority
 	}
 	return SubscriptionSpec_NORMAL
+}
+
+func (x *SubscriptionSpec) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
 }
 
 type Subscription struct {
@@ -4472,6 +4481,7 @@ type Opened struct {
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// As in the spec.
 	PreviousValues bool   `protobuf:"varint,10,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
+	KeysOnly       bool   `protobuf:"varint,20,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	Part           uint32 `protobuf:"varint,11,opt,name=part,proto3" json:"part,omitempty"`
 	// Set if it follows tables, and has several parts. Every event of the stream concerns only the rows with these keys.
 	Keys          *PartKeys `protobuf:"bytes,12,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -4558,6 +4568,13 @@ func (x *Opened) GetPreviousValues() bool {
 	return false
 }
 
+func (x *Opened) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
+}
+
 func (x *Opened) GetPart() uint32 {
 	if x != nil {
 		return x.Part
@@ -4621,7 +4638,8 @@ type Change struct {
 	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	CommitTs uint64                 `protobuf:"fixed64,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	Op       Change_Op              `protobuf:"varint,3,opt,name=op,proto3,enum=fairfeed.v1.Change_Op" json:"op,omitempty"`
-	Value    []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	// Empty, whatever was written, if Opened has keys_only.
+	Value []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	// Only if the subscription asks for it. Empty if the row did not exist.
 	PreviousValue []byte `protobuf:"bytes,5,opt,name=previous_value,json=previousValue,proto3" json:"previous_value,omitempty"`
 	// When its transaction began; 0 in a snapshot row. Two transactions can share a commit_ts, so group by both.
@@ -7070,7 +7088,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
 	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\x12\x10\n" +
-	"\x03ids\x18\x06 \x03(\x03R\x03ids\"\xa9\x05\n" +
+	"\x03ids\x18\x06 \x03(\x03R\x03ids\"\xc6\x05\n" +
 	"\x10SubscriptionSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
@@ -7086,7 +7104,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05where\x18\x16 \x03(\tR\x05where\x126\n" +
 	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12B\n" +
 	"\bpriority\x18\n" +
-	" \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\":\n" +
+	" \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\x12\x1b\n" +
+	"\tkeys_only\x18\v \x01(\bR\bkeysOnly\":\n" +
 	"\x05Start\x12\f\n" +
 	"\bSNAPSHOT\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\r\n" +
@@ -7457,7 +7476,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\v2\x13.fairfeed.v1.TablesH\x00R\x06tables\x12@\n" +
 	"\rschema_change\x18\v \x01(\v2\x19.fairfeed.v1.SchemaChangeH\x00R\fschemaChange\x12?\n" +
 	"\ftransactions\x18\f \x01(\v2\x19.fairfeed.v1.TransactionsH\x00R\ftransactionsB\a\n" +
-	"\x05event\"\x93\x02\n" +
+	"\x05event\"\xb0\x02\n" +
 	"\x06Opened\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1e\n" +
 	"\n" +
@@ -7468,7 +7487,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aedition\x18\x05 \x01(\x04R\aedition\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fprevious_values\x18\n" +
-	" \x01(\bR\x0epreviousValues\x12\x12\n" +
+	" \x01(\bR\x0epreviousValues\x12\x1b\n" +
+	"\tkeys_only\x18\x14 \x01(\bR\bkeysOnly\x12\x12\n" +
 	"\x04part\x18\v \x01(\rR\x04part\x12)\n" +
 	"\x04keys\x18\f \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\"8\n" +
 	"\aChanges\x12-\n" +

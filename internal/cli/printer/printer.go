@@ -29,6 +29,7 @@ type Format struct {
 	JSON           bool
 	Encoding       Encoding
 	PreviousValues bool
+	KeysOnly       bool
 }
 
 // Printer formats into one buffer while the other is being written. End with Flush.
@@ -66,7 +67,7 @@ func (p *Printer) Change(c *client.Change) {
 	p.begin(kind, c.CommitTS)
 	p.startTS(c.StartTS)
 	p.field(`,"key":"`, c.Key)
-	if c.Op != client.Delete || !p.format.JSON {
+	if !p.format.KeysOnly && (c.Op != client.Delete || !p.format.JSON) {
 		p.field(`,"value":"`, c.Value)
 	}
 	if p.format.PreviousValues {

@@ -147,7 +147,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		ops = append(ops, putOp(partKey(a.name, part), stored))
 		updates = append(updates, update{name: a.name, part: part, progress: stored})
 	}
-	resp, err := c.commit(ctx, when, ops...)
+	resp, err := c.commit(ctx, when, append(ops, c.raiseFormatOps(a.head.Spec)...)...)
 	if err != nil || !resp.Succeeded {
 		return nil, err
 	}

@@ -205,7 +205,7 @@ func editionsFromProto(stored storedEditions) editions {
 			edition: wire.GetEdition(), divided: wire.GetDivided(), unscannedAdds: keys.SetFromProto(wire.GetUnscannedAdds()),
 			scan: keys.SetFromProto(wire.GetScan()), clear: keys.SetFromProto(wire.GetClear()), rescan: keys.SetFromProto(wire.GetRescan()),
 			passed: keys.SetFromProto(wire.GetPassed()), reassigns: wire.GetReassigns(), merged: wire.GetMerged(),
-			formerRules: Rules{wire.GetFormerTables(), wire.GetFormerColumns(), wire.GetFormerWhere()},
+			formerRules: Rules{Tables: wire.GetFormerTables(), Columns: wire.GetFormerColumns(), Where: wire.GetFormerWhere()},
 			scansMoved:  wire.GetScansMoved(),
 			former:      formerDivisionFromProto(wire.GetFormerDivision()),
 		})

@@ -132,7 +132,7 @@ func TestReleasedCatalogOpensWhole(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r released) {
 		w := r.open(t, r.etcd(t))
 		r.wantSameExport(t, must(w.Export(w.ctx)), false)
-		if meta := must(w.parseMeta(must(w.get(w.ctx, metaKey)).Kvs[0].Value)); w.ScanCap() != 4 || meta.FormatVersion != formatVersion {
+		if meta := must(w.parseMeta(must(w.get(w.ctx, metaKey)).Kvs[0].Value)); w.ScanCap() != 4 || meta.FormatVersion != usualFormat {
 			t.Errorf("it has a scan cap of %d, and format %d", w.ScanCap(), meta.FormatVersion)
 		}
 		r.wantPositionsResume(w)

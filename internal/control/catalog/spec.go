@@ -58,6 +58,8 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		return Spec{}, invalid("start NOW takes no start_ts; use TIMESTAMP")
 	case spec.Start == fairfeedv1.SubscriptionSpec_TIMESTAMP && spec.StartTs == 0:
 		return Spec{}, invalid("start TIMESTAMP needs a start_ts")
+	case spec.KeysOnly && spec.PreviousValues:
+		return Spec{}, invalid("keys_only leaves out every value, so it cannot have previous_values; drop one of them")
 	case spec.Parts > MaxParts:
 		return Spec{}, overLimit("parts", int(spec.Parts), MaxParts)
 	}
@@ -90,6 +92,7 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		Start:             spec.Start,
 		StartTs:           spec.StartTs,
 		PreviousValues:    spec.PreviousValues,
+		KeysOnly:          spec.KeysOnly,
 		Copy:              spec.Copy,
 		Parts:             max(spec.Parts, 1),
 		ScanRowsPerSecond: spec.ScanRowsPerSecond,
@@ -185,6 +188,8 @@ func (s Spec) conflict(sub *Subscription) error {
 		setting = "start"
 	case ours.PreviousValues != theirs.PreviousValues:
 		setting = "previous_values"
+	case ours.KeysOnly != theirs.KeysOnly:
+		setting = "keys_only"
 	case ours.Copy != copyUnsaid && ours.Copy != theirs.Copy:
 		setting = "copy"
 	case !asCreated && ours.Parts != theirs.Parts:

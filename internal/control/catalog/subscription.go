@@ -30,6 +30,8 @@ type Subscription struct {
 	// StartTS is where this generation began, and Snapshot whether with the rows as of then.
 	StartTS                          uint64
 	Snapshot, PreviousValues, Paused bool
+	// KeysOnly says that its consumers get no values.
+	KeysOnly bool
 	// Rolling says that the snapshot's pages are read at recent timestamps, beside the changes.
 	Rolling           bool
 	ScanRowsPerSecond uint64
@@ -74,7 +76,7 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 	return &Subscription{
 		ID: head.Id, Generation: head.Generation, Edition: shape.editions.current(), Division: shape.editions.division,
 		Epoch: head.AcceptTs, Name: name, Ranges: shape.ranges, Parts: parts,
-		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, Tables: head.Spec.Tables,
+		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, Tables: head.Spec.Tables, KeysOnly: head.Spec.KeysOnly,
 		PreviousValues: head.Spec.PreviousValues || len(head.Spec.Tables) > 0, // A deleted row's key seldom has all of its primary key.
 		Paused:         head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Priority: head.Priority, Failure: head.Failure, Lost: head.Lost,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,
@@ -93,8 +95,11 @@ func (s *Subscription) Options() *fairfeedv1.SubscriptionSpec {
 	return spec
 }
 
-// AsksPreviousValues is PreviousValues as the user set it. Tables have them read in any case.
-func (s *Subscription) AsksPreviousValues() bool { return s.head.Spec.PreviousValues }
+// AsksPreviousValues reports whether consumers get them. Tables have them read in any case.
+// With only primary keys they always come, since a cache must hear of the key that an update gives up.
+func (s *Subscription) AsksPreviousValues() bool {
+	return s.head.GetSpec().GetPreviousValues() || s.Rules().KeysOnly
+}
 
 // SpecRanges returns the keys that Options leaves out. A subscription to tables has none.
 func (s *Subscription) SpecRanges() []*fairfeedv1.KeyRange {

@@ -13,18 +13,22 @@ import (
 )
 
 // Rules pick a subscription's tables, and their columns and rows.
-type Rules struct{ Tables, Columns, Where []string }
+type Rules struct {
+	Tables, Columns, Where []string
+	// KeysOnly keeps just the primary keys. It never changes, so former rules lack it.
+	KeysOnly bool
+}
 
 // RulesOf returns a spec's.
 func RulesOf(spec *fairfeedv1.SubscriptionSpec) Rules {
-	return Rules{spec.GetTables(), spec.GetColumns(), spec.GetWhere()}
+	return Rules{spec.GetTables(), spec.GetColumns(), spec.GetWhere(), spec.GetKeysOnly() && len(spec.Tables) > 0}
 }
 
 // Rules returns the present ones.
 func (s *Subscription) Rules() Rules { return RulesOf(s.head.GetSpec()) }
 
 // Narrow reports whether they may leave out some of a table.
-func (r Rules) Narrow() bool { return len(r.Columns)+len(r.Where) > 0 }
+func (r Rules) Narrow() bool { return len(r.Columns)+len(r.Where) > 0 || r.KeysOnly }
 
 func (r Rules) equal(other Rules) bool {
 	return slices.Equal(r.Tables, other.Tables) && slices.Equal(r.Columns, other.Columns) && slices.Equal(r.Where, other.Where)
@@ -32,7 +36,7 @@ func (r Rules) equal(other Rules) bool {
 
 // View parses those for columns and rows.
 func (r Rules) View() (*view.Rules, error) {
-	parsed, err := view.Parse(r.Columns, r.Where)
+	parsed, err := view.Parse(r.Columns, r.Where, r.KeysOnly)
 	switch {
 	case r.Narrow() && len(r.Tables) == 0:
 		return nil, invalid("columns and where need a subscription to tables")

@@ -49,8 +49,12 @@ func (l *leg) scan(ctx context.Context, unscanned keys.Set, ts func() uint64) er
 }
 
 func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64) error {
+	keysOnly, err := l.keysThatSuffice(ctx)
+	if err != nil {
+		return err
+	}
 	turn := snapshotTurn(l.sub.Load())
-	request := backfill.Request{Ranges: unscanned, Source: &backfill.Snapshot{TS: ts, Rolling: l.request.Rolling}, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
+	request := backfill.Request{Ranges: unscanned, Source: &backfill.Snapshot{TS: ts, Rolling: l.request.Rolling, KeysOnly: keysOnly}, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
 	return l.fetch(ctx, request, &l.status.snapshot, func(ctx context.Context, bytes, _ int) error {
 		_, due := request.Clock(0)
 		if err := l.awaitTurn(ctx, snapshotTurn(l.sub.Load()), due, bytes, nil); err != nil {

@@ -132,6 +132,7 @@ func (l *leg) transmitLocked(message *pullerv1.ReadResponse) error {
 	if l.out.err != nil {
 		return l.out.err
 	}
+	l.dropValues(message)
 	if l.overlay != nil {
 		if err := l.overlay.see(message); err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 // wantsReplacedRows reports whether a reader needs more of a put's previous value than that there is one.
 func wantsReplacedRows(sub *catalog.Subscription) bool {
 	sink, _ := sub.Sink() // A replica must know which unique values an update gives up.
-	return len(sub.Tables) == 0 || sub.Options().PreviousValues || sink != "" || len(sub.Rules().Where) > 0
+	return len(sub.Tables) == 0 || sub.AsksPreviousValues() || sink != "" || len(sub.Rules().Where) > 0
 }
 
 // wire knows how much of a link a leg's changes take. Its zero value is for a leg that packs nothing.

@@ -30,6 +30,7 @@ func (s *Service) Compare(ctx context.Context, former []catalog.Rules, rules cat
 }
 
 func narrowedOtherwise(tables []*schema.Definition, former, rules catalog.Rules) (ids []int64, _ error) {
+	former.KeysOnly = rules.KeysOnly
 	earlier, err := former.View()
 	if err != nil {
 		return nil, err
@@ -51,4 +52,20 @@ func (s *Service) Definitions(ctx context.Context, rules []string, ts uint64) (t
 		}
 	})
 	return tables, err
+}
+
+// KeysThatSuffice implements leg.Selector.
+func (s *Service) KeysThatSuffice(ctx context.Context, rules catalog.Rules, ts uint64) (keys.Set, error) {
+	view, err := rules.View()
+	if err != nil {
+		return nil, err
+	}
+	tables, err := s.Definitions(ctx, rules.Tables, ts)
+	var ids []int64
+	for _, table := range tables {
+		if view.KeySuffices(table) {
+			ids = append(ids, schema.PhysicalIDs(table)...)
+		}
+	}
+	return row.Ranges(ids), err
 }

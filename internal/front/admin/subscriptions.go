@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/front/security"
@@ -157,7 +158,14 @@ func (s *Service) Ack(ctx context.Context, req *fairfeedv1.AckRequest) (*fairfee
 
 // ExportSubscriptions includes every position acknowledged before the call.
 func (s *Service) ExportSubscriptions(ctx context.Context, req *fairfeedv1.ExportSubscriptionsRequest) (*fairfeedv1.Export, error) {
-	return s.cfg.Catalog.ExportPage(ctx, cmp.Or(req, &fairfeedv1.ExportSubscriptionsRequest{}).After)
+	export, err := s.cfg.Catalog.ExportPage(ctx, cmp.Or(req, &fairfeedv1.ExportSubscriptionsRequest{}).After)
+	for _, sub := range export.GetSubscriptions() {
+		if catalog.MisleadsEarlierReleases(sub.Spec) && protocol.CallerIsEarlier(ctx) {
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"this program would leave settings of subscription %q out of the export: use a `fairfeed` command from the pullers' release", sub.Spec.Name)
+		}
+	}
+	return export, err
 }
 
 // ImportSubscriptions lists the export's subscriptions. They were admitted once

@@ -4,12 +4,14 @@
 package change
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 )
 
 // Change is a committed write, or a row of a snapshot.
@@ -169,6 +171,30 @@ func Filter(encoded []byte, keep func(*Change) bool) []byte {
 		return encoded[run:at]
 	}
 	return append(kept, encoded[run:at]...)
+}
+
+// WithoutValues returns the changes in encoded with no values, previous or new. Only if one has any is encoded copied.
+func WithoutValues(encoded []byte) []byte {
+	var bare []byte
+	for rest := encoded; len(rest) > 0; {
+		body, after := cutField(rest, tagChange)
+		_, tail := cutField(body, tagKey)
+		head := body[:len(body)-len(tail)+stampBytes]
+		_, tail = cutField(body[len(head):], tagValue)
+		_, tail = cutField(tail, tagPrevious)
+		size := len(head) + len(tail)
+		if bare == nil && size < len(body) {
+			bare = append(bufpool.Get(min(len(encoded), 1<<20)), encoded[:len(encoded)-len(rest)]...)
+		}
+		if rest = after; bare != nil {
+			bare = append(append(binary.AppendUvarint(append(bare, tagChange), uint64(size)), head...), tail...)
+		}
+	}
+	if bare == nil {
+		return encoded
+	}
+	defer bufpool.Put(bare)
+	return bytes.Clone(bare)
 }
 
 func optionalSize(field []byte) int {

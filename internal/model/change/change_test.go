@@ -126,3 +126,27 @@ func FuzzNext(f *testing.F) {
 		}
 	})
 }
+
+func TestWithoutValuesKeepsAllElse(t *testing.T) {
+	var whole, want []byte
+	for i := range 81 {
+		c := Change{Key: make([]byte, i/27*100), StartTS: uint64(i % 3), CommitTS: uint64(i), Op: fairfeedv1.Change_Op(1 + i%2)}
+		want = Append(want, &c)
+		c.Value, c.PreviousValue, c.PreviousEmpty = make([]byte, i/3%3*100), make([]byte, i/9%3%2*7), i/9%3 == 2
+		if whole = Append(whole, &c); !bytes.Equal(WithoutValues(whole), want) {
+			t.Fatalf("it is wrong after %+v", c)
+		}
+	}
+}
+
+func BenchmarkWithoutValues(b *testing.B) {
+	const changes = 500
+	var encoded []byte
+	for range changes {
+		encoded = Append(encoded, &Change{Key: make([]byte, 19), Value: make([]byte, 150), StartTS: 1, CommitTS: 2})
+	}
+	for b.Loop() {
+		WithoutValues(encoded)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*changes), "ns/change")
+}

@@ -46,6 +46,8 @@ type Traits struct {
 	OrderedWatermarks bool
 	// PreviousValues says that it has room for those of keys.
 	PreviousValues bool
+	// KeysOnly and PrimaryKeysOnly say that it takes keys without their values, and tables without their other columns.
+	KeysOnly, PrimaryKeysOnly bool
 }
 
 // Expiring is a Destination that may have dropped what a clear needs.

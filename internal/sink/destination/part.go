@@ -15,7 +15,8 @@ type Source struct {
 	ID             uint64
 	PreviousValues bool
 	// Tables says that it follows tables, and not keys.
-	Tables bool
+	Tables   bool
+	KeysOnly bool
 }
 
 // Part is one owner's turn at one part of a subscription.

@@ -55,7 +55,7 @@ func (o Options) JSONShape() string {
 // Encoder writes one subscription's changes. It belongs to one goroutine.
 type Encoder struct {
 	Options
-	previousValues bool
+	previousValues, keysOnly bool
 	// omitPrevious leaves out even a previous value that fits the format.
 	omitPrevious bool
 	// wholeCharacters keeps half a surrogate pair from fitting the format json.
@@ -66,7 +66,7 @@ type Encoder struct {
 
 // New returns an encoder for source.
 func New(options Options, source destination.Source) *Encoder {
-	e := &Encoder{Options: options, previousValues: source.PreviousValues, envelope: newEnvelope(options, source.Name)}
+	e := &Encoder{Options: options, previousValues: source.PreviousValues, keysOnly: source.KeysOnly, envelope: newEnvelope(options, source.Name)}
 	e.SetTime(time.Now())
 	return e
 }
@@ -128,6 +128,8 @@ type Fields struct {
 	Key, Value, Previous []byte
 	// PreviousOmitted says that the change has a previous value, which is left out.
 	PreviousOmitted bool
+	// ValueOmitted says that Value is empty only because the subscription has none.
+	ValueOmitted bool
 }
 
 // Fields returns c in the raw encoding. The result may point into c.
@@ -135,7 +137,11 @@ func (e *Encoder) Fields(c *change.Change) (f Fields, err error) {
 	if f.Key, err = e.plain(e.Keys, c.Key); err != nil {
 		return f, misfit(theKey, err)
 	}
-	if c.Op != fairfeedv1.Change_DELETE {
+	switch {
+	case c.Op == fairfeedv1.Change_DELETE:
+	case e.keysOnly:
+		f.Value, f.ValueOmitted = []byte{}, true
+	default:
 		if f.Value, err = e.plain(e.Values, c.Value); err != nil {
 			return f, misfit(theValue, err)
 		}
@@ -190,7 +196,9 @@ func (e *Encoder) appendRow(dst []byte, c *change.Change, value field) ([]byte, 
 	if spaced && !bytes.ContainsAny(c.Key, "\r\n") {
 		dst = append(dst[:keyAt], c.Key...)
 	}
-	dst, err = e.appendValue(append(dst, `,"value":`...), c, value)
+	if !e.keysOnly {
+		dst, err = e.appendValue(append(dst, `,"value":`...), c, value)
+	}
 	if spaced && err == nil {
 		dst, err = Base64.appendJSON(append(dst, `,"key_bytes":`...), c.Key)
 	}

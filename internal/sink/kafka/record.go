@@ -23,6 +23,7 @@ const (
 	sourceHeader   = "subscription_id"
 	previousHeader = "previous_value"
 	omittedHeader  = "previous_value_omitted"
+	noValueHeader  = "value_omitted"
 	keyBytesHeader = "key_bytes"
 	// writtenAsHeader is on tables' records. It has the URI's topic, before names are filled in, and the protocol's shape.
 	writtenAsHeader = "written_as"
@@ -110,6 +111,8 @@ func (m *recordMaker) encode(encoder *encoding.Encoder, c *change.Change) (*kgo.
 	}
 	record := m.newRecord(fields.Key, fields.Value, encoding.OpName(c.Op), c.CommitTS)
 	switch {
+	case fields.ValueOmitted:
+		record.Headers = append(record.Headers, kgo.RecordHeader{Key: noValueHeader, Value: []byte("true")})
 	case fields.Previous != nil:
 		record.Headers = append(record.Headers, kgo.RecordHeader{Key: previousHeader, Value: fields.Previous})
 	case fields.PreviousOmitted:

@@ -1,6 +1,7 @@
 package row
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -20,6 +21,18 @@ func ParseConstant(definition *fairfeedv1.Column, text string) (_ Value, ok bool
 
 // NoColumns is the shortest stored row.
 var NoColumns = []byte{flagNull}
+
+// KeyHoldsPrimary reports whether a row's key gives back all of its primary key. It has only a
+// prefix of some columns, and of text only what its collation compares.
+func KeyHoldsPrimary(table *fairfeedv1.Table) bool {
+	if table.Handle == fairfeedv1.Table_ROW_ID || len(table.Indexes) == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(table.Indexes[0].Parts, func(part *fairfeedv1.Index_Part) bool {
+		i := slices.IndexFunc(table.Columns, func(c *fairfeedv1.Column) bool { return c.Name == part.Column })
+		return i < 0 || part.PrefixLength != 0 || cmp.Or(table.Columns[i].Collation, "binary") != "binary"
+	})
+}
 
 var errMalformed = errors.New("the row is in neither of TiDB's formats")
 

@@ -8,7 +8,7 @@ import (
 
 // Amend has a change of a whole table replace its rows, if the narrowed ones may be others after it.
 func (r *Rules) Amend(change *fairfeedv1.TableChange) {
-	if len(r.all) == 0 || change.Before == nil || change.After == nil {
+	if len(r.all) == 0 && !r.keysOnly || change.Before == nil || change.After == nil {
 		return
 	}
 	before, after := r.of(change.Before), r.of(change.After)
@@ -61,10 +61,10 @@ func crossings(before, after view) (all []crossing) {
 	return all
 }
 
-// checkCrossings lets a column cross only if a rule asks for that by name.
+// checkCrossings lets a column cross only if a rule asks for that by name, or as the primary key changes.
 func checkCrossings(before, after view) error {
 	for _, c := range crossings(before, after) {
-		if after.spellsOut(c.name) {
+		if after.keysOnly || after.spellsOut(c.name) {
 			continue
 		}
 		effect := "would be left out from now on"

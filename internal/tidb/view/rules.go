@@ -29,6 +29,7 @@ type Rules struct {
 	// plain has those that name one table, by its lower-case names, and patterns the others.
 	plain    map[[2]string][]*rule
 	patterns []*rule
+	keysOnly bool
 }
 
 // rule has either columns or a condition.
@@ -58,12 +59,16 @@ func (n *names) has(name string) bool {
 }
 
 // Parse reads rules such as "shop.orders: id, total" and "!password", and conditions such as "shop.orders: total > 100".
-func Parse(columns, where []string) (*Rules, error) {
+// With keysOnly, each table keeps just the columns of its primary key.
+func Parse(columns, where []string, keysOnly bool) (*Rules, error) {
+	if keysOnly && len(columns) > 0 {
+		return nil, errors.New("keys_only gives just the primary key; for other columns, drop it and list the key's among them")
+	}
 	texts := slices.Concat(columns, where)
 	if size := len(strings.Join(texts, " ")); size > MaxBytes {
 		return nil, fmt.Errorf("%d bytes of rules for columns and rows are over the limit of %d", size, MaxBytes)
 	}
-	rules, patterns := &Rules{plain: make(map[[2]string][]*rule)}, 0
+	rules, patterns := &Rules{plain: make(map[[2]string][]*rule), keysOnly: keysOnly}, 0
 	for i, text := range texts {
 		r, what := &rule{text: text}, "condition"
 		if i < len(columns) {
@@ -126,7 +131,7 @@ func (r *rule) parseColumns(list string) error {
 
 // of returns table with the rules that concern it.
 func (r *Rules) of(table *fairfeedv1.Table) view {
-	v := view{table, slices.Clip(r.plain[[2]string{strings.ToLower(table.Database), strings.ToLower(table.Name)}])}
+	v := view{table, slices.Clip(r.plain[[2]string{strings.ToLower(table.Database), strings.ToLower(table.Name)}]), r.keysOnly}
 	for _, rule := range r.patterns {
 		if rule.database.Matches(table.Database) && rule.table.Matches(table.Name) {
 			v.rules = append(v.rules, rule)

@@ -99,6 +99,10 @@ func (s *Stream) Narrow(encoded []byte) (_ []byte, err error) {
 }
 
 func (s *Stream) narrow(c *change.Change, r *rows) (sent bool, err error) {
+	if c.Op == fairfeedv1.Change_SNAPSHOT && r.keySuffices {
+		c.Value = row.NoColumns
+		return true, nil
+	}
 	if len(r.tests) > 0 {
 		was, wasErr := r.matches(&s.buffer, c.Key, c.PreviousValue)
 		switch is, err := r.matches(&s.buffer, c.Key, c.Value); {

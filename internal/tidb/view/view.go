@@ -14,8 +14,9 @@ import (
 
 // view is one version of a table, whole, with the rules that concern it.
 type view struct {
-	table *fairfeedv1.Table
-	rules []*rule
+	table    *fairfeedv1.Table
+	rules    []*rule
+	keysOnly bool
 }
 
 func (v view) errorf(format string, args ...any) error {
@@ -28,6 +29,10 @@ func (v view) allColumns() []*fairfeedv1.Column {
 
 // keeps lets no rule bring back what another leaves out.
 func (v view) keeps(name string) bool {
+	if v.keysOnly {
+		indexes := v.table.Indexes
+		return len(indexes) > 0 && indexes[0].Primary && slices.ContainsFunc(indexes[0].Parts, func(part *fairfeedv1.Index_Part) bool { return strings.EqualFold(part.Column, name) })
+	}
 	anyListed, listed := false, false
 	for _, r := range v.rules {
 		if r.leftOut.has(name) {
@@ -83,7 +88,7 @@ func (v view) narrowed() (*fairfeedv1.Table, error) {
 		}
 	}
 	table.Columns, table.VirtualColumns = slices.DeleteFunc(table.Columns, columnGone), slices.DeleteFunc(table.VirtualColumns, columnGone)
-	if len(table.Columns) == 0 {
+	if len(table.Columns) == 0 && !v.keysOnly { // With no primary key, a row still has its key in the store.
 		return nil, v.errorf("--columns leaves it none")
 	}
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *fairfeedv1.Index) bool { return slices.ContainsFunc(index.Parts, partGone) })

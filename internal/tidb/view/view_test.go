@@ -34,7 +34,7 @@ func users(t testing.TB, edits ...string) *fairfeedv1.Table {
 func parse(text string) (*Rules, error) {
 	split := func(s string) []string { return strings.FieldsFunc(s, func(r rune) bool { return r == ';' }) }
 	columns, where, _ := strings.Cut(text, "|")
-	return Parse(split(columns), split(where))
+	return Parse(split(columns), split(where), false)
 }
 
 func open(t testing.TB, text string, table *fairfeedv1.Table) (*Stream, *fairfeedv1.Table) {

@@ -174,6 +174,8 @@ type Plan struct {
 	// As in the spec. With either, only a puller may read the legs, and others call its Subscribe.
 	Columns []string `protobuf:"bytes,60,rep,name=columns,proto3" json:"columns,omitempty"`
 	Where   []string `protobuf:"bytes,61,rep,name=where,proto3" json:"where,omitempty"`
+	// As in the spec. For tables it counts as a rule for columns.
+	KeysOnly bool `protobuf:"varint,70,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// As in Opened.
 	Keys *v1.PartKeys `protobuf:"bytes,62,opt,name=keys,proto3" json:"keys,omitempty"`
 	// Set if the stream has raw keys of TiDB's tables, to the part's share of those. A leg of schemas says which to clear and scan.
@@ -366,6 +368,13 @@ func (x *Plan) GetWhere() []string {
 		return x.Where
 	}
 	return nil
+}
+
+func (x *Plan) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
 }
 
 func (x *Plan) GetKeys() *v1.PartKeys {
@@ -1327,7 +1336,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
 	"\bdivision\x18\a \x01(\x04R\bdivision\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05exact\x18\x14 \x01(\bR\x05exact\"\x90\b\n" +
+	"\x05exact\x18\x14 \x01(\bR\x05exact\"\xad\b\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -1351,7 +1360,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x06tables\x182 \x01(\bR\x06tables\x12'\n" +
 	"\x0fprevious_values\x183 \x01(\bR\x0epreviousValues\x12\x18\n" +
 	"\acolumns\x18< \x03(\tR\acolumns\x12\x14\n" +
-	"\x05where\x18= \x03(\tR\x05where\x12)\n" +
+	"\x05where\x18= \x03(\tR\x05where\x12\x1b\n" +
+	"\tkeys_only\x18F \x01(\bR\bkeysOnly\x12)\n" +
 	"\x04keys\x18> \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\x124\n" +
 	"\n" +
 	"table_keys\x184 \x01(\v2\x15.fairfeed.v1.PartKeysR\ttableKeys\x12A\n" +

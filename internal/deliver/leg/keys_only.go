@@ -1,0 +1,28 @@
+package leg
+
+import (
+	"context"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// keysThatSuffice returns those whose values the leg's snapshot need not read.
+func (l *leg) keysThatSuffice(ctx context.Context) (keys.Set, error) {
+	switch sub := l.sub.Load(); {
+	case !sub.KeysOnly:
+		return nil, nil
+	case len(sub.Tables) == 0:
+		return keys.Set{keys.Everything}, nil
+	default:
+		return l.service.config.Selector.KeysThatSuffice(ctx, sub.Rules(), l.request.Leg.Selection.FromTs)
+	}
+}
+
+// dropValues leaves those of tables alone. The puller that merges them knows their definitions, and narrows them.
+func (l *leg) dropValues(message *pullerv1.ReadResponse) {
+	if sub := l.sub.Load(); sub.KeysOnly && len(sub.Tables) == 0 && !l.request.Leg.GetSelection().GetSchemas() {
+		message.Changes = change.WithoutValues(message.Changes)
+	}
+}
