@@ -169,6 +169,9 @@ func (p page) progress(sub *fairfeedv1.Subscription) {
 	p.row("Scan time:", fmt.Sprintf("%s since acceptance, %s of it waiting for the consumer",
 		notation.Seconds(scan.GetSecondsSinceAccepted()), notation.Seconds(scan.GetSecondsWaitingForConsumer())))
 	p.row("Scan rate:", scanRate(sub.GetSpec()))
+	if names := scan.GetSharedWith(); len(names) > 0 {
+		p.row("Scan shared with:", strings.Join(names, ", "))
+	}
 	if pacing := scan.GetPacing(); pacing != nil {
 		p.row("Paced:", pacing.GetReason())
 		p.row("Held back:", shardCount(pacing.GetShardsHeldBack())+"  "+listed(pacing.GetHeldBack(), notation.Range))

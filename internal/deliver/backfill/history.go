@@ -136,7 +136,7 @@ func (h *History) advance(r *read, page Page) Page {
 	if page.Empty() {
 		return Page{}
 	}
-	if page.shared {
+	if page.shared != nil {
 		page.Changes = change.Filter(page.Changes, func(c *change.Change) bool { return h.owes(r, c.Key, c.CommitTS) })
 	}
 	switch partial, long := t.longKey(); {

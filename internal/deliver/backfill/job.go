@@ -6,6 +6,7 @@
 // A Job's router finds the shards, and keeps a task for each on the node that leads it. The job
 // starts a read of its Source, a Snapshot or a History, for one task after another. The
 // results wait in its outbox for the receiver, and what is left of each task goes back to the router.
+// A snapshot's job also has a scan, through which it gives pages to other snapshots, and gets theirs.
 package backfill
 
 import (
@@ -58,6 +59,7 @@ type Pool struct {
 	// lastMeanBytes is the latest meanBytes of any job, from which the next one starts.
 	lastMeanBytes atomic.Int64
 	sharing       sharedReads
+	scans         scans
 }
 
 // Jobs returns how many are running.
@@ -90,7 +92,9 @@ type Job struct {
 	routes  router
 	outbox  outbox
 	status  status
-	err     error
+	// scan is nil unless it reads a snapshot.
+	scan *scan
+	err  error
 
 	// A reader performs one read after another, since growing a new goroutine's stack costs as much as decoding a page.
 	readers           sync.WaitGroup
@@ -105,7 +109,10 @@ type Job struct {
 func (p *Pool) NewJob(request Request) *Job {
 	j := &Job{pool: p, request: request, started: make(chan *read), finished: make(chan *read)}
 	j.meanBytes = min(cmp.Or(p.lastMeanBytes.Load(), minPageBytes), minPageBytes)
-	j.routes = router{pool: p, request: &j.request, status: &j.status, fresh: request.Ranges}
+	if snapshot, ok := request.Source.(*Snapshot); ok {
+		j.scan = newScan(j, snapshot)
+	}
+	j.routes = router{pool: p, request: &j.request, status: &j.status, scan: j.scan, fresh: request.Ranges}
 	j.outbox = outbox{pool: p, request: &j.request, routes: &j.routes, status: &j.status, pages: make(chan []Page), done: make(chan struct{}, 1)}
 	j.status.mu.frontier = request.Ranges.Span().Start
 	j.status.mu.tasks, j.status.mu.reads = make(map[*task]string), make(map[*read]uint64)
@@ -143,8 +150,16 @@ func (j *Job) run(ctx context.Context) error {
 	defer poll.Stop()
 	hurry := time.NewTicker(hurryInterval)
 	defer hurry.Stop()
+	var shared <-chan struct{}
+	if j.scan != nil {
+		shared = j.scan.arrived
+		j.joinScans()
+	}
 	j.routes.lookAhead(ctx)
 	for {
+		if j.scan != nil {
+			j.collectShared()
+		}
 		offer := j.outbox.offer()
 		if j.routes.finished() && j.outbox.empty() {
 			return nil
@@ -162,6 +177,7 @@ func (j *Job) run(ctx context.Context) error {
 			if err := j.collect(r); err != nil {
 				return err
 			}
+		case <-shared:
 		case <-poll.C:
 			j.followPriority()
 			j.outbox.shrink()
@@ -184,8 +200,8 @@ func (j *Job) dispatch(ctx context.Context) {
 		if t == nil {
 			return
 		}
-		r := &read{job: j, task: t, wanted: j.request.Ranges.Clip(t.span), inLine: t.node.inLine, result: new(result)}
-		r.turn = j.turn(t)
+		r := &read{job: j, task: t, wanted: j.request.Ranges.Clip(t.span), turn: j.turn(t), result: new(result)}
+		r.inLine, t.withdraw = context.WithCancelCause(t.node.inLine)
 		j.request.Source.plan(r, int(max(share/pagesPerShare, minPageBytes)))
 		r.cost = j.request.memory(int64(r.maxBytes) + r.messageMemory())
 		r.cost.Bytes = min(j.meanBytes, int64(r.maxBytes))
@@ -205,6 +221,7 @@ func (j *Job) dispatch(ctx context.Context) {
 
 // collect takes a finished read, and returns its error if that ends the job.
 func (j *Job) collect(r *read) error {
+	r.task.withdraw(nil)
 	j.routes.returned(r.task)
 	j.reservedBytes -= r.cost.Memory
 	if r.err == nil {
@@ -215,6 +232,10 @@ func (j *Job) collect(r *read) error {
 		return nil
 	}
 	r.discard()
+	if errors.Is(r.err, errReadByAnother) {
+		j.routes.follow(r.task)
+		return nil
+	}
 	if errors.Is(r.err, errRecalled) || errors.Is(r.err, errPlanAgain) {
 		j.routes.enqueue(r.task)
 		return nil
@@ -227,6 +248,11 @@ func (j *Job) collect(r *read) error {
 }
 
 func (j *Job) stop() {
+	if j.scan != nil {
+		for _, r := range j.scan.leave() {
+			r.discard()
+		}
+	}
 	close(j.started)
 	go func() {
 		j.readers.Wait()

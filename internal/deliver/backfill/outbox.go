@@ -123,6 +123,9 @@ func (o *outbox) shrink() {
 	for o.bytes > keepBytes && len(o.reads) > 0 {
 		r := o.remove(len(o.reads) - 1)
 		o.status.forget(r)
+		if r.job.scan != nil {
+			r.job.scan.putBack(r)
+		}
 		o.routes.advance(r.task)
 	}
 	if o.bytes > keepBytes && o.request.Recall != nil {

@@ -61,8 +61,9 @@ func (e *GoneError) Error() string {
 type read struct {
 	job  *Job
 	task *task
-	// wanted is the job's keys in the task's span.
+	// wanted is the keys that are read: the job's in the task's span, or for a snapshot the first run of those that it lacks.
 	wanted   keys.Set
+	keysOnly bool
 	maxBytes int
 	// messageBytes, for history, is the largest message that it may take from the node. No request bounds that.
 	messageBytes int
@@ -74,6 +75,10 @@ type read struct {
 	// oldest is the timestamp as of which the store must still have its keys. If it is rolling, a later one would do as well.
 	oldest  uint64
 	rolling bool
+
+	// part is the keys that a snapshot takes of the page. If that is borrowed, another job has read it, and wanted was that job's.
+	part     keys.Range
+	borrowed bool
 
 	result    *result
 	linkBytes int64
@@ -89,6 +94,9 @@ func (r *read) perform(ctx context.Context) {
 	r.job.pool.Gate.Settle(queue.Cost{Bytes: r.linkBytes - r.paid.Bytes, Memory: -r.paid.Memory, Repair: r.paid.Repair})
 	if r.err == nil {
 		r.err = r.checkSafepoint(ctx)
+	}
+	if r.job.scan != nil {
+		r.job.scan.end(r)
 	}
 }
 
@@ -197,6 +205,7 @@ func (r *read) checkSafepoint(ctx context.Context) error {
 		case safepoint <= r.oldest:
 			return nil
 		case r.rolling: // its stream may yet get past the safepoint by the log. If not, the read of its changes says so
+			r.job.RaiseFloor(safepoint)
 			return setback("its changes to pass the GC safepoint")
 		default:
 			return &GoneError{Needed: r.oldest, Safepoint: safepoint}

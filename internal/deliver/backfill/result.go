@@ -16,14 +16,22 @@ type Page struct {
 	keys.Step
 	// Changes must not be written to.
 	Changes []byte
-	// shared says that other jobs have the same bytes.
-	shared bool
+	// shared is set if other jobs have the same bytes.
+	shared *sharedBytes
 }
 
-// Recycle says that the receiver keeps nothing of Changes. It is optional.
+// sharedBytes is a buffer that the last of its holders recycles.
+type sharedBytes struct {
+	buffer  []byte
+	holders atomic.Int32
+}
+
+// Recycle says that the receiver keeps nothing of Changes. It is optional, and must not be repeated.
 func (p Page) Recycle() {
-	if !p.shared {
+	if p.shared == nil {
 		bufpool.Put(p.Changes)
+	} else if p.shared.holders.Add(-1) == 0 {
+		bufpool.Put(p.shared.buffer)
 	}
 }
 
@@ -55,13 +63,25 @@ type result struct {
 func newResult(pages []storedPage, readers ...*read) *result {
 	r := &result{pages: pages, gate: readers[0].job.pool.Gate}
 	r.repair = !slices.ContainsFunc(readers, func(reader *read) bool { return !reader.cost.Repair })
-	r.readers.Store(int32(len(readers)))
+	r.setReaders(len(readers))
 	for i := range pages {
-		pages[i].shared = len(readers) > 1
 		r.memory += int64(cap(pages[i].Changes))
 	}
 	r.gate.Settle(queue.Cost{Memory: r.memory, Repair: r.repair})
 	return r
+}
+
+// setReaders must precede any use of r by a reader.
+func (r *result) setReaders(n int) {
+	r.readers.Store(int32(n))
+	if n == 1 {
+		return
+	}
+	for i := range r.pages {
+		page := &r.pages[i]
+		page.shared = &sharedBytes{buffer: page.Changes}
+		page.shared.holders.Store(int32(n))
+	}
 }
 
 // release does nothing to the zero result.

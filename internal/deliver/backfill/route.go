@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -38,7 +39,9 @@ type task struct {
 	cutAfter keys.Range
 	route    tikv.Route
 	node     *node
-	// number is its place in the job's key order, from 1. It survives retries and splits, as do its times.
+	// withdraw ends the wait of its read.
+	withdraw context.CancelCauseFunc
+	// number is its place in the job's order, from 1. It survives retries and splits, as do its times.
 	number     int
 	since, due time.Time
 	// failures counts its failed reads in a row, and stalls those of them that the node left unanswered.
@@ -66,11 +69,11 @@ type node struct {
 	recall context.CancelCauseFunc
 }
 
-// compareTurns puts hurried tasks first, and each kind in key order.
+// compareTurns puts hurried tasks first, and each kind in the job's order.
 func compareTurns(a, b *task) int {
 	switch {
 	case a.hurried == b.hurried:
-		return strings.Compare(a.span.Start, b.span.Start)
+		return cmp.Or(cmp.Compare(a.number, b.number), strings.Compare(a.span.Start, b.span.Start))
 	case a.hurried:
 		return -1
 	}
@@ -82,20 +85,42 @@ type router struct {
 	pool    *Pool
 	request *Request
 	status  *status
+	// scan is the job's, and may be nil.
+	scan *scan
 	// life ends with the job.
 	life context.Context
 
-	// fresh is the keys that no task covers yet.
-	fresh   keys.Set
-	nodes   []*node
-	retries []*task
+	// fresh is the keys that no task covers yet. After them come those that a snapshot had missed when it joined another.
+	fresh, missed keys.Set
+	nodes         []*node
+	retries       []*task
 	// paused is tasks that were made ready while their catch-ups waited for them.
 	paused []*task
+	// following is tasks whose next page another snapshot is reading. outdated says that such pages have come since the last sweep.
+	following []*task
+	outdated  bool
 	// inHand counts the unfinished tasks, and numbered all there have been.
 	inHand, numbered int
 }
 
-func (r *router) finished() bool { return r.inHand == 0 && len(r.fresh) == 0 }
+func (r *router) finished() bool {
+	return r.inHand == 0 && len(r.fresh) == 0 && (r.scan == nil || r.scan.collected())
+}
+
+// setFresh goes round once fresh is empty.
+func (r *router) setFresh(fresh keys.Set) {
+	if r.fresh = fresh; len(fresh) == 0 {
+		r.fresh, r.missed = r.missed, nil
+	}
+}
+
+// left returns the smallest range that covers what the job has yet to read of span.
+func (r *router) left(span keys.Range) keys.Range {
+	if r.scan != nil {
+		return r.scan.unreadSpan(span)
+	}
+	return r.request.Ranges.Clip(span).Span()
+}
 
 // next takes a hurried task, or else the first of the node that has the fewest reads, or returns nil. It must come back by returned.
 func (r *router) next() *task {
@@ -155,8 +180,7 @@ func (r *router) enqueue(t *task) {
 func (r *router) advance(t *task) {
 	t.failures, t.stalls, t.looks, t.since, t.begun, t.hurried = 0, 0, 0, time.Now(), true, false
 	r.status.setTrouble("")
-	if t.span.Empty() {
-		r.drop(t)
+	if !r.trim(t) {
 		return
 	}
 	r.cut(t)
@@ -198,9 +222,15 @@ func (r *router) retry(t *task, waitingFor string) {
 }
 
 func (r *router) poll(ctx context.Context) {
+	r.sweep()
 	r.leaveSilentNodes(ctx)
 	r.routeRetries(ctx)
 	r.lookAhead(ctx)
+}
+
+// window returns how many tasks the job may have in hand.
+func (r *router) window() int {
+	return min(max(tasksPerSlot*r.pool.Slots.Cap()*len(r.nodes), minTasks), maxTasks)
 }
 
 // lookAhead finds routes for new shards, once a quarter of the window is free.
@@ -209,7 +239,7 @@ func (r *router) lookAhead(ctx context.Context) {
 	for _, n := range r.nodes {
 		piledUp += max(len(n.ready)-perNode, 0)
 	}
-	window := min(max(perNode*len(r.nodes), minTasks), maxTasks)
+	window := r.window()
 	room := window + min(piledUp, r.request.Source.maxPiledUp()) - r.inHand
 	if room < window/4 || len(r.fresh) == 0 {
 		return
@@ -223,7 +253,7 @@ func (r *router) lookAhead(ctx context.Context) {
 	if len(rest) > 0 {
 		batch.span.End = rest[0].Start
 	}
-	r.fresh = rest
+	r.setFresh(rest)
 	r.divide(batch, routes)
 }
 
@@ -252,7 +282,7 @@ func (r *router) routeRetries(ctx context.Context) {
 func (r *router) divide(parent *task, routes []tikv.Route) {
 	child := func(span keys.Range) *task {
 		t := new(*parent)
-		t.span = r.request.Ranges.Clip(span.Intersect(parent.span)).Span()
+		t.span = r.left(span.Intersect(parent.span))
 		if t.span.Empty() {
 			return nil
 		}

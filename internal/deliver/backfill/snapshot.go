@@ -1,10 +1,12 @@
 package backfill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -35,12 +37,17 @@ var ErrRowTooLarge = fmt.Errorf("a row is larger than the limit of %d MiB", MaxR
 
 // Snapshot is the Source of the rows that exist. It serves one job.
 type Snapshot struct {
-	// TS is called for each page once it has a slot, and gives the timestamp to read it at.
+	// Name is what the snapshots that share its pages call it.
+	Name string
+	// TS gives the newest timestamp that a page may have by now. The oldest is what it gave when the job began, until Job.RaiseFloor.
+	// Other jobs call it too, and it must not block.
 	TS func() uint64
 	// Rolling says that TS rises, so that a page which the store has collected under can be read again.
 	Rolling bool
 	// KeysOnly has the keys whose values need not be read.
 	KeysOnly keys.Set
+	// Holes, if set, counts the ranges that the receiver still lacks, with those that earlier jobs have left.
+	Holes *atomic.Int64
 
 	mu sync.Mutex
 	// rowBytes and pageBytes are the largest that the first pages of recent shards have had.
@@ -99,8 +106,30 @@ func (s *Snapshot) maxRows(r *read) int {
 }
 
 func (*Snapshot) advance(r *read, page Page) Page {
-	r.task.span.Start = page.End
+	own := r.job.request.Ranges.Clip(r.part)
+	if len(r.wanted.Clip(page.Range).Subtract(own)) > 0 {
+		// The copy lets go of the rest, which the job would keep alive without paying for it.
+		whole := page
+		page = Page{Step: page.Step, Changes: bytes.Clone(change.Filter(page.Changes, func(row *change.Change) bool { return own.Contains(string(row.Key)) }))}
+		whole.Recycle()
+	}
+	if r.borrowed {
+		r.job.scan.sharedPages.Add(1)
+		r.job.scan.sharedBytes.Add(uint64(len(page.Changes)))
+	}
+	page.Range = r.part
 	return page
+}
+
+func (s *Snapshot) needsNoValues(set keys.Set) bool {
+	return len(s.KeysOnly) > 0 && len(set.Subtract(s.KeysOnly)) == 0
+}
+
+func (s *Snapshot) holes() int {
+	if s.Holes == nil {
+		return 0
+	}
+	return int(s.Holes.Load())
 }
 
 func (s *Snapshot) read(ctx context.Context, r *read) error {
@@ -110,12 +139,15 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 		return err
 	}
 	store, t, state := r.job.pool.Store, r.task, &r.task.snapshot
-	r.job.status.begin(r, s.TS)
+	if err := r.job.scan.begin(r); err != nil {
+		ticket.Release()
+		return err
+	}
 	if state.bypass.TS != r.oldest {
 		state.bypass = tikv.Bypass{TS: r.oldest}
 	}
 	var page tikv.Page
-	began, span, maxRows := time.Now(), t.span, s.maxRows(r)
+	began, span, maxRows := time.Now(), r.wanted.Span(), s.maxRows(r)
 	suspected := state.suspect.Contains(span.Start)
 	if suspected {
 		span = state.suspect
@@ -129,7 +161,7 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 	err = r.inSlot(ticket, func(ctx context.Context, _ func()) (err error) {
 		page, err = store.ReadPage(ctx, tikv.PageRequest{
 			Route: t.route, Span: span, TS: r.oldest, MaxRows: maxRows, MaxBytes: r.maxBytes,
-			KeyOnly: state.tooLarge || len(s.KeysOnly) > 0 && len(r.wanted.Subtract(s.KeysOnly.Clip(span))) == 0, Bypass: state.bypass, Answering: answering,
+			KeyOnly: state.tooLarge || r.keysOnly, Bypass: state.bypass, Answering: answering,
 		})
 		return err
 	})
@@ -157,11 +189,11 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 		if err != nil {
 			return t.setback(err)
 		}
-		if blocked && page.End == t.span.Start {
+		if blocked && page.End == span.Start {
 			return setback(fmt.Sprintf("transaction %d, open in shard %d", page.Locks[0].LockVersion, t.route.Shard))
 		}
 	}
-	done := keys.Step{Range: keys.Range{Start: t.span.Start, End: page.End}, TS: r.oldest}
+	done := keys.Step{Range: keys.Range{Start: span.Start, End: page.End}, TS: r.oldest}
 	r.result = newResult([]storedPage{{Page: Page{Step: done, Changes: s.wantedRows(r, page)}}}, r)
 	return nil
 }

@@ -35,6 +35,8 @@ type status struct {
 		shardsDone int
 		// frontier is where the last shard that has had a slot ends.
 		frontier string
+		// joined, for a snapshot that began in the midst of its keys, spans the shards from there on that have had one. They do not move the frontier.
+		joined keys.Range
 		// trouble is the latest setback, until a page comes. It lapses at troubleEnds, which is zero while a task is backing off.
 		trouble     string
 		troubleEnds time.Time
@@ -56,12 +58,16 @@ func (j *Job) Progress() Progress {
 	defer s.mu.Unlock()
 	begun := make(map[*shard]struct{})
 	for t, key := range s.mu.tasks {
-		if key < s.mu.frontier {
+		if key < s.mu.frontier || s.mu.joined.Contains(key) {
 			begun[t.shard] = struct{}{}
 		}
 	}
 	beingRead := min(int(s.reads[reading].Load()), len(begun)) // several reads may be of one shard
-	return Progress{ShardsDone: s.mu.shardsDone, Queued: len(begun) - beingRead, Reading: beingRead, NextKey: s.mu.frontier}
+	progress := Progress{ShardsDone: s.mu.shardsDone, Queued: len(begun) - beingRead, Reading: beingRead, NextKey: s.mu.frontier}
+	if progress.NextKey == "" && progress.ShardsDone+progress.Reading > 0 { // a report would say by this that every shard has had its turn
+		progress.NextKey = keys.Next("")
+	}
+	return progress
 }
 
 // released returns the unfinished tasks before the frontier.
@@ -121,12 +127,28 @@ func (s *status) count(at stage) (leave func()) {
 	return func() { s.reads[at].Add(-1) }
 }
 
-// begin notes that r has a slot. It takes r's timestamp under the mutex, so that OldestTS misses none.
-func (s *status) begin(r *read, ts func() uint64) {
+func (s *status) beginAt(origin string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r.oldest = ts()
-	s.mu.reads[r], s.mu.frontier = r.oldest, max(s.mu.frontier, r.task.span.End)
+	s.mu.joined.Start = origin
+}
+
+// begin notes that r has a slot and a timestamp.
+func (s *status) begin(r *read) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	frontier := &s.mu.frontier
+	if origin := s.mu.joined.Start; origin != "" && r.task.span.End > origin {
+		frontier = &s.mu.joined.End
+	}
+	s.mu.reads[r], *frontier = r.oldest, max(*frontier, r.task.span.End)
+}
+
+// hold notes a page that another job has read.
+func (s *status) hold(r *read) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mu.reads[r] = r.oldest
 }
 
 func (s *status) forget(reads ...*read) {

@@ -51,8 +51,8 @@ func TestMemoryThatOthersHoldInLineForSlotsIsNotBlamed(t *testing.T) {
 	run(t, store, func(f *fixture) {
 		f.Gate = newGate(4 * minPageBytes)
 		var last *Job
-		for range 8 {
-			job, stop := f.start(snapshot(keys.Everything))
+		for i := range uint64(8) {
+			job, stop := f.start(order{Request: Request{Ranges: keys.Set{keys.Everything}}, TS: snapshotTS + i})
 			defer stop()
 			last = job
 			time.Sleep(time.Millisecond)

@@ -34,7 +34,9 @@ type leg struct {
 	scanPace *scanPace
 	booking  booking
 	// unsent outlines the keys whose rows the snapshot has yet to send. It changes only during a send.
-	unsent   keys.Set
+	unsent keys.Set
+	// holes counts its ranges.
+	holes    atomic.Int64
 	pageTurn pageTurn
 	// overlay is set for a rolling snapshot.
 	overlay *overlay

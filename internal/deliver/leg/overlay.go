@@ -51,8 +51,13 @@ func (m *overlayMemory) resize(gate *headroom.Gate, from, to int) bool {
 	return true
 }
 
-// overlay lets a rolling snapshot go beside the changes. Each page is read as of the leg's
-// progress, so every older change has been sent. The overlay remembers the newer ones that
+// canSpare reports whether room for so many more keys would leave half of the overlays' memory free.
+func (m *overlayMemory) canSpare(gate *headroom.Gate, more int) bool {
+	return m.used.Load()+int64(more)*bytesPerKey <= gate.Memory()/overlayParts/2
+}
+
+// overlay lets a rolling snapshot go beside the changes. Each page is read as of the leg's progress or
+// earlier, so every older change has been sent. The overlay remembers the newer ones that
 // have been too, and takes their keys' rows out of the page. See journal/rolling-snapshots.md.
 type overlay struct {
 	leg *leg
@@ -161,7 +166,15 @@ func (o *overlay) see(message *pullerv1.ReadResponse) error {
 	if len(o.latest) <= o.room {
 		return nil
 	}
-	o.forgetLocked(o.floor())
+	if job := o.leg.status.snapshot.Load(); job != nil {
+		// While memory is plentiful, it remembers enough to take the pages of snapshots that read as of an earlier time.
+		service := o.leg.service
+		o.forgetLocked(job.RaiseFloor(job.SharedFloor()))
+		if room := 2 * len(o.latest); service.overlays.canSpare(service.config.Backfill.Gate, room-o.room) && o.growLocked(room) {
+			return nil
+		}
+	}
+	o.forgetLocked(o.raiseFloor())
 	if !o.growLocked(2*len(o.latest)) && !o.growLocked((4*len(o.latest)+2)/3) {
 		o.forgetAllLocked()
 		if o.overflowed != nil {
@@ -193,11 +206,11 @@ func (o *overlay) dropReplacedLocked(message *pullerv1.ReadResponse) error {
 	return nil
 }
 
-// floor returns the timestamp that no page should be older than.
-func (o *overlay) floor() uint64 {
+// raiseFloor has later pages read as of the leg's progress at least, and returns the timestamp that no page should be older than.
+func (o *overlay) raiseFloor() uint64 {
 	floor := o.leg.pageTS(o)()
 	if job := o.leg.status.snapshot.Load(); job != nil {
-		floor = min(floor, job.OldestTS())
+		floor = min(floor, job.RaiseFloor(floor))
 	}
 	return floor
 }
@@ -214,7 +227,7 @@ func (o *overlay) yield(ctx context.Context) {
 		o.mu.Lock()
 		if stalled {
 			o.forgetAllLocked()
-		} else if o.forgetLocked(o.floor()); len(o.latest) < o.room/8 {
+		} else if o.forgetLocked(o.raiseFloor()); len(o.latest) < o.room/8 {
 			o.shrinkLocked(4 * len(o.latest))
 		}
 		o.mu.Unlock()
@@ -224,7 +237,7 @@ func (o *overlay) yield(ctx context.Context) {
 // stalled reports whether the consumer keeps the changes or a page waiting, so that the floor cannot rise.
 func (o *overlay) stalled() bool {
 	l := o.leg
-	return l.sub.Load().Paused || l.status.blockedFor() > maxStride || l.awaitsConsumer() && tso.Sub(l.pageTS(o)(), o.floor()) > maxStride
+	return l.sub.Load().Paused || l.status.blockedFor() > maxStride || l.awaitsConsumer() && tso.Sub(l.pageTS(o)(), o.raiseFloor()) > maxStride
 }
 
 // forgetLocked drops the changes up to a timestamp, and refuses older pages from then on: a forgotten change may have overtaken one of their rows.

@@ -34,7 +34,7 @@ func (l *leg) scanExact(ctx context.Context, unscanned keys.Set) error {
 
 // scan sends the rows of unscanned, each page as of what ts then gives.
 func (l *leg) scan(ctx context.Context, unscanned keys.Set, ts func() uint64) error {
-	l.unsent = l.ranges.Outline(unscanned)
+	l.setUnsent(unscanned)
 	for len(unscanned) > 0 {
 		if err := l.scanOnce(ctx, unscanned, ts); !errors.Is(err, errRecalled) {
 			return err
@@ -54,7 +54,8 @@ func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64
 		return err
 	}
 	turn := snapshotTurn(l.sub.Load())
-	request := backfill.Request{Ranges: unscanned, Source: &backfill.Snapshot{TS: ts, Rolling: l.request.Rolling, KeysOnly: keysOnly}, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
+	source := &backfill.Snapshot{Name: l.sub.Load().Name, TS: ts, Rolling: l.request.Rolling, KeysOnly: keysOnly, Holes: &l.holes}
+	request := backfill.Request{Ranges: unscanned, Source: source, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
 	return l.fetch(ctx, request, &l.status.snapshot, func(ctx context.Context, bytes, _ int) error {
 		_, due := request.Clock(0)
 		if err := l.awaitTurn(ctx, snapshotTurn(l.sub.Load()), due, bytes, nil); err != nil {
@@ -64,13 +65,18 @@ func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64
 	})
 }
 
+func (l *leg) setUnsent(unsent keys.Set) {
+	l.unsent = l.ranges.Outline(unsent)
+	l.holes.Store(int64(len(l.unsent)))
+}
+
 // noteScannedLocked follows a message of the snapshot that has been sent.
 func (l *leg) noteScannedLocked(pages []*pullerv1.Progress, rows uint32) {
 	done := make([]keys.Range, len(pages))
 	for i, page := range pages {
 		done[i] = keys.FromProto(page.Range)
 	}
-	l.unsent = l.ranges.Outline(l.unsent.Subtract(keys.NewSet(done...)))
+	l.setUnsent(l.unsent.Subtract(keys.NewSet(done...)))
 	l.service.snapshotRows.Add(float64(rows))
 	l.status.update(func() { l.status.snapshotRows += uint64(rows) })
 }

@@ -122,6 +122,12 @@ type stream interface {
 // NewService returns a service with no legs.
 func NewService(config Config) *Service {
 	with := promauto.With(config.Metrics)
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "fairfeed_snapshot_shared_pages_total", Help: "Pages that a snapshot took from another's read of the store.",
+	}, func() float64 { return float64(config.Backfill.SharedPages()) })
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "fairfeed_snapshot_shared_bytes_total", Help: "Encoded rows that a snapshot took from another's read of the store.",
+	}, func() float64 { return float64(config.Backfill.SharedBytes()) })
 	return &Service{
 		config: config, recheckTimeout: 500 * time.Millisecond, open: make(map[string]*openStreams), smallMessages: newSmallMessageLimit(),
 		sentBytes: with.NewCounter(prometheus.CounterOpts{

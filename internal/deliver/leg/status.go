@@ -231,7 +231,7 @@ func (l *leg) report() *peerv1.LegReport {
 	if job := s.snapshot.Load(); job != nil {
 		scan := job.Progress()
 		report.ShardsDone, report.ShardsQueued, report.ShardsScanning = uint64(scan.ShardsDone), uint64(scan.Queued), uint64(scan.Reading)
-		report.NextKey = keys.Range{End: scan.NextKey}.EndBytes()
+		report.NextKey, report.SharedWith = keys.Range{End: scan.NextKey}.EndBytes(), job.SharedWith()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

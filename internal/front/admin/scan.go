@@ -93,6 +93,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 		ShardsTotal: max(census.Shards, 1), ShardsDone: progress.ShardsDone, ShardsQueued: activity.queued, ShardsScanning: activity.scanning,
 		SecondsSinceAccepted: elapsed.Seconds(), SecondsWaitingForConsumer: consumerWait.Seconds(),
 	}
+	scan.SharedWith = activity.sharedWith()
 	scan.Underestimated = progress.Underestimated && !sent
 	if !scan.Underestimated {
 		estimateTotals(scan, census.Total(), progress.Left)
@@ -202,6 +203,17 @@ func (o *observation) tightestLimit(activity scanActivity, progress admission.Pr
 		return scanLimit{byRate, fmt.Sprintf("waiting for its own rate limit of %d rows a second", rate), true}
 	}
 	return scanLimit{}
+}
+
+// sharedWith names the first few subscriptions with which some leg shares its reads.
+func (a scanActivity) sharedWith() (names []string) {
+	const most = 20
+	for _, leg := range a.legs {
+		names = append(names, leg.SharedWith...)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(len(names), most)]
 }
 
 // obstacle says what some leg waits for, or returns "".

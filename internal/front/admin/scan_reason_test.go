@@ -59,3 +59,16 @@ func TestASnapshotThatWaitsForItsChangesSaysWhatHoldsThem(t *testing.T) {
 		})
 	}
 }
+
+func TestAScanNamesThoseWithWhichAnyLegShares(t *testing.T) {
+	w := newWorld(t)
+	must(w.create(snapshotOf("orders", 30)))
+	w.report("a", &peerv1.SubscriptionReport{Name: "orders", Legs: []*peerv1.LegReport{
+		{Span: shards(0, 10), Phase: peerv1.LegReport_SNAPSHOT, SharedWith: []string{"lake", "search"}},
+		{Span: shards(10, 20), Phase: peerv1.LegReport_SNAPSHOT, SharedWith: []string{"audit", "lake"}},
+		{Span: shards(20, 30), Phase: peerv1.LegReport_LOG, SharedWith: []string{"finished"}},
+	}})
+	if names := strings.Join(w.show("orders").GetScan().GetSharedWith(), " "); names != "audit lake search" {
+		t.Errorf("it shares with %q", names)
+	}
+}
