@@ -65,6 +65,8 @@ type Report struct {
 	Played map[string]int
 	// Gaps counts, by reason, the times that a puller left a shard's changes in the store. It misses a killed puller's last second.
 	Gaps map[string]int
+	// SharedPages counts, likewise, those that a snapshot took from another's read.
+	SharedPages int
 	// Fresh says whether every consumer's lag fell under 5 s after the last fault, and FreshAfter how soon.
 	Fresh      bool
 	FreshAfter time.Duration
@@ -233,7 +235,7 @@ func (r *run) load(ctx context.Context) error {
 	defer func() { r.report.Played = fleet.Stop(&r.history) }()
 	stopWriting := background(ctx, func(ctx context.Context) { r.store.Write(ctx, r.Seed, r.Writers, r.HeavyBytes) })
 	defer stopWriting()
-	defer background(ctx, r.countGaps)()
+	defer background(ctx, r.countMetrics)()
 	if r.UpgradeFrom != "" {
 		if err := r.upgrade(ctx, fleet); err != nil {
 			return err
@@ -300,7 +302,17 @@ func (r *run) startTiDB(ctx, faults context.Context) (stop func() error) {
 	}
 }
 
-func (r *run) countGaps(ctx context.Context) { r.report.Gaps = r.rig.CountGaps(ctx) }
+func (r *run) countMetrics(ctx context.Context) {
+	const gaps, sharedPages = "fairfeed_log_gaps_total", "fairfeed_snapshot_shared_pages_total"
+	r.report.Gaps = map[string]int{}
+	for series, count := range r.rig.Count(ctx, gaps, sharedPages) {
+		if series.Name == gaps {
+			r.report.Gaps[series.Label] = count
+		} else {
+			r.report.SharedPages = count
+		}
+	}
+}
 
 // background starts work, and returns what cancels and awaits it.
 func background(ctx context.Context, work func(context.Context)) (stop func()) {

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"github.com/fairfeed/fairfeed/lab/check"
+	"github.com/fairfeed/fairfeed/lab/report"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 )
 
@@ -27,6 +28,19 @@ func (j *judge) amplificationFigures(f map[string]float64) {
 	if toConsumers > 0 {
 		f["consumer_amplification"] = received / toConsumers
 	}
+}
+
+// storePasses sets all the pages that the store sent against the largest of some snapshots.
+func (j *judge) storePasses(c scenario.Check) report.Check {
+	traces, sizes, largest := j.accepted(c.Subs), map[int]float64{}, 0.0
+	for _, t := range traces {
+		snapshot, _ := distinctBytes(t.Tally)
+		sizes[t.Serial] += snapshot
+		largest = max(largest, sizes[t.Serial])
+	}
+	return worst(traces, c.Under, under, "times the largest snapshot was read in pages", func(t *Trace) finding {
+		return finding{value: float64(j.Store.PageBytes) / largest, absent: largest == 0 || sizes[t.Serial] < largest}
+	})
 }
 
 // distinctBytes returns the size of a consumer's keys and values, less the share that came again.

@@ -38,6 +38,7 @@ var rules = map[string]func(*judge, scenario.Check) report.Check{
 	"served_or_error":    (*judge).servedOrError,
 	"admission":          (*judge).admission,
 	"retry_rate":         (*judge).retryRate,
+	"store_passes":       (*judge).storePasses,
 	"rescan_share":       (*judge).rescanShare,
 	"gc_hold":            (*judge).gcHold,
 	"spread":             (*judge).spread,

@@ -40,6 +40,7 @@ func healthy() Evidence {
 	old := Trace{Member: member("old"), Standing: true, Accepted: true, Ended: 35, Spans: []workload.Span{{Hi: 100}}, Latencies: map[Window]Latency{{0, 30}: {0.01, 0.2}}}
 	fresh := Trace{Member: member("new"), Serial: 1, Snapshot: true, Accepted: true, Requested: 1, Answered: 1, Ended: 35, ScanFloorS: 9}
 	fresh.Tally.SnapshotSize, old.Tally.Rows = 100, 1000
+	fresh.Tally.SnapshotRows, fresh.Tally.SnapshotBytes, store.PageBytes = 100, 1000, 1000
 	fresh.Statuses = []Status{{At: 5, Scanning: true, LeftS: 6}}
 	for i := range 350 {
 		at := float64(i) / 10
@@ -117,6 +118,7 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 		"rescan_share, subs: [new], max_share: 0.05": func(e *Evidence) { e.Traces[1].Tally.SnapshotRepeats = 6 },
 		"released, window_s: [10, 12]":               fillSlots,
 		"gc_hold, under_s: 4":                        func(e *Evidence) { e.Store.Load[50].OldestHold = zero },
+		"store_passes, subs: [new], under: 1.1":      func(e *Evidence) { e.Store.PageBytes = 1200 },
 		"task_wait, under_s: 22": func(e *Evidence) {
 			added := workload.Span{Lo: 100, Hi: 101}
 			e.Traces[0].Terms, e.Store.OpenWaits = []Term{{added, 10, 40}}, []control.Wait{{Span: added, Since: zero}}

@@ -176,6 +176,7 @@ var checkFields = map[string]fields{
 	"admission":          {"within_s", "subs window_s min_accepted"},
 	"retry_rate":         {"per_shard_per_s", ""},
 	"rescan_share":       {"max_share", "subs"},
+	"store_passes":       {"under", "subs"},
 	"gc_hold":            {"under_s", ""},
 	"spread":             {"max_share", "subs"},
 	"released":           {"", "window_s"},

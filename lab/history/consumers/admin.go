@@ -23,6 +23,8 @@ type start struct {
 	snapshot, rolling bool
 	// ago is 0 to leave "now" to the puller.
 	ago time.Duration
+	// ts, unless 0, is the start, if the store has come that far.
+	ts uint64
 }
 
 // drawStart returns one of the four kinds of start. A past one may be too old.
@@ -187,7 +189,7 @@ func (s *subscription) establish(ctx context.Context, g *record.Generation, from
 		return err
 	}
 	g.Snapshot, g.Rolling, g.CalledTS = from.snapshot, from.rolling, cmp.Or(g.CalledTS, g.EarliestTS)
-	var ts uint64
+	ts := min(from.ts, g.EarliestTS)
 	if from.ago != 0 {
 		ts = max(g.EarliestTS-oracle.ComposeTS(from.ago.Milliseconds(), 0), s.fleet.FirstTS)
 	}

@@ -155,6 +155,7 @@ func (f *Fleet) AddExtras(faults context.Context) {
 	}
 	f.addSkippers(faults)
 	f.addRestorers(faults)
+	f.addSharers(faults)
 	if f.Extras.Has(extras.Tables) {
 		f.addTables(faults)
 	}

@@ -25,6 +25,8 @@ type subscription struct {
 	extra   extras.Name
 	hasSink bool
 	random  *rand.Rand
+	// sharer says that it starts a snapshot with others before each interference, which then strikes in mid-scan.
+	sharer bool
 	// bands are the keys that the edits extra adds and removes.
 	bands bands
 	// byName says that it follows TiDB's tables. It then has rules in place of keys.
@@ -78,6 +80,11 @@ func (s *subscription) operate(ctx, faults context.Context, delay time.Duration)
 }
 
 func (s *subscription) interfere(ctx, faults context.Context) error {
+	if s.sharer {
+		if err := s.scanOnTheBeat(ctx, faults); err != nil || faults.Err() != nil {
+			return err
+		}
+	}
 	if s.extra != "" && s.random.IntN(3) > 0 {
 		return specialties[s.extra](s, ctx, faults)
 	}

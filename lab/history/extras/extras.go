@@ -34,6 +34,7 @@ const (
 	Restores    Name = "restores"
 	Etcd        Name = "etcd"
 	Tables      Name = "tables"
+	Sharing     Name = "sharing"
 )
 
 // Set is some extras. It is a flag.Value.
@@ -41,7 +42,7 @@ type Set []Name
 
 // All returns every extra.
 func All() Set {
-	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Pessimistic, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores, Etcd, Tables}
+	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Pessimistic, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores, Etcd, Tables, Sharing}
 }
 
 // Default leaves out the extras that cost most.
