@@ -27,7 +27,15 @@ const (
 
 var errInjected = errors.New("injected failure")
 
-func key(i int) string { return fmt.Sprintf("k%03d", i) }
+// keyNames spares each page the formatting of every key.
+var keyNames = func() (names [1000]string) {
+	for i := range names {
+		names[i] = fmt.Sprintf("k%03d", i)
+	}
+	return names
+}()
+
+func key(i int) string { return keyNames[i] }
 
 func keyRange(from, to int) keys.Range { return keys.Range{Start: key(from), End: key(to)} }
 
