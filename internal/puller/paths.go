@@ -5,14 +5,15 @@ import (
 	"time"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
 )
 
 // alarmTimeout is short, since an alarm that is still wanted is soon repeated.
 const alarmTimeout = time.Second
 
-// eachFeed tells the governor how late each node's changes are, less the time for which the puller has asked the node to hold them.
+// eachFeed tells the governor how late each node's changes are, less the time for which the puller itself may have had them wait.
 func (p *Puller) eachFeed(yield func(node uint64, delay time.Duration, bytes uint64)) {
-	rest := p.store.FeedRest()
+	rest := p.store.FeedRest() + feed.PublishInterval
 	for _, t := range p.feed.Transits() {
 		yield(t.Node, t.Delay-rest, t.Bytes)
 	}

@@ -14,6 +14,9 @@ import (
 // FeedRest returns how long the nodes are now made to hold their feeds' messages, so as to send them in fewer packets.
 func (s *Store) FeedRest() time.Duration { return s.pacer.Rest() }
 
+// Tick has every Stream take what has arrived, and waits up to half of the interval until that has been received and dealt with.
+func (s *Store) Tick(interval time.Duration) { s.ticker.Tick(interval) }
+
 // dialStream opens a feed on a connection of its own.
 func (s *Store) dialStream(ctx context.Context, node uint64) (*feedStream, error) {
 	address, err := s.locate(ctx, node)
@@ -26,14 +29,15 @@ func (s *Store) dialStream(ctx context.Context, node uint64) (*feedStream, error
 	if err != nil {
 		return nil, fmt.Errorf("connecting to storage node %d: %w", node, err)
 	}
-	defer context.AfterFunc(connecting, func() { _ = plain.Close() })()
-	conn, _, err := s.credentials.ClientHandshake(connecting, address, plain)
+	socket := s.ticker.Join(plain)
+	defer context.AfterFunc(connecting, func() { _ = socket.Close() })()
+	conn, _, err := s.credentials.ClientHandshake(connecting, address, socket)
 	if err != nil {
 		return nil, fmt.Errorf("connecting to storage node %d: %w", node, err)
 	}
 	stream, err := duplex.Open(ctx, conn, duplex.Call{
 		Authority: address, Method: "/cdcpb.ChangeData/EventFeedV2", Secure: s.config.TLS.CA != "",
-		Metadata: feedFeatures, MaxMessageBytes: keptRowBytes, Abridge: abridge, Pacer: &s.pacer, Room: s.config.Room,
+		Metadata: feedFeatures, MaxMessageBytes: keptRowBytes, Abridge: abridge, Pacer: &s.pacer, Socket: socket, Room: s.config.Room,
 	})
 	if err != nil {
 		return nil, err
@@ -48,6 +52,8 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 type duplexMessages struct{ stream *duplex.Stream }
 
 func (m duplexMessages) Unanswered() time.Duration { return m.stream.Unanswered() }
+
+func (m duplexMessages) Hurry(hurry bool) { m.stream.Hurry(hurry) }
 
 func (m duplexMessages) send(requests []*cdcpb.ChangeDataRequest) (err error) {
 	encoded := make([][]byte, len(requests))

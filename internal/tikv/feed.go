@@ -36,6 +36,8 @@ type Stream interface {
 	Recv() (*Batch, error)
 	// Unanswered returns how long the node has left a ping unanswered. A quiet node is pinged within 300 ms.
 	Unanswered() time.Duration
+	// Hurry says whether batches are received as they arrive, as they are at first. Otherwise they may wait for Store.Tick.
+	Hurry(bool)
 }
 
 // messages is a feed's transport.
@@ -43,6 +45,7 @@ type messages interface {
 	send([]*cdcpb.ChangeDataRequest) error
 	receive(*Batch) error
 	Unanswered() time.Duration
+	Hurry(bool)
 }
 
 type grpcMessages struct{ stream grpc.ClientStream }
@@ -50,6 +53,8 @@ type grpcMessages struct{ stream grpc.ClientStream }
 func (m grpcMessages) receive(batch *Batch) error { return m.stream.RecvMsg(batch) }
 
 func (grpcMessages) Unanswered() time.Duration { return 0 }
+
+func (grpcMessages) Hurry(bool) {}
 
 func (m grpcMessages) send(requests []*cdcpb.ChangeDataRequest) (err error) {
 	for i := 0; i < len(requests) && err == nil; i++ {
@@ -108,6 +113,8 @@ func (s *feedStream) Send(requests ...Request) error {
 }
 
 func (s *feedStream) Unanswered() time.Duration { return s.stream.Unanswered() }
+
+func (s *feedStream) Hurry(hurry bool) { s.stream.Hurry(hurry) }
 
 func (s *feedStream) message(r Request) *cdcpb.ChangeDataRequest {
 	message := &cdcpb.ChangeDataRequest{Header: s.header, RequestId: r.Group | r.Route.Name()&belowUnfed, RegionId: r.Route.Shard}

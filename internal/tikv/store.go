@@ -82,6 +82,7 @@ type Store struct {
 	safepoints  safepointReader
 	sleepers    sleepers
 	pacer       duplex.Pacer
+	ticker      duplex.Ticker
 	stop        context.CancelFunc
 	// hasKeyspaces is nil until a node has said whether it runs API v2.
 	hasKeyspaces atomic.Pointer[bool]

@@ -1,6 +1,7 @@
 package tikv
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"encoding/pem"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc/credentials"
 )
@@ -49,6 +51,38 @@ func TestLocksAreClearedOverTLSAfterAFailedCall(t *testing.T) {
 	for err := try(); err != nil; err = try() {
 		if time.Now().After(deadline) {
 			t.Fatalf("the node answers again, and the lock stays: %v", err)
+		}
+	}
+}
+
+func TestAFeedThatWaitsForTicksArrivesWholeOverTLS(t *testing.T) {
+	const count = 300
+	value := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, 1<<(i%18)) }
+	store := connect(t, &fakeStore{secure: true, feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
+		_, err := stream.Recv()
+		for i := 0; i < count && err == nil; i++ {
+			rows := &cdcpb.Event_Entries{Entries: []*cdcpb.Event_Row{{Type: Committed, Value: value(i)}}}
+			err = stream.Send(&cdcpb.ChangeDataEvent{Events: []*cdcpb.Event{{RegionId: 1, Event: &cdcpb.Event_Entries_{Entries: rows}}}})
+			time.Sleep(100 * time.Microsecond)
+		}
+		return err
+	}})
+	stream, err := store.OpenStream(t.Context(), wholeRoute.Node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stream.Hurry(false)
+	go func() { // so often that some come in the middle of a record
+		for ; t.Context().Err() == nil; time.Sleep(50 * time.Microsecond) {
+			store.Tick(time.Millisecond)
+		}
+	}()
+	if err := stream.Send(Request{Route: wholeRoute}); err != nil {
+		t.Fatal(err)
+	}
+	for i := range count {
+		if batch, err := stream.Recv(); err != nil || !bytes.Equal(batch.Events[0].Rows[0].Value, value(i)) {
+			t.Fatalf("message %d is wrong, error %v", i, err)
 		}
 	}
 }

@@ -90,6 +90,10 @@ func (st *stream) serve(request tikv.Request) {
 
 func (*stream) Unanswered() time.Duration { return 0 }
 
+func (*stream) Hurry(bool) {}
+
+func (*store) Tick(time.Duration) {}
+
 func (st *stream) Recv() (batch *tikv.Batch, _ error) {
 	for {
 		st.store.do(func() {

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/rawconn"
 )
 
 const (
@@ -47,7 +49,7 @@ func (l listening) Clone() credentials.TransportCredentials {
 }
 
 func (l listening) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return l.TransportCredentials.ClientHandshake(ctx, authority, listenedSocket{socket, l.conn})
+	return l.TransportCredentials.ClientHandshake(ctx, authority, listenedSocket{rawconn.Wrap(socket), l.conn})
 }
 
 type listenedSocket struct {

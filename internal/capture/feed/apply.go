@@ -109,6 +109,9 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 func (n *node) endCatchUpLocked(s *shard) {
 	a := s.attempt
 	a.slot.Served()
+	if !a.awaitsSafepoint {
+		n.catchUps--
+	}
 	n.longestRegistration.note(time.Since(a.registeredAt))
 	n.noteLocksLocked(s)
 	n.awaitVerificationLocked(s)

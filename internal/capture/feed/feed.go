@@ -53,6 +53,7 @@ type Store interface {
 	Lookup(ctx context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, _ error)
 	Address(node uint64) string
 	OpenStream(ctx context.Context, node uint64) (tikv.Stream, error)
+	Tick(interval time.Duration)
 	Disconnect(node uint64)
 	poll.Store
 	locks.Store

@@ -55,6 +55,8 @@ type node struct {
 	mu     sync.Mutex
 	conn   tikv.Stream // nil until connected
 	shards roster
+	// catchUps counts the registrations that hold a slot. The stream does not wait for ticks while there are any.
+	catchUps int
 	// retired holds the registrations that the feed has ended and the node has yet to confirm. A new
 	// registration of the shard must use another group, or that confirmation would seem to end it.
 	retired map[registration]struct{}
@@ -184,7 +186,14 @@ func (n *node) takeRequests() (conn tikv.Stream, requests []tikv.Request) {
 	if n.conn != nil {
 		requests, n.outbox = n.outbox, nil
 	}
+	n.hurryLocked()
 	return n.conn, requests
+}
+
+func (n *node) hurryLocked() {
+	if n.conn != nil {
+		n.conn.Hurry(n.catchUps > 0)
+	}
 }
 
 func (n *node) markUp(conn tikv.Stream, cancel context.CancelCauseFunc) {

@@ -12,17 +12,16 @@ import (
 )
 
 const (
-	// PublishInterval is how long a change may wait for its block.
-	PublishInterval = 10 * time.Millisecond
+	// PublishInterval is how long a change may wait for its block. A longer one costs less CPU; see journal/ticks.md.
+	PublishInterval = 20 * time.Millisecond
 	// Every ticksPerStamp, a block says how far each slice is resolved.
-	ticksPerStamp = 50
+	ticksPerStamp = int(500 * time.Millisecond / PublishInterval)
 	// Every ticksPerFrontier, the watches that are held back learn how far each of their keys is resolved.
 	ticksPerFrontier = 2 * ticksPerStamp
 	// ResolvedSpread is how far apart sound shards may be: TiKV's nodes resolve once a second, each in its own time.
 	ResolvedSpread = 1250 * time.Millisecond
-	// The time between two markings of all watches is markCostMultiple times what the last took, within the bounds below.
+	// The time between two markings of all watches is markCostMultiple times what the last took, up to maxMarkInterval.
 	markCostMultiple = 5
-	minMarkInterval  = PublishInterval * 3 / 2
 	maxMarkInterval  = 250 * time.Millisecond
 	// Each node's round moves the mark of every watch that has a shard there. A mark alone therefore wakes a watch only after a rest,
 	// of restPerIdleWatch for each watch that has no changes. The rest ends before a leg would send a heartbeat instead.
@@ -105,7 +104,7 @@ type markedWatch struct {
 	mark  Mark
 }
 
-// publish gathers the nodes' changes and marks every watch, in one hold of the
+// publish has the nodes read once a tick. It then gathers their changes and marks every watch, in one hold of the
 // feed's mutex. Nodes and readers can therefore leave it alone: thousands of them
 // a second queueing for it would form a convoy. Sorting is a second stage.
 func (f *Feed) publish(ctx context.Context) {
@@ -128,6 +127,7 @@ func (f *Feed) publish(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		f.store.Tick(PublishInterval)
 		e := <-empty
 		overLimit := f.gather(e)
 		releases <- e
@@ -145,6 +145,7 @@ func (f *Feed) gather(e *release) (overLimit bool) {
 		if n.mu.TryLock() {
 			n.publishLocked()
 			n.recoverRoundsLocked()
+			n.hurryLocked()
 			n.mu.Unlock()
 		} else {
 			n.overdue.Store(true)
@@ -178,7 +179,7 @@ func (f *Feed) cutLocked(e *release) {
 	}
 	if now := time.Now(); o.advanced && !now.Before(o.nextMarks) {
 		f.markLocked(e, now)
-		o.nextMarks = now.Add(min(max(markCostMultiple*time.Since(now), minMarkInterval), maxMarkInterval))
+		o.nextMarks = now.Add(min(markCostMultiple*time.Since(now), maxMarkInterval))
 	}
 }
 

@@ -87,6 +87,7 @@ func (n *node) registerLocked(g grant) {
 	s.attempt.slot, s.attempt.quietTicks, s.attempt.awaitsSafepoint, s.attempt.nodeTS = g.ticket, 0, false, n.pulse.highTS
 	s.attempt.registeredAt, s.attempt.catchUpBytes = time.Now(), 0
 	n.shards.add(s.route.Name(), s)
+	n.catchUps++
 	n.effects.registered = append(n.effects.registered, s)
 	n.outbox = append(n.outbox, tikv.Request{Group: s.group, Route: s.route, Checkpoint: s.checkpoint()})
 }
@@ -140,6 +141,9 @@ func (n *node) deregisterLocked(s *shard) {
 		n.withdrawLocked(s)
 	}
 	n.registrations--
+	if !s.initialized && !s.attempt.awaitsSafepoint {
+		n.catchUps--
+	}
 	n.nameGroupLocked(s)
 	n.locks.Drop(&s.rows)
 	s.rows.TakeHeld(nil)

@@ -64,6 +64,8 @@ type idleStream struct{ tikv.Stream }
 
 func (idleStream) Unanswered() time.Duration { return 0 }
 
+func (idleStream) Hurry(bool) {}
+
 func withRig(t *testing.T, memoryBytes int64, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		quiet := slog.New(slog.DiscardHandler)
@@ -382,8 +384,9 @@ func (r *rig) audit() {
 	if end != keys.Infinity {
 		r.t.Fatalf("the table ends at %q", end)
 	}
+	var catchUps uint64
 	for _, n := range r.nodeList {
-		locks -= n.locks.Len()
+		locks, catchUps = locks-n.locks.Len(), catchUps+uint64(n.catchUps)
 		if n.registrations != n.shards.count() {
 			r.t.Fatalf("node %d counts %d registrations of %d", n.id, n.registrations, n.shards.count())
 		}
@@ -395,6 +398,9 @@ func (r *rig) audit() {
 	queues, _ := r.slots.Stats()
 	for _, q := range queues {
 		waiting, running = waiting+q.Queued, running+q.Running
+	}
+	if catchUps != running {
+		r.t.Fatalf("the nodes count %d catch-ups, and %d hold slots", catchUps, running)
 	}
 	if waiting != count[queued] || running != count[catchingUp]-awaitsSafepoint {
 		r.t.Fatalf("%d tasks wait and %d run, for %d queued shards and %d catch-ups", waiting, running, count[queued], count[catchingUp]-awaitsSafepoint)

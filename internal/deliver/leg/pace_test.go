@@ -10,19 +10,18 @@ import (
 	"golang.org/x/time/rate"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
 func TestLegsOfFewChangesShareALimitThatSparesTheOthers(t *testing.T) {
-	const limit, ticks = 1000, 200
+	const limit, ticks, tick = 1000, 200, 10 * time.Millisecond
 	// sent returns the messages of so many small legs, and of one large one, that all have changes in every tick.
 	sent := func(smallLegs int) (small, large int64) {
 		var counts [2]atomic.Int64
 		synctest.Test(t, func(t *testing.T) {
 			_, service := startModel(t, 1, 1<<30, time.Second, 0)
 			service.smallMessages = rate.NewLimiter(limit, 10)
-			sub, end := &catalog.Subscription{Parts: make([]catalog.Part, 1)}, time.Now().Add(ticks*feed.PublishInterval)
+			sub, end := &catalog.Subscription{Parts: make([]catalog.Part, 1)}, time.Now().Add(ticks*tick)
 			var legs sync.WaitGroup
 			for i := range smallLegs + 1 {
 				count, changes := &counts[0], make([]byte, 100)
@@ -34,8 +33,8 @@ func TestLegsOfFewChangesShareALimitThatSparesTheOthers(t *testing.T) {
 				l.heartbeat = time.NewTicker(time.Hour)
 				legs.Go(func() {
 					p := newPace(l, nil)
-					for ; time.Now().Before(end); time.Sleep(feed.PublishInterval) {
-						if err := p.send(t.Context(), &pullerv1.ReadResponse{Changes: changes}, feed.PublishInterval, true); err != nil {
+					for ; time.Now().Before(end); time.Sleep(tick) {
+						if err := p.send(t.Context(), &pullerv1.ReadResponse{Changes: changes}, tick, true); err != nil {
 							t.Error(err)
 						}
 					}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/rawconn"
 )
 
 // socketsPerStep bounds the cost of sensing, however many consumers there are.
@@ -68,7 +70,7 @@ type watchedListener struct {
 func (l watchedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	l.sockets.add(conn, "")
-	return conn, err
+	return rawconn.Wrap(conn), err
 }
 
 func (s *Sockets) add(conn net.Conn, dialled string) {

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// packetsPerSecond is how many small reads, and changes of a window, the streams of one pacer may take. Each
-	// costs a system call and a wake-up, and as much again at the server, whatever it carries.
+	// packetsPerSecond is how many small packets, and changes of a window, the streams of one pacer may take. Each
+	// costs both kernels, and any tunnel between them, about the same whatever it carries.
 	packetsPerSecond = 15_000
 	maxRest          = 125 * time.Millisecond
 	// A rest costs about as many packets as restMessages would. A stream that gathers denseBytes in one has large packets anyway.
@@ -71,6 +71,9 @@ func (c *cycle) trickles(now time.Time) bool {
 // lets a window shrink only by a change of its initial size, which the server acknowledges.
 func (s *Stream) closeIfTrickling() error {
 	c, rest := &s.in.cycle, s.call.Pacer.Rest()
+	if rest == 0 {
+		s.call.Socket.hurry(forPacer, false)
+	}
 	if rest == 0 || s.in.unacknowledged > 0 || c.bytes == c.drainedBytes {
 		return nil
 	}
@@ -78,8 +81,10 @@ func (s *Stream) closeIfTrickling() error {
 	switch {
 	case now.Sub(c.began) > 2*rest:
 		*c = cycle{began: now}
+		s.call.Socket.hurry(forPacer, false)
 	case c.messages >= restMessages && c.bytes < denseBytes && c.trickles(now) && !s.awaitsAnswer():
-		s.in.closed = true
+		s.in.closedAt = now
+		s.call.Socket.hurry(forPacer, false)
 		return s.setWindow(0)
 	}
 	c.drainedAt, c.drainedBytes = now, c.bytes
@@ -88,8 +93,13 @@ func (s *Stream) closeIfTrickling() error {
 
 // restAndOpen is called once the server has stopped sending. A Send ends the rest.
 func (s *Stream) restAndOpen() error {
-	s.in.cycle, s.in.closed = cycle{began: time.Now()}, false
-	over := time.After(s.call.Pacer.Rest())
+	s.in.cycle, s.in.closedAt = cycle{began: s.in.closedAt}, time.Time{}
+	end := s.in.cycle.began.Add(s.call.Pacer.Rest())
+	if s.call.Socket != nil { // Streams then wake together, and their backlogs are fresh at the tick.
+		end = s.call.Socket.ticker.shortlyBeforeTick(end)
+		s.call.Socket.endTurn(false)
+	}
+	over := time.After(time.Until(end))
 	for resting := true; resting && !s.awaitsAnswer(); {
 		select {
 		case <-s.sent:
@@ -100,6 +110,7 @@ func (s *Stream) restAndOpen() error {
 		}
 	}
 	s.in.cycle.drainedAt = time.Now()
+	s.call.Socket.hurry(forPacer, true)
 	return s.setWindow(windowBytes)
 }
 
@@ -113,6 +124,7 @@ func (s *Stream) awaitsAnswer() bool {
 func (s *Stream) setWindow(bytes uint32) error {
 	s.in.unacknowledged++
 	s.call.Pacer.count()
+	s.call.Pacer.count() // its acknowledgement, which seldom gets a read to itself
 	return s.write(func() error {
 		return s.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: bytes})
 	})

@@ -44,8 +44,8 @@ type inbound struct {
 
 	// consumed is the part of the window that has not been given back.
 	consumed uint32
-	// closed says that the window has been set to 0. unacknowledged counts such settings that are on their way.
-	closed         bool
+	// closedAt is when the window was set to 0, if it is. unacknowledged counts the settings that are on their way.
+	closedAt       time.Time
 	unacknowledged int
 	cycle          cycle
 }
@@ -62,6 +62,9 @@ func (s *Stream) Recv() ([]byte, error) {
 	}
 	compressed, size := prefix[0] != 0, int(binary.BigEndian.Uint32(prefix[1:]))
 	s.in.cycle.messages++
+	if size < smallReadBytes && !s.call.Socket.hurried() { // One read then takes many packets, so each message counts as one.
+		s.call.Pacer.count()
+	}
 	if compressed {
 		return s.decompress(&messageReader{s, size})
 	}
@@ -187,7 +190,7 @@ func (s *Stream) readFrame() error {
 			return s.write(func() error { return s.settleLocked(f) })
 		}
 		s.in.unacknowledged--
-		if s.in.closed {
+		if !s.in.closedAt.IsZero() {
 			return s.restAndOpen()
 		}
 	case *http2.WindowUpdateFrame:
@@ -273,15 +276,15 @@ func (s *Stream) ping() error {
 	return s.write(func() error { return s.framer.WriteSettings() })
 }
 
-// socket reads a stream's connection, and keeps it alive.
-type socket struct{ *Stream }
+// keptAlive reads a stream's connection, and pings a quiet server.
+type keptAlive struct{ *Stream }
 
-func (s socket) Read(p []byte) (int, error) {
+func (s keptAlive) Read(p []byte) (int, error) {
 	for {
 		n, err := s.conn.Read(p)
 		if n > 0 {
 			s.quietTicks.Store(0)
-			if n < smallReadBytes {
+			if n < smallReadBytes && s.call.Socket.hurried() {
 				s.call.Pacer.count()
 			}
 			return n, nil

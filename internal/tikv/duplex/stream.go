@@ -1,7 +1,7 @@
 // Package duplex is the client of one bidirectional gRPC stream, on a connection of its own.
 //
-// It differs from gRPC's own client in two ways. The goroutine that wants a message reads the socket, so a
-// small message costs no hand-off. And it decides when the server may send, so that a Pacer can make
+// It differs from gRPC's own client in two ways. The goroutine that wants a message reads the socket, once a
+// tick, so a small message costs no wake-up. And it decides when the server may send, so that a Pacer can make
 // many small messages travel in one packet. See journal/pacing.md.
 package duplex
 
@@ -46,6 +46,8 @@ type Call struct {
 	Abridge         func(message io.Reader, mostBytes int) ([]byte, error)
 	// Pacer is shared by the streams whose packets count together.
 	Pacer *Pacer
+	// Socket, if set, is beneath the stream's connection, and lets it wait for ticks.
+	Socket *Socket
 	// Room, if set, is shared by the streams whose large messages count together.
 	Room *Room
 }
@@ -83,7 +85,7 @@ func Open(ctx context.Context, conn net.Conn, call Call) (*Stream, error) {
 	s.life, s.end = context.WithCancelCause(ctx)
 	s.begin = sync.OnceValue(func() error { return s.write(s.beginLocked) })
 	context.AfterFunc(s.life, func() { _ = conn.Close() })
-	s.in.buffer, s.in.unacknowledged = bufio.NewReaderSize(socket{s}, 2*frameBytes), 1
+	s.in.buffer, s.in.unacknowledged = bufio.NewReaderSize(keptAlive{s}, 2*frameBytes), 1
 	s.out.buffer = bufio.NewWriter(conn)
 	s.out.connWindow, s.out.streamWindow, s.out.initialWindow = initialWindowBytes, initialWindowBytes, initialWindowBytes
 	s.framer = http2.NewFramer(s.out.buffer, s.in.buffer)
@@ -163,6 +165,9 @@ func (s *Stream) Send(messages ...[]byte) error {
 	}
 	return nil
 }
+
+// Hurry says whether messages are received as they arrive, as they are at first, or at the next tick.
+func (s *Stream) Hurry(hurry bool) { s.call.Socket.hurry(forCaller, hurry) }
 
 // write sends the frames that compose writes, together.
 func (s *Stream) write(compose func() error) error {

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package duplex
+
+import "net"
+
+// setLowWater does nothing, since other kernels would also refuse a read of fewer bytes. Each arrival is then read at once.
+func setLowWater(net.Conn, int) {}
