@@ -8,18 +8,15 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net/url"
 	"os"
-	"strconv"
 	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/tikv/headers"
 )
 
 // A server that has been quiet for pingTicks is pinged, so an idle one is soon told from one that is out of reach. It is given up at deadTicks.
@@ -79,12 +76,8 @@ func (s *Stream) Recv() ([]byte, error) {
 
 // decompress serves a node that is set to compress, which does so whatever the client accepts.
 func (s *Stream) decompress(message *messageReader) ([]byte, error) {
-	compressor := encoding.GetCompressor(s.in.encoding)
-	if compressor == nil {
-		return nil, s.fail(status.Errorf(codes.Internal, "the server compresses with %q, and only %s is understood", s.in.encoding, gzip.Name))
-	}
 	whole := bytes.NewBuffer(bufpool.Get(min(message.left, smallMessageBytes) + bytes.MinRead))
-	reader, err := compressor.Decompress(message)
+	reader, err := headers.Decompress(s.in.encoding, message)
 	if err == nil {
 		_, err = whole.ReadFrom(io.LimitReader(reader, smallMessageBytes+1))
 	}
@@ -184,7 +177,8 @@ func (s *Stream) readFrame() error {
 		}
 		return s.consume(f.Length)
 	case *http2.MetaHeadersFrame:
-		return s.readHeaders(f)
+		s.in.encoding, err = headers.Read(f)
+		return err
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
 			return s.write(func() error { return s.settleLocked(f) })
@@ -207,29 +201,6 @@ func (s *Stream) readFrame() error {
 		}
 	}
 	return nil
-}
-
-// readHeaders returns nil for the headers that begin a reply, and how the call ended for any others.
-func (s *Stream) readHeaders(f *http2.MetaHeadersFrame) error {
-	fields := make(map[string]string)
-	for _, field := range f.Fields {
-		fields[field.Name] = field.Value
-	}
-	code, err := strconv.ParseUint(fields["grpc-status"], 10, 32)
-	switch {
-	case !f.StreamEnded() && fields[":status"] == "200":
-		s.in.encoding = fields["grpc-encoding"]
-		return nil
-	case err != nil:
-		return status.Errorf(codes.Unknown, "the server's answer, with HTTP status %q, is not gRPC", fields[":status"])
-	case codes.Code(code) == codes.OK:
-		return io.EOF
-	}
-	message, err := url.PathUnescape(fields["grpc-message"])
-	if err != nil {
-		message = fields["grpc-message"]
-	}
-	return status.Error(codes.Code(code), message)
 }
 
 func (s *Stream) settleLocked(f *http2.SettingsFrame) error {

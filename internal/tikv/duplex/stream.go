@@ -20,9 +20,9 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc/encoding/gzip"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/tikv/headers"
 )
 
 // HTTP/2's defaults, which hold until the other end says otherwise, and gRPC's prefix to a message.
@@ -112,15 +112,7 @@ func (s *Stream) greetLocked() error {
 }
 
 func (s *Stream) beginLocked() error {
-	scheme := "http"
-	if s.call.Secure {
-		scheme = "https"
-	}
-	fields := []hpack.HeaderField{
-		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: scheme},
-		{Name: ":path", Value: s.call.Method}, {Name: ":authority", Value: s.call.Authority},
-		{Name: "content-type", Value: "application/grpc"}, {Name: "te", Value: "trailers"}, {Name: "grpc-accept-encoding", Value: gzip.Name},
-	}
+	fields := headers.Request(s.call.Authority, s.call.Method, s.call.Secure)
 	for name, value := range s.call.Metadata {
 		fields = append(fields, hpack.HeaderField{Name: name, Value: value})
 	}
