@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/proc"
 )
 
 // keySet is the truth about some keys, which it numbers densely in key order.
@@ -82,8 +83,10 @@ type ledger struct {
 }
 
 func newLedger(keys keySet, config *Config, tally *Tally) *ledger {
+	marks := make([]mark, keys.len())
+	proc.AdviseHugePages(marks)
 	return &ledger{
-		keys: keys, config: config, tally: tally, marks: make([]mark, keys.len()),
+		keys: keys, config: config, tally: tally, marks: marks,
 		gaps: map[uint32]uint64{}, owed: map[uint32]bool{}, floor: config.StartTS,
 	}
 }
@@ -92,8 +95,19 @@ func (l *ledger) violate(slot uint32, ts uint64, format string, args ...any) {
 	l.tally.Violate("key %q at %d: "+format, append([]any{l.keys.key(slot), ts}, args...)...)
 }
 
+// prefetch reads the marks of some deliveries in a loop whose cache misses overlap.
+//
+//go:noinline
+func (l *ledger) prefetch(deliveries []delivery) (junk mark) {
+	for i := range deliveries {
+		junk += l.marks[deliveries[i].slot]
+	}
+	return junk
+}
+
 // receive takes over the slice of deliveries.
 func (l *ledger) receive(deliveries []delivery, receivedTS uint64) {
+	l.prefetch(deliveries)
 	undo := undoBatch{deliveries: deliveries[:0]}
 	for _, d := range deliveries {
 		if rowTS := l.rowStamps.above(d.slot, d.ts); rowTS != 0 {
