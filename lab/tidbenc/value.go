@@ -86,9 +86,12 @@ func At(t time.Time) DateTime {
 }
 
 // Value packs t.
-func (t DateTime) Value() Value {
-	return Uint(uint64(t.Year*13+t.Month)<<46 | uint64(t.Day)<<41 | uint64(t.Hour)<<36 |
-		uint64(t.Minute)<<30 | uint64(t.Second)<<24 | uint64(t.Microsecond))
+func (t DateTime) Value() Value { return Uint(t.Packed()) }
+
+// Packed returns the number that stands for it.
+func (t DateTime) Packed() uint64 {
+	return uint64(t.Year*13+t.Month)<<46 | uint64(t.Day)<<41 | uint64(t.Hour)<<36 |
+		uint64(t.Minute)<<30 | uint64(t.Second)<<24 | uint64(t.Microsecond)
 }
 
 // Vector is a VECTOR.

@@ -3,12 +3,16 @@ package workload
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 
 	"github.com/fairfeed/fairfeed/lab/tidbenc"
 )
 
 const charset, collation = "utf8mb4", "utf8mb4_bin"
+
+const pricePrecision, priceScale = 10, 2
 
 // States are the members of the column state.
 var States = []string{"new", "paid", "shipped", "returned"}
@@ -35,7 +39,7 @@ func newTableDefinition(added int) *tidbenc.Table {
 	add("id", tidbenc.TypeBigInt, 20, 0, required|tidbenc.FlagPrimaryKey)
 	add("customer", tidbenc.TypeInt, 10, 0, required|tidbenc.FlagUnsigned)
 	add("quantity", tidbenc.TypeSmallInt, 6, 0, required)
-	add("price", tidbenc.TypeDecimal, 10, 2, required)
+	add("price", tidbenc.TypeDecimal, pricePrecision, priceScale, required)
 	add("state", tidbenc.TypeEnum, 8, 0, required).Type.Elems = States
 	add("due", tidbenc.TypeDatetime, 19, 0, required)
 	add("weight", tidbenc.TypeDouble, 22, -1, 0)
@@ -52,7 +56,8 @@ func newTableDefinition(added int) *tidbenc.Table {
 type form struct {
 	literal []byte
 
-	encoder  *tidbenc.Encoder
+	// head is what comes before the values, if the note is empty. It ends with where each of them ends.
+	head     []byte
 	added    int
 	noWeight bool
 	// fixedBytes is the size of all but the note. Each other column's values have one size.
@@ -63,12 +68,26 @@ func newForms(mostAdded int) [][2]form {
 	forms := make([][2]form, mostAdded+1)
 	for added := range forms {
 		for i := range forms[added] {
-			f := &forms[added][i]
-			*f = form{encoder: tidbenc.NewEncoder(newTableDefinition(added), nil), added: added, noWeight: i == 1}
-			f.fixedBytes = len(Version{form: f}.AppendValue(nil))
+			forms[added][i] = newForm(added, i == 1)
 		}
 	}
 	return forms
+}
+
+func newForm(added int, noWeight bool) form {
+	weight := tidbenc.Float(0)
+	if noWeight {
+		weight = tidbenc.Null()
+	}
+	sample := tidbenc.Row{
+		{}, tidbenc.Uint(1 << 16), tidbenc.Int(1), tidbenc.Decimal("0", pricePrecision, priceScale),
+		tidbenc.Uint(1), tidbenc.DateTime{Year: 2020}.Value(), weight, tidbenc.String(""),
+	}
+	sample = append(sample, slices.Repeat(tidbenc.Row{tidbenc.Int(1000)}, added)...)
+	row := tidbenc.NewEncoder(newTableDefinition(added), nil).AppendValue(nil, tidbenc.Format2, sample, nil)
+	const counts, perColumn = 6, 3
+	columns := int(binary.LittleEndian.Uint16(row[2:]))
+	return form{head: row[:counts+perColumn*columns], added: added, noWeight: noWeight, fixedBytes: len(row)}
 }
 
 // asRow makes v a row of h's table. The note fills it to the size that was drawn, and added columns come on top.
@@ -142,21 +161,27 @@ func (v Version) AppendNote(dst []byte) []byte {
 	return dst[:end]
 }
 
+// appendTiDBValue writes a row in format 2 directly, which is several times faster than tidbenc's Encoder.
 func (v Version) appendTiDBValue(dst []byte) []byte {
-	if v.form.literal != nil {
-		return append(dst, v.form.literal...)
+	f, le, be := v.form, binary.LittleEndian, binary.BigEndian
+	if f.literal != nil {
+		return append(dst, f.literal...)
 	}
-	var text [640]byte
+	dst = append(dst, f.head...)
+	for i := range 1 + f.added { // the note moves its own end, and those after it
+		end := dst[len(dst)-2*(i+1):]
+		le.PutUint16(end, le.Uint16(end)+uint16(v.Size-f.fixedBytes))
+	}
 	c := v.Columns()
-	weight := tidbenc.Float(c.Weight)
-	if c.NoWeight {
-		weight = tidbenc.Null()
+	dst = append(le.AppendUint32(dst, uint32(c.Customer)), byte(c.Quantity), pricePrecision, priceScale)
+	// The top bit of a decimal or a double says that it is not negative.
+	dst = append(be.AppendUint32(dst, 1<<31|uint32(c.Cents/100)), byte(c.Cents%100), byte(c.State+1))
+	if dst = le.AppendUint64(dst, c.Due.Packed()); !c.NoWeight {
+		dst = be.AppendUint64(dst, 1<<63|math.Float64bits(c.Weight))
 	}
-	price := tidbenc.Decimal(string(c.AppendPrice(text[:0])), 10, 2)
-	row := append(make(tidbenc.Row, 0, 10), tidbenc.Value{}, tidbenc.Uint(c.Customer), tidbenc.Int(c.Quantity), price,
-		tidbenc.Uint(uint64(c.State)+1), c.Due.Value(), weight, tidbenc.String(string(v.AppendNote(text[:0]))))
-	for i := range v.form.added {
-		row = append(row, tidbenc.Int(v.Added(i)))
+	dst = v.AppendNote(dst)
+	for i := range f.added {
+		dst = le.AppendUint16(dst, uint16(v.Added(i)))
 	}
-	return v.form.encoder.AppendValue(dst, tidbenc.Format2, row, nil)
+	return dst
 }

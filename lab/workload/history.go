@@ -160,7 +160,7 @@ func (h *History) Deleted(n int64) bool {
 		return h.absent
 	}
 	// Only every other version may be a delete, so the next one re-inserts the key.
-	return (uint64(n)+h.seed>>63)&1 == 0 && unit(h.draw(n)>>32) < 2*h.stream.DeleteShare
+	return unit(h.draw(n)>>32) < 2*h.stream.DeleteShare && (uint64(n)+h.seed>>63)&1 == 0
 }
 
 // Value returns version n without its timestamps, which is cheaper.

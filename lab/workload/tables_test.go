@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/tidbenc"
 )
 
 func newShop(t testing.TB) *Workload {
@@ -77,6 +78,33 @@ func TestTablesAreWrittenAtTheirSizeAndOnlyAfterTheirDDL(t *testing.T) {
 	if count, planned := w.Count(nil, nil, from, to), w.Planned(from, to); math.Abs(float64(count)/planned-1) > 0.005 {
 		t.Errorf("%d changes, of %.0f planned", count, planned)
 	}
+}
+
+func TestRowsAreWhatTheGeneralEncoderWrites(t *testing.T) {
+	for _, added := range []int{0, 1, 3, scenario.MaxAddedColumns} {
+		for seed := range uint64(300) {
+			f := newForm(added, seed%4 == 0)
+			v := Version{seed: Hash(seed, 0), form: &f, Size: f.fixedBytes + []int{0, 61, 60_000}[seed%3]}
+			if got, want := v.AppendValue(nil), encodeInGeneral(v); !bytes.Equal(got, want) {
+				t.Fatalf("with %d added columns and seed %d: %.90x, not %.90x", added, seed, got, want)
+			}
+		}
+	}
+}
+
+func encodeInGeneral(v Version) []byte {
+	c := v.Columns()
+	weight := tidbenc.Float(c.Weight)
+	if c.NoWeight {
+		weight = tidbenc.Null()
+	}
+	price := tidbenc.Decimal(string(c.AppendPrice(nil)), 10, 2)
+	row := append(make(tidbenc.Row, 0, 10), tidbenc.Value{}, tidbenc.Uint(c.Customer), tidbenc.Int(c.Quantity), price,
+		tidbenc.Uint(uint64(c.State)+1), c.Due.Value(), weight, tidbenc.String(string(v.AppendNote(nil))))
+	for i := range v.form.added {
+		row = append(row, tidbenc.Int(v.Added(i)))
+	}
+	return tidbenc.NewEncoder(newTableDefinition(v.form.added), nil).AppendValue(nil, tidbenc.Format2, row, nil)
 }
 
 func BenchmarkEncodeRow(b *testing.B) {
