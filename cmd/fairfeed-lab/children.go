@@ -6,7 +6,6 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/lab/bare"
 	"github.com/fairfeed/fairfeed/lab/consumer"
@@ -21,7 +20,7 @@ import (
 func childCommands() []*cobra.Command {
 	return []*cobra.Command{
 		childCommand(run.PlacementCommand, thrifty(placement.Run)),
-		childCommand(run.NodeCommand, runNodes),
+		childCommand(run.NodeCommand, thrifty(node.Run)),
 		childCommand(run.BareReaderCommand, bare.Run),
 		childCommand(run.RivalCommand, run.Rival),
 		{Use: run.RelayCommand, Hidden: true, RunE: func(cmd *cobra.Command, _ []string) error {
@@ -36,15 +35,6 @@ func thrifty(serve func(context.Context, store.Config) error) func(context.Conte
 		proc.AdviseHugeHeap(256 << 20)
 		return serve(ctx, config)
 	}
-}
-
-func runNodes(ctx context.Context, configs []store.Config) error {
-	proc.AdviseHugeHeap(1 << 30)
-	group, ctx := errgroup.WithContext(ctx)
-	for _, config := range configs {
-		group.Go(func() error { return node.Run(ctx, config) })
-	}
-	return group.Wait()
 }
 
 func childCommand[Config any](name string, serve func(context.Context, Config) error) *cobra.Command {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -42,12 +41,6 @@ func (r *storeRole) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	const perProcess = 4
-	alone := func(n int) bool {
-		return slices.ContainsFunc(r.scenario.Occurrences(), func(e scenario.Event) bool { return e.Nodes.Contains(n) }) ||
-			slices.ContainsFunc(r.scenario.Machines, func(m scenario.Machine) bool { return m.Nodes.Contains(n) })
-	}
-	var configs []store.Config
 	for n := first; n < end; n++ {
 		home := r.enclosures.find(func(m scenario.Machine) bool { return m.Nodes.Contains(n) })
 		endpoints, err := r.storeEndpoints(proxy.Endpoint{Kind: proxy.Node, Index: n}, home.link, func(endpoint int) (string, error) { return r.ports.node(n, endpoint) })
@@ -55,13 +48,9 @@ func (r *storeRole) start(ctx context.Context) (err error) {
 			return err
 		}
 		config := store.Config{Scenario: r.scenario, Endpoints: endpoints, Node: n, Placement: r.PD, Dir: filepath.Join(r.dataDir, fmt.Sprint("node-", n))}
-		if configs = append(configs, config); len(configs) < perProcess && n+1 < end && !alone(n) && !alone(n+1) {
-			continue
-		}
-		if r.nodes[n], err = r.newLabService(fmt.Sprint("node-", n), NodeCommand, configs, cores); err != nil {
+		if r.nodes[n], err = r.newLabService(fmt.Sprint("node-", n), NodeCommand, config, cores); err != nil {
 			return err
 		}
-		configs = nil
 		r.nodes[n].confinements = home.confinements
 		if err := r.nodes[n].start(ctx); err != nil {
 			return err
