@@ -172,6 +172,12 @@ func (p page) progress(sub *fairfeedv1.Subscription) {
 	if names := scan.GetSharedWith(); len(names) > 0 {
 		p.row("Scan shared with:", strings.Join(names, ", "))
 	}
+	if behind := scan.GetBehind(); len(behind) > 0 {
+		p.row("Behind:", strings.Join(behind, ", "))
+	}
+	if remedy := scan.GetRemedy(); remedy != "" {
+		p.row("Scan limit:", remedy)
+	}
 	if pacing := scan.GetPacing(); pacing != nil {
 		p.row("Paced:", pacing.GetReason())
 		p.row("Held back:", shardCount(pacing.GetShardsHeldBack())+"  "+listed(pacing.GetHeldBack(), notation.Range))

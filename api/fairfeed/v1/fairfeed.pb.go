@@ -309,6 +309,78 @@ func (SinkStatus_State) EnumDescriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6, 0}
 }
 
+// What bounds a snapshot's speed.
+type ScanStatus_Limit int32
+
+const (
+	// It is not being read, or is held up by a fault that state_reason names.
+	ScanStatus_LIMIT_UNSPECIFIED ScanStatus_Limit = 0
+	// The storage nodes' scan slots are all in use.
+	ScanStatus_SCAN_CAP ScanStatus_Limit = 1
+	// Those slots go to the snapshots in behind.
+	ScanStatus_OTHER_SNAPSHOTS ScanStatus_Limit = 2
+	ScanStatus_CONSUMER        ScanStatus_Limit = 3
+	// The subscription's scan_rows_per_second.
+	ScanStatus_SCAN_RATE ScanStatus_Limit = 4
+	// What live changes leave of a puller's link or CPU, or of a path beyond it.
+	ScanStatus_PULLER_CAPACITY ScanStatus_Limit = 5
+	// The pullers have too little memory for a page in every slot.
+	ScanStatus_PULLER_MEMORY ScanStatus_Limit = 6
+	// Slots are free, but too few shards are left to use them.
+	ScanStatus_FEW_SHARDS ScanStatus_Limit = 7
+)
+
+// Enum value maps for ScanStatus_Limit.
+var (
+	ScanStatus_Limit_name = map[int32]string{
+		0: "LIMIT_UNSPECIFIED",
+		1: "SCAN_CAP",
+		2: "OTHER_SNAPSHOTS",
+		3: "CONSUMER",
+		4: "SCAN_RATE",
+		5: "PULLER_CAPACITY",
+		6: "PULLER_MEMORY",
+		7: "FEW_SHARDS",
+	}
+	ScanStatus_Limit_value = map[string]int32{
+		"LIMIT_UNSPECIFIED": 0,
+		"SCAN_CAP":          1,
+		"OTHER_SNAPSHOTS":   2,
+		"CONSUMER":          3,
+		"SCAN_RATE":         4,
+		"PULLER_CAPACITY":   5,
+		"PULLER_MEMORY":     6,
+		"FEW_SHARDS":        7,
+	}
+)
+
+func (x ScanStatus_Limit) Enum() *ScanStatus_Limit {
+	p := new(ScanStatus_Limit)
+	*p = x
+	return p
+}
+
+func (x ScanStatus_Limit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ScanStatus_Limit) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
+}
+
+func (ScanStatus_Limit) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
+}
+
+func (x ScanStatus_Limit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ScanStatus_Limit.Descriptor instead.
+func (ScanStatus_Limit) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type Difference_Kind int32
 
 const (
@@ -347,11 +419,11 @@ func (x Difference_Kind) String() string {
 }
 
 func (Difference_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
 }
 
 func (Difference_Kind) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
 }
 
 func (x Difference_Kind) Number() protoreflect.EnumNumber {
@@ -400,11 +472,11 @@ func (x Change_Op) String() string {
 }
 
 func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
 }
 
 func (Change_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
 }
 
 func (x Change_Op) Number() protoreflect.EnumNumber {
@@ -456,11 +528,11 @@ func (x Row_Op) String() string {
 }
 
 func (Row_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
 }
 
 func (Row_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
 }
 
 func (x Row_Op) Number() protoreflect.EnumNumber {
@@ -509,11 +581,11 @@ func (x Table_Handle) String() string {
 }
 
 func (Table_Handle) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
 }
 
 func (Table_Handle) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
 }
 
 func (x Table_Handle) Number() protoreflect.EnumNumber {
@@ -643,11 +715,11 @@ func (x Column_Type) String() string {
 }
 
 func (Column_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
 }
 
 func (Column_Type) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
 }
 
 func (x Column_Type) Number() protoreflect.EnumNumber {
@@ -698,11 +770,11 @@ func (x Partitioning_Method) String() string {
 }
 
 func (Partitioning_Method) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[11].Descriptor()
 }
 
 func (Partitioning_Method) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[11]
 }
 
 func (x Partitioning_Method) Number() protoreflect.EnumNumber {
@@ -748,11 +820,11 @@ func (x LossForecast_Verdict) String() string {
 }
 
 func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[11].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[12].Descriptor()
 }
 
 func (LossForecast_Verdict) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[11]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[12]
 }
 
 func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
@@ -1610,7 +1682,12 @@ type ScanStatus struct {
 	// Set while an exact snapshot has hardly begun, if a rolling one would be the better choice. It says why.
 	Advice string `protobuf:"bytes,15,opt,name=advice,proto3" json:"advice,omitempty"`
 	// The last shards hold far more than the store estimated. share_done is then too high, and the estimates are 0.
-	Underestimated bool `protobuf:"varint,20,opt,name=underestimated,proto3" json:"underestimated,omitempty"`
+	Underestimated bool             `protobuf:"varint,20,opt,name=underestimated,proto3" json:"underestimated,omitempty"`
+	Limit          ScanStatus_Limit `protobuf:"varint,40,opt,name=limit,proto3,enum=fairfeed.v1.ScanStatus_Limit" json:"limit,omitempty"`
+	// That limit in words, and what would shorten the wait.
+	Remedy string `protobuf:"bytes,41,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The subscriptions whose snapshots go before this one, nearest first. At most five are named.
+	Behind []string `protobuf:"bytes,42,rep,name=behind,proto3" json:"behind,omitempty"`
 	// The other subscriptions with which it has shared a read of the store in the last ten seconds. At most 20, in order.
 	SharedWith    []string `protobuf:"bytes,30,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1757,6 +1834,27 @@ func (x *ScanStatus) GetUnderestimated() bool {
 		return x.Underestimated
 	}
 	return false
+}
+
+func (x *ScanStatus) GetLimit() ScanStatus_Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return ScanStatus_LIMIT_UNSPECIFIED
+}
+
+func (x *ScanStatus) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *ScanStatus) GetBehind() []string {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
 }
 
 func (x *ScanStatus) GetSharedWith() []string {
@@ -7192,7 +7290,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bSTARTING\x10\x05\"-\n" +
 	"\tPassedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\x86\x05\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\x84\a\n" +
 	"\n" +
 	"ScanStatus\x12!\n" +
 	"\fshards_total\x18\x01 \x01(\x04R\vshardsTotal\x12\x1f\n" +
@@ -7213,9 +7311,22 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0ebytes_estimate\x18\r \x01(\x04R\rbytesEstimate\x12\x18\n" +
 	"\arolling\x18\x0e \x01(\bR\arolling\x12\x16\n" +
 	"\x06advice\x18\x0f \x01(\tR\x06advice\x12&\n" +
-	"\x0eunderestimated\x18\x14 \x01(\bR\x0eunderestimated\x12\x1f\n" +
+	"\x0eunderestimated\x18\x14 \x01(\bR\x0eunderestimated\x123\n" +
+	"\x05limit\x18( \x01(\x0e2\x1d.fairfeed.v1.ScanStatus.LimitR\x05limit\x12\x16\n" +
+	"\x06remedy\x18) \x01(\tR\x06remedy\x12\x16\n" +
+	"\x06behind\x18* \x03(\tR\x06behind\x12\x1f\n" +
 	"\vshared_with\x18\x1e \x03(\tR\n" +
-	"sharedWith\"~\n" +
+	"sharedWith\"\x96\x01\n" +
+	"\x05Limit\x12\x15\n" +
+	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bSCAN_CAP\x10\x01\x12\x13\n" +
+	"\x0fOTHER_SNAPSHOTS\x10\x02\x12\f\n" +
+	"\bCONSUMER\x10\x03\x12\r\n" +
+	"\tSCAN_RATE\x10\x04\x12\x13\n" +
+	"\x0fPULLER_CAPACITY\x10\x05\x12\x11\n" +
+	"\rPULLER_MEMORY\x10\x06\x12\x0e\n" +
+	"\n" +
+	"FEW_SHARDS\x10\a\"~\n" +
 	"\x06Pacing\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12(\n" +
 	"\x10shards_held_back\x18\x02 \x01(\x04R\x0eshardsHeldBack\x122\n" +
@@ -7801,7 +7912,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
 var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
@@ -7809,231 +7920,233 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Copy)(0),          // 2: fairfeed.v1.SubscriptionSpec.Copy
 	(Subscription_State)(0),             // 3: fairfeed.v1.Subscription.State
 	(SinkStatus_State)(0),               // 4: fairfeed.v1.SinkStatus.State
-	(Difference_Kind)(0),                // 5: fairfeed.v1.Difference.Kind
-	(Change_Op)(0),                      // 6: fairfeed.v1.Change.Op
-	(Row_Op)(0),                         // 7: fairfeed.v1.Row.Op
-	(Table_Handle)(0),                   // 8: fairfeed.v1.Table.Handle
-	(Column_Type)(0),                    // 9: fairfeed.v1.Column.Type
-	(Partitioning_Method)(0),            // 10: fairfeed.v1.Partitioning.Method
-	(LossForecast_Verdict)(0),           // 11: fairfeed.v1.LossForecast.Verdict
-	(*KeyRange)(nil),                    // 12: fairfeed.v1.KeyRange
-	(*Keys)(nil),                        // 13: fairfeed.v1.Keys
-	(*PartKeys)(nil),                    // 14: fairfeed.v1.PartKeys
-	(*SubscriptionSpec)(nil),            // 15: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 16: fairfeed.v1.Subscription
-	(*Part)(nil),                        // 17: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 18: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 19: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 20: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 21: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 22: fairfeed.v1.ShardCounts
-	(*Protection)(nil),                  // 23: fairfeed.v1.Protection
-	(*ShardStatus)(nil),                 // 24: fairfeed.v1.ShardStatus
-	(*VerifySubscriptionRequest)(nil),   // 25: fairfeed.v1.VerifySubscriptionRequest
-	(*Verification)(nil),                // 26: fairfeed.v1.Verification
-	(*Difference)(nil),                  // 27: fairfeed.v1.Difference
-	(*ClaimSubscriptionsRequest)(nil),   // 28: fairfeed.v1.ClaimSubscriptionsRequest
-	(*CreateSubscriptionRequest)(nil),   // 29: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 30: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 31: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 32: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 33: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 34: fairfeed.v1.ChangeSubscriptionRequest
-	(*Rules)(nil),                       // 35: fairfeed.v1.Rules
-	(*SeekSubscriptionRequest)(nil),     // 36: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 37: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 38: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 39: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 40: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 41: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 42: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 43: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 44: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 45: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 46: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 47: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 48: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 49: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 50: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 51: fairfeed.v1.Changes
-	(*Change)(nil),                      // 52: fairfeed.v1.Change
-	(*Transactions)(nil),                // 53: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 54: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 55: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 56: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 57: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 58: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 59: fairfeed.v1.Rows
-	(*Row)(nil),                         // 60: fairfeed.v1.Row
-	(*Value)(nil),                       // 61: fairfeed.v1.Value
-	(*Tables)(nil),                      // 62: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 63: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 64: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 65: fairfeed.v1.Table
-	(*Column)(nil),                      // 66: fairfeed.v1.Column
-	(*Index)(nil),                       // 67: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 68: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 69: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 70: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 71: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 72: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 73: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 74: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 75: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 76: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 77: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 78: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 79: fairfeed.v1.QueueStatus
-	(*Index_Part)(nil),                  // 80: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 81: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 82: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 83: google.protobuf.Timestamp
+	(ScanStatus_Limit)(0),               // 5: fairfeed.v1.ScanStatus.Limit
+	(Difference_Kind)(0),                // 6: fairfeed.v1.Difference.Kind
+	(Change_Op)(0),                      // 7: fairfeed.v1.Change.Op
+	(Row_Op)(0),                         // 8: fairfeed.v1.Row.Op
+	(Table_Handle)(0),                   // 9: fairfeed.v1.Table.Handle
+	(Column_Type)(0),                    // 10: fairfeed.v1.Column.Type
+	(Partitioning_Method)(0),            // 11: fairfeed.v1.Partitioning.Method
+	(LossForecast_Verdict)(0),           // 12: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 13: fairfeed.v1.KeyRange
+	(*Keys)(nil),                        // 14: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 15: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 16: fairfeed.v1.SubscriptionSpec
+	(*Subscription)(nil),                // 17: fairfeed.v1.Subscription
+	(*Part)(nil),                        // 18: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 19: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 20: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 21: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 22: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 23: fairfeed.v1.ShardCounts
+	(*Protection)(nil),                  // 24: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 25: fairfeed.v1.ShardStatus
+	(*VerifySubscriptionRequest)(nil),   // 26: fairfeed.v1.VerifySubscriptionRequest
+	(*Verification)(nil),                // 27: fairfeed.v1.Verification
+	(*Difference)(nil),                  // 28: fairfeed.v1.Difference
+	(*ClaimSubscriptionsRequest)(nil),   // 29: fairfeed.v1.ClaimSubscriptionsRequest
+	(*CreateSubscriptionRequest)(nil),   // 30: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 31: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 32: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 33: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 34: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 35: fairfeed.v1.ChangeSubscriptionRequest
+	(*Rules)(nil),                       // 36: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 37: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 38: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 39: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 40: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 41: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 42: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 43: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 44: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 45: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 46: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 47: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 48: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 49: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 50: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 51: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 52: fairfeed.v1.Changes
+	(*Change)(nil),                      // 53: fairfeed.v1.Change
+	(*Transactions)(nil),                // 54: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 55: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 56: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 57: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 58: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 59: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 60: fairfeed.v1.Rows
+	(*Row)(nil),                         // 61: fairfeed.v1.Row
+	(*Value)(nil),                       // 62: fairfeed.v1.Value
+	(*Tables)(nil),                      // 63: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 64: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 65: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 66: fairfeed.v1.Table
+	(*Column)(nil),                      // 67: fairfeed.v1.Column
+	(*Index)(nil),                       // 68: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 69: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 70: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 71: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 72: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 73: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 74: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 75: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 76: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 77: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 78: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 79: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 80: fairfeed.v1.QueueStatus
+	(*Index_Part)(nil),                  // 81: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 82: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 83: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 84: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	12,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
-	12,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
-	12,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	12,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	13,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	13,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	13,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	13,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
 	0,   // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
 	2,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	1,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	15,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	83,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	16,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	84,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	3,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	17,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	20,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	22,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	24,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	83,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	19,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	23,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
-	12,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	12,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	18,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	18,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	21,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	23,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	25,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	84,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	20,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	24,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	13,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	13,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	19,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	4,   // 20: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	83,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	21,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	12,  // 23: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	12,  // 24: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	27,  // 25: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
-	27,  // 26: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
-	5,   // 27: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
-	15,  // 28: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	16,  // 29: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	2,   // 30: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	1,   // 31: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	13,  // 32: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	13,  // 33: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	13,  // 34: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	35,  // 35: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	35,  // 36: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	41,  // 37: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	15,  // 38: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	83,  // 39: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	47,  // 40: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	45,  // 41: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	44,  // 42: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	19,  // 43: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	44,  // 44: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	12,  // 45: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	12,  // 46: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	1,   // 47: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	42,  // 48: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	43,  // 49: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	12,  // 50: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	12,  // 51: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	12,  // 52: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	12,  // 53: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	12,  // 54: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	46,  // 55: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	13,  // 56: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	12,  // 57: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	12,  // 58: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	50,  // 59: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	51,  // 60: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	55,  // 61: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	56,  // 62: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	57,  // 63: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	58,  // 64: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	14,  // 65: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	14,  // 66: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	14,  // 67: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	59,  // 68: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	62,  // 69: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	63,  // 70: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	53,  // 71: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	14,  // 72: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	52,  // 73: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	6,   // 74: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	54,  // 75: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	52,  // 76: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	60,  // 77: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	12,  // 78: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	60,  // 79: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	7,   // 80: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	61,  // 81: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	61,  // 82: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	65,  // 83: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	64,  // 84: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	65,  // 85: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	65,  // 86: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	66,  // 87: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	66,  // 88: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	67,  // 89: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	8,   // 90: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	68,  // 91: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	9,   // 92: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	61,  // 93: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	80,  // 94: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	10,  // 95: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	81,  // 96: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	75,  // 97: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	77,  // 98: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	78,  // 99: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	79,  // 100: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	74,  // 101: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	11,  // 102: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	22,  // 103: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	76,  // 104: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	23,  // 105: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	22,  // 106: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	82,  // 107: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	12,  // 108: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	29,  // 109: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	30,  // 110: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	32,  // 111: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	33,  // 112: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	34,  // 113: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	36,  // 114: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	25,  // 115: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	37,  // 116: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	39,  // 117: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	40,  // 118: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	28,  // 119: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	48,  // 120: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	69,  // 121: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	71,  // 122: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	72,  // 123: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	16,  // 124: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	31,  // 125: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	16,  // 126: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	16,  // 127: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	16,  // 128: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	16,  // 129: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	26,  // 130: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	38,  // 131: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	40,  // 132: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	31,  // 133: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	31,  // 134: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	49,  // 135: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	70,  // 136: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	73,  // 137: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	73,  // 138: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	124, // [124:139] is the sub-list for method output_type
-	109, // [109:124] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	84,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	22,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	5,   // 23: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	13,  // 24: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	13,  // 25: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	28,  // 26: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
+	28,  // 27: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
+	6,   // 28: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
+	16,  // 29: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	17,  // 30: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	2,   // 31: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	1,   // 32: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	14,  // 33: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	14,  // 34: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	14,  // 35: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	36,  // 36: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	36,  // 37: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	42,  // 38: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	16,  // 39: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	84,  // 40: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	48,  // 41: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	46,  // 42: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	45,  // 43: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	20,  // 44: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	45,  // 45: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	13,  // 46: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	13,  // 47: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	1,   // 48: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	43,  // 49: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	44,  // 50: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	13,  // 51: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	13,  // 52: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	13,  // 53: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	13,  // 54: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	13,  // 55: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	47,  // 56: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	14,  // 57: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	13,  // 58: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	13,  // 59: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	51,  // 60: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	52,  // 61: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	56,  // 62: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	57,  // 63: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	58,  // 64: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	59,  // 65: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	15,  // 66: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	15,  // 67: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	15,  // 68: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	60,  // 69: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	63,  // 70: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	64,  // 71: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	54,  // 72: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	15,  // 73: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	53,  // 74: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	7,   // 75: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	55,  // 76: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	53,  // 77: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	61,  // 78: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	13,  // 79: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	61,  // 80: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	8,   // 81: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	62,  // 82: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	62,  // 83: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	66,  // 84: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	65,  // 85: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	66,  // 86: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	66,  // 87: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	67,  // 88: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	67,  // 89: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	68,  // 90: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	9,   // 91: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	69,  // 92: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	10,  // 93: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	62,  // 94: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	81,  // 95: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	11,  // 96: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	82,  // 97: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	76,  // 98: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	78,  // 99: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	79,  // 100: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	80,  // 101: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	75,  // 102: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	12,  // 103: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	23,  // 104: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	77,  // 105: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	24,  // 106: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	23,  // 107: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	83,  // 108: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	13,  // 109: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	30,  // 110: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	31,  // 111: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	33,  // 112: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	34,  // 113: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	35,  // 114: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	37,  // 115: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	26,  // 116: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	38,  // 117: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	40,  // 118: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	41,  // 119: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	29,  // 120: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	49,  // 121: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	70,  // 122: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	72,  // 123: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	73,  // 124: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	17,  // 125: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	32,  // 126: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	17,  // 127: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	17,  // 128: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	17,  // 129: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	17,  // 130: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	27,  // 131: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	39,  // 132: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	41,  // 133: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	32,  // 134: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	32,  // 135: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	50,  // 136: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	71,  // 137: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	74,  // 138: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	74,  // 139: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	125, // [125:140] is the sub-list for method output_type
+	110, // [110:125] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -8080,7 +8193,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      12,
+			NumEnums:      13,
 			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,

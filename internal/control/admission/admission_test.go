@@ -82,10 +82,10 @@ func TestOnlyOlderSnapshotsOfLikeSizeGoFirst(t *testing.T) {
 	}
 	first, second := ticket("first", 1, 4000), ticket("second", 2, 5000)
 	line := NewLine([]Ticket{second, ticket("small", 3, 20), first})
-	if got := line.Rivals(first); got.Ahead != 0 || got.Behind != "" || !slices.Equal(got.Beside, []float64{1}) {
+	if got := line.Rivals(first); got.Ahead != 0 || len(got.Behind) > 0 || !slices.Equal(got.Beside, []float64{1}) {
 		t.Errorf("the first has rivals %+v", got)
 	}
-	if got := line.Rivals(second); got.Ahead != 200 || got.Behind != "first" {
+	if got := line.Rivals(second); got.Ahead != 200 || !slices.Equal(got.Behind, []string{"first"}) {
 		t.Errorf("the second has rivals %+v", got)
 	}
 }

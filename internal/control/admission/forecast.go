@@ -13,6 +13,9 @@ const (
 	// StartWithin is how soon after acceptance every shard's scan must start,
 	// unless the subscription is announced as paced.
 	StartWithin = 10 * time.Minute
+	// slack is how much longer than its forecast a scan may take, with no promise broken. Registrations
+	// take slots too, as after a cold start, and a slot is idle between two pages.
+	slack = 1.25
 	// rollingFrom is the length from which an exact snapshot is the worse choice: about
 	// then a busy store's changes outgrow the log, and are read from the store again.
 	rollingFrom = time.Minute
@@ -41,10 +44,10 @@ type Scan struct {
 type Forecast struct {
 	// Left is the time until the store has served every shard.
 	Left time.Duration
-	// Paced is whether some shard will start later than StartWithin.
+	// Paced is whether some shard may start later than StartWithin.
 	Paced bool
-	// Behind names an older snapshot that this one is queued behind, if there is one.
-	Behind string
+	// Behind is as in Rivals.
+	Behind []string
 
 	node               uint64
 	own, ahead, beside float64
@@ -59,16 +62,14 @@ func (s Scan) Forecast() Forecast {
 	for _, cost := range s.Costs {
 		mean += cost / float64(len(s.Costs))
 	}
-	slots, shareLeft := float64(max(s.Cap, 1)), min(s.Left/float64(max(s.Census.Shards, 1)), 1)
+	slots, shareLeft := float64(max(s.Cap, 1)), min(max(s.Left-s.Rivals.Shared, 0)/float64(max(s.Census.Shards, 1)), 1)
 	for node, shards := range s.Census.ByNode {
 		cost, measured := s.Costs[node]
 		if !measured {
 			cost = mean
 		}
-		f := Forecast{Behind: s.Rivals.Behind, node: node, own: float64(shards) * shareLeft, ahead: s.Rivals.Ahead, cost: Seconds(cost), slots: int(slots)}
-		for _, lane := range s.Rivals.Beside {
-			f.beside += min(lane, f.own+f.ahead)
-		}
+		f := Forecast{Behind: s.Rivals.Behind, node: node, own: float64(shards) * shareLeft, cost: Seconds(cost), slots: int(slots)}
+		f.ahead, f.beside = s.Rivals.during(f.own)
 		// One shard is read by one slot, however many are idle.
 		rounds := max(math.Ceil(float64(shards)/slots)*shareLeft, (f.own+f.ahead+f.beside)/slots)
 		f.Left = Seconds(rounds * cost)
@@ -77,7 +78,7 @@ func (s Scan) Forecast() Forecast {
 		}
 	}
 	roundsBeforeLast := math.Ceil((worst.own+worst.ahead+worst.beside)/slots) - 1
-	worst.Paced = worst.Left > 0 && s.Spent+Seconds(roundsBeforeLast*worst.cost.Seconds()) > StartWithin
+	worst.Paced = worst.Left > 0 && s.Spent+Seconds(slack*roundsBeforeLast*worst.cost.Seconds()) > StartWithin
 	return worst
 }
 
@@ -95,12 +96,12 @@ func (s Scan) RollingAdvice(expected time.Duration) string {
 		"owes every change since the start. A rolling snapshot has neither cost, and suits any consumer that upserts", expected.Round(time.Second))
 }
 
-// Admit returns an error if an exact snapshot would outlast its GC hold.
+// Admit returns an error if an exact snapshot might outlast its GC hold.
 func (f Forecast) Admit(holdTTL time.Duration) error {
-	if f.Left <= holdTTL {
+	if Seconds(slack*f.Left.Seconds()) <= holdTTL {
 		return nil
 	}
-	return outlasts(holdTTL, f.String(), "subscribe to fewer keys, raise the scan cap, or wait for other snapshots")
+	return outlasts(holdTTL, f.String()+", and may take a quarter longer", "subscribe to fewer keys, raise its priority or the scan cap, or wait for other snapshots")
 }
 
 // AdmitRate returns an error if an exact snapshot of so many ranges would, at its own rate limit, outlast its GC hold.
@@ -126,8 +127,8 @@ func outlasts(holdTTL time.Duration, arithmetic, remedies string) error {
 // String gives the forecast's arithmetic in words.
 func (f Forecast) String() string {
 	rivals := ""
-	if f.Behind != "" {
-		rivals = fmt.Sprintf(" after %.0f of older snapshots", f.ahead)
+	if len(f.Behind) > 0 {
+		rivals = fmt.Sprintf(" after %.0f of snapshots that go first", f.ahead)
 	}
 	if f.beside >= 1 {
 		rivals += fmt.Sprintf(" in turn with %.0f of other snapshots", f.beside)

@@ -13,6 +13,9 @@ import (
 // visits them all, which would make a burst of creates, or a listing, quadratic.
 const lineReuse = 2 * time.Millisecond
 
+// maxSharedRanges bounds the cost of a forecast. One for a subscription with more does not count on shared pages.
+const maxSharedRanges = 256
+
 // snapshotLine is the order of the unfinished snapshots, as last drawn up.
 type snapshotLine struct {
 	sync.Mutex
@@ -58,17 +61,25 @@ func (c *Catalog) drawUpLine(subs []*Subscription) admission.Line {
 		if sub.Census.Shards == 0 || sub.Paused || sub.Failure != "" {
 			continue
 		}
-		ticket := sub.Ticket()
-		ticket.Left = sub.Census.Count(c.Progress(sub).Snapshot().Unscanned)
-		if ticket.Left > 0 {
+		if ticket := c.TicketLeft(sub); ticket.Left > 0 {
 			tickets = append(tickets, ticket)
 		}
 	}
 	return admission.NewLine(tickets)
 }
 
+// TicketLeft is sub's Ticket, with what its snapshot has yet to have acknowledged.
+func (c *Catalog) TicketLeft(sub *Subscription) admission.Ticket {
+	ticket, unscanned := sub.Ticket(), c.Progress(sub).Snapshot().Unscanned
+	ticket.Left = sub.Census.Count(unscanned)
+	if sub.Rolling && !sub.KeysOnly && len(sub.Ranges) <= maxSharedRanges {
+		ticket.Owed, ticket.Census = unscanned.Intersect(sub.Ranges), &sub.Census
+	}
+	return ticket
+}
+
 // Ticket returns the place of s's snapshot among the others, for the scheduler and for forecasts alike.
-// The oldest subscription goes first. If a seek lost that place, a queue that outlasts the store's history would never move.
+// Among its like, the oldest subscription goes first. If a seek lost that place, a queue that outlasts the store's history would never move.
 func (s *Subscription) Ticket() admission.Ticket {
 	return admission.Ticket{
 		Name: s.Name, ID: s.ID, Priority: ScanPriority(s.Priority), Rolling: s.Rolling, Shards: s.Census.Shards, Nodes: len(s.Census.ByNode),

@@ -39,7 +39,7 @@ func newHistoryCall(readers []*historyReader) *historyCall {
 	first := readers[0]
 	span, long := first.span()
 	c := &historyCall{pool: first.job.pool, opener: *first.read, readers: readers, byVersions: first.task.byVersions()}
-	c.opener.task = new(*first.task)
+	c.opener.task = &task{span: first.task.span, route: first.task.route, stalls: first.task.stalls} // its job goes on writing other fields
 	c.request = tikv.HistoryRequest{
 		Route: first.task.route, Span: span, Long: long, From: math.MaxUint64, Messages: &tikv.MessageLimit{MaxBytes: first.messageBytes},
 	}

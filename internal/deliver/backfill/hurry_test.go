@@ -17,7 +17,7 @@ type ploddingStore struct {
 
 func (s ploddingStore) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page, error) {
 	time.Sleep(s.pageTime)
-	r.MaxRows = 10
+	r.MaxRows = min(r.MaxRows, 10)
 	return s.fakeStore.ReadPage(ctx, r)
 }
 

@@ -60,6 +60,7 @@ type Pool struct {
 	lastMeanBytes atomic.Int64
 	sharing       sharedReads
 	scans         scans
+	left          workLeft
 }
 
 // Jobs returns how many are running.
@@ -73,6 +74,8 @@ type Request struct {
 	Rank   uint64
 	// Priority, if set, gives that of Lane, which may change while the job runs.
 	Priority func() queue.Priority
+	// Left, if set, estimates how many shards the job has yet to read.
+	Left func() uint64
 	// Clock says since when the job's nth shard has waited, and when it is due.
 	Clock func(n int) (since, due time.Time)
 	// Recall, if set, is called again and again while others need the memory of a batch that the receiver is slow to finish.
@@ -103,6 +106,7 @@ type Job struct {
 	lenient context.Context
 	// reservedBytes is the memory of its unfinished reads, and meanBytes what its recent ones took of the link.
 	reservedBytes, meanBytes int64
+	demand                   demand
 }
 
 // NewJob returns a job that has not started.
@@ -155,6 +159,8 @@ func (j *Job) run(ctx context.Context) error {
 		shared = j.scan.arrived
 		j.joinScans()
 	}
+	j.noteLeft()
+	defer j.setLeft(0)
 	j.routes.lookAhead(ctx)
 	for {
 		if j.scan != nil {
@@ -180,6 +186,7 @@ func (j *Job) run(ctx context.Context) error {
 		case <-shared:
 		case <-poll.C:
 			j.followPriority()
+			j.noteLeft()
 			j.outbox.shrink()
 			j.routes.poll(ctx)
 		case <-hurry.C:
@@ -192,6 +199,7 @@ func (j *Job) run(ctx context.Context) error {
 // A paused catch-up has its memory already. While one waits for the receiver, another would only make it wait longer.
 func (j *Job) dispatch(ctx context.Context) {
 	share := j.pool.share(&j.request)
+	defer j.noteBounds(share)
 	for j.outbox.hasRoom() {
 		t := j.routes.nextPaused()
 		if t == nil && j.reservedBytes+j.outbox.bytes < share && !j.outbox.delaysCatchUp() {
@@ -202,7 +210,7 @@ func (j *Job) dispatch(ctx context.Context) {
 		}
 		r := &read{job: j, task: t, wanted: j.request.Ranges.Clip(t.span), turn: j.turn(t), result: new(result)}
 		r.inLine, t.withdraw = context.WithCancelCause(t.node.inLine)
-		j.request.Source.plan(r, int(max(share/pagesPerShare, minPageBytes)))
+		j.request.Source.plan(r, j.demand.pageBytes(share))
 		r.cost = j.request.memory(int64(r.maxBytes) + r.messageMemory())
 		r.cost.Bytes = min(j.meanBytes, int64(r.maxBytes))
 		j.reservedBytes += r.cost.Memory
@@ -228,6 +236,7 @@ func (j *Job) collect(r *read) error {
 		j.meanBytes += (r.linkBytes - j.meanBytes) / 8
 		j.pool.lastMeanBytes.Store(j.meanBytes)
 		r.task.shard.slotTime += r.slotTime
+		j.demand.learn(r, len(j.routes.nodes)*j.pool.Slots.Cap())
 		j.outbox.add(r)
 		return nil
 	}

@@ -82,9 +82,9 @@ type read struct {
 
 	result    *result
 	linkBytes int64
-	// slotTime is how long a snapshot's page took, once it had its slot.
-	slotTime time.Duration
-	err      error
+	// slotTime is how long a snapshot's page took, once it had waited slotWait for its slot.
+	slotWait, slotTime time.Duration
+	err                error
 	// taken counts the result's pages that the outbox has.
 	taken int
 }
@@ -142,12 +142,14 @@ func (r *read) acquire() (*slots.Ticket, error) {
 	defer j.status.count(atNode)()
 	j.pool.slotWaits.Add(1)
 	defer j.pool.slotWaits.Add(-1)
+	defer func(asked time.Time) { r.slotWait = time.Since(asked) }(time.Now())
 	owner := r.turn.Owner
 	if _, history := j.request.Source.(*History); history && j.pool.Long != nil && j.pool.Long(t.span.Start, r.oldest) {
 		owner = slots.LongOwner
 	}
 	return j.pool.Slots.Acquire(r.inLine, slots.Task{
-		Node: t.route.Node, Class: r.turn.Class, Priority: r.turn.Priority, Owner: owner, Rank: r.turn.Rank, Since: t.since, Due: t.due,
+		Node: t.route.Node, Class: r.turn.Class, Priority: r.turn.Priority, Owner: owner, Rank: r.turn.Rank,
+		Left: j.demand.rankLeft.Load(), Since: t.since, Due: t.due,
 	})
 }
 

@@ -69,6 +69,11 @@ type node struct {
 	recall context.CancelCauseFunc
 }
 
+// attention is the share of the node's tasks that would have a read, if it got one more.
+func (n *node) attention() float64 {
+	return float64(len(n.reads)+1) / float64(len(n.reads)+len(n.ready))
+}
+
 // compareTurns puts hurried tasks first, and each kind in the job's order.
 func compareTurns(a, b *task) int {
 	switch {
@@ -122,7 +127,8 @@ func (r *router) left(span keys.Range) keys.Range {
 	return r.request.Ranges.Clip(span).Span()
 }
 
-// next takes a hurried task, or else the first of the node that has the fewest reads, or returns nil. It must come back by returned.
+// next takes a hurried task, or else the first of the node that has the fewest reads for its tasks, or returns nil. It must come back by returned.
+// A snapshot ends with its last node, so where memory does not reach to all, the one that has fallen behind must have it.
 func (r *router) next() *task {
 	var idlest *node
 	maxReads := readsPerSlot * r.pool.Slots.Cap()
@@ -134,7 +140,7 @@ func (r *router) next() *task {
 			idlest = n
 			break
 		}
-		if idlest == nil || len(n.reads) < len(idlest.reads) {
+		if idlest == nil || n.attention() < idlest.attention() {
 			idlest = n
 		}
 	}

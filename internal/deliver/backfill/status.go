@@ -12,6 +12,9 @@ import (
 // retryTime is how long a setback is still blamed once its task is in line again. A try that meets it anew then never changes the status.
 const retryTime = 500 * time.Millisecond
 
+// These are what a job waits for while nothing is amiss.
+const forStore, forSlots = "the store to read its pages", "scan slots"
+
 // stage is where a read is.
 type stage int
 
@@ -104,9 +107,9 @@ func (j *Job) WaitingFor() (what string, heldBack bool) {
 	case shortage != "" && s.reads[atGate].Load() > s.reads[atNode].Load():
 		return shortage, true
 	case s.reads[reading].Load() > 0:
-		return "the store to read its pages", false
+		return forStore, false
 	}
-	return "scan slots", false
+	return forSlots, false
 }
 
 // OldestTS returns the lowest timestamp as of which a page was read that is still to be sent, or the highest there is.

@@ -56,6 +56,7 @@ func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64
 	turn := snapshotTurn(l.sub.Load())
 	source := &backfill.Snapshot{Name: l.sub.Load().Name, TS: ts, Rolling: l.request.Rolling, KeysOnly: keysOnly, Holes: &l.holes}
 	request := backfill.Request{Ranges: unscanned, Source: source, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
+	request.Left = l.shardsLeft
 	return l.fetch(ctx, request, &l.status.snapshot, func(ctx context.Context, bytes, _ int) error {
 		_, due := request.Clock(0)
 		if err := l.awaitTurn(ctx, snapshotTurn(l.sub.Load()), due, bytes, nil); err != nil {
@@ -68,6 +69,7 @@ func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64
 func (l *leg) setUnsent(unsent keys.Set) {
 	l.unsent = l.ranges.Outline(unsent)
 	l.holes.Store(int64(len(l.unsent)))
+	l.status.update(func() { l.status.unsent = l.unsent })
 }
 
 // noteScannedLocked follows a message of the snapshot that has been sent.
@@ -79,6 +81,12 @@ func (l *leg) noteScannedLocked(pages []*pullerv1.Progress, rows uint32) {
 	l.setUnsent(l.unsent.Subtract(keys.NewSet(done...)))
 	l.service.snapshotRows.Add(float64(rows))
 	l.status.update(func() { l.status.snapshotRows += uint64(rows) })
+}
+
+func (l *leg) shardsLeft() uint64 {
+	var unsent keys.Set
+	l.status.update(func() { unsent = l.status.unsent })
+	return max(l.sub.Load().Census.Count(unsent), 1)
 }
 
 // endScan sends the last page of a snapshot, which covers the leg's whole span.
@@ -102,7 +110,9 @@ func (l *leg) scanClock(unscanned keys.Set) func(n int) (since, due time.Time) {
 	var paced atomic.Bool
 	forecasts := rate.Sometimes{Interval: time.Second}
 	return func(n int) (since, due time.Time) {
-		forecasts.Do(func() { paced.Store(paced.Load() || l.service.paced(sub)) })
+		forecasts.Do(func() {
+			paced.Store(paced.Load() || l.service.paced(l.sub.Load(), time.Since(began)-l.status.excused()))
+		})
 		due = began.Add(time.Duration(before+uint64(n)) * perShard)
 		if paced.Load() {
 			return time.Now(), due
@@ -119,9 +129,9 @@ func (s *Service) scanBegan(sub *catalog.Subscription) time.Time {
 	return time.Now().Add(sub.StartTime.Sub(tso.Time(s.config.Feed.Now())))
 }
 
-func (s *Service) paced(sub *catalog.Subscription) bool {
-	pool := s.config.Backfill
+func (s *Service) paced(sub *catalog.Subscription, spent time.Duration) bool {
+	pool, ticket := s.config.Backfill, s.config.Catalog.TicketLeft(sub)
 	return admission.Scan{
-		Census: sub.Census, Left: float64(sub.Census.Shards), Rivals: s.config.Catalog.Rivals(sub.Ticket()), Costs: pool.Costs.ByNode(), Cap: pool.Slots.Cap(),
+		Census: sub.Census, Left: float64(ticket.Left), Spent: spent, Rivals: s.config.Catalog.Rivals(ticket), Costs: pool.Costs.ByNode(), Cap: pool.Slots.Cap(),
 	}.Forecast().Paced
 }

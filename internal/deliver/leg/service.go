@@ -67,6 +67,7 @@ type Catalog interface {
 	CheckPast(ctx context.Context, ts uint64) error
 	NoteReturn(sub *catalog.Subscription, part uint32, now uint64)
 	Progress(sub *catalog.Subscription) catalog.Progress
+	TicketLeft(sub *catalog.Subscription) admission.Ticket
 	Rivals(ticket admission.Ticket) admission.Rivals
 }
 

@@ -34,10 +34,12 @@ var subscribed = keys.Set{{Start: "a", End: "c"}, {Start: "e", End: "i"}, {Start
 // emptyCatalog knows of no other subscription, and of no acknowledgement.
 type emptyCatalog struct{ Catalog }
 
-func (emptyCatalog) Progress(*catalog.Subscription) catalog.Progress { return nil }
-func (emptyCatalog) Rivals(admission.Ticket) admission.Rivals        { return admission.Rivals{} }
-func (emptyCatalog) All() []*catalog.Subscription                    { return nil }
-func (emptyCatalog) FirstCreated() time.Time                         { return time.Time{} }
+func (emptyCatalog) Progress(*catalog.Subscription) catalog.Progress       { return nil }
+func (emptyCatalog) TicketLeft(sub *catalog.Subscription) admission.Ticket { return sub.Ticket() }
+
+func (emptyCatalog) Rivals(admission.Ticket) admission.Rivals { return admission.Rivals{} }
+func (emptyCatalog) All() []*catalog.Subscription             { return nil }
+func (emptyCatalog) FirstCreated() time.Time                  { return time.Time{} }
 
 type wholeCatalog interface {
 	Catalog

@@ -40,6 +40,7 @@ type legStatus struct {
 	mu                  sync.Mutex
 	scanning, behindLog bool
 	snapshotRows        uint64
+	unsent              keys.Set
 	// hindrances counts the waits of each kind that are under way, and hindered sums those that are over.
 	hindrances [hindranceKinds]int
 	hindered   time.Duration
@@ -231,6 +232,7 @@ func (l *leg) report() *peerv1.LegReport {
 	if job := s.snapshot.Load(); job != nil {
 		scan := job.Progress()
 		report.ShardsDone, report.ShardsQueued, report.ShardsScanning = uint64(scan.ShardsDone), uint64(scan.Queued), uint64(scan.Reading)
+		report.Limit = job.Limit()
 		report.NextKey, report.SharedWith = keys.Range{End: scan.NextKey}.EndBytes(), job.SharedWith()
 	}
 	s.mu.Lock()

@@ -26,6 +26,7 @@ type snapshotRequest struct {
 	ranges        keys.Set
 	rolling       bool
 	rowsPerSecond uint64
+	priority      catalog.Priority
 }
 
 // admit takes a snapshot's census. It refuses an exact one that would outlast its GC hold; a rolling one's moves along.
@@ -38,8 +39,8 @@ func (s *Service) admit(ctx context.Context, request snapshotRequest) (admission
 	if request.rolling {
 		return census, nil
 	}
-	// A seek counts as the last too: what it passes must still end within the hold.
-	last := admission.Ticket{Shards: census.Shards, Nodes: len(census.ByNode)}
+	// A seek counts as the last of its priority too: what it passes must still end within the hold.
+	last := admission.Ticket{Priority: catalog.ScanPriority(request.priority), Shards: census.Shards, Nodes: len(census.ByNode)}
 	holdTTL := s.cfg.Catalog.LongestHold()
 	err = cmp.Or(s.scanPlan(last, census, float64(census.Shards), 0).Forecast().Admit(holdTTL),
 		census.AdmitRate(len(request.ranges), request.rowsPerSecond, holdTTL))

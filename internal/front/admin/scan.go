@@ -106,8 +106,11 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	held := max(census.Count(activity.heldBack), min(uint64(len(activity.heldBack)), 1))
 	// The legs know better than the acknowledgements of a consumer that seldom sends any.
 	left := min(progress.Left.Shards, float64(held+max(activity.queued+activity.scanning, 1)))
-	plan := s.scanPlan(o.sub.Ticket(), census, left, spent)
+	plan := s.scanPlan(s.cfg.Catalog.TicketLeft(o.sub), census, left, spent)
 	forecast := plan.Forecast()
+	if !o.sub.Paused && o.sub.Failure == "" && !sent {
+		scan.Behind = forecast.Behind
+	}
 	byPast := leftAtPastPace(elapsed-o.sub.FirstConsumerWait(), progress.Share)
 	limit := o.tightestLimit(activity, progress, elapsed, byPast)
 	if !scan.Underestimated {
@@ -123,10 +126,11 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	case o.sub.Paused || o.sub.Failure != "":
 	case limit.own && (limit.left > forecast.Left || limit.left == 0 || sent):
 		if o.connected() {
+			o.setLimit(scan, cmp.Or(limit.kind, activity.limit(len(forecast.Behind) > 0)))
 			return scan, limit.reason
 		}
-	case forecast.Paced && forecast.Behind != "":
-		pacing = fmt.Sprintf("paced, since it is queued behind the snapshot of %s, and cannot start every shard within ten minutes of acceptance: %s", forecast.Behind, forecast)
+	case forecast.Paced && len(forecast.Behind) > 0:
+		pacing = fmt.Sprintf("paced, since it is queued behind %s, and cannot start every shard within ten minutes of acceptance: %s", snapshotsOf(forecast.Behind), forecast)
 	case forecast.Paced:
 		pacing = fmt.Sprintf("paced, since the store cannot start every shard within ten minutes of acceptance: %s", forecast)
 	case !limit.own && limit.reason != "" && spent+limit.left > admission.StartWithin:
@@ -140,6 +144,10 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	}
 	if !o.connected() {
 		return scan, pacing // Only a silent puller could say more.
+	}
+	o.setLimit(scan, activity.limit(len(forecast.Behind) > 0))
+	if scan.Limit == fairfeedv1.ScanStatus_OTHER_SNAPSHOTS {
+		return scan, cmp.Or(pacing, "waiting for scan slots, behind "+snapshotsOf(forecast.Behind))
 	}
 	return scan, cmp.Or(pacing, activity.reason())
 }
@@ -177,7 +185,8 @@ type scanLimit struct {
 	left   time.Duration
 	reason string
 	// own says that the limit is the subscription's: its rate or its consumer.
-	own bool
+	own  bool
+	kind fairfeedv1.ScanStatus_Limit
 }
 
 // tightestLimit weighs the rate limit against what the snapshot's pace so far
@@ -192,15 +201,15 @@ func (o *observation) tightestLimit(activity scanActivity, progress admission.Pr
 	heldBack := slices.IndexFunc(activity.legs, (*peerv1.LegReport).GetHeldBack)
 	switch {
 	case len(activity.legs) == 0 && len(activity.heldBack) == 0:
-		return scanLimit{byPast, "waiting for its consumer to acknowledge the last of the snapshot", true}
+		return scanLimit{byPast, "waiting for its consumer to acknowledge the last of the snapshot", true, fairfeedv1.ScanStatus_LIMIT_UNSPECIFIED}
 	case len(activity.legs) > 0 && !slices.ContainsFunc(activity.legs, keepsUp):
-		return scanLimit{max(byPast, byRate), "waiting for its consumer, which reads more slowly than the store can scan", true}
+		return scanLimit{max(byPast, byRate), "waiting for its consumer, which reads more slowly than the store can scan", true, fairfeedv1.ScanStatus_CONSUMER}
 	case heldBack >= 0 && byPast > byRate:
-		return scanLimit{byPast, waitingFor(activity.legs[heldBack].WaitingFor), false}
+		return scanLimit{byPast, waitingFor(activity.legs[heldBack].WaitingFor), false, fairfeedv1.ScanStatus_PULLER_CAPACITY}
 	case rate > 0 && activity.obstacle() != "" && elapsed > 2*admission.Seconds(float64(o.progress.Snapshot().Rows)/float64(rate))+monitor.PromisedLag:
-		return scanLimit{byRate, activity.obstacle(), true} // it has come nowhere near its limit, so its legs know better
+		return scanLimit{byRate, activity.obstacle(), true, fairfeedv1.ScanStatus_LIMIT_UNSPECIFIED} // it has come nowhere near its limit, so its legs know better
 	case rate > 0:
-		return scanLimit{byRate, fmt.Sprintf("waiting for its own rate limit of %d rows a second", rate), true}
+		return scanLimit{byRate, fmt.Sprintf("waiting for its own rate limit of %d rows a second", rate), true, fairfeedv1.ScanStatus_SCAN_RATE}
 	}
 	return scanLimit{}
 }

@@ -160,7 +160,7 @@ func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri, 
 	}
 	var census admission.Census
 	if snapshot {
-		census, err = s.admit(ctx, snapshotRequest{sub.Ranges, rolling, sub.ScanRowsPerSecond})
+		census, err = s.admit(ctx, snapshotRequest{sub.Ranges, rolling, sub.ScanRowsPerSecond, sub.Priority})
 	} else {
 		census, err = s.countOwed(ctx, sub, sub.Ranges, s.cfg.Catalog.Progress(sub).Slowest().TS)
 	}

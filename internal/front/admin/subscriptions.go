@@ -51,7 +51,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	switch {
 	case err != nil:
 	case spec.Snapshot():
-		census, err = s.admit(ctx, snapshotRequest{followed, spec.Rolling(), spec.Options.ScanRowsPerSecond})
+		census, err = s.admit(ctx, snapshotRequest{followed, spec.Rolling(), spec.Options.ScanRowsPerSecond, spec.Options.Priority})
 	case spec.Options.Parts > 1:
 		census, err = s.takeCensus(ctx, followed)
 	}
@@ -87,7 +87,7 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	}
 	var census admission.Census
 	if err == nil && (req.Snapshot || req.Rolling) {
-		census, err = s.admit(ctx, snapshotRequest{followed, req.Rolling, sub.ScanRowsPerSecond})
+		census, err = s.admit(ctx, snapshotRequest{followed, req.Rolling, sub.ScanRowsPerSecond, sub.Priority})
 	} else if err == nil {
 		census, err = s.countOwed(ctx, sub, followed, req.Ts)
 	}

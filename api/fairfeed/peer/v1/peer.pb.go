@@ -602,6 +602,8 @@ type LegReport struct {
 	HeldBack bool `protobuf:"varint,14,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// How much further than the clock sent_ts has moved in the last few seconds. The consumer has had no time to acknowledge that.
 	SecondsGained float64 `protobuf:"fixed64,15,opt,name=seconds_gained,json=secondsGained,proto3" json:"seconds_gained,omitempty"`
+	// What bounds its reads of a snapshot, if the consumer and the gates do not.
+	Limit v1.ScanStatus_Limit `protobuf:"varint,40,opt,name=limit,proto3,enum=fairfeed.v1.ScanStatus_Limit" json:"limit,omitempty"`
 	// Some of the subscriptions with which its snapshot has lately shared a page.
 	SharedWith    []string `protobuf:"bytes,30,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -741,6 +743,13 @@ func (x *LegReport) GetSecondsGained() float64 {
 		return x.SecondsGained
 	}
 	return 0
+}
+
+func (x *LegReport) GetLimit() v1.ScanStatus_Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return v1.ScanStatus_Limit(0)
 }
 
 func (x *LegReport) GetSharedWith() []string {
@@ -1017,7 +1026,7 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12 \n" +
 	"\fcaught_up_ts\x18\x03 \x01(\x04R\n" +
 	"caughtUpTs\x120\n" +
-	"\x06shards\x18\x04 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\"\xab\x05\n" +
+	"\x06shards\x18\x04 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\"\xe0\x05\n" +
 	"\tLegReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x127\n" +
@@ -1036,7 +1045,8 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x11consumer_keeps_up\x18\f \x01(\bR\x0fconsumerKeepsUp\x12'\n" +
 	"\x0fseconds_blocked\x18\r \x01(\x01R\x0esecondsBlocked\x12\x1b\n" +
 	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12%\n" +
-	"\x0eseconds_gained\x18\x0f \x01(\x01R\rsecondsGained\x12\x1f\n" +
+	"\x0eseconds_gained\x18\x0f \x01(\x01R\rsecondsGained\x123\n" +
+	"\x05limit\x18( \x01(\x0e2\x1d.fairfeed.v1.ScanStatus.LimitR\x05limit\x12\x1f\n" +
 	"\vshared_with\x18\x1e \x03(\tR\n" +
 	"sharedWith\"B\n" +
 	"\x05Phase\x12\x15\n" +
@@ -1097,6 +1107,7 @@ var file_fairfeed_peer_v1_peer_proto_goTypes = []any{
 	(*v1.ShardCounts)(nil),     // 16: fairfeed.v1.ShardCounts
 	(*v1.ShardStatus)(nil),     // 17: fairfeed.v1.ShardStatus
 	(*v1.KeyRange)(nil),        // 18: fairfeed.v1.KeyRange
+	(v1.ScanStatus_Limit)(0),   // 19: fairfeed.v1.ScanStatus.Limit
 }
 var file_fairfeed_peer_v1_peer_proto_depIdxs = []int32{
 	13, // 0: fairfeed.peer.v1.InspectResponse.puller:type_name -> fairfeed.v1.PullerStatus
@@ -1114,18 +1125,19 @@ var file_fairfeed_peer_v1_peer_proto_depIdxs = []int32{
 	16, // 12: fairfeed.peer.v1.Resolved.shards:type_name -> fairfeed.v1.ShardCounts
 	18, // 13: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
 	0,  // 14: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
-	12, // 15: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
-	3,  // 16: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
-	10, // 17: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
-	1,  // 18: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
-	4,  // 19: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
-	11, // 20: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
-	2,  // 21: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 15: fairfeed.peer.v1.LegReport.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	12, // 16: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
+	3,  // 17: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
+	10, // 18: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
+	1,  // 19: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
+	4,  // 20: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
+	11, // 21: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
+	2,  // 22: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_peer_proto_init() }
