@@ -71,7 +71,7 @@ type fakeStore struct {
 	resolvedIn []uint64
 }
 
-func connect(t *testing.T, fake *fakeStore) *Store {
+func connect(t testing.TB, fake *fakeStore) *Store {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

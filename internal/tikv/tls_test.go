@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 )
 
 // selfSigned returns one certificate for 127.0.0.1, as a client's files and as a server's credentials.
-func selfSigned(t *testing.T) (TLSFiles, credentials.TransportCredentials) {
+func selfSigned(t testing.TB) (TLSFiles, credentials.TransportCredentials) {
 	lender := httptest.NewTLSServer(nil)
 	lender.Close()
 	certificate := lender.TLS.Certificates[0]
@@ -84,5 +85,26 @@ func TestAFeedThatWaitsForTicksArrivesWholeOverTLS(t *testing.T) {
 		if batch, err := stream.Recv(); err != nil || !bytes.Equal(batch.Events[0].Rows[0].Value, value(i)) {
 			t.Fatalf("message %d is wrong, error %v", i, err)
 		}
+	}
+}
+
+func TestPagesAreReadOverTLSOnlyFromTheNodeThatTheCertificateNames(t *testing.T) {
+	value := bytes.Repeat([]byte("0123456789"), 300_000)
+	fake := &fakeStore{secure: true, scan: func(r *kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
+		if r.Context.ClusterId != fakeClusterID {
+			t.Errorf("the node was asked %v", r)
+		}
+		return &kvrpcpb.ScanResponse{Pairs: []*kvrpcpb.KvPair{{Key: []byte("b"), Value: value}}}
+	}}
+	store, request := connect(t, fake), somePage
+	request.MaxBytes = 2 * len(value)
+	if page, err := store.ReadPage(t.Context(), request); err != nil || !bytes.HasSuffix(page.Changes, value) {
+		t.Errorf("got %d bytes, and error %v", len(page.Changes), err)
+	}
+	store.mu.Lock()
+	store.mu.nodes[2], request.Route.Node = &nodeClient{address: strings.Replace(fake.address, "127.0.0.1", "localhost", 1)}, 2
+	store.mu.Unlock()
+	if _, err := store.ReadPage(t.Context(), request); err == nil || !strings.Contains(err.Error(), "certificate") {
+		t.Errorf("under another name, the node gave %v", err)
 	}
 }
