@@ -32,6 +32,8 @@ A Kafka record cannot lack a value, since that is a tombstone, so it has an empt
 |---|---|
 | Raise the catalog's format at the upgrade | The first new puller would stop all the others, and nobody could go back |
 | Mark the one record | An earlier puller takes it for damage, and skips it |
-| **Raise the format in the transaction that first stores one** | Earlier pullers then exit with the reason, and it does not fall again |
+| **Raise the format just before the first one is stored** | Earlier pullers then exit with the reason, and it does not fall again |
+
+The first attempt raised it only if the record was still as this puller had read it at its start, and passed its test. With a real `9638e84` beside it, which adds a field to that record, nothing was raised, and that puller served the values.
 
 That release's command also drops unknown fields from an export, so the pullers refuse it one while there is such a subscription.

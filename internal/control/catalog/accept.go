@@ -119,7 +119,11 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 // It returns nil if the name has changed meanwhile. After an error a may have
 // been published, so it must not be abandoned.
 func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
-	if err := cmp.Or(checkEpoch(ctx, previous), checkRevision(ctx, previous), c.stamp(ctx, a, previous)); err != nil {
+	err := cmp.Or(checkEpoch(ctx, previous), checkRevision(ctx, previous), c.stamp(ctx, a, previous))
+	if err == nil {
+		err = c.raiseFormat(ctx, a.head.Spec)
+	}
+	if err != nil {
 		c.abandon(ctx, a)
 		return nil, err
 	}
@@ -147,7 +151,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		ops = append(ops, putOp(partKey(a.name, part), stored))
 		updates = append(updates, update{name: a.name, part: part, progress: stored})
 	}
-	resp, err := c.commit(ctx, when, append(ops, c.raiseFormatOps(a.head.Spec)...)...)
+	resp, err := c.commit(ctx, when, ops...)
 	if err != nil || !resp.Succeeded {
 		return nil, err
 	}

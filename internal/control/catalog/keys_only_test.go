@@ -17,6 +17,8 @@ func TestTheFormatRisesWithASubscriptionThatAnEarlierReleaseWouldMisread(t *test
 		if w.consume("orders"); format() != 2 {
 			t.Errorf("a plain subscription has brought format %d", format())
 		}
+		// As it starts, release 9638e84 adds a field that this one does not know.
+		must(w.etcd.Put(w.ctx, metaKey, string(must(w.get(w.ctx, metaKey)).Kvs[0].Value)+"\x18\x0c"))
 		if must(w.Create(w.ctx, must(ParseSpec(newer)), admission.Census{})); format() != 3 {
 			t.Errorf("%s is stored in format %d", newer.Name, format())
 		}

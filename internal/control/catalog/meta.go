@@ -109,15 +109,21 @@ func MisleadsEarlierReleases(spec *fairfeedv1.SubscriptionSpec) bool {
 	return spec.KeysOnly || len(spec.Tables) > 0
 }
 
-// raiseFormatOps go with a write of spec.
-func (c *Catalog) raiseFormatOps(spec *fairfeedv1.SubscriptionSpec) []clientv3.Op {
-	if !MisleadsEarlierReleases(spec) || c.meta.FormatVersion == formatVersion {
-		return nil
+// raiseFormat precedes a write of spec.
+func (c *Catalog) raiseFormat(ctx context.Context, spec *fairfeedv1.SubscriptionSpec) error {
+	for needed := MisleadsEarlierReleases(spec) && c.meta.FormatVersion < formatVersion; needed; {
+		found, err := c.sight(ctx)
+		if err != nil || found.meta == nil || found.meta.FormatVersion == formatVersion {
+			return err
+		}
+		found.meta.FormatVersion = formatVersion
+		resp, err := c.commit(ctx, conditions(revisionIs(metaKey, found.metaRevision)), putOp(metaKey, found.meta))
+		if err != nil {
+			return err
+		}
+		needed = !resp.Succeeded
 	}
-	raised := proto.CloneOf(c.meta)
-	raised.FormatVersion = formatVersion
-	unchanged := clientv3.Compare(clientv3.Value(metaKey), "=", string(marshal(c.meta)))
-	return []clientv3.Op{clientv3.OpTxn(conditions(unchanged), []clientv3.Op{putOp(metaKey, raised)}, nil)}
+	return nil
 }
 
 // parseMeta fails unless this puller may use the catalog.
