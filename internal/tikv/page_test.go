@@ -70,14 +70,20 @@ func TestAPageThatEndsWithinARowIsRefused(t *testing.T) {
 func BenchmarkDecodePage(b *testing.B) {
 	for _, valueBytes := range []int{100, 1000} {
 		b.Run(fmt.Sprint(valueBytes), func(b *testing.B) {
-			request, response := &PageRequest{MaxRows: 2000}, new(kvrpcpb.ScanResponse)
+			request, response := &PageRequest{MaxRows: 200_000 / valueBytes}, new(kvrpcpb.ScanResponse)
 			for i := range request.MaxRows {
 				response.Pairs = append(response.Pairs, &kvrpcpb.KvPair{Key: fmt.Appendf(nil, "order/%013d", i), Value: make([]byte, valueBytes)})
 			}
 			encoded, _ := response.Marshal()
+			var waiting [][]byte // as they do for a consumer, and so leave the processor's caches
 			for b.Loop() {
 				page, _ := decodeInPieces(request, encoded, 16<<10)
-				bufpool.Put(page.Changes)
+				if waiting = append(waiting, page.Changes); len(waiting)*len(encoded) > 64<<20 {
+					for _, changes := range waiting {
+						bufpool.Put(changes)
+					}
+					waiting = waiting[:0]
+				}
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*request.MaxRows), "ns/row")
 		})

@@ -62,8 +62,10 @@ type Conn struct {
 		conn    net.Conn
 		buffer  *bufio.Writer
 		framer  *http2.Framer
-		block   bytes.Buffer
 		encoder *hpack.Encoder
+		// block is the last headers. If they only refer to the table, they serve every call of blockMethod.
+		block       bytes.Buffer
+		blockMethod string
 		// unsent has the calls whose requests are not yet whole, in order. open has those that have begun, by their streams' ids.
 		unsent []*call
 		open   map[uint32]*call
@@ -200,11 +202,7 @@ func (c *Conn) sendLocked(k *call) bool {
 		if m.open[k.id] = k; k.id > lastStreamID {
 			c.spent.Store(true)
 		}
-		m.block.Reset()
-		for _, field := range headers.Request(c.server.Authority, k.Method, c.server.Secure) {
-			_ = m.encoder.WriteField(field)
-		}
-		_ = m.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: k.id, BlockFragment: m.block.Bytes(), EndHeaders: true})
+		_ = m.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: k.id, BlockFragment: c.headersLocked(k.Method), EndHeaders: true})
 	}
 	for len(k.unsent) > 0 {
 		size := min(len(k.unsent), frameBytes, m.window, m.initialWindow+k.window)
@@ -215,6 +213,21 @@ func (c *Conn) sendLocked(k *call) bool {
 		k.unsent, k.window, m.window = k.unsent[size:], k.window-size, m.window-size
 	}
 	return true
+}
+
+func (c *Conn) headersLocked(method string) []byte {
+	m := &c.mu
+	if m.blockMethod != method {
+		m.block.Reset()
+		fields := headers.Request(c.server.Authority, method, c.server.Secure)
+		for _, field := range fields {
+			_ = m.encoder.WriteField(field)
+		}
+		if m.blockMethod = ""; m.block.Len() == len(fields) {
+			m.blockMethod = method
+		}
+	}
+	return m.block.Bytes()
 }
 
 // timedWriter gives up on a server that takes nothing.

@@ -202,6 +202,7 @@ func (r *receiver) settleLocked(f *http2.SettingsFrame) {
 			r.mu.maxOpen = int(s.Val)
 		case http2.SettingHeaderTableSize:
 			r.mu.encoder.SetMaxDynamicTableSize(s.Val)
+			r.mu.blockMethod = ""
 		}
 	}
 	_ = r.mu.framer.WriteSettingsAck()
