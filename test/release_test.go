@@ -39,3 +39,11 @@ func runsTheDemo(t *testing.T, bin string) {
 	installed.shell(t).equals(`fairfeed subscription create first --prefix first/ > /dev/null; put first/key value
 		fairfeed consume first -n 1 | cut -f3-`, "put\tfirst/key\tvalue")
 }
+
+func TestTheDockerfileBuildsAProgramThatNeedsNoLibrary(t *testing.T) {
+	sh := shell{t: t, dir: repository, env: append(releaseEnvironment, "OUT="+t.TempDir(), "VERSION=v0.0.0-test")}
+	sh.prints(`
+		sed -n 's#/out/#$OUT/#; /go build/s/^RUN //p' Dockerfile | bash -e
+		"$OUT/fairfeed" version
+		go version -m "$OUT/fairfeed"`, "fairfeed v0.0.0-test ", "CGO_ENABLED=0")
+}
