@@ -76,7 +76,7 @@ func TestEveryQueryOfTheDashboardFindsItsSeries(t *testing.T) {
 	if len(queries) < 20 {
 		t.Fatalf("the dashboard has only %d queries", len(queries))
 	}
-	variables := strings.NewReplacer("$job", "fairfeed", "$subscription", "slow", "$__rate_interval", "5m")
+	variables := strings.NewReplacer("$job", "fairfeed", "$subscription", "(slow|live)", "$__rate_interval", "5m")
 	for query, labels := range queries {
 		query = variables.Replace(query)
 		prometheus.until(fmt.Sprint("found ", labels, " in ", query), func() bool { return hasSeries(address, query, labels) })

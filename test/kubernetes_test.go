@@ -110,6 +110,7 @@ func TestTheManifestsPodsServeThroughARollingRestart(t *testing.T) {
 
 	sh.env = append(sh.env, "FAIRFEED_SERVER="+pods[0].address, "FAIRFEED_CA=secret/ca.crt", "FAIRFEED_TOKEN_FILE=admin.token")
 	sh.ok("fairfeed subscription create orders --prefix order/")
+	sh.prints("fairfeed cluster status", "GC held by:     orders, ")
 	consumer := sh.start("fairfeed consume orders --ack")
 	deliver := func(key string) {
 		sh.ok("put " + key + " value")

@@ -92,12 +92,18 @@ func (p page) summary(cluster *fairfeedv1.ClusterStatus) {
 	p.row("Cluster id:", cluster.GetClusterId())
 	p.row("Store time:", notation.Timestamp(cluster.GetNowTs()))
 	p.row("GC safepoint:", notation.Timestamp(cluster.GetGcSafepoint()))
+	if holder := cluster.GetGcHolder(); holder != "" {
+		p.row("GC held by:", holder+", "+notation.Lag(cluster.GetNowTs(), cluster.GetGcHoldTs())+" back")
+	}
 	p.row("Storage nodes:", len(cluster.GetNodes()))
 	p.row("Scan cap:", fmt.Sprint(cluster.GetScanCap(), " per storage node"))
 	p.row("Pullers:", tally(cluster.GetPullers(), monitor.PullerState))
 	p.row("Versions:", tally(cluster.GetPullers(), func(puller *fairfeedv1.PullerStatus) string {
 		return "on " + cmp.Or(puller.GetVersion(), "an unknown one")
 	}))
+	if slices.ContainsFunc(cluster.GetPullers(), func(puller *fairfeedv1.PullerStatus) bool { return puller.GetZone() != "" }) {
+		p.row("Zones:", tally(cluster.GetPullers(), func(puller *fairfeedv1.PullerStatus) string { return fmt.Sprintf("in %q", puller.GetZone()) }))
+	}
 	forecast := cluster.GetLossForecast()
 	p.row("Sizing:", monitor.Sizing(forecast)+" "+forecast.GetReason())
 	if advice := forecast.GetAdvice(); advice != "" {

@@ -6326,8 +6326,11 @@ type ClusterStatus struct {
 	// restart, the next one may go. Otherwise unsettled_reason says what the cluster waits for.
 	Settled         bool   `protobuf:"varint,20,opt,name=settled,proto3" json:"settled,omitempty"`
 	UnsettledReason string `protobuf:"bytes,21,opt,name=unsettled_reason,json=unsettledReason,proto3" json:"unsettled_reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The subscription whose history is held furthest back, and its position. The store collects nothing above that.
+	GcHolder      string `protobuf:"bytes,22,opt,name=gc_holder,json=gcHolder,proto3" json:"gc_holder,omitempty"`
+	GcHoldTs      uint64 `protobuf:"varint,23,opt,name=gc_hold_ts,json=gcHoldTs,proto3" json:"gc_hold_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -6435,6 +6438,20 @@ func (x *ClusterStatus) GetUnsettledReason() string {
 		return x.UnsettledReason
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetGcHolder() string {
+	if x != nil {
+		return x.GcHolder
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetGcHoldTs() uint64 {
+	if x != nil {
+		return x.GcHoldTs
+	}
+	return 0
 }
 
 // The sizing rule: after the loss of any one puller, live changes must fit 70% of each link and CPU.
@@ -7806,7 +7823,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x11without_node_load\x18\x01 \x01(\bR\x0fwithoutNodeLoad\"C\n" +
 	"\x14UpdateClusterRequest\x12\x1e\n" +
 	"\bscan_cap\x18\x01 \x01(\rH\x00R\ascanCap\x88\x01\x01B\v\n" +
-	"\t_scan_cap\"\xca\x03\n" +
+	"\t_scan_cap\"\x85\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x15\n" +
@@ -7819,7 +7836,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06queues\x18\b \x03(\v2\x18.fairfeed.v1.QueueStatusR\x06queues\x12>\n" +
 	"\rloss_forecast\x18\t \x01(\v2\x19.fairfeed.v1.LossForecastR\flossForecast\x12\x18\n" +
 	"\asettled\x18\x14 \x01(\bR\asettled\x12)\n" +
-	"\x10unsettled_reason\x18\x15 \x01(\tR\x0funsettledReason\"\xaf\x01\n" +
+	"\x10unsettled_reason\x18\x15 \x01(\tR\x0funsettledReason\x12\x1b\n" +
+	"\tgc_holder\x18\x16 \x01(\tR\bgcHolder\x12\x1c\n" +
+	"\n" +
+	"gc_hold_ts\x18\x17 \x01(\x04R\bgcHoldTs\"\xaf\x01\n" +
 	"\fLossForecast\x12;\n" +
 	"\averdict\x18\x01 \x01(\x0e2!.fairfeed.v1.LossForecast.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +

@@ -52,10 +52,23 @@ func (s *Service) GetClusterStatus(ctx context.Context, req *fairfeedv1.GetClust
 		}
 		out.Pullers = append(out.Pullers, puller)
 	}
+	out.GcHolder, out.GcHoldTs = s.gcHolder(in.now)
 	out.UnsettledReason = in.unsettled()
 	out.Settled = out.UnsettledReason == ""
 	out.LossForecast = forecastLoss(out.Pullers, in.view.Inheritance())
 	return out, nil
+}
+
+func (s *Service) gcHolder(now uint64) (name string, ts uint64) {
+	for _, sub := range s.cfg.Catalog.All() {
+		if _, kept := s.cfg.Catalog.Hold(sub, now); !kept {
+			continue
+		}
+		if slowest := s.cfg.Catalog.Progress(sub).Slowest().TS; name == "" || slowest < ts {
+			name, ts = sub.Name, slowest
+		}
+	}
+	return name, ts
 }
 
 func sumNodes(known []tikv.Node, members []member) []*fairfeedv1.NodeStatus {

@@ -99,7 +99,7 @@ type overview struct {
 	Matches, Page, Pages int
 
 	Late, ConsumersInTrouble, Failed, Scanning int
-	// WorstLag is over running subscriptions, and negative if unknown.
+	// WorstLag is negative if unknown.
 	WorstLag         float64
 	ChangesPerSecond float64
 	// Nodes lists the unreachable ones first.
@@ -135,9 +135,8 @@ func (o *overview) count(s monitor.Subscription) {
 		o.Failed++
 	case fairfeedv1.Subscription_SCANNING:
 		o.Scanning++
-	case fairfeedv1.Subscription_RUNNING:
-		o.WorstLag = max(o.WorstLag, s.Lag())
 	}
+	o.WorstLag = max(o.WorstLag, s.Lag())
 	if s.Late() {
 		o.Late++
 	}

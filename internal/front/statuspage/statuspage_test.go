@@ -41,7 +41,7 @@ func (n fakeCluster) ListSubscriptions(context.Context, *fairfeedv1.ListSubscrip
 func scanning() *fairfeedv1.Subscription {
 	return &fairfeedv1.Subscription{
 		Spec: &fairfeedv1.SubscriptionSpec{Name: "the-analyst"}, State: fairfeedv1.Subscription_SCANNING, StateReason: markup,
-		NowTs: now, HoldExpireTime: timestamppb.New(tso.Time(now)), Shards: &fairfeedv1.ShardCounts{Total: 450_000, Live: 449_000},
+		NowTs: now, CheckpointTs: tso.Add(now, -5*time.Minute), HoldExpireTime: timestamppb.New(tso.Time(now)), Shards: &fairfeedv1.ShardCounts{Total: 450_000, Live: 449_000},
 		Scan: &fairfeedv1.ScanStatus{ShardsTotal: 450_000, ShardsDone: 90_000, ShareDone: 0.2, Rows: 9_000_000, RowsEstimate: 45_000_000, SecondsLeftEstimate: 80, Pacing: &fairfeedv1.Pacing{Reason: "node 7 is slow"}},
 		SlowestShards: []*fairfeedv1.ShardStatus{
 			{ShardId: 12345, WaitingFor: "a transaction", Range: &fairfeedv1.KeyRange{Start: []byte("\xff" + markup)}},
@@ -58,8 +58,8 @@ func (fakeCluster) DescribeSubscription(_ context.Context, r *fairfeedv1.Describ
 
 func (fakeCluster) GetClusterStatus(context.Context, *fairfeedv1.GetClusterStatusRequest) (*fairfeedv1.ClusterStatus, error) {
 	return &fairfeedv1.ClusterStatus{
-		NowTs: now, ScanCap: 6,
-		Pullers: []*fairfeedv1.PullerStatus{{Address: "feed1:7480", LogMemoryBytes: 64 << 20}, {Address: "feed2:7480", Error: "timed out"}},
+		NowTs: now, ScanCap: 6, GcHolder: "the-analyst", GcHoldTs: scanning().CheckpointTs,
+		Pullers: []*fairfeedv1.PullerStatus{{Address: "feed1:7480", Zone: "east", LogMemoryBytes: 64 << 20}, {Address: "feed2:7480", Error: "timed out"}},
 		Nodes:   []*fairfeedv1.NodeStatus{{Id: 1, ScansRunning: 5}, {Id: 2, UnreachableFrom: []string{"feed1:7480"}}},
 		Queues:  []*fairfeedv1.QueueStatus{{Class: "recovery", Queued: 2000}},
 	}, nil
@@ -77,6 +77,7 @@ func TestPagesOfALargeCluster(t *testing.T) {
 		{"/", 200, rowsPerPage, []string{
 			"20%: 9,000,000 of about 45,000,000 rows, about 80 s left", "Paced: node 7 is slow", "0.75 s", "Page 1 of 101",
 			"recovery", "2,000", "64 MiB", "timed out", "5/6 scans", "unreachable from feed1:7480",
+			"east", "Worst lag</dt><dd>5 min", "held by the-analyst, 5 min back",
 		}},
 		{"/?page=999", 200, 1, []string{"s4999"}},
 		{"/?page=x&filter=S001", 200, 10, []string{"s0019"}},
