@@ -40,6 +40,9 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 			}
 			continue
 		}
+		if err := c.checkServed(ctx, e.sub); err != nil { // A restored head has sessions that may have ended.
+			return err
+		}
 		at := e.sub.shape.editions.advance(acked, reader.Edition)
 		stored := e.progress[reader.Part]
 		if at.TS > stored.TS || reader.Edition > stored.edition { // A DDL, an import or new rules may have brought rows.

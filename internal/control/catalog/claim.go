@@ -315,10 +315,14 @@ func (l *ledger) mayStillServe(claim record) []uint64 {
 
 // hold stops sub, and fences its consumers. If sub is outdated, it only brings the cache up to date.
 func (c *Catalog) hold(ctx context.Context, sub *Subscription, reason string) error {
+	now, err := c.Now(ctx) // A backup does not know what was numbered after it.
+	if err != nil {
+		return err
+	}
 	head := proto.CloneOf(sub.head)
 	head.Held = reason
 	for part, session := range head.Sessions {
-		head.Sessions[part] = nextSession(session, sub.ID)
+		head.Sessions[part] = nextSession(session, now)
 	}
 	next, err := c.swapHead(unbudgeted(unconditional(ctx)), sub, head, nil)
 	if next == nil && err == nil {

@@ -425,3 +425,23 @@ func TestAnExportThatIsLaterOnlyInItsSettingsSendsNoRowsAgain(t *testing.T) {
 	wantPosition(t, restored.Acked(sub, 0), acked) // Its replay may have begun, so the export's would be too far.
 	restored.wantGoesOn("orders", 0, false)
 }
+
+func TestARestoredCatalogTakesNoAcknowledgementFromBeforeItsRestore(t *testing.T) {
+	w := newStillWorld(t)
+	w = w.start(w.etcd, Config{Self: "original"})
+	replaced := w.consume("waiting")
+	w.consume("held")
+	etcd := w.backUpEtcd()
+	must(w.TakeOver(w.ctx, "waiting", 0, nil))
+	unknown := must(w.TakeOver(w.ctx, "held", 0, nil))
+	w.change(Change{Name: "held", Add: keys.Set{span("0", "1")}})
+	now := w.fake.Advance(time.Second)
+	restored := w.start(etcd, Config{})
+	t.Run("a session that has been replaced since the backup", func(t *testing.T) {
+		wantError(t, restored.Ack(w.ctx, "waiting", token(replaced, 0, now)), codes.Unavailable, "waiting until puller original")
+	})
+	t.Run("one that began since", func(t *testing.T) {
+		restored.wantWithheld("held", "restored from a backup")
+		wantError(t, restored.Ack(w.ctx, "held", token(unknown, 0, now)), codes.Aborted, "")
+	})
+}
