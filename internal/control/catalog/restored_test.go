@@ -437,6 +437,7 @@ func TestARestoredCatalogTakesNoAcknowledgementFromBeforeItsRestore(t *testing.T
 	w.change(Change{Name: "held", Add: keys.Set{span("0", "1")}})
 	now := w.fake.Advance(time.Second)
 	restored := w.start(etcd, Config{})
+	catalogtest.Background(t, func(ctx context.Context) error { return restored.Run(Stepped(ctx)) })
 	t.Run("a session that has been replaced since the backup", func(t *testing.T) {
 		wantError(t, restored.Ack(w.ctx, "waiting", token(replaced, 0, now)), codes.Unavailable, "waiting until puller original")
 	})

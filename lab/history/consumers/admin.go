@@ -155,7 +155,7 @@ func (s *subscription) seek(ctx context.Context, from start) error {
 	old := s.supersede()
 	g := &record.Generation{Subscription: s.name, Keys: s.keys(), PreviousValues: old.PreviousValues, KeepsCopies: from.snapshot && s.fleet.Extras.Has(extras.Edits)}
 	err := s.sendSeek(ctx, g, from)
-	if asksForClaim(err) && old.LostTS != 0 && s.fleet.HoldsLapse { // Its status said only that it had failed, until the restore was noticed.
+	if asksForClaim(err) && s.lacksEpoch && s.fleet.HoldsLapse {
 		if err = s.claim(ctx); err == nil {
 			err = s.sendSeek(ctx, g, from)
 		}
@@ -168,7 +168,7 @@ func (s *subscription) seek(ctx context.Context, from start) error {
 	if err != nil {
 		return err
 	}
-	old.Replaced = record.Now()
+	old.Replaced, s.lacksEpoch = record.Now(), false
 	s.begin(ctx, g)
 	return nil
 }

@@ -264,7 +264,7 @@ func (c *consumer) acknowledge(ctx context.Context, f feed, wait bool) {
 	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 	defer cancel()
 	ack := record.Ack{Place: *c.latest.place, Began: record.Now()}
-	ack.Confirmed = f.ack(ctx, c.latest.token, wait)
+	ack.Confirmed, ack.Refused = f.ack(ctx, c.latest.token, wait)
 	ack.Ended, c.confirmed = record.Now(), c.confirmed || ack.Confirmed
 	c.mu.Lock()
 	defer c.mu.Unlock()

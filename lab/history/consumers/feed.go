@@ -27,8 +27,8 @@ type event struct {
 // feed is an open stream, by either API. It ends with the context that opened it.
 type feed interface {
 	next() (event, error)
-	// ack reports whether the position is known to be durable. It need not find out unless asked to wait.
-	ack(ctx context.Context, position []byte, wait bool) (confirmed bool)
+	// ack reports whether the position is known to be durable, or never to become so. It need not find out unless asked to wait.
+	ack(ctx context.Context, position []byte, wait bool) (confirmed, refused bool)
 	close()
 }
 
@@ -100,9 +100,10 @@ func (f *clientFeed) close() {
 	}
 }
 
-func (f *clientFeed) ack(ctx context.Context, position []byte, wait bool) bool {
+// ack knows of no refusal, since the client may have tried before, and got no answer.
+func (f *clientFeed) ack(ctx context.Context, position []byte, wait bool) (confirmed, refused bool) {
 	f.stream.Ack(position)
-	return wait && f.stream.Flush(ctx) == nil
+	return wait && f.stream.Flush(ctx) == nil, false
 }
 
 // plainFeed reads as a consumer in another language would, following docs/consuming.md.
@@ -163,9 +164,9 @@ func (f *plainFeed) next() (event, error) {
 	return e, err
 }
 
-func (f *plainFeed) ack(ctx context.Context, position []byte, _ bool) bool {
+func (f *plainFeed) ack(ctx context.Context, position []byte, _ bool) (confirmed, refused bool) {
 	_, err := f.api().Ack(ctx, &fairfeedv1.AckRequest{Name: f.name, Position: position})
-	return err == nil
+	return err == nil, status.Code(err) == codes.Aborted
 }
 
 func (f *plainFeed) close() { f.cancel() }

@@ -246,6 +246,7 @@ func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, imported
 			return errors.New("it has not come back with the id, keys and parts that were saved")
 		}
 		outdated, refilled := want.Epoch != s.lastSaved.export.Subscriptions[0].Epoch, described.Edition > lostTS
+		s.lacksEpoch = got.Epoch < lostTS
 		s.fleet.count(wentBack, outdated)
 		s.fleet.count(wentOn, !refilled && got.Epoch > lostTS)
 		switch {
@@ -273,16 +274,18 @@ func (s *subscription) survive(ctx, faults context.Context, loss rig.Loss, lostT
 		return err
 	}
 	old, taken := s.generations[state.taken.Generation], state.taken
+	var backup *record.Period
 	switch { // Its positions may be etcd's own.
 	case loss == rig.Spared:
 		taken.Ended = record.Now()
 	case loss == rig.Restored && s.backedUp != nil:
-		taken.Period = record.Period{Began: s.backedUp.taken.Began, Ended: max(taken.Ended, s.fleet.backupEnded)}
+		backup = &record.Period{Began: s.backedUp.taken.Began, Ended: s.fleet.backupEnded}
+		taken.Period = record.Period{Began: backup.Began, Ended: max(taken.Ended, backup.Ended)}
 	}
 	isCurrent := old == s.current() && taken.Edits == len(old.Edits)
 	g := &record.Generation{
 		Subscription: s.name, Keys: rangesOf(state.export.Subscriptions[0].Spec.Ranges), Snapshot: old.Snapshot, Rolling: old.Rolling, PreviousValues: old.PreviousValues,
-		EarliestTS: old.StartTS, LatestTS: old.StartTS, Restores: &taken, LostTS: lostTS,
+		EarliestTS: old.StartTS, LatestTS: old.StartTS, Restores: &taken, LostTS: lostTS, Backup: backup,
 		// Only the old consumer knows whether it had just restored its copy.
 		KeepsCopies: (isCurrent || old.Snapshot) && s.extra != extras.Backups,
 	}

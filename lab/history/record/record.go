@@ -168,6 +168,8 @@ type Generation struct {
 	SafePoint uint64
 	// LostTS, unless 0, says that it was recovered after a loss of etcd. It is a store timestamp from just before that.
 	LostTS uint64
+	// Backup is when the etcd that has the subscriptions was copied, if that loss put the copy in its place.
+	Backup *Period `json:",omitempty"`
 	// Divides is set if a change of parts began it. To fairfeed it is then still the same generation.
 	Divides *Edit
 	// KeepsCopies says that its consumers go on with the copies of the one before.
@@ -313,9 +315,9 @@ func (r Row) String() string {
 	return fmt.Sprintf("%s %q = %q at %d, previously %q", r.Op, r.Key, r.Value, r.TS, r.Previous)
 }
 
-// Ack is one attempt to acknowledge. Unless Confirmed, it may take effect at any later time, or never.
+// Ack is one attempt to acknowledge. Unless Confirmed or Refused, it may take effect at any later time, or never.
 type Ack struct {
 	Place
-	Began, Ended Time
-	Confirmed    bool
+	Began, Ended       Time
+	Confirmed, Refused bool
 }

@@ -1,7 +1,9 @@
 package rig
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -11,7 +13,9 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/proc"
@@ -62,8 +66,8 @@ func (r *Rig) BackUpEtcd() {
 // Loss says what has become of the etcd that has the subscriptions.
 type Loss string
 
-// The losses. With Spared, it was only PD's etcd that was lost or restored. With Forgotten, some
-// data directory was empty too. If its puller starts first, clients take them all for another cluster's.
+// The losses. With Spared, it was only PD's etcd that was lost or restored. With Forgotten, a process whose
+// data directory was empty too has started first. It began a new lineage, which clients take for another cluster's.
 const (
 	Lost      Loss = "lost"
 	Restored  Loss = "restored"
@@ -79,7 +83,7 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 	victims := chance.Pick(random, all, all[:1], all[len(all)-1:], all[len(all)-1:])
 	unnoticedFor, losesDisks := chance.Pick(random, 0, chance.Between(random, time.Millisecond, 8*time.Second)), random.IntN(3) == 0
 	processes := slices.Concat(r.pullers, r.sinkRunners)
-	someIsBlank := losesDisks
+	isEmptied, isForgotten := loss == Lost && slices.Contains(victims, all[len(all)-1]), false
 	var witness *member // If PD's etcd goes back, only a data directory can tell.
 	if loss == Restored && victims[0] == r.placement {
 		witness = chance.Pick(random, r.pullers...)
@@ -89,6 +93,10 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 		defer seize(slices.Concat(processes, victims))()
 		if witness != nil && losesDisks { // It may just have been given an empty one.
 			r.mishap(r.awaitReady(ctx, r.Uncut[slices.Index(r.pullers, witness)]))
+		}
+		var lineage string
+		if isEmptied {
+			lineage = r.lineage(ctx)
 		}
 		for _, m := range processes {
 			if m.mayExit.Store(m.process.Load()); unnoticedFor == 0 {
@@ -100,7 +108,7 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 			m.process.Load().Kill()
 			r.replaceDisk(m, map[Loss]string{Lost: emptyDisk, Restored: oldDisk}[loss])
 		}
-		someIsBlank = someIsBlank || slices.ContainsFunc(r.pullers, (*member).knowsNoCluster)
+		someIsBlank := losesDisks || slices.ContainsFunc(r.pullers, (*member).knowsNoCluster)
 		for _, m := range victims {
 			r.start(m)
 		}
@@ -112,18 +120,34 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 			r.start(m)
 		}
 		r.mishap(r.awaitPullers(ctx))
+		isForgotten = isEmptied && someIsBlank && r.lineage(ctx) != lineage
 	}}).play(ctx, 0)
 	r.ledgerKept = victims[0] != r.placement
 	if !slices.Contains(victims, all[len(all)-1]) {
 		loss = Spared
 	}
-	if loss == Lost && someIsBlank {
+	if isForgotten {
 		if loss = Forgotten; r.gateway != nil {
 			defer seize([]*member{r.gateway})()
 			r.kill("restart gateway", r.gateway).play(ctx, 0)
 		}
 	}
 	return loss, ctx.Err()
+}
+
+// lineage reads the cluster's, as docs/cluster.md has it.
+func (r *Rig) lineage(ctx context.Context) string {
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{cmp.Or(r.etcdAddress, r.Placement)}, Logger: zap.NewNop()})
+	if r.mishap(err); err != nil {
+		return ""
+	}
+	defer etcd.Close()
+	found, err := etcd.Get(ctx, "/fairfeed/lineage")
+	if err != nil || len(found.Kvs) == 0 {
+		r.mishap(cmp.Or(err, errors.New("etcd has no lineage")))
+		return ""
+	}
+	return string(found.Kvs[0].Value)
 }
 
 func (m *member) knowsNoCluster() bool {

@@ -17,9 +17,8 @@ type copies struct {
 	versioned *versionedCopy
 	// spoiled says that a replaced consumer has applied something, so that no watermark can be taken on trust.
 	spoiled bool
-	// typed has each part's copies of TiDB's tables. They must have the rows that changed or arrived above typedSince.
-	typed      []*typedCopies
-	typedSince uint64
+	// typed has each part's copies of TiDB's tables.
+	typed []*typedCopies
 }
 
 type replica struct {

@@ -65,10 +65,14 @@ func TestARestoredEtcdMayTakeALateAcknowledgementOfASessionInItsBackup(t *testin
 		p.g.Acks = append(p.g.Acks, record.Ack{Place: record.Place{Stream: 1, Event: 2}, Began: 280, Ended: 285})
 		g := p.follow(10, p.third.Events[0], p.third.Events[1], watermark(50))
 		g.Number, g.Snapshot, g.LostTS, g.Restores = 1, true, 45, &record.Export{Period: record.Period{Began: 210, Ended: 220}}
+		g.Backup = new(g.Restores.Period)
 		return p
 	}
 	checkVariations(t, recovered, []variation{
-		{"its session is younger than the backup", verify.Resume, func(p *play) { p.Generations[1].Restores.Period = record.Period{Began: 170, Ended: 180} }},
+		{"its session is younger than the backup", verify.Resume, func(p *play) { p.Generations[1].Backup = &record.Period{Began: 170, Ended: 180} }},
+		{"etcd came back empty", verify.Resume, func(p *play) { p.Generations[1].Backup = nil }},
+		{"it was refused", verify.Resume, func(p *play) { p.g.Acks[1].Refused = true }},
+		{"its session had been replaced", verify.Resume, func(p *play) { p.third.Consumer, p.third.Reconnect = 7, false }},
 		{"it was answered before the loss", verify.Resume, func(p *play) { p.g.Acks[1].Confirmed = true }},
 		{"etcd was not lost", verify.Resume, func(p *play) { p.g.LostEtcd = false }},
 	})

@@ -50,7 +50,7 @@ func (g *generation) acknowledged(part int, call record.Period, visit func(*chec
 	if g.Divides != nil {
 		lowest, highest = g.acknowledgedBeforeDivision(part)
 	}
-	acks := slices.DeleteFunc(slices.Clone(g.Acks), func(a record.Ack) bool { return g.Streams[a.Stream].Part != part || a.Began > call.Ended })
+	acks := slices.DeleteFunc(slices.Clone(g.Acks), func(a record.Ack) bool { return g.Streams[a.Stream].Part != part || a.Refused || a.Began > call.Ended })
 	// A later session's first acknowledgement replaces the position, even with an older one.
 	confirmed := slices.DeleteFunc(slices.Clone(acks), func(a record.Ack) bool { return !a.Confirmed || a.Ended >= call.Began || g.repeated })
 	acks = slices.DeleteFunc(acks, func(a record.Ack) bool {
@@ -75,14 +75,18 @@ func (g *generation) acknowledged(part int, call record.Period, visit func(*chec
 }
 
 // acknowledgedAfterLoss returns the highest position that a restored etcd may have taken before the pullers noticed.
-// That needs a session and an edition that are in its backup.
+// That needs a session and an edition that are in its backup, and that session must still have been the part's when etcd was lost.
 func (g *generation) acknowledgedAfterLoss(part int, visit func(*checkpoint)) (highest uint64) {
 	old := g.exported()
+	if g.Backup == nil || !old.LostEtcd {
+		return 0
+	}
 	for _, ack := range old.Acks {
 		s, c := old.streams[ack.Stream], old.checkpoint(ack.Place)
-		inBackup := s.takeover.Began < g.Restores.Ended && c.edition.ts <= old.editions[g.Restores.Edits].ts
+		inBackup := s.takeover.Began < g.Backup.Ended && c.edition.ts <= old.editions[g.Restores.Edits].ts
 		// The Go client repeats an acknowledgement until it gets an answer.
-		if old.LostEtcd && s.Part == part && !s.Peek && inBackup && (!ack.Confirmed || ack.Ended > old.Superseded) {
+		isOnItsWay := !ack.Refused && (!ack.Confirmed || ack.Ended > old.Superseded)
+		if s.Part == part && !s.Peek && inBackup && isOnItsWay && !s.fencedBy(old.Superseded) {
 			visit(c)
 			highest = max(highest, c.ts)
 		}

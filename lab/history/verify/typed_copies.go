@@ -14,6 +14,8 @@ type typedCopies struct {
 	eager, forgetful *typedCopy
 	// covered leads back through all that made the forgetful copy.
 	covered *applied
+	// They must have the rows that changed or arrived above since.
+	since uint64
 }
 
 type applied struct {
@@ -39,33 +41,36 @@ type typedRow struct {
 
 func newTypedCopy() *typedCopy { return &typedCopy{rows: map[string]typedRow{}} }
 
-// unbounded is the typedSince of copies from which an unknown stretch of changes may be missing.
+// unbounded is the since of copies from which an unknown stretch of changes may be missing.
 const unbounded = math.MaxUint64
 
 // makeTypedCopies goes on with those in kept, and works out which rows they must have.
 func (g *generation) makeTypedCopies(kept copies) {
-	c := &g.copies
-	c.typed, c.typedSince = slices.Clone(kept.typed[:min(len(kept.typed), len(g.Parts))]), kept.typedSince
-	for len(c.typed) < len(g.Parts) {
+	c, ofAnyPart := &g.copies, uint64(0)
+	for _, part := range kept.typed {
+		ofAnyPart = max(ofAnyPart, part.since)
+	}
+	for c.typed = slices.Clone(kept.typed[:min(len(kept.typed), len(g.Parts))]); len(c.typed) < len(g.Parts); {
 		c.typed = append(c.typed, &typedCopies{eager: newTypedCopy(), forgetful: newTypedCopy()})
 	}
 	begins := g.Restores == nil && g.Divides == nil
-	switch {
-	case begins && g.Snapshot:
-		c.typedSince = 0
-		for _, part := range c.typed {
-			part.eager.reached, part.forgetful.reached = 0, 0
+	for i, part := range c.typed {
+		if !begins && g.KeepsCopies && (g.Divides != nil || g.isOutdated()) { // Its keys may have been another part's.
+			part.since = ofAnyPart
 		}
-	case begins && g.repeated:
-		c.typedSince = unbounded
-	case !g.KeepsCopies:
-		for part := range g.Parts {
-			_, highest := g.acknowledged(part, record.Period{}, func(*checkpoint) {})
-			c.typedSince = max(c.typedSince, highest)
-		}
-		for _, s := range g.Streams {
-			if s.Inherited { // Its position is that of a copy which was not kept.
-				c.typedSince = max(c.typedSince, g.exported().event(*s.From).TS)
+		switch {
+		case begins && g.Snapshot:
+			part.since, part.eager.reached, part.forgetful.reached = 0, 0, 0
+		case begins && g.repeated:
+			part.since = unbounded
+		case g.Restores != nil && len(g.editions[0].edit.Rescan) > 0 && g.hadSnapshot():
+			part.since = 0
+		case !g.KeepsCopies:
+			_, part.since = g.acknowledged(i, record.Period{}, func(*checkpoint) {})
+			for _, s := range g.Streams {
+				if s.Inherited && s.Part == i { // Its position is that of a copy which was not kept.
+					part.since = max(part.since, g.exported().event(*s.From).TS)
+				}
 			}
 		}
 	}
@@ -162,7 +167,7 @@ func (c *typedCopy) reshape() {
 // checkTypedCopies compares both copies with SQL at a watermark.
 func (t *typedStream) checkTypedCopies(watermark uint64) {
 	c := t.g.copies.typed[t.Part]
-	if t.g.copies.typedSince == unbounded {
+	if c.since == unbounded {
 		return
 	}
 	t.proven = c.eager.reached <= watermark
@@ -185,7 +190,7 @@ func (t *typedStream) flaws(c *typedCopy, watermark uint64) (flaws []string) {
 	}
 	for _, d := range pick(t.sql.schema(watermark), t.rules) {
 		for _, id := range d.IDs() {
-			since := t.g.copies.typedSince
+			since := t.g.copies.typed[t.Part].since
 			// After a change of rules, it may have come under an earlier name that was followed too.
 			if since > 0 && !t.edition.edited && t.sql.arrival(id, t.rules, watermark) > since {
 				since = 0

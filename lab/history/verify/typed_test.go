@@ -167,3 +167,21 @@ func TestPlantedFaultsOfTablesAreFound(t *testing.T) {
 		})
 	}
 }
+
+func TestARefillOwesANewCopyOfTablesItsOlderRowsToo(t *testing.T) {
+	refilled := func() *play {
+		p := newTypedPlay()
+		p.g.Deleted, p.g.LostEtcd, p.g.Keys = true, true, record.Ranges{{}}
+		p.g.Acks = []record.Ack{{Place: record.Place{Stream: 1, Event: len(p.second.Events) - 1}, Began: 260, Ended: 270, Confirmed: true}}
+		g := p.follow(10, record.Event{Kind: record.Opened, TS: 80, Edition: 86, Snapshot: true},
+			record.Event{Kind: record.Tables, Tables: []*record.Definition{p.change(renameIn).After, p.change(importEnds).After}},
+			*p.event(renamedRows), *p.event(importedRows), record.Event{Kind: record.SnapshotFinished}, watermark(90))
+		g.Number, g.Edition, g.LostTS, g.Snapshot, g.Tables = 1, 86, 85, true, p.g.Tables
+		g.Restores = &record.Export{Period: record.Period{Began: 300, Ended: 310}}
+		return p.play
+	}
+	checkVariations(t, refilled, []variation{
+		{"the row comes", "", func(*play) {}},
+		{"it does not", verify.Replica, func(p *play) { p.Generations[1].Streams[0].Events[2].TypedRows = nil }},
+	})
+}
