@@ -140,8 +140,8 @@ They ran on `8111bd2e`, `883375d4`, `029d2300` and `9dc2bb8d`, about a quarter o
 
 Before those, 9001 to 9003 all broke `genuine`, by [updates that arrived as inserts](history-of-tables.md#what-it-found).
 
-**Open.** In its second run, 9158 held and refilled a subscription to tables that nobody had changed. A new consumer's first stored acknowledgement owed the rows of an import that had just ended.
-By a reading of `storeProgress`, that is taken for a copy that has gone back, which outdates every export and backup. It costs a scan, and no right answer. It is [a known issue](bugs/takeover-in-a-ddls-scan-outdates-exports.md).
+In its second run, 9158 held and refilled a subscription to tables that nobody had changed. A new consumer's first stored acknowledgement owed the rows of an import that had just ended.
+By a reading of `storeProgress`, that is taken for a copy that has gone back, which outdates every export and backup. It costs a scan, and no right answer. It has been [fixed](bugs/takeover-in-a-ddls-scan-outdates-exports.md).
 
 Seeds 9201 to 9244 were then played once each on `541ea555`, with the same extras. 43 passed.
-**9230 broke `delivered`,** with two scan slots and 128 MiB. A subscription to tables was refilled although its state was current, and had not finished at the end. That looks like the same fault beside slow snapshots, but was not traced.
+**9230 broke `delivered`,** with two scan slots and 128 MiB. A subscription to tables was refilled although its state was current, and had not finished at the end. It was the same fault. The refill had no consumer, since the check's operator stops at its first failure.

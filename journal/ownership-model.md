@@ -63,7 +63,7 @@ The model leaves out two cases in which it failed, which are the [stated limit](
 
 `-mutants` compiles the catalog with one statement put at the start of one function, through `go test -overlay`, so the product has no switches.
 
-On `ebd5bf40` it caught 14 of the 15. Seeds ran from 0, twelve at a time, until one failed. Each seed below passes with the rule on.
+On `ebd5bf40` it caught the first 14, and the last has since got a history of its own. Seeds ran from 0, twelve at a time, until one failed. Each seed below passes with the rule on.
 
 | Rule | Seed | What fails |
 |---|---|---|
@@ -81,10 +81,10 @@ On `ebd5bf40` it caught 14 of the 15. Seeds ran from 0, twelve at a time, until 
 | Another sink's writes outdate a record | 9 | The same |
 | The data directory shows that the ledger went back | 25 | A copy has a stale row |
 | A first snapshot clears | 37 | The same |
-| No stamp proves anything after the ledger went back | **None of 1,884** | |
+| No stamp proves anything after the ledger went back | None of 1,884; then 2 of that history | A copy keeps a key that is not followed |
 
-**The last is no longer caught, so `-mutants` fails.** An earlier model and catalog showed it at seed 14. We do not know whether other rules now cover it, or the model no longer reaches its case.
-Two tests of the catalog do fail without it: `TestAfterPDIsRestoredNoStampProvesAnything` and `TestARunningPullerNoticesThatTheLedgerWasLost`.
+The last rule is needed, and random histories could not reach its case. They always keep a data directory that has seen everything, and the roll call waits for it, so it puts the true stamp back.
+The rule is for a directory that is later than PD's backup and earlier than the last change. That puts back a stamp which an outdated export matches. `rollBackPastTheWitness` plays just that.
 
 In seed 11 one cluster gets the other's backup. So it shows the roll call's guard against a clone, and not its wait after a restore of PD. The 16 seeds of an ordinary run include those of nine rules.
 
