@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/fairfeed/fairfeed/internal/base/rawconn"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/tikv/unary"
 )
@@ -168,7 +169,7 @@ func (s *Store) dialPages(ctx context.Context, address string) (net.Conn, error)
 	conn, err := s.config.Dial(ctx, address)
 	if err == nil {
 		limitRetransmission(conn)
-		conn, _, err = s.credentials.ClientHandshake(ctx, address, conn)
+		conn, _, err = s.credentials.ClientHandshake(ctx, address, rawconn.Wrap(conn))
 	}
 	return conn, err
 }
