@@ -31,8 +31,11 @@ func (s *Store) Hold(ctx context.Context, id string, ts uint64, ttl time.Duratio
 // Safepoint returns the GC safepoint as of some moment after the call began.
 // The store silently omits what it has collected, so a read as of ts is
 // trustworthy only if a safepoint taken after it is at or below ts.
-func (s *Store) Safepoint(ctx context.Context) (uint64, error) {
-	round := s.safepoints.join()
+func (s *Store) Safepoint(ctx context.Context) (uint64, error) { return s.SafepointWithin(ctx, 0) }
+
+// SafepointWithin is Safepoint for a caller that can wait so long for others to share the read.
+func (s *Store) SafepointWithin(ctx context.Context, patience time.Duration) (uint64, error) {
+	round := s.safepoints.join(patience)
 	select {
 	case <-ctx.Done():
 		return 0, ctx.Err()
@@ -98,20 +101,29 @@ type safepointReader struct {
 }
 
 type safepointRound struct {
+	// timer begins it so long after the last.
+	timer   *time.Timer
+	spacing time.Duration
+
 	done chan struct{}
 	ts   uint64
 	err  error
 }
 
-func (r *safepointReader) join() *safepointRound {
+func (r *safepointReader) join(patience time.Duration) *safepointRound {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.next != nil {
-		return r.next
+	spacing := max(patience, safepointSpacing)
+	if round := r.next; round != nil {
+		if spacing < round.spacing && round.timer.Stop() {
+			round.spacing = spacing
+			round.timer.Reset(spacing - time.Since(r.lastStart))
+		}
+		return round
 	}
-	round := &safepointRound{done: make(chan struct{})}
+	round := &safepointRound{spacing: spacing, done: make(chan struct{})}
 	r.next = round
-	time.AfterFunc(safepointSpacing-time.Since(r.lastStart), func() {
+	round.timer = time.AfterFunc(spacing-time.Since(r.lastStart), func() {
 		r.mu.Lock()
 		r.next, r.lastStart = nil, time.Now()
 		r.mu.Unlock()

@@ -35,7 +35,7 @@ type Store interface {
 	ResolveForRead(ctx context.Context, ts uint64, locks []*tikv.Lock, known tikv.Bypass) (_ tikv.Bypass, blocked bool, _ error)
 	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
 	KeyHistory(ctx context.Context, request tikv.HistoryRequest, cursor *tikv.KeyCursor, maxBytes int, visit func(*tikv.Row)) (upTo uint64, _ error)
-	Safepoint(ctx context.Context) (uint64, error)
+	SafepointWithin(ctx context.Context, patience time.Duration) (uint64, error)
 }
 
 // Pool is what the jobs of one puller share.

@@ -18,6 +18,8 @@ const (
 	// A page aims at one part in pagesPerShare of its job's memory, within bounds.
 	pagesPerShare              = 8
 	minPageBytes, maxPageBytes = 64 << 10, 2 << 20
+	// maxGathering is how long a small page may wait for others.
+	maxGathering = 40 * time.Millisecond
 	// readPatience is how long a node may send nothing. It doubles each time that it runs out.
 	readPatience = 30 * time.Second
 	// changeOverheadBytes is about what encoding adds to a key and value.
@@ -200,8 +202,13 @@ func (t *task) setback(err error) setback {
 // checkSafepoint follows every read, since the store does not say when it has collected what
 // was asked for. It outwaits an outage of the placement server, so that the page need not be read again.
 func (r *read) checkSafepoint(ctx context.Context) error {
+	// A small page holds little memory, and its slot is busy with the next for about as long as it took. Pages that are checked together are sent together too.
+	var patience time.Duration
+	if r.linkBytes <= minPageBytes {
+		patience = min(r.slotTime/2, maxGathering)
+	}
 	for {
-		safepoint, err := r.job.pool.Store.Safepoint(ctx)
+		safepoint, err := r.job.pool.Store.SafepointWithin(ctx, patience)
 		switch {
 		case err != nil:
 		case safepoint <= r.oldest:

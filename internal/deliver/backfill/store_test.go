@@ -114,7 +114,7 @@ func (s *fakeStore) version(k int, ts uint64) *tikv.Row {
 	return row
 }
 
-func (s *fakeStore) Safepoint(context.Context) (safepoint uint64, _ error) {
+func (s *fakeStore) SafepointWithin(context.Context, time.Duration) (safepoint uint64, _ error) {
 	if s.troubled() {
 		return 0, errInjected
 	}

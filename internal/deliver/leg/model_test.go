@@ -249,7 +249,7 @@ type storeOf struct {
 	m *model
 }
 
-func (storeOf) Safepoint(context.Context) (uint64, error) { return 0, nil }
+func (storeOf) SafepointWithin(context.Context, time.Duration) (uint64, error) { return 0, nil }
 
 func (storeOf) Lookup(context.Context, keys.Set, int) (routes []tikv.Route, rest keys.Set, _ error) {
 	for _, letter := range letters {

@@ -52,7 +52,9 @@ func newStore(seed uint64) *store {
 	return s
 }
 
-func (s *store) Safepoint(context.Context) (uint64, error) { return s.safepoint, nil }
+func (s *store) SafepointWithin(context.Context, time.Duration) (uint64, error) {
+	return s.safepoint, nil
+}
 
 func (*store) Lookup(context.Context, keys.Set, int) (routes []tikv.Route, rest keys.Set, _ error) {
 	for i, letter := range letters {
