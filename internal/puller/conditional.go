@@ -10,11 +10,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
-// ifEpoch handles a request only at the epoch that it names, if it names one.
-func ifEpoch[Request interface{ GetName() string }, Reply any](
-	ctx context.Context, c *catalog.Catalog, request Request, epoch *uint64, handle func(context.Context, Request) (*Reply, error),
+// ifUnmoved handles a request only at the epoch and the revision that it names, if any.
+func ifUnmoved[Request interface{ GetName() string }, Reply any](
+	ctx context.Context, c *catalog.Catalog, request Request, epoch, revision *uint64, handle func(context.Context, Request) (*Reply, error),
 ) (*Reply, error) {
-	ctx, err := c.IfEpoch(ctx, request.GetName(), epoch)
+	ctx, err := c.If(ctx, request.GetName(), epoch, revision)
 	if err != nil {
 		return nil, err
 	}
@@ -22,24 +22,20 @@ func ifEpoch[Request interface{ GetName() string }, Reply any](
 }
 
 func (g *gateway) SeekSubscription(ctx context.Context, request *fairfeedv1.SeekSubscriptionRequest) (*fairfeedv1.Subscription, error) {
-	return ifEpoch(ctx, g.consumers.catalog, request, request.IfEpoch, g.Service.SeekSubscription)
+	return ifUnmoved(ctx, g.consumers.catalog, request, request.IfEpoch, nil, g.Service.SeekSubscription)
 }
 
 func (g *gateway) ChangeSubscription(ctx context.Context, request *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
-	return ifEpoch(ctx, g.consumers.catalog, request, request.IfEpoch, g.Service.ChangeSubscription)
+	return ifUnmoved(ctx, g.consumers.catalog, request, request.IfEpoch, nil, g.Service.ChangeSubscription)
 }
 
 func (g *gateway) UpdateSubscription(ctx context.Context, request *fairfeedv1.UpdateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
-	ctx, err := g.consumers.catalog.IfRevision(ctx, request.GetName(), request.IfRevision)
-	if err != nil {
-		return nil, err
-	}
-	return ifEpoch(ctx, g.consumers.catalog, request, request.IfEpoch, g.Service.UpdateSubscription)
+	return ifUnmoved(ctx, g.consumers.catalog, request, request.IfEpoch, request.IfRevision, g.Service.UpdateSubscription)
 }
 
 func (g *gateway) DeleteSubscription(ctx context.Context, request *fairfeedv1.DeleteSubscriptionRequest) (*fairfeedv1.DeleteSubscriptionResponse, error) {
 	// A damaged record has no epoch to compare, and deleting it is the cure.
-	ctx, err := g.consumers.catalog.IfEpoch(ctx, request.GetName(), request.IfEpoch)
+	ctx, err := g.consumers.catalog.If(ctx, request.GetName(), request.IfEpoch, nil)
 	if err != nil && status.Code(err) != codes.DataLoss {
 		return nil, err
 	}

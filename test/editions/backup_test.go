@@ -11,7 +11,7 @@ func (w *world) export() {
 
 func (w *world) takeExport() {
 	w.logf("export")
-	w.exported, w.exportIsStale, w.movedSinceExport, w.restoredSinceExport = must(w.catalog.Export(w.ctx)), false, false, false
+	w.exported, w.exportIsStale, w.movedSinceExport, w.restoredSinceExport = must(w.catalog.ExportPage(w.ctx, nil)), false, false, false
 	if w.exportHadSnapshot = w.hadSnapshot; w.restoresEtcd {
 		w.exportedVolume = w.cluster.backUp()
 	}

@@ -191,7 +191,7 @@ func (d *deployment) detour() {
 	if m == nil || d.catchUp(m, sub.Name) != nil {
 		return
 	}
-	export, err := m.catalog.Export(d.ctx)
+	export, err := m.catalog.ExportPage(d.ctx, nil)
 	if err != nil {
 		return
 	}

@@ -29,7 +29,7 @@ var mutants = []struct{ rule, function, statement string }{
 	{"only equal stamps prove a record current", "recall", "in.stamp = claim.GetStamp()"},
 	{"changes are replayed from where later stamps began", "rewind", "return"},
 	{"a restored catalog is another", "isBehind", "return false"},
-	{"the data directory shows that the ledger went back", "readWitness", "c.witness = nil"},
+	{"the data directory shows that the ledger went back", "readWitness", "c.config.Witness = nil"},
 	{"a puller lets its peers look before it believes the ledger", "delays", "return false"},
 	{"no stamp proves anything after that", "rollbackTS", "return 0"},
 	{"each key at a place has one writer", "judgePlace", `return nil, pending, ""`},

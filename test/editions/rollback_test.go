@@ -33,7 +33,7 @@ func (d *deployment) rollBackPastTheWitness() {
 		return
 	}
 	d.logf("%s: export, and a copy of its data directory", witness.name)
-	export, dataDir := must(witness.catalog.Export(d.ctx)), copyOf(witness.dataDir, d.scratch)
+	export, dataDir := must(witness.catalog.ExportPage(d.ctx, nil)), copyOf(witness.dataDir, d.scratch)
 	for range 3 {
 		d.change()
 		d.recover()

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -17,7 +15,7 @@ import (
 // provisionalTTL is when the GC hold and the chunks of a puller that died in mid-acceptance are swept.
 const provisionalTTL = 10 * time.Minute
 
-var errTooSlow = status.Errorf(codes.Unavailable, "storing the subscription took more than %s; try again", provisionalTTL)
+var errTooSlow = unavailable("storing the subscription took more than %s; try again", provisionalTTL)
 
 // acceptance is a generation on its way into the catalog, by create, seek, change or
 // import. The steps are stage, then publish or abandon.
@@ -30,6 +28,8 @@ type acceptance struct {
 	shape *shape
 	// positions is set for every part, unless it is a create. replaces is what a change or a seek made them from.
 	positions, replaces Progress
+	// previous is an earlier state of an import that the catalog has, or nil.
+	previous *Subscription
 	// prepare, if set, completes the head or the shape once the acceptance has its timestamp.
 	prepare func(now uint64) error
 	// upload is the revision of the marker by which the hold and the chunks are swept, unless a is published.
@@ -70,10 +70,7 @@ func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
 	}
 	needed := []uint64{head.StartTs}
 	if a.positions != nil {
-		needed = nil
-		for _, p := range a.positions {
-			needed = append(needed, p.TS)
-		}
+		needed = each(a.positions, func(p PartProgress) uint64 { return p.TS })
 	}
 	if latest := slices.Max(needed); latest > now {
 		return inFuture(latest, now)
@@ -97,7 +94,7 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 	if err := c.budget.checkRoom(len(compressed)); err != nil {
 		return err
 	}
-	c.chargeShape(a.name, len(compressed))
+	c.shareOf(a.name).seeks.charge(len(compressed))
 	marker := uploadKey(a.head.AcceptTs)
 	for chunk := range slices.Chunk(compressed, chunkBytes) {
 		resp, err := c.commit(ctx, conditions(revisionIs(marker, a.upload)),
@@ -119,7 +116,7 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 // It returns nil if the name has changed meanwhile. After an error a may have
 // been published, so it must not be abandoned.
 func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
-	err := cmp.Or(checkEpoch(ctx, previous), checkRevision(ctx, previous), c.stamp(ctx, a, previous))
+	err := cmp.Or(conditionOf(ctx).check(previous), c.stamp(ctx, a, previous))
 	if err == nil {
 		err = c.raiseFormat(ctx, a.head.Spec)
 	}
@@ -128,6 +125,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		return nil, err
 	}
 	acceptTS := a.head.AcceptTs
+	a.head.Hashed = true // Release 9638e84 then exports the territories, which is right for any shape.
 	noteEnded(a.head, previous)
 	ops := append(putHeadOps(a.name, a.head), clientv3.OpDelete(uploadKey(acceptTS)))
 	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))
@@ -159,7 +157,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	for i := range updates {
 		updates[i].revision = sub.revision
 	}
-	noteOwnWrite(ctx, sub)
+	conditionOf(ctx).noteOwnWrite(sub)
 	c.apply(updates...)
 	if previous != nil {
 		c.tryRelease(ctx, previous.head.AcceptTs)
@@ -168,6 +166,31 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		_ = c.settle(ctx, a.name) // Or else whoever is to serve it does.
 	}
 	return c.cachedAs(sub), nil
+}
+
+// publishOver publishes a in place of e's subscription, as long as that fits. Acknowledgements and takeovers go on meanwhile, and none may
+// be undone, so complete makes a's head and positions from each state. It returns nil if the request must begin again: another has
+// come first, perhaps with a later timestamp, so that the epoch would fall. Or more is owed than was staged.
+func (c *Catalog) publishOver(ctx context.Context, a *acceptance, e entry, fits, complete func(entry) error) (*Subscription, error) {
+	err := complete(e)
+	for err == nil {
+		last := e
+		a.replaces = e.progress
+		if sub, err := c.publish(ctx, a, e.sub); sub != nil || err != nil {
+			return sub, err
+		}
+		if e, err = c.refreshEntry(ctx, a.name); err == nil {
+			err = fits(e)
+		}
+		if err != nil || !e.sub.sameAcceptance(last.sub) || e.wentBackFrom(last) || e.sub.Lost != last.sub.Lost {
+			break
+		}
+		if err = complete(e); e.sub.revision == last.sub.revision && slices.EqualFunc(e.progress, last.progress, sameRevision) {
+			err = errTooSlow
+		}
+	}
+	c.abandon(ctx, a)
+	return nil, err
 }
 
 func (c *Catalog) stamp(ctx context.Context, a *acceptance, previous *Subscription) error {

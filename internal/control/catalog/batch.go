@@ -1,13 +1,13 @@
 package catalog
 
 import (
-	"container/heap"
 	"context"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -22,13 +22,14 @@ const (
 	delayPerByte = time.Millisecond
 )
 
-var errStopping = status.Error(codes.Unavailable, "this puller is stopping")
+var errStopping = unavailable("this puller is stopping")
 
 // write is a conditional put of a position. It may share an etcd transaction with others.
 type write struct {
 	when   []clientv3.Cmp
 	key    string
 	update update
+	yields bool
 }
 
 // progressWrite stores next, unless sub or the position that next was made from has changed.
@@ -59,36 +60,26 @@ type writeQueue struct {
 
 	mu    sync.Mutex
 	byKey map[string]*queuedWrite
-	order writeHeap
+	// order has the earliest due first.
+	order []*queuedWrite
 }
 
 func newWriteQueue() *writeQueue {
 	return &writeQueue{arrived: wait.NewSignal(), byKey: map[string]*queuedWrite{}}
 }
 
-// put queues w, in place of any write to its key.
+// put queues w, in place of any write to its key unless it yields.
 func (q *writeQueue) put(w *write) *queuedWrite {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	t := q.placeLocked(w)
-	t.write = w
-	return t
-}
-
-// offer queues w, unless a write to its key is waiting.
-func (q *writeQueue) offer(w *write) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.placeLocked(w)
-}
-
-func (q *writeQueue) placeLocked(w *write) *queuedWrite {
 	t := q.byKey[w.key]
 	if t == nil {
 		t = &queuedWrite{write: w, due: time.Now().Add(time.Duration(w.cost()) * delayPerByte), done: make(chan struct{})}
-		q.byKey[w.key] = t
-		heap.Push(&q.order, t)
+		place := sort.Search(len(q.order), func(i int) bool { return q.order[i].due.After(t.due) })
+		q.byKey[w.key], q.order = t, slices.Insert(q.order, place, t)
 		q.arrived.Raise()
+	} else if !w.yields {
+		t.write = w
 	}
 	return t
 }
@@ -97,8 +88,8 @@ func (q *writeQueue) placeLocked(w *write) *queuedWrite {
 func (q *writeQueue) takeBatch() (batch []*queuedWrite) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for size := 0; len(q.order) > 0 && len(batch) < batchWrites && size < batchBytes; {
-		t := heap.Pop(&q.order).(*queuedWrite)
+	for size := 0; len(q.order) > 0 && len(batch) < batchWrites && size < batchBytes; q.order = q.order[1:] {
+		t := q.order[0]
 		delete(q.byKey, t.write.key)
 		batch, size = append(batch, t), size+t.write.cost()
 	}
@@ -117,20 +108,6 @@ func (q *writeQueue) failAll(err error) {
 	}
 	q.order = nil
 	clear(q.byKey)
-}
-
-// writeHeap has the earliest due first.
-type writeHeap []*queuedWrite
-
-func (h writeHeap) Len() int           { return len(h) }
-func (h writeHeap) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
-func (h writeHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *writeHeap) Push(t any)        { *h = append(*h, t.(*queuedWrite)) }
-
-func (h *writeHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }
 
 // groupCommit reports whether w was stored. It was not if its conditions failed, or a later write took its place.
@@ -164,11 +141,9 @@ func (c *Catalog) commitBatch(ctx context.Context, batch []*queuedWrite) error {
 	if len(batch) == 0 {
 		return nil
 	}
-	ops := make([]clientv3.Op, len(batch))
-	for i, t := range batch {
-		ops[i] = clientv3.OpTxn(t.write.when, []clientv3.Op{putOp(t.write.key, t.write.update.progress)}, nil)
-	}
-	resp, err := c.commit(ctx, nil, ops...)
+	resp, err := c.commit(ctx, nil, each(batch, func(t *queuedWrite) clientv3.Op {
+		return clientv3.OpTxn(t.write.when, []clientv3.Op{putOp(t.write.key, t.write.update.progress)}, nil)
+	})...)
 	if err != nil && ctx.Err() != nil {
 		err = errStopping
 	}

@@ -1,13 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -47,8 +47,7 @@ type writeBudget struct {
 }
 
 func newWriteBudget() *writeBudget {
-	b := &writeBudget{}
-	b.positions.balance, b.heads.balance = positionBurstBytes, headBurstBytes
+	b := &writeBudget{positions: newAllowance(positionBytesPerSecond, positionBurstBytes), heads: newAllowance(headBytesPerSecond, headBurstBytes)}
 	b.setRoom(math.MaxInt64)
 	return b
 }
@@ -64,8 +63,7 @@ func (b *writeBudget) setRoom(room int64) {
 // checkRoom refuses a write of that size if etcd is nearly full.
 func (b *writeBudget) checkRoom(size int) error {
 	if b.room.Load() < int64(size+minRoomBytes) {
-		return status.Errorf(codes.ResourceExhausted,
-			"etcd would be over %d%% of its quota, and fairfeed leaves the rest to the store: compact etcd, or raise the quota", usableQuotaPercent)
+		return exhausted("etcd would be over %d%% of its quota, and fairfeed leaves the rest to the store: compact etcd, or raise the quota", usableQuotaPercent)
 	}
 	return nil
 }
@@ -81,7 +79,7 @@ func (b *writeBudget) admitPositions(ctx context.Context) error {
 		if !wait.Sleep(ctx, step) {
 			return errStopping
 		}
-		owed -= b.positions.earnedIn(step) + 1
+		owed -= step.Seconds()*float64(b.positions.Limit()) + 1
 	}
 }
 
@@ -102,7 +100,7 @@ func (b *writeBudget) admitHead(ctx context.Context) error {
 	}
 	delay := b.heads.timeToEarn(b.heads.debt())
 	if delay > time.Second {
-		return status.Errorf(codes.Unavailable, "takeovers and changes have used up the cluster's budget for writes to etcd; try again in %s", delay.Round(time.Second))
+		return unavailable("takeovers and changes have used up the cluster's budget for writes to etcd; try again in %s", delay.Round(time.Second))
 	}
 	wait.Sleep(ctx, delay)
 	return status.FromContextError(ctx.Err()).Err()
@@ -120,55 +118,67 @@ func (c *cache) AckWait() time.Duration {
 }
 
 // allowance is a token bucket of bytes. It is charged after the fact, so it may be in debt.
-type allowance struct {
-	mu             sync.Mutex
-	perSecond      float64
-	burst, balance float64
-	at             time.Time
+type allowance struct{ *rate.Limiter }
+
+func newAllowance(perSecond rate.Limit, burst int) allowance {
+	return allowance{rate.NewLimiter(perSecond, burst)}
 }
 
-func (a *allowance) refillLocked() {
-	now := time.Now()
-	a.balance, a.at = a.balance+now.Sub(a.at).Seconds()*a.perSecond, now
-	if a.perSecond > 0 {
-		a.balance = min(a.balance, a.burst)
+func (a allowance) limit(perSecond, burst float64) {
+	a.SetLimit(rate.Limit(perSecond))
+	a.SetBurst(max(int(burst), 1))
+}
+
+func (a allowance) charge(bytes int) {
+	for bytes > 0 { // The limiter refuses more than a burst at once.
+		if some := min(bytes, a.Burst()); a.ReserveN(time.Now(), some).OK() {
+			bytes -= some
+		}
 	}
 }
 
-func (a *allowance) limit(perSecond, burst float64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.refillLocked()
-	a.perSecond, a.burst = perSecond, burst
+func (a allowance) debt() float64 { return max(-a.Tokens(), 0) }
+func (a allowance) isLow() bool   { return a.Tokens() < float64(a.Burst())/2 }
+
+func (a allowance) timeToEarn(bytes float64) time.Duration {
+	return time.Duration(bytes / float64(a.Limit()) * float64(time.Second))
 }
 
-func (a *allowance) charge(bytes int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.refillLocked()
-	a.balance -= float64(bytes)
+// What one subscription's consumers may write through one puller.
+const (
+	shareBytesPerSecond = 256
+	shareBurstBytes     = 512 << 10
+	// seekBytes is charged for a seek beside what it stores, since it also counts shards and restarts a scan.
+	seekBytes = 4 << 10
+)
+
+// share keeps one subscription's consumers from using up what all must write with.
+type share struct{ takeovers, seeks allowance }
+
+func newShare() *share {
+	return &share{newAllowance(shareBytesPerSecond, shareBurstBytes), newAllowance(shareBytesPerSecond, shareBurstBytes)}
 }
 
-func (a *allowance) debt() float64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.refillLocked()
-	return max(-a.balance, 0)
+// admitTakeover keeps the second half of the budget for heads for subscriptions that are within their share.
+func (c *Catalog) admitTakeover(sub *Subscription) error {
+	share := c.shareOf(sub.Name)
+	if share.takeovers.debt() == 0 {
+		share.takeovers.charge(writeCost(sub.Name, sub.head))
+	} else if c.budget.heads.isLow() {
+		return unavailable("the consumers of %q have taken over so often that the rest of the budget for writes to etcd is kept for others; try again", sub.Name)
+	}
+	return nil
 }
 
-func (a *allowance) isLow() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.refillLocked()
-	return a.balance < a.burst/2
+// AdmitConsumerSeek must come before a seek that a consumer asks for. Each stores all of sub's ranges again.
+func (c *Catalog) AdmitConsumerSeek(sub *Subscription) error {
+	share := c.shareOf(sub.Name)
+	if debt := share.seeks.debt(); debt > 0 {
+		return exhausted("subscription %q has been sought too often for a consumer's token; try again in %s, or with an administrator's",
+			sub.Name, share.seeks.timeToEarn(debt).Truncate(time.Second)+time.Second)
+	}
+	share.seeks.charge(seekBytes)
+	return nil
 }
 
-func (a *allowance) timeToEarn(bytes float64) time.Duration {
-	return time.Duration(bytes / a.earnedIn(time.Second) * float64(time.Second))
-}
-
-func (a *allowance) earnedIn(d time.Duration) float64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return d.Seconds() * a.perSecond
-}
+func (c *Catalog) shareOf(name string) *share { return cmp.Or(c.entry(name).share, newShare()) }

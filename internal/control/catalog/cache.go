@@ -67,12 +67,7 @@ func newCache() *cache {
 
 // All returns every cached subscription, in no order.
 func (c *cache) All() []*Subscription {
-	entries := c.snapshot()
-	all := make([]*Subscription, len(entries))
-	for i, e := range entries {
-		all[i] = e.sub
-	}
-	return all
+	return each(c.snapshot(), func(e entry) *Subscription { return e.sub })
 }
 
 // ScanCap returns the cluster's scan cap, or 0 if it is unset.
@@ -135,20 +130,6 @@ func (c *cache) Revision() int64 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.complete
-}
-
-// checkRoom refuses new subscriptions past the catalog's limits. Concurrent
-// creates may overshoot them slightly.
-func (c *cache) checkRoom(count, keyBytes int) error {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if total := len(c.entries) + count; total > MaxSubscriptions {
-		return overLimit("subscriptions", total, MaxSubscriptions)
-	}
-	if total := c.keyBytes + keyBytes; total > MaxCatalogBytes {
-		return overLimit("bytes of range keys in all subscriptions", total, MaxCatalogBytes)
-	}
-	return nil
 }
 
 // apply makes updates visible together.
@@ -274,4 +255,24 @@ func (c *cache) ackLocked(u update) (news bool) {
 func (c *cache) notifyLocked() {
 	close(c.changed)
 	c.changed = make(chan struct{})
+}
+
+// Standing is a subscription with the positions that belong to it.
+type Standing struct {
+	Subscription *Subscription
+	Progress     Progress
+}
+
+// Standing returns sub as it now stands, which may be after a seek or a change.
+func (c *cache) Standing(sub *Subscription) Standing {
+	if latest, exists := c.Latest(sub); exists {
+		return latest
+	}
+	return Standing{sub, startOf(sub)}
+}
+
+// Latest is Standing, but reports false if sub has been deleted.
+func (c *cache) Latest(sub *Subscription) (_ Standing, exists bool) {
+	e := c.entry(sub.Name)
+	return Standing{e.sub, e.progress}, e.sub != nil && e.sub.ID == sub.ID
 }

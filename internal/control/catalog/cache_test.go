@@ -140,10 +140,10 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 }
 
 func TestCatalogLimits(t *testing.T) {
-	c := newCache()
+	c := &Catalog{cache: newCache()}
 	for i := range MaxSubscriptions {
 		c.entries[fmt.Sprint(i)] = nil
 	}
-	wantError(t, c.checkRoom(1, 0), codes.ResourceExhausted, "100001 subscriptions is over the limit of 100000")
-	wantError(t, c.checkRoom(0, MaxCatalogBytes+1), codes.ResourceExhausted, "in all subscriptions")
+	wantError(t, c.checkRoom(shapes{{}}, nil), codes.ResourceExhausted, "100001 subscriptions is over the limit of 100000")
+	wantError(t, c.checkRoom(shapes{{keyBytes: MaxCatalogBytes + 1}}, shapes{{}}), codes.ResourceExhausted, "in all subscriptions")
 }

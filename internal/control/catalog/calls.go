@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
@@ -54,6 +55,25 @@ func (c *Catalog) commit(ctx context.Context, when []clientv3.Cmp, ops ...client
 	return resp, err
 }
 
+// commitAndApply is commit for the write that u describes. It reports whether the conditions held.
+func (c *Catalog) commitAndApply(ctx context.Context, u update, when []clientv3.Cmp, ops ...clientv3.Op) (bool, error) {
+	resp, err := c.commit(ctx, when, ops...)
+	if err != nil || !resp.Succeeded {
+		return false, err
+	}
+	u.revision = resp.Header.Revision
+	c.apply(u)
+	return true, nil
+}
+
+func each[From, To any](items []From, convert func(From) To) []To {
+	converted := slices.Grow([]To(nil), len(items))
+	for _, item := range items {
+		converted = append(converted, convert(item))
+	}
+	return converted
+}
+
 func conditions(all ...clientv3.Cmp) []clientv3.Cmp { return all }
 
 // revisionIs holds if key was last written at revision, or is absent and revision is 0.
@@ -77,12 +97,35 @@ func invalid(format string, args ...any) error {
 	return status.Errorf(codes.InvalidArgument, format, args...)
 }
 
+func refused(format string, args ...any) error {
+	return status.Errorf(codes.FailedPrecondition, format, args...)
+}
+
+func unavailable(format string, args ...any) error {
+	return status.Errorf(codes.Unavailable, format, args...)
+}
+
+func aborted(format string, args ...any) error {
+	return status.Errorf(codes.Aborted, format, args...)
+}
+
+func exhausted(format string, args ...any) error {
+	return status.Errorf(codes.ResourceExhausted, format, args...)
+}
+
 func overLimit(what string, count, limit int) error {
-	return status.Errorf(codes.ResourceExhausted, "%d %s is over the limit of %d", count, what, limit)
+	return exhausted("%d %s is over the limit of %d", count, what, limit)
 }
 
 func notFound(name string) error {
 	return status.Errorf(codes.NotFound, "no subscription is named %q", name)
+}
+
+func unlessDeleted(err error) error {
+	if status.Code(err) == codes.NotFound {
+		return nil
+	}
+	return err
 }
 
 // about says which subscription err concerns, and keeps its code.

@@ -68,26 +68,23 @@ type Config struct {
 // ScanCap and a Get that hits) work while etcd is unreachable.
 type Catalog struct {
 	*cache
-	line     snapshotLine
-	etcd     *clientv3.Client
-	store    Store
-	holds    *gchold.Holds
-	logger   *slog.Logger
-	writes   *writeQueue
-	returns  returns
-	health   etcdHealth
-	etcdTLS  *tls.Config
-	smallest func() (puller string, room int64)
+	config  Config
+	line    snapshotLine
+	etcd    *clientv3.Client
+	store   Store
+	holds   *gchold.Holds
+	logger  *slog.Logger
+	writes  *writeQueue
+	returns returns
+	health  etcdHealth
 	// meta is as it was when the catalog was opened.
-	meta                   *catalogv1.Meta
-	ledger                 *ledger
-	judged                 judgements
-	witness                Witness
-	self                   string
-	leaseTerm, ledgerGrace time.Duration
-	servesUntil            atomic.Pointer[time.Time]
-	roll                   atomic.Pointer[rollCall]
-	lookedAt               atomic.Int64
+	meta        *catalogv1.Meta
+	ledger      *ledger
+	judged      judgements
+	ledgerGrace time.Duration
+	servesUntil atomic.Pointer[time.Time]
+	roll        atomic.Pointer[rollCall]
+	lookedAt    atomic.Int64
 	// term is that of etcd's leader in its last answer.
 	term atomic.Uint64
 	// servedElsewhere is set only while a catalog of an earlier release is first opened.
@@ -107,20 +104,16 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 		return nil, fmt.Errorf("the GC hold's lifetime is %s and must be positive", cfg.HoldTTL)
 	}
 	c := &Catalog{
-		cache:    newCache(),
-		etcd:     cfg.Etcd,
-		store:    cfg.Store,
-		holds:    gchold.New(holdStore{cfg.Store}, cmp.Or(cfg.HoldTTL, DefaultHoldTTL)),
-		logger:   cmp.Or(cfg.Logger, slog.Default()),
-		writes:   newWriteQueue(),
-		etcdTLS:  cfg.EtcdTLS,
-		smallest: cfg.Smallest,
-		ledger:   &ledger{etcd: cmp.Or(cfg.Ledger, cfg.Etcd), turn: make(chan struct{}, 1)},
-		judged:   judgements{byName: map[string]judgement{}, wanted: map[string]bool{}},
-		witness:  cfg.Witness,
-		self:     cfg.Self,
-
-		leaseTerm:   cfg.LeaseTerm,
+		config:      cfg,
+		cache:       newCache(),
+		etcd:        cfg.Etcd,
+		store:       cfg.Store,
+		holds:       gchold.New(holdStore{cfg.Store}, cmp.Or(cfg.HoldTTL, DefaultHoldTTL)),
+		logger:      cmp.Or(cfg.Logger, slog.Default()),
+		writes:      newWriteQueue(),
+		returns:     returns{at: map[returnedPart]uint64{}},
+		ledger:      &ledger{etcd: cmp.Or(cfg.Ledger, cfg.Etcd), turn: make(chan struct{}, 1)},
+		judged:      judgements{byName: map[string]judgement{}, wanted: map[string]bool{}},
 		ledgerGrace: min(cmp.Or(cfg.LedgerGrace, defaultLedgerGrace), defaultLedgerGrace),
 	}
 	c.readable, c.unreadable = context.WithCancelCause(context.Background())
@@ -152,7 +145,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	if !isStepped(ctx) {
 		defer context.AfterFunc(c.readable, cancel)()
-		for _, task := range []func(context.Context){c.follow, c.followQuota, c.probeEtcd, c.keepBeating, c.storeReturns} {
+		for _, task := range []func(context.Context){c.follow, c.probeEtcd, c.keepBeating, c.storeReturns} {
 			group.Go(func() { task(ctx) })
 		}
 	}
@@ -165,19 +158,15 @@ func (c *Catalog) Run(ctx context.Context) error {
 // Err says why this process can no longer use the catalog, or returns nil.
 func (c *Catalog) Err() error { return context.Cause(c.readable) }
 
-// HoldTTL returns how long history is held for a position that does not advance.
-func (c *Catalog) HoldTTL() time.Duration { return c.holds.TTL() }
-
-// SetScanCap stores the cluster's scan cap; 0 unsets it.
-func (c *Catalog) SetScanCap(ctx context.Context, scanCap uint32) error {
+// SetScanCap stores the cluster's scan cap, if the conditions hold; 0 unsets it.
+func (c *Catalog) SetScanCap(ctx context.Context, scanCap uint32, when ...clientv3.Cmp) error {
 	if scanCap > MaxScanCap {
 		return invalid("a scan cap of %d is over the limit of %d", scanCap, MaxScanCap)
 	}
 	settings := &catalogv1.Settings{ScanCap: scanCap}
-	resp, err := c.commit(ctx, nil, putOp(settingsKey, settings))
-	if err != nil {
-		return err
-	}
-	c.apply(update{revision: resp.Header.Revision, settings: settings})
-	return nil
+	_, err := c.commitAndApply(ctx, update{settings: settings}, when, putOp(settingsKey, settings))
+	return err
 }
+
+// ID tells this catalog from every other of its store.
+func (c *Catalog) ID() uint64 { return c.meta.CatalogId }

@@ -72,8 +72,8 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	if err != nil {
 		return nil, err
 	}
-	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS, Edited: true}
-	a := &acceptance{name: change.Name, head: staged, replaces: e.progress}
+	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS}
+	a := &acceptance{name: change.Name, head: staged}
 	if _, err := c.require(ctx, e.sub, awaitsOwner, blocked); err != nil {
 		return nil, err
 	}
@@ -95,10 +95,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 			return nil, err
 		}
 	}
-	if err := c.checkRoom(0, shape.keyBytes-e.sub.shape.keyBytes); err != nil {
-		return nil, err
-	}
-	if err := c.checkWeight(shapes{shape}, shapes{e.sub.shape}); err != nil {
+	if err := c.checkRoom(shapes{shape}, shapes{e.sub.shape}); err != nil {
 		return nil, err
 	}
 	safepoint, err := c.safepoint(ctx)
@@ -125,32 +122,20 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	if err != nil {
 		return nil, err
 	}
-	for {
-		a.head = change.head(e, staged, shape, edit)
-		shape.noteScansIn(a.head, a.positions)
-		if changed, err := c.publish(ctx, a, e.sub); changed != nil || err != nil {
-			return changed, err
+	fits := func(current entry) error {
+		if !current.sub.sameAcceptance(e.sub) || current.sub.Failure != "" {
+			return aborted("subscription %q was changed, sought or failed meanwhile; look at it and try again", change.Name)
 		}
-		// Acknowledgements and takeovers go on meanwhile, and none may be undone.
-		current, err := c.refreshEntry(ctx, change.Name)
-		switch {
-		case err != nil:
-		case !current.sub.sameAcceptance(e.sub) || current.sub.Failure != "":
-			err = status.Errorf(codes.Aborted, "subscription %q was changed, sought or failed meanwhile; look at it and try again", change.Name)
-		case current.wentBackFrom(e):
-			// This change may forget or merge an edit that is needed again.
-			c.abandon(ctx, a)
-			return c.Change(ctx, change, count)
-		case current.sub.revision == e.sub.revision && slices.EqualFunc(current.progress, e.progress, sameRevision):
-			err = errTooSlow
-		}
-		if err != nil {
-			c.abandon(ctx, a)
-			return nil, err
-		}
-		e = current
-		a.positions, a.replaces = e.carryPositions(shape, edit.divided), e.progress
+		return nil
 	}
+	if changed, err := c.publishOver(ctx, a, e, fits, func(e entry) error {
+		a.head, a.positions = change.head(e, staged, shape, edit), e.carryPositions(shape, edit.divided)
+		shape.noteScansIn(a.head, a.positions)
+		return nil
+	}); changed != nil || err != nil {
+		return changed, err
+	}
+	return c.Change(ctx, change, count)
 }
 
 // acknowledgedSince reports whether the slowest position is now later than in e.
@@ -169,7 +154,7 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 	rescan := change.Rescan.Intersect(ranges)
 	switch {
 	case sub.Failure != "":
-		return nil, edit{}, status.Errorf(codes.FailedPrecondition, "subscription %q has failed: %s", sub.Name, sub.Failure)
+		return nil, edit{}, refused("subscription %q has failed: %s", sub.Name, sub.Failure)
 	case change.OfRules():
 		return change.reshapeTables(sub)
 	case len(ranges) == 0:
@@ -310,23 +295,21 @@ func (e entry) notePassedRescans(edits []edit) {
 }
 
 // partsMeeting returns the parts that may have keys of set, or all if none has.
-func (s *Subscription) partsMeeting(set keys.Set) []int {
-	var all, meeting []int
+func (s *Subscription) partsMeeting(set keys.Set) (meeting []int) {
 	for i, part := range s.Parts {
-		all = append(all, i)
 		if len(part.Ranges.Intersect(set)) > 0 {
 			meeting = append(meeting, i)
 		}
 	}
 	if len(meeting) == 0 {
-		return all
+		return s.partsMeeting(keys.Set{keys.Everything})
 	}
 	return meeting
 }
 
 // head returns e's head after the change.
 func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit edit) *catalogv1.Head {
-	head := e.sub.reaccept(staged, shape)
+	head := e.sub.reaccept(staged)
 	head.HasStrays, head.SinkReceipts = e.hasStrays(), e.receipts(head.AcceptTs)
 	if edit.divided || !slices.Equal(shape.ranges, e.sub.Ranges) {
 		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // These keys and parts are the latest word.
@@ -349,11 +332,10 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 }
 
 // reaccept returns a copy of s's head, for the acceptance that staged describes.
-func (s *Subscription) reaccept(staged *catalogv1.Head, shape *shape) *catalogv1.Head {
+func (s *Subscription) reaccept(staged *catalogv1.Head) *catalogv1.Head {
 	head := proto.CloneOf(s.head)
 	head.AcceptTs, head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.AcceptTs, staged.Shape, staged.ShapeChunks, 0
 	head.EmptyChangeTs = 0
-	shape.summarizeIn(head)
 	return head
 }
 

@@ -90,9 +90,9 @@ func (c *Catalog) require(ctx context.Context, sub *Subscription, others ...verd
 		case j.verdict == served || slices.Contains(others, j.verdict):
 			return j, nil
 		case j.verdict == held || asked && j.verdict == blocked:
-			return j, status.Errorf(codes.FailedPrecondition, "subscription %q is held: %s", sub.Name, j.reason)
+			return j, refused("subscription %q is held: %s", sub.Name, j.reason)
 		case asked && j.verdict != pending:
-			return j, status.Errorf(codes.Unavailable, "subscription %q is %s", sub.Name, j.reason)
+			return j, unavailable("subscription %q is %s", sub.Name, j.reason)
 		}
 		if err := c.settle(ctx, sub.Name); err != nil {
 			return judgement{}, err
@@ -326,10 +326,8 @@ func (c *Catalog) hold(ctx context.Context, sub *Subscription, reason string) er
 	}
 	next, err := c.swapHead(unbudgeted(unconditional(ctx)), sub, head, nil)
 	if next == nil && err == nil {
-		if _, err = c.Refresh(ctx, sub.Name); status.Code(err) == codes.NotFound {
-			err = nil
-		}
-		if err == nil && c.Cached(sub.Name) == sub {
+		_, err = c.Refresh(ctx, sub.Name)
+		if err = unlessDeleted(err); err == nil && c.Cached(sub.Name) == sub {
 			err = c.stopForRestore()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -40,7 +41,7 @@ func (w *world) wantWithheld(name, cause string) {
 	_, takeOver := w.TakeOverSink(w.ctx, name, 0, anyOwner)
 	_, change := w.Change(w.ctx, Change{Name: name, Rescan: sub.Ranges}, noCensus)
 	_, seek := w.Seek(w.ctx, sub, 0, false, admission.Census{})
-	_, resume := w.Update(w.ctx, name, new(false), nil)
+	_, resume := w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: name, Paused: new(false)})
 	for _, err := range []error{identify, takeOver, change, seek, resume} {
 		wantError(w.t, err, codes.FailedPrecondition, cause)
 	}

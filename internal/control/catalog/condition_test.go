@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -28,11 +29,11 @@ func TestARequestThatWasOvertakenChangesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			sub := w.create("orders", 1, span("a", "b"))
-			late := must(w.IfEpoch(w.ctx, "orders", &sub.Epoch))
+			late := must(w.If(w.ctx, "orders", &sub.Epoch, nil))
 			sought := must(w.Seek(late, sub, 0, false, admission.Census{}))
 
 			catalogtest.WantError(t, request(late, w, sub), codes.Aborted, "the current epoch")
-			_, err := w.IfEpoch(w.ctx, "orders", &sub.Epoch)
+			_, err := w.If(w.ctx, "orders", &sub.Epoch, nil)
 			catalogtest.WantError(t, err, codes.Aborted, "the current epoch")
 			if now := must(w.Refresh(w.ctx, "orders")); now.Epoch != sought.Epoch {
 				t.Errorf("the epoch has moved from %d to %d", sought.Epoch, now.Epoch)
@@ -44,21 +45,21 @@ func TestARequestThatWasOvertakenChangesNothing(t *testing.T) {
 func TestAnUpdateThatWasOvertakenChangesNothing(t *testing.T) {
 	w := newWorld(t)
 	revision := w.create("orders", 1, span("a", "b")).settingsRevision()
-	late, repeat := must(w.IfRevision(w.ctx, "orders", &revision)), must(w.IfRevision(w.ctx, "orders", &revision))
-	must(w.Update(repeat, "orders", new(true), nil))
-	must(w.Update(repeat, "orders", nil, new(uint64(5))))
-	must(w.Update(w.ctx, "orders", new(false), nil))
+	late, repeat := must(w.If(w.ctx, "orders", nil, &revision)), must(w.If(w.ctx, "orders", nil, &revision))
+	must(w.Update(repeat, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(true)}))
+	must(w.Update(repeat, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: new(uint64(5))}))
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(false)}))
 
-	_, err := w.Update(late, "orders", new(true), nil)
+	_, err := w.Update(late, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(true)})
 	catalogtest.WantError(t, err, codes.Aborted, "the current revision")
 }
 
 func TestAnUpdateThatChangesNothingStillOvertakes(t *testing.T) {
 	w := newWorld(t)
-	late := must(w.IfRevision(w.ctx, "orders", new(w.create("orders", 1, span("a", "b")).settingsRevision())))
-	must(w.Update(w.ctx, "orders", new(false), nil))
+	late := must(w.If(w.ctx, "orders", nil, new(w.create("orders", 1, span("a", "b")).settingsRevision())))
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(false)}))
 
-	_, err := w.Update(late, "orders", new(true), nil)
+	_, err := w.Update(late, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(true)})
 	catalogtest.WantError(t, err, codes.Aborted, "the current revision")
 }
 
@@ -67,7 +68,7 @@ func TestAChangeThatChangesNothingStillOvertakes(t *testing.T) {
 	created := w.create("orders", 1, span("a", "z"))
 	named := created.Epoch
 	for range 2 {
-		late := must(w.IfEpoch(w.ctx, "orders", &named))
+		late := must(w.If(w.ctx, "orders", &named, nil))
 		if same := must(w.Change(late, Change{Name: "orders", Add: handed}, noCensus)); same.Epoch != created.Epoch || same.Edition != 0 {
 			t.Errorf("consumers must hear of it: %+v", same)
 		}
@@ -75,7 +76,7 @@ func TestAChangeThatChangesNothingStillOvertakes(t *testing.T) {
 		catalogtest.WantError(t, err, codes.Aborted, "the current epoch")
 		named, _ = position.IfEpoch.Current(err)
 	}
-	repeat := must(w.IfEpoch(w.ctx, "orders", &named))
+	repeat := must(w.If(w.ctx, "orders", &named, nil))
 	must(w.Change(repeat, Change{Name: "orders", Remove: handed}, noCensus))
 	catalogtest.WantError(t, w.Delete(repeat, "orders"), codes.Aborted, "the current epoch")
 }

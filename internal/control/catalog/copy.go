@@ -1,11 +1,6 @@
 package catalog
 
 import (
-	"context"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -25,18 +20,6 @@ func checkCopy(kind fairfeedv1.SubscriptionSpec_Copy) error {
 	return nil
 }
 
-// SetCopy says whose rows the copy of a subscription's consumers holds.
-func (c *Catalog) SetCopy(ctx context.Context, name string, kind fairfeedv1.SubscriptionSpec_Copy) (*Subscription, error) {
-	return c.modify(ctx, name, func(_ *Subscription, head *catalogv1.Head) error {
-		if head.Spec.Sink != "" {
-			return errSinksCopy
-		}
-		head.Spec.Copy = kind
-		noteUpdate(head)
-		return checkCopy(kind)
-	})
-}
-
 // rebuildLeavesStrays reports whether the parts must delete strays after a rebuild. Reassigned does that for a single part that has not said.
 func (s *shape) rebuildLeavesStrays(head *catalogv1.Head) bool {
 	return hasDestination(head) || head.Spec.Copy != copyUnsaid || len(s.parts) > 1 && len(s.editions.everCleared().Subtract(s.ranges)) > 0
@@ -47,11 +30,11 @@ func checkCopyIsKnown(name string, head *catalogv1.Head) error {
 	if !head.HasStrays || hasDestination(head) || head.Spec.Copy != copyUnsaid || head.Spec.Parts == 1 {
 		return nil
 	}
-	return status.Errorf(codes.FailedPrecondition, "the copy of subscription %q may have keys that it does not follow, which a rebuild must remove; "+
+	return refused("the copy of subscription %q may have keys that it does not follow, which a rebuild must remove; "+
 		"if the copy has no other subscription's rows, first run: fairfeed subscription update %[1]s --copy own; otherwise give --copy shared", name)
 }
 
-// CheckCopyIsKnown fails if s was rebuilt by an import, and its consumers must wait for SetCopy.
+// CheckCopyIsKnown fails if s was rebuilt by an import, and its consumers must wait until someone says whose rows their copy has.
 func (s *Subscription) CheckCopyIsKnown() error { return checkCopyIsKnown(s.Name, s.head) }
 
 // consumersStrays returns the keys that a part's consumer must clear, and those of which it must clear only sub's rows.

@@ -43,7 +43,7 @@ func TestACopyThatPartsShareLosesTheKeysThatAreNotFollowed(t *testing.T) {
 			if w.Cached("orders").Epoch != sub.Epoch {
 				t.Error("the seek that was refused has changed it")
 			}
-			must(w.Seek(w.ctx, must(w.SetCopy(w.ctx, "orders", kind)), 0, true, admission.Census{}))
+			must(w.Seek(w.ctx, must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Copy: kind})), 0, true, admission.Census{}))
 			w.wantStray(kind)
 			w.settle("orders")
 			w.wantStray(copyUnsaid)
@@ -58,7 +58,7 @@ func TestACopyThatPartsShareLosesTheKeysThatAreNotFollowed(t *testing.T) {
 			w.pd = catalogtest.Etcd(t) // The ledger would know which keys to clear.
 			lost := w.withNewEtcd()
 			catalogtest.WantError(t, must(lost.Import(w.ctx, export, noCensus))[0].CheckCopyIsKnown(), codes.FailedPrecondition, "--copy")
-			check(t, must(lost.SetCopy(w.ctx, "orders", kind)).CheckCopyIsKnown())
+			check(t, must(lost.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Copy: kind})).CheckCopyIsKnown())
 			lost.wantStray(kind)
 		})
 		t.Run("everything is lost/"+kind.String(), func(t *testing.T) {
@@ -88,8 +88,8 @@ func TestBadKindsOfCopyAreRefused(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))
 	w.createSink("s", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
-	_, err := w.SetCopy(w.ctx, "orders", 7)
+	_, err := w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Copy: 7})
 	catalogtest.WantError(t, err, codes.InvalidArgument, "not OWN or SHARED")
-	_, err = w.SetCopy(w.ctx, "s", fairfeedv1.SubscriptionSpec_OWN)
+	_, err = w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "s", Copy: fairfeedv1.SubscriptionSpec_OWN})
 	catalogtest.WantError(t, err, codes.InvalidArgument, "for consumers")
 }

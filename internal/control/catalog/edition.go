@@ -5,7 +5,9 @@ import (
 	"sort"
 	"strings"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -50,11 +52,8 @@ func (e edit) fromStore() keys.Set {
 
 // FromStore returns the keys whose changes above ts must be read from the store, and up to when.
 func (s *Subscription) FromStore(ts uint64) (set keys.Set, upTo uint64) {
-	if ts >= s.Edition {
-		return nil, 0
-	}
-	for _, edit := range s.shape.editions.edits {
-		if some := edit.fromStore(); edit.edition > ts && len(some) > 0 {
+	for _, edit := range s.shape.editions.after(ts) {
+		if some := edit.fromStore(); len(some) > 0 {
 			set, upTo = set.Union(some), edit.edition
 		}
 	}
@@ -102,10 +101,8 @@ func (e editions) knows(edition uint64) bool {
 
 // since returns the keys that the edits after edition cleared, and whether one of them tells the parts which keys they have.
 func (e editions) since(edition uint64) (cleared keys.Set, reassigned bool) {
-	for _, edit := range e.edits {
-		if edit.edition > edition {
-			cleared, reassigned = cleared.Union(edit.clear), reassigned || edit.divided || edit.reassigns
-		}
+	for _, edit := range e.after(edition) {
+		cleared, reassigned = cleared.Union(edit.clear), reassigned || edit.divided || edit.reassigns
 	}
 	return cleared, reassigned
 }
@@ -118,10 +115,8 @@ func (e editions) everCleared() keys.Set {
 
 // rescannedAfter returns the keys whose rescan a position at ts owes.
 func (e editions) rescannedAfter(ts uint64) (set keys.Set) {
-	for _, edit := range e.edits {
-		if edit.edition > ts {
-			set = set.Union(edit.rescan)
-		}
+	for _, edit := range e.after(ts) {
+		set = set.Union(edit.rescan)
 	}
 	return set
 }
@@ -211,4 +206,50 @@ func editionsFromProto(stored storedEditions) editions {
 		})
 	}
 	return e
+}
+
+// formerDivision says which part had which keys before a change of parts. A key that moves with no scan resumes
+// from an acknowledgement, and only the position that its former part stored tells which changes then come twice.
+type formerDivision struct {
+	// edition is the one that had divided the keys so.
+	edition uint64
+	// parts is empty if that is forgotten.
+	parts admission.Division
+	// unscanned says that some keys left their part with no scan.
+	unscanned bool
+}
+
+// FormerParts returns the parts that a change after ts has ended, if some keys left theirs with no scan.
+// Each lists the keys that it had, but for those which have been cleared or scanned since.
+func (s *Subscription) FormerParts(ts uint64) (former []*pullerv1.FormerPart) {
+	edits := s.shape.editions.after(ts)
+	if !slices.ContainsFunc(edits, func(e edit) bool { return e.former.unscanned }) {
+		return nil
+	}
+	kept := keys.Set{keys.Everything}
+	for _, edit := range slices.Backward(edits) {
+		kept = kept.Subtract(edit.scan).Subtract(edit.clear)
+		parts, hashed := edit.former.parts, edit.former.parts.Hashed()
+		if edit.former.unscanned && len(parts) == 0 {
+			former = append(former, new(pullerv1.FormerPart))
+		}
+		for i, spans := range parts {
+			territory := keys.Share{Ranges: spans, HashedRanges: hashed, Part: uint32(i), Parts: uint32(len(parts))}
+			former = append(former, &pullerv1.FormerPart{Division: edit.former.edition, Keys: territory.Intersect(kept).Proto()})
+		}
+	}
+	return former
+}
+
+func (d formerDivision) proto() *fairfeedv1.FormerDivision {
+	if len(d.parts) == 0 && !d.unscanned {
+		return nil
+	}
+	parts := each(d.parts, func(spans keys.Set) *fairfeedv1.Keys { return &fairfeedv1.Keys{Ranges: spans.Proto()} })
+	return &fairfeedv1.FormerDivision{Division: d.edition, Unscanned: d.unscanned, Parts: parts}
+}
+
+func formerDivisionFromProto(wire *fairfeedv1.FormerDivision) formerDivision {
+	parts := each(wire.GetParts(), func(part *fairfeedv1.Keys) keys.Set { return keys.SetFromProto(part.GetRanges()) })
+	return formerDivision{edition: wire.GetDivision(), unscanned: wire.GetUnscanned(), parts: parts}
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
@@ -16,12 +18,7 @@ const (
 	rangesPerPart    = 25
 )
 
-// Export returns every subscription, with every position acknowledged before the call.
-func (c *Catalog) Export(ctx context.Context) (*fairfeedv1.Export, error) {
-	return c.ExportPage(ctx, nil)
-}
-
-// ExportPage is Export for the subscriptions that Page lists.
+// ExportPage returns the subscriptions that Page lists, with every position acknowledged before the call.
 func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Export, error) {
 	// A backup that lacks a subscription, or has an old state of it, must not pass for whole.
 	if err := c.sync(ctx, func(damage error) error { return damage }); err != nil {
@@ -68,13 +65,8 @@ func (c *cache) Page(after *string) (page []*Subscription, more bool) {
 // importClusterState restores what an export has beside its subscriptions.
 func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Export) error {
 	if export.ScanCap != nil {
-		settings := &catalogv1.Settings{ScanCap: *export.ScanCap}
-		resp, err := c.commit(ctx, conditions(revisionIs(settingsKey, 0)), putOp(settingsKey, settings))
-		if err != nil {
+		if err := c.SetScanCap(ctx, *export.ScanCap, revisionIs(settingsKey, 0)); err != nil {
 			return err
-		}
-		if resp.Succeeded {
-			c.apply(update{revision: resp.Header.Revision, settings: settings})
 		}
 	}
 	if !export.GetOldClusterGone() { // Its holds then go once it has no name left.
@@ -87,4 +79,41 @@ func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Exp
 		}
 		return c.handToKeeper(ctx, holds)
 	})
+}
+
+// In format 3, an export may have its newer fields once more, packed behind created_digest. A program that saved it may have kept only those.
+
+// The last fields that every program knows which can read an export of format 2.
+const (
+	lastCommonField     = 16
+	lastCommonEditField = 6
+)
+
+// unpackNewerFields returns sub with those fields. It leaves sub as it is.
+func unpackNewerFields(sub *fairfeedv1.ExportedSubscription) (*fairfeedv1.ExportedSubscription, error) {
+	if len(sub.GetCreatedDigest()) <= digestBytes {
+		return sub, nil
+	}
+	newer := new(fairfeedv1.ExportedSubscription)
+	if proto.Unmarshal(sub.CreatedDigest[digestBytes:], newer) != nil || len(newer.Edits) != len(sub.Edits) {
+		return nil, invalid("its created_digest is damaged")
+	}
+	whole := proto.CloneOf(sub)
+	whole.CreatedDigest = whole.CreatedDigest[:digestBytes]
+	if slices.Max(whole.CreatedDigest) == 0 {
+		whole.CreatedDigest = nil
+	}
+	copyFieldsAfter(whole, newer, lastCommonField)
+	for i, edit := range newer.Edits {
+		copyFieldsAfter(whole.Edits[i], edit, lastCommonEditField)
+	}
+	return whole, nil
+}
+
+func copyFieldsAfter(to, from proto.Message, last protoreflect.FieldNumber) {
+	for field, value := range from.ProtoReflect().Range {
+		if field.Number() > last {
+			to.ProtoReflect().Set(field, value)
+		}
+	}
 }

@@ -193,3 +193,7 @@ func (c *Catalog) ReadAcked(ctx context.Context, sub *Subscription, part uint32)
 	}
 	return e.progress[part].position(sub.Parts[part].Ranges), nil
 }
+
+func (c *Catalog) Export(ctx context.Context) (*fairfeedv1.Export, error) {
+	return c.ExportPage(ctx, nil)
+}

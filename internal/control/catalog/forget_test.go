@@ -32,7 +32,7 @@ func replayToBeforeARescan(t *testing.T, age time.Duration) {
 
 			w.fake.Collect(w.Progress(w.settle("orders"))[0].TS)
 			forget(w)
-			if kept := w.Cached("orders").shape.editions.rescannedAfter(0); len(kept) > 0 && age > w.HoldTTL() {
+			if kept := w.Cached("orders").shape.editions.rescannedAfter(0); len(kept) > 0 && age > w.holds.TTL() {
 				t.Errorf("no seek can go behind the rescan of %v, and it is still kept", kept)
 			}
 		})

@@ -107,13 +107,11 @@ func (s *shape) encode() []byte {
 	}
 	stored.BaseEdition, stored.ForgottenDivision, stored.Edits = s.editions.base, s.editions.forgottenDivision(), s.editions.proto()
 	if cuts, contiguous := s.division.Cuts(); contiguous {
-		for _, cut := range cuts {
-			stored.Cuts = append(stored.Cuts, []byte(cut))
-		}
+		stored.Cuts = each(cuts, func(cut string) []byte { return []byte(cut) })
 	} else {
-		for _, spans := range s.division {
-			stored.Territories = append(stored.Territories, &catalogv1.Shape_Territory{Spans: spans.Proto()})
-		}
+		stored.Territories = each(s.division, func(spans keys.Set) *catalogv1.Shape_Territory {
+			return &catalogv1.Shape_Territory{Spans: spans.Proto()}
+		})
 	}
 	for _, mark := range s.census.Marks {
 		stored.Census.Marks = append(stored.Census.Marks, &catalogv1.Census_Mark{Key: []byte(mark.Key), ShardsBefore: mark.Before})
@@ -133,16 +131,9 @@ func decodeShape(compressed []byte) (*shape, error) {
 	if err := proto.Unmarshal(data, &stored); err != nil {
 		return nil, err
 	}
-	var cuts []string
-	for _, cut := range stored.Cuts {
-		cuts = append(cuts, string(cut))
-	}
-	division := admission.Contiguous(cuts)
+	division := admission.Contiguous(each(stored.Cuts, func(cut []byte) string { return string(cut) }))
 	if len(stored.Territories) > 0 {
-		division = nil
-		for _, territory := range stored.Territories {
-			division = append(division, keys.SetFromProto(territory.Spans))
-		}
+		division = each(stored.Territories, func(t *catalogv1.Shape_Territory) keys.Set { return keys.SetFromProto(t.Spans) })
 	}
 	census := admission.Census{Shards: stored.Census.GetShards(), ByNode: stored.Census.GetShardsByNode()}
 	for _, mark := range stored.Census.GetMarks() {

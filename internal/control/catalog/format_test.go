@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -49,7 +50,7 @@ func TestStoredFormat(t *testing.T) {
 	sub := must(w.TakeOver(w.ctx, "orders", 1, nil))
 	check(t, w.Ack(w.ctx, "orders", token(sub, 1, sub.StartTS, span("x", keys.Infinity))))
 	paused, rate := true, uint64(50)
-	must(w.Update(w.ctx, "orders", &paused, &rate))
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: &paused, ScanRowsPerSecond: &rate}))
 	w.fake.Advance(time.Second)
 	wide := w.create("wide", 1, scattered(150)...)
 	must(w.groupCommit(w.ctx, progressWrite(wide, 0, PartProgress{TS: wide.StartTS}))) // or the seek would carry its snapshot on

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -32,7 +30,7 @@ const (
 	restoredMessage = "etcd was restored from a backup, or replaced: restart the pullers"
 )
 
-var errUnlisted = status.Error(codes.Unavailable, "this puller has not reached "+ledgerName+" for a minute, so another cluster may own its subscriptions")
+var errUnlisted = unavailable("this puller has not reached " + ledgerName + " for a minute, so another cluster may own its subscriptions")
 
 // pulse is a process's last heartbeat.
 type pulse struct {
@@ -117,7 +115,7 @@ func (c *Catalog) unlist(ctx context.Context) {
 	c.servesUntil.Store(nil)
 	_ = c.withLedger(ctx, func(l *ledger) error { // Or else the listing lapses.
 		defer l.dropWatch()
-		if own := l.get(pullersDir + c.self); own.GetCatalogId() == c.ID() {
+		if own := l.get(pullersDir + c.config.Self); own.GetCatalogId() == c.ID() {
 			return l.commit(ctx, conditions(own.unchanged()), own.release(l.now))
 		}
 		return nil
@@ -158,17 +156,8 @@ func (c *Catalog) look(ctx context.Context, mustBeat bool) (restored []*Subscrip
 func (c *Catalog) settleAll(ctx context.Context, next *pulse) (restored []*Subscription, _ error) {
 	l := c.ledger
 	c.judged.RLock()
-	names := slices.Collect(maps.Keys(c.judged.byName))
-	for _, sub := range c.All() {
-		if _, known := c.judged.byName[sub.Name]; !known {
-			names = append(names, sub.Name)
-		}
-	}
-	for name, claim := range l.dirs[namesDir] {
-		if _, known := c.judged.byName[name]; !known && claim.isLive() && claim.CatalogId == c.ID() {
-			names = append(names, name)
-		}
-	}
+	names := slices.DeleteFunc(append(namesOf(c.All()), l.namesOf(c.ID())...), func(name string) bool { _, known := c.judged.byName[name]; return known })
+	names = slices.AppendSeq(names, maps.Keys(c.judged.byName))
 	c.judged.RUnlock()
 	if err := c.settleInTurn(ctx, names); err != nil {
 		return nil, err
@@ -176,7 +165,7 @@ func (c *Catalog) settleAll(ctx context.Context, next *pulse) (restored []*Subsc
 	originalIsGone := c.runningOriginal() == ""
 	for _, sub := range c.All() {
 		switch verdict := c.judgementOf(sub).verdict; {
-		case verdict == served || verdict == held && (l.pulse.at.IsZero() || time.Since(sub.Learned) >= c.leaseTerm):
+		case verdict == served || verdict == held && (l.pulse.at.IsZero() || time.Since(sub.Learned) >= c.config.LeaseTerm):
 			continue
 		case verdict == held:
 			next.heeded = l.pulse.heeded
@@ -194,11 +183,11 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 	if checked := l.get(checkedKey); !roll.isOpen && checked.GetTerm() != l.term {
 		ops = append(ops, checked.put(&catalogv1.Claim{Stamp: l.now, Term: l.term}))
 	}
-	if c.self != "" {
-		ops = append(ops, l.get(pullersDir+c.self).put(&catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Heeded: next.heeded, RollCallTs: roll.ts}))
+	if c.config.Self != "" {
+		ops = append(ops, l.get(pullersDir+c.config.Self).put(&catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Heeded: next.heeded, RollCallTs: roll.ts}))
 	}
 	for address, r := range l.dirs[pullersDir] { // A rollback would bring a lapsed listing back.
-		if r.isLive() && address != c.self && tso.Sub(l.now, r.Stamp) >= listedFor && !roll.isOpen && len(ops) < batchWrites {
+		if r.isLive() && address != c.config.Self && tso.Sub(l.now, r.Stamp) >= listedFor && !roll.isOpen && len(ops) < batchWrites {
 			ops = append(ops, clientv3.OpTxn(conditions(r.unchanged()), []clientv3.Op{r.release(l.now)}, nil))
 		}
 	}
@@ -220,7 +209,7 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 func (c *Catalog) releaseAbandonedHolds(ctx context.Context) error {
 	l := c.ledger
 	for _, other := range slices.Collect(maps.Values(l.dirs[catalogsDir])) {
-		if !other.isLive() || other.CatalogId == c.ID() || l.running(everyRevision, other.CatalogId) != "" || l.hasNames(other.CatalogId) {
+		if !other.isLive() || other.CatalogId == c.ID() || l.running(everyRevision, other.CatalogId) != "" || len(l.namesOf(other.CatalogId)) > 0 {
 			continue
 		}
 		holds := other.Holds
@@ -239,11 +228,11 @@ func (c *Catalog) releaseAbandonedHolds(ctx context.Context) error {
 	return nil
 }
 
-func (l *ledger) hasNames(catalog uint64) bool {
-	for _, claim := range l.dirs[namesDir] {
+func (l *ledger) namesOf(catalog uint64) (names []string) {
+	for name, claim := range l.dirs[namesDir] {
 		if claim.isLive() && claim.CatalogId == catalog {
-			return true
+			names = append(names, name)
 		}
 	}
-	return false
+	return names
 }

@@ -3,7 +3,9 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -11,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/gchold"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -98,14 +101,7 @@ func (s holdStore) Hold(ctx context.Context, id string, ts uint64, ttl time.Dura
 // holdLedger is the catalog as a gchold.Ledger.
 type holdLedger struct{ catalog *Catalog }
 
-func (l holdLedger) Needs() []gchold.Need {
-	entries := l.catalog.snapshot()
-	needs := make([]gchold.Need, len(entries))
-	for i, e := range entries {
-		needs[i] = e.need()
-	}
-	return needs
-}
+func (l holdLedger) Needs() []gchold.Need { return each(l.catalog.snapshot(), entry.need) }
 
 func (l holdLedger) Placed() *catalogv1.Hold {
 	placed, _ := l.catalog.placedHold()
@@ -127,18 +123,82 @@ func (l holdLedger) Record(ctx context.Context, previous, next *catalogv1.Hold, 
 			ops = append(ops, retireHoldOp(term, now))
 		}
 	}
-	resp, err := l.catalog.commit(ctx, conditions(unchanged), ops...)
-	if err != nil || !resp.Succeeded {
-		return false, err
-	}
-	l.catalog.apply(update{revision: resp.Header.Revision, hold: next})
-	if lifetime := gchold.CollectorLifetime(next); lifetime > 0 && gchold.CollectorLifetime(previous) == 0 {
+	stored, err := l.catalog.commitAndApply(ctx, update{hold: next}, conditions(unchanged), ops...)
+	if lifetime := gchold.CollectorLifetime(next); stored && lifetime > 0 && gchold.CollectorLifetime(previous) == 0 {
 		l.catalog.logger.Warn("the store's garbage collector ignores GC holds, so a consumer that is away for longer than its lifetime will fail", "lifetime", lifetime)
 	}
-	return true, nil
+	return stored, err
 }
 
 func (l holdLedger) CatchUp(ctx context.Context) error {
 	_, revision := l.catalog.placedHold()
 	return l.catalog.AwaitRevision(ctx, revision)
+}
+
+// passingHoldTTL is how long such a hold outlasts a process that dies.
+const passingHoldTTL = 5 * gchold.RenewInterval
+
+// HoldHistory asks the store to keep its rows as of ts, and returns once ctx has ended.
+// It reports no failure: a read of history that has gone fails by itself.
+func (c *Catalog) HoldHistory(ctx context.Context, ts uint64) {
+	id, err := c.Now(ctx)
+	for ; err != nil; id, err = c.Now(ctx) {
+		if !wait.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+	for again := true; again; again = wait.Sleep(ctx, gchold.RenewInterval) {
+		_, _ = c.holds.Place(ctx, id, ts, passingHoldTTL)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	c.tryRelease(ctx, id)
+}
+
+// A crowd of returns waits for the write budget anyway, so it is gone through less often.
+const returnRetry, pausePerReturn = 100 * time.Millisecond, 100 * time.Microsecond
+
+// returns holds the store's time at which each part's consumer came back, until its position says so.
+type returns struct {
+	mu sync.Mutex
+	at map[returnedPart]uint64
+}
+
+type returnedPart struct {
+	name     string
+	acceptTS uint64
+	part     int
+}
+
+// NoteReturn renews the hold for a consumer that is back at the store's time now, and needs
+// time to catch up. It writes in the background, and only if the position has stood still.
+func (c *Catalog) NoteReturn(sub *Subscription, part uint32, now uint64) {
+	if tso.Sub(now, c.Progress(sub)[part].advanceTS) <= c.holds.RenewEvery() {
+		return
+	}
+	c.returns.mu.Lock()
+	defer c.returns.mu.Unlock()
+	c.returns.at[returnedPart{sub.Name, sub.head.AcceptTs, int(part)}] = now
+}
+
+// storeReturns offers each return until it is stored. Any takeover or acknowledgement can make one offer fail.
+func (c *Catalog) storeReturns(ctx context.Context) {
+	for pause := returnRetry; wait.Sleep(ctx, pause); {
+		c.returns.mu.Lock()
+		pause = returnRetry + time.Duration(len(c.returns.at))*pausePerReturn
+		maps.DeleteFunc(c.returns.at, func(returned returnedPart, at uint64) bool { return !c.offerReturn(returned, at) })
+		c.returns.mu.Unlock()
+	}
+}
+
+// offerReturn reports whether the return still had to be stored.
+func (c *Catalog) offerReturn(returned returnedPart, at uint64) bool {
+	e := c.entry(returned.name)
+	if e.sub == nil || e.sub.head.AcceptTs != returned.acceptTS || e.progress[returned.part].advanceTS >= at {
+		return false
+	}
+	write := progressWrite(e.sub, returned.part, e.progress[returned.part])
+	write.update.progress.AdvanceTs, write.yields = at, true
+	c.writes.put(write)
+	return true
 }

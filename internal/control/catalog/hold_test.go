@@ -310,7 +310,7 @@ func TestInterruptedCreateIsSweptAndCannotFinish(t *testing.T) {
 	}
 	w.lead(k, provisionalTTL)
 	w.wantHeld()
-	_, err := w.publishNew(w.ctx, a, func() (*Subscription, error) { return w.Find(w.ctx, request) })
+	_, err := w.publishOrFind(w.ctx, a, func() (*Subscription, error) { return w.Find(w.ctx, request) })
 	wantError(t, err, codes.Unavailable, "try again")
 	if records := w.count(rootPrefix); records != 3 {
 		t.Errorf("etcd has %d records, want the meta, the beat and the hold's alone", records)

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // The ledger is in PD's etcd, which every catalog of a store shares. Each of its records is a catalogv1.Claim:
@@ -196,21 +195,12 @@ func (l *ledger) dropWatch() {
 func (l *ledger) reload(ctx context.Context) error {
 	l.dropWatch()
 	l.dirs, l.revision, l.latest = map[string]map[string]record{}, 0, ""
-	var revision int64
-	for from, more := ledgerPrefix, true; more; {
-		resp, err := call(ctx, ledgerName, func(ctx context.Context) (*clientv3.GetResponse, error) {
-			return l.etcd.Get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(ledgerPrefix)), clientv3.WithLimit(pageRecords), clientv3.WithRev(revision))
-		})
-		if err != nil {
-			return err
-		}
-		if more = resp.More; revision == 0 {
-			revision = resp.Header.Revision
-		}
-		for _, kv := range resp.Kvs {
-			l.apply(kv)
-			from = keys.Next(string(kv.Key))
-		}
+	get := func(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+		return call(ctx, ledgerName, func(ctx context.Context) (*clientv3.GetResponse, error) { return l.etcd.Get(ctx, key, opts...) })
+	}
+	revision, err := readAll(ctx, get, ledgerPrefix, func(kv *mvccpb.KeyValue) error { l.apply(kv); return nil })
+	if err != nil {
+		return err
 	}
 	for _, note := range l.witness.seen {
 		for key := range note {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -21,17 +22,8 @@ import (
 // Find returns the subscription that spec has already created, or nil if the
 // name is free. It fails with ALREADY_EXISTS if the name has other settings.
 func (c *Catalog) Find(ctx context.Context, spec Spec) (*Subscription, error) {
-	sub, err := c.Refresh(ctx, spec.Name)
-	if status.Code(err) == codes.NotFound {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := spec.conflict(sub); err != nil {
-		return nil, err
-	}
-	return sub, nil
+	e, err := c.refreshIf(ctx, spec.Name, spec.conflict)
+	return e.sub, unlessDeleted(err)
 }
 
 // Create adds a subscription whose parts are divided by census, under a verified GC
@@ -60,7 +52,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 		Priority:          spec.Options.Priority,
 		Sessions:          make([]uint64, spec.Options.Parts),
 	}}
-	if err := cmp.Or(c.checkRoom(1, a.shape.keyBytes), c.checkWeight(shapes{a.shape}, nil)); err != nil {
+	if err := c.checkRoom(shapes{a.shape}, nil); err != nil {
 		return nil, err
 	}
 	a.head.SinkPlace = placeFor(spec.Options.Sink, spec.SinkPlace)
@@ -70,21 +62,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 	if err := c.stage(ctx, a); err != nil {
 		return nil, err
 	}
-	return c.publishNew(ctx, a, func() (*Subscription, error) { return c.Find(ctx, spec) })
-}
-
-// publishNew publishes a under a new name. If that is taken, it returns what find does.
-func (c *Catalog) publishNew(ctx context.Context, a *acceptance, find func() (*Subscription, error)) (*Subscription, error) {
-	sub, err := c.publish(ctx, a, nil)
-	if sub != nil || err != nil {
-		return sub, err
-	}
-	c.abandon(ctx, a)
-	sub, err = find()
-	if sub == nil && err == nil {
-		err = status.Errorf(codes.Unavailable, "the name %q changed hands meanwhile; try again", a.name)
-	}
-	return sub, err
+	return c.publishOrFind(ctx, a, func() (*Subscription, error) { return c.Find(ctx, spec) })
 }
 
 // Delete removes a subscription. It works however full etcd is.
@@ -105,23 +83,16 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		if err := checkEpoch(ctx, sub); err != nil {
+		if err := conditionOf(ctx).check(sub); err != nil {
 			return err
 		}
 		if sub.numberedInTickOf(now) { // a successor of that name would number its sessions alike
 			wait.Sleep(ctx, watchPoll)
 			continue
 		}
-		tombstone, err := c.tombstoneOp(ctx, name, tombstoneOf(e))
-		if err != nil {
+		if deleted, err := c.bury(ctx, name, tombstoneOf(e), revisionIs(headKey(name), sub.revision), append(retireOps(sub, 0, now), clientv3.OpDelete(headKey(name)))); err != nil {
 			return err
-		}
-		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), sub.revision)), append(retireOps(sub, 0, now), clientv3.OpDelete(headKey(name)), tombstone)...)
-		if err != nil {
-			return err
-		}
-		if resp.Succeeded {
-			c.apply(update{revision: resp.Header.Revision, name: name, absent: true})
+		} else if deleted {
 			c.tryRelease(ctx, sub.head.AcceptTs)
 			_ = c.settle(ctx, name) // Or else the next heartbeat releases the claim.
 			return nil
@@ -139,7 +110,7 @@ func (e *OtherSessionError) Error() string {
 // TakeOver fences a part's consumer, which must be session unless that is nil. The
 // result holds the caller's own new session, even if yet another has taken over since.
 func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
-	return c.takeOver(ctx, name, part, func(sub *Subscription) error {
+	return c.TakeOverSink(ctx, name, part, func(sub *Subscription) error {
 		if session != nil && *session != sub.Parts[part].Session {
 			return &OtherSessionError{Current: sub.Parts[part].Session}
 		}
@@ -147,7 +118,8 @@ func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, sessio
 	})
 }
 
-func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
+// TakeOverSink is TakeOver for a process that runs the sink. It changes nothing if check, which sees the current subscription, fails.
+func (c *Catalog) TakeOverSink(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
 	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		if err := sub.checkPart(part); err != nil {
 			return err
@@ -161,11 +133,11 @@ func (c *Catalog) takeOver(ctx context.Context, name string, part uint32, check 
 	})
 }
 
-// Update sets whichever of paused and scanRowsPerSecond are not nil.
-func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRowsPerSecond *uint64) (*Subscription, error) {
+// Update sets whichever of the pause, the scan rate, the priority and the copy a request has. CheckPriority must have passed it. Open streams go on.
+func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscriptionRequest) (*Subscription, error) {
 	var resumedTS uint64
-	sub, err := c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) (err error) {
-		if resumedTS = 0; paused != nil && !*paused {
+	sub, err := c.modify(ctx, request.GetName(), func(sub *Subscription, head *catalogv1.Head) (err error) {
+		if resumedTS = 0; request.Paused != nil && !*request.Paused {
 			if _, err = c.require(ctx, sub, awaitsOwner, needsEpoch); err == nil && head.Paused {
 				resumedTS, err = c.Now(ctx)
 			}
@@ -173,14 +145,13 @@ func (c *Catalog) Update(ctx context.Context, name string, paused *bool, scanRow
 				return err
 			}
 		}
-		if paused != nil {
-			head.Paused = *paused
+		if request.Copy != copyUnsaid && head.Spec.Sink != "" {
+			return errSinksCopy
 		}
-		if scanRowsPerSecond != nil {
-			head.ScanRowsPerSecond = *scanRowsPerSecond
-		}
+		head.Paused, head.ScanRowsPerSecond = *cmp.Or(request.Paused, &head.Paused), *cmp.Or(request.ScanRowsPerSecond, &head.ScanRowsPerSecond)
+		head.Priority, head.Spec.Copy = *cmp.Or(request.Priority, &head.Priority), cmp.Or(request.Copy, head.Spec.Copy)
 		noteUpdate(head) // One that changes nothing must still void those that it has overtaken.
-		return nil
+		return checkCopy(request.Copy)
 	})
 	if err == nil && resumedTS != 0 {
 		for part := range sub.Parts {
@@ -217,7 +188,7 @@ func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscripti
 
 // swapHead replaces sub's head, and runs ops. It returns nil if sub is outdated or a further condition fails.
 func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalogv1.Head, also []clientv3.Cmp, ops ...clientv3.Op) (*Subscription, error) {
-	if err := checkRevision(ctx, sub); err != nil {
+	if err := conditionOf(ctx).checkRevision(sub); err != nil {
 		return nil, err
 	}
 	if err := c.budget.admitHead(ctx); err != nil {
@@ -229,7 +200,7 @@ func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalog
 		return nil, err
 	}
 	next := newSubscription(sub.Name, head, sub.shape, resp.Header.Revision)
-	noteOwnWrite(ctx, next)
+	conditionOf(ctx).noteOwnWrite(next)
 	c.apply(update{revision: next.revision, name: sub.Name, sub: next})
 	return c.cachedAs(next), nil
 }
@@ -257,9 +228,6 @@ func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint6
 			}
 			return c.restamp(ctx, head, current, 0)
 		})
-		if status.Code(err) == codes.NotFound {
-			return nil
-		}
-		return err
+		return unlessDeleted(err)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -114,7 +115,7 @@ func TestSeek(t *testing.T) {
 	}
 
 	paused := true
-	must(w.deaf().Update(w.ctx, "orders", &paused, nil))
+	must(w.deaf().Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: &paused}))
 	back := tso.Add(old.StartTS, -time.Minute)
 	sub := must(w.Seek(w.ctx, old, back, false, admission.Census{}))
 	if sub.ID != old.ID || sub.Generation != 2 || !sub.Paused || !closed(old.Outdated()) {

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -48,7 +47,7 @@ func (c *Catalog) sightUnrestored(ctx context.Context) (sighting, error) {
 	switch {
 	case err != nil:
 	case found.meta == nil:
-		err = status.Error(codes.Unavailable, emptiedMessage)
+		err = unavailable(emptiedMessage)
 	case found.isBehind(c.ledger) || c.ledger.pulse.heads > found.headRevision:
 		err = c.stopForRestore()
 	}
@@ -57,8 +56,8 @@ func (c *Catalog) sightUnrestored(ctx context.Context) (sighting, error) {
 
 // stopForRestore ends Run. The cache is ahead of etcd, so none of its conditional writes could succeed again.
 func (c *Catalog) stopForRestore() error {
-	c.unreadable(status.Error(codes.FailedPrecondition, restoredMessage))
-	return status.Error(codes.Unavailable, restoredMessage)
+	c.unreadable(refused(restoredMessage))
+	return unavailable(restoredMessage)
 }
 
 // bind makes a catalog for the store, or checks the one that there is. One that was restored becomes another, with an id of its own.
@@ -133,11 +132,9 @@ func (c *Catalog) parseMeta(value []byte) (*catalogv1.Meta, error) {
 	case proto.Unmarshal(value, meta) != nil:
 		return nil, damaged(metaKey)
 	case meta.FormatVersion > formatVersion:
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"the catalog in etcd has format %d and this fairfeed reads format %d: upgrade this puller", meta.FormatVersion, formatVersion)
+		return nil, refused("the catalog in etcd has format %d and this fairfeed reads format %d: upgrade this puller", meta.FormatVersion, formatVersion)
 	case meta.ClusterId != c.store.ClusterID():
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"the catalog in etcd belongs to cluster id %d, but this store has cluster id %d; check --pd and --etcd",
+		return nil, refused("the catalog in etcd belongs to cluster id %d, but this store has cluster id %d; check --pd and --etcd",
 			meta.ClusterId, c.store.ClusterID())
 	}
 	return meta, nil
@@ -147,13 +144,13 @@ func (c *Catalog) parseMeta(value []byte) (*catalogv1.Meta, error) {
 func (c *Catalog) recheckMeta(value []byte) error {
 	meta, err := c.parseMeta(value)
 	if err == nil && (meta.RestoredTs != c.meta.RestoredTs || meta.CatalogId != c.meta.CatalogId) {
-		err = status.Error(codes.FailedPrecondition, restoredMessage)
+		err = refused(restoredMessage)
 	}
 	if err == nil {
 		return nil
 	}
 	c.unreadable(err)
-	return status.Errorf(codes.Unavailable, "this puller is stopping: %s", status.Convert(err).Message())
+	return unavailable("this puller is stopping: %s", status.Convert(err).Message())
 }
 
 // getCurrent is a get for records that are to be decoded or acted on. It reads the catalog's format with them, since a
@@ -165,15 +162,13 @@ func (c *Catalog) getCurrent(ctx context.Context, key string, opts ...clientv3.O
 		return nil, err
 	}
 	meta := firstKV(resp, 1)
-	if resp.Header.Revision < seen && meta.ModRevision != 0 {
+	switch {
+	case resp.Header.Revision < seen && meta.ModRevision != 0:
 		return nil, c.stopForRestore()
-	}
-	if resp.Header.Revision < seen {
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"etcd went back from revision %d to %d: if it was wiped or restored, restart the pullers", seen, resp.Header.Revision)
-	}
-	if meta.ModRevision == 0 { // Run goes on, since a restart would make an empty catalog, and so end the alert.
-		return nil, status.Error(codes.Unavailable, emptiedMessage)
+	case resp.Header.Revision < seen:
+		return nil, refused("etcd went back from revision %d to %d: if it was wiped or restored, restart the pullers", seen, resp.Header.Revision)
+	case meta.ModRevision == 0: // Run goes on, since a restart would make an empty catalog, and so end the alert.
+		return nil, unavailable(emptiedMessage)
 	}
 	if err := c.recheckMeta(meta.Value); err != nil {
 		return nil, err

@@ -8,8 +8,6 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 )
 
 // An export is outdated if its subscription was changed or sought afterwards. Its positions then vouch for rows that a copy
@@ -27,9 +25,9 @@ func (c *Catalog) authorize(a *acceptance, force bool) (*catalogv1.Claim, error)
 	switch puller := c.ledger.running(everyRevision, claim.GetCatalogId()); {
 	case force || !claim.isLive() || claim.CatalogId == c.ID():
 	case puller != "":
-		return nil, status.Errorf(codes.FailedPrecondition, "the name %q belongs to another cluster of this store, whose puller %s runs or did within the last %s; give %s", a.name, puller, listedFor, remedy)
+		return nil, refused("the name %q belongs to another cluster of this store, whose puller %s runs or did within the last %s; give %s", a.name, puller, listedFor, remedy)
 	case claim.SubscriptionId != a.head.Id && !c.speaksFor(claim.CatalogId):
-		return nil, status.Errorf(codes.FailedPrecondition, "the name %q belongs to another cluster of this store, which is stopped or has lost its etcd; choose another name, import its export, or give %s", a.name, remedy)
+		return nil, refused("the name %q belongs to another cluster of this store, which is stopped or has lost its etcd; choose another name, import its export, or give %s", a.name, remedy)
 	}
 	return claim.Claim, nil
 }
@@ -155,7 +153,6 @@ func (in *imported) makeGood(now uint64) {
 		return
 	}
 	shape.editions = shape.editions.atMost(MaxEdits - 1).with(owed)
-	shape.summarizeIn(head)
 	for part, acked := range in.positions {
 		owing := shape.positionOwing(part, acked.position(shape.parts[part].Ranges), acked.edition)
 		p := &in.positions[part]
@@ -210,10 +207,8 @@ func (c *Catalog) importSettings(ctx context.Context, in *imported) (err error) 
 // refilledAfter reports whether each of s's keys was asked for again, or added, after ts.
 func (s *Subscription) refilledAfter(ts uint64) bool {
 	stale := s.Ranges
-	for _, edit := range s.shape.editions.edits {
-		if edit.edition > ts {
-			stale = stale.Subtract(edit.rescan).Subtract(edit.fromStore())
-		}
+	for _, edit := range s.shape.editions.after(ts) {
+		stale = stale.Subtract(edit.rescan).Subtract(edit.fromStore())
 	}
 	return len(stale) == 0
 }

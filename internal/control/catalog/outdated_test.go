@@ -28,7 +28,7 @@ func TestASinkLearnsThatAnImportUndidAChangeOrASeek(t *testing.T) {
 			w, request := newWorld(t), spec("orders", 1, span("a", "z"))
 			request.Options.Sink = "file:orders"
 			must(w.Create(w.ctx, request, admission.Census{}))
-			sub := must(w.takeOver(w.ctx, "orders", 0, func(*Subscription) error { return nil }))
+			sub := must(w.TakeOverSink(w.ctx, "orders", 0, func(*Subscription) error { return nil }))
 			check(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS)))
 			export := must(w.Export(w.ctx))
 			ledger := w.copyOf(w.pd)

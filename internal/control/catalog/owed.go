@@ -43,11 +43,8 @@ func (e entry) owedRows(part int) keys.Set {
 
 // owedClears returns an edit, less its edition, with the removals and divisions that some part has yet to acknowledge.
 func (e entry) owedClears() (owed edit) {
-	oldest := e.progress.oldestEdition()
-	for _, edit := range e.sub.shape.editions.edits {
-		if edit.edition > oldest {
-			owed.clear, owed.divided, owed.reassigns = owed.clear.Union(edit.clear), owed.divided || edit.divided, owed.reassigns || edit.reassigns
-		}
+	for _, edit := range e.sub.shape.editions.after(e.progress.oldestEdition()) {
+		owed.clear, owed.divided, owed.reassigns = owed.clear.Union(edit.clear), owed.divided || edit.divided, owed.reassigns || edit.reassigns
 	}
 	owed.clear = owed.clear.Subtract(e.sub.Ranges)
 	return owed

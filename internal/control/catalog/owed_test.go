@@ -21,7 +21,7 @@ const topicURI = "kafka://broker/topic"
 // settle takes every part over, and acknowledges the present with nothing owed.
 func (w *world) settle(name string) (sub *Subscription) {
 	for part := range w.Cached(name).Parts {
-		sub = must(w.takeOver(w.ctx, name, uint32(part), func(*Subscription) error { return nil }))
+		sub = must(w.TakeOverSink(w.ctx, name, uint32(part), func(*Subscription) error { return nil }))
 		check(w.t, w.Ack(w.ctx, name, token(sub, uint32(part), w.fake.Advance(time.Second))))
 	}
 	return sub
@@ -349,7 +349,7 @@ func TestAnImportKeepsPassedKeysAndTheRateThatItWasCreatedWith(t *testing.T) {
 	w, request := newWorld(t), spec("orders", 1, span("a", "z"))
 	request.Options.Sink, request.Options.ScanRowsPerSecond = topicURI, 10
 	must(w.Create(w.ctx, request, admission.Census{}))
-	must(w.Update(w.ctx, "orders", nil, new(uint64(20))))
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: new(uint64(20))}))
 	passed := must(w.PassKey(w.ctx, "orders", []byte("bad"))).PassedKeys()
 	export := must(w.Export(w.ctx))
 	check(t, w.Delete(w.ctx, "orders"))

@@ -14,7 +14,7 @@ func TestAnImportKeepsThePriorityAndTheOneThatItWasCreatedWith(t *testing.T) {
 	w, request := newWorld(t), spec("orders", 1, span("a", "z"))
 	request.Options.Priority = fairfeedv1.SubscriptionSpec_LOW
 	must(w.Create(w.ctx, request, admission.Census{}))
-	must(w.SetPriority(w.ctx, "orders", fairfeedv1.SubscriptionSpec_HIGH))
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Priority: new(fairfeedv1.SubscriptionSpec_HIGH)}))
 	export := must(w.Export(w.ctx))
 	check(t, w.Delete(w.ctx, "orders"))
 	if sub := must(w.Import(w.ctx, export, noCensus))[0]; sub.Priority != fairfeedv1.SubscriptionSpec_HIGH {

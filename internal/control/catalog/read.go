@@ -1,15 +1,20 @@
 package catalog
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -29,8 +34,26 @@ func (c *Catalog) Get(ctx context.Context, name string) (*Subscription, error) {
 
 // Refresh is a linearizable Get. It brings the cached positions up to date too.
 func (c *Catalog) Refresh(ctx context.Context, name string) (*Subscription, error) {
+	e, err := c.refreshEntry(ctx, name)
+	return e.sub, err
+}
+
+// refreshIf is refreshEntry, and fails too if check does.
+func (c *Catalog) refreshIf(ctx context.Context, name string, check func(*Subscription) error) (entry, error) {
+	e, err := c.refreshEntry(ctx, name)
+	if err == nil {
+		err = check(e.sub)
+	}
+	if err != nil {
+		return entry{}, err
+	}
+	return e, nil
+}
+
+// refreshEntry is Refresh, with the positions that belong to the result.
+func (c *Catalog) refreshEntry(ctx context.Context, name string) (entry, error) {
 	if err := checkName(name); err != nil {
-		return nil, err
+		return entry{}, err
 	}
 	// Chunks go only with their head, so the same head without them twice is damage.
 	var orphan int64
@@ -39,24 +62,21 @@ func (c *Catalog) Refresh(ctx context.Context, name string) (*Subscription, erro
 		resp, err := c.getCurrent(ctx, subscriptionPrefix(name), clientv3.WithPrefix())
 		if err == nil && cached.isAheadOf(resp.Kvs) {
 			err = c.stopForRestore()
+		} else if err == nil {
+			err = c.applyRead(ctx, name, resp)
 		}
-		if err != nil {
-			return nil, err
-		}
-		err = c.applyRead(ctx, name, resp)
-		switch {
+		switch e := c.entry(name); {
 		case errors.Is(err, errShapeGone) && orphan != resp.Kvs[0].ModRevision:
 			orphan = resp.Kvs[0].ModRevision
-			continue
 		case errors.Is(err, errShapeGone):
-			return nil, damaged(headKey(name))
+			return entry{}, damaged(headKey(name))
 		case err != nil:
-			return nil, err
+			return entry{}, err
+		case e.sub == nil || len(resp.Kvs) == 0:
+			return entry{}, notFound(name)
+		default:
+			return e, nil
 		}
-		if sub := c.Cached(name); sub != nil && len(resp.Kvs) > 0 {
-			return sub, nil
-		}
-		return nil, notFound(name)
 	}
 }
 
@@ -76,18 +96,6 @@ func (e entry) isAheadOf(records []*mvccpb.KeyValue) bool {
 		}
 	}
 	return head < e.sub.revision
-}
-
-// refreshEntry is Refresh, with the positions that belong to the result.
-func (c *Catalog) refreshEntry(ctx context.Context, name string) (entry, error) {
-	if _, err := c.Refresh(ctx, name); err != nil {
-		return entry{}, err
-	}
-	e := c.entry(name)
-	if e.sub == nil {
-		return e, notFound(name)
-	}
-	return e, nil
 }
 
 func (c *Catalog) applyRead(ctx context.Context, name string, resp *clientv3.GetResponse) error {
@@ -112,45 +120,45 @@ func (c *Catalog) Sync(ctx context.Context) error { return c.sync(ctx, c.skipDam
 
 // sync fails at a damaged record only if onDamage does.
 func (c *Catalog) sync(ctx context.Context, onDamage func(error) error) error {
-	var (
-		updates  []update
-		revision int64
-	)
-	end := clientv3.WithRange(clientv3.GetPrefixRangeEnd(livePrefix))
-	for from, more := livePrefix, true; more; {
-		resp, err := c.getCurrent(ctx, from, end, clientv3.WithLimit(pageRecords), clientv3.WithRev(revision))
-		if err != nil {
-			return err
-		}
-		if revision == 0 {
-			revision = resp.Header.Revision
-		}
-		for _, kv := range resp.Kvs {
-			u, err := c.decodeOrSkip(ctx, kv, onDamage)
-			if err != nil {
-				return err
-			}
-			updates = append(updates, u)
-			from = keys.Next(string(kv.Key))
-		}
-		more = resp.More
+	var updates []update
+	revision, err := readAll(ctx, c.getCurrent, livePrefix, func(kv *mvccpb.KeyValue) error {
+		u, err := c.decodeOrSkip(ctx, kv, onDamage)
+		updates = append(updates, u)
+		return err
+	})
+	if err == nil {
+		c.replace(revision, updates)
 	}
-	c.replace(revision, updates)
-	return nil
+	return err
+}
+
+type getter func(context.Context, string, ...clientv3.OpOption) (*clientv3.GetResponse, error)
+
+// readAll visits the records under prefix, as of the revision that it returns.
+func readAll(ctx context.Context, get getter, prefix string, visit func(*mvccpb.KeyValue) error) (revision int64, _ error) {
+	for from, more := prefix, true; more; {
+		resp, err := get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(pageRecords), clientv3.WithRev(revision))
+		for i := 0; err == nil && i < len(resp.Kvs); i++ {
+			from, err = keys.Next(string(resp.Kvs[i].Key)), visit(resp.Kvs[i])
+		}
+		if err != nil {
+			return 0, err
+		}
+		revision, more = cmp.Or(revision, resp.Header.Revision), resp.More
+	}
+	return revision, nil
 }
 
 // decodeOrSkip is decode for bulk reads, where one record must not stop the rest.
 func (c *Catalog) decodeOrSkip(ctx context.Context, kv *mvccpb.KeyValue, onDamage func(error) error) (update, error) {
 	u, err := c.decode(ctx, kv)
 	if errors.Is(err, errShapeGone) { // A later revision replaces this head, or else it is damaged.
-		if _, err = c.Refresh(ctx, u.name); status.Code(err) == codes.NotFound {
-			err = nil
-		}
+		_, err = c.Refresh(ctx, u.name)
 	}
 	if status.Code(err) == codes.DataLoss {
 		return u, onDamage(err)
 	}
-	return u, err
+	return u, unlessDeleted(err)
 }
 
 func (c *Catalog) skipDamaged(err error) error {
@@ -206,4 +214,31 @@ func (c *Catalog) watch(ctx context.Context) error {
 		c.advance(revision, updates)
 	}
 	return errors.New("etcd closed the watch")
+}
+
+func damaged(key string) error {
+	var remedy string
+	if name, _ := splitKey(key); name != "" {
+		remedy = fmt.Sprintf("; delete subscription %q, and then import or create it again", name)
+	} else if key == settingsKey {
+		remedy = "; set the scan cap again"
+	}
+	return status.Errorf(codes.DataLoss, "the catalog's record %q in etcd is damaged%s", key, remedy)
+}
+
+// deleteDamaged removes the records of a subscription that cannot be read. It reports false if they have changed meanwhile.
+func (c *Catalog) deleteDamaged(ctx context.Context, name string) (bool, error) {
+	found, err := c.getCurrent(ctx, subscriptionPrefix(name), clientv3.WithPrefix())
+	if err != nil {
+		return false, err
+	}
+	if err := c.applyRead(ctx, name, found); status.Code(err) != codes.DataLoss && !errors.Is(err, errShapeGone) {
+		return false, err
+	}
+	ops := []clientv3.Op{clientv3.OpDelete(subscriptionPrefix(name), clientv3.WithPrefix())}
+	first, head := found.Kvs[0], &catalogv1.Head{}
+	if string(first.Key) == headKey(name) && proto.Unmarshal(bytes.TrimPrefix(first.Value, []byte(format2Mark)), head) == nil {
+		ops = append(ops, clientv3.OpDelete(chunksPrefix(head.AcceptTs), clientv3.WithPrefix()), retireHoldOp(head.AcceptTs, head.AcceptTs))
+	}
+	return c.bury(ctx, name, new(catalogv1.Tombstone), revisionIs(string(first.Key), first.ModRevision), ops)
 }

@@ -38,8 +38,8 @@ func (s *Subscription) VouchedTS(issued *pullerv1.Reader, ts, ackedTS uint64) ui
 	if issued.SubscriptionId != s.ID || !s.ImportedAfter(issued.Epoch) {
 		return ts
 	}
-	for _, edit := range s.shape.editions.edits {
-		if edit.edition > issued.Edition && len(edit.unscannedAdds) > 0 {
+	for _, edit := range s.shape.editions.after(issued.Edition) {
+		if len(edit.unscannedAdds) > 0 {
 			return min(ts, max(edit.edition, ackedTS))
 		}
 	}
@@ -63,13 +63,13 @@ func (s *Subscription) checkReader(reader *pullerv1.Reader) error {
 	case len(s.head.Ended) > 0 && position.WasTakenOverEarlier(reader, s.Fence()):
 		return position.Ended(reader, pullerv1.Ending_ENDING_TAKEN_OVER)
 	case s.Generation != reader.Generation:
-		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q from generation %d to %d; subscribe again without a position, "+
+		return aborted("a seek or an import has moved subscription %q from generation %d to %d; subscribe again without a position, "+
 			"but if your copy was restored from a backup, first seek with a snapshot",
 			s.Name, reader.Generation, s.Generation)
 	case reader.Division > s.Division:
-		return status.Errorf(codes.Aborted, "an import has moved subscription %q back to other parts; subscribe again without a position", s.Name)
+		return aborted("an import has moved subscription %q back to other parts; subscribe again without a position", s.Name)
 	case reader.Division < s.Division && reader.Session == 0: // Only a takeover carries a position over to other parts.
-		return status.Errorf(codes.Aborted, "subscription %q has been given other parts; subscribe again, to each of them, without a position", s.Name)
+		return aborted("subscription %q has been given other parts; subscribe again, to each of them, without a position", s.Name)
 	case reader.Division < s.Division:
 		return position.Ended(reader, position.EndingOf(reader, s.Fence()))
 	}

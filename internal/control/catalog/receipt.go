@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -66,7 +64,7 @@ func (c *Catalog) Dues(ctx context.Context, sub *Subscription) ([]position.Due, 
 		return nil, err
 	}
 	if !e.sub.sameAcceptance(sub) {
-		return nil, status.Errorf(codes.Aborted, "subscription %q has just changed", sub.Name)
+		return nil, aborted("subscription %q has just changed", sub.Name)
 	}
 	dues := e.dues()
 	if err := c.addReservations(ctx, e.sub, dues); err != nil {
@@ -93,10 +91,9 @@ func (e entry) dues() []position.Due {
 	if e.progress.hasReceipt() {
 		dues = dues[:len(e.progress)]
 	}
-	for part, used := range e.markerNumbers() {
-		if part == len(dues) {
-			dues = append(dues, position.Due{})
-		}
+	numbers := e.markerNumbers()
+	dues = padded(dues, len(numbers))
+	for part, used := range numbers {
 		dues[part].Sequence = used
 	}
 	return dues
@@ -114,11 +111,13 @@ func (e entry) markerNumbers() (used []uint64) {
 	return used
 }
 
+func padded[T any](s []T, length int) []T { return append(s, make([]T, max(length-len(s), 0))...) }
+
 func raise(used []uint64, part int, number uint64) []uint64 {
 	if number == 0 {
 		return used
 	}
-	used = append(used, make([]uint64, max(0, part+1-len(used)))...)
+	used = padded(used, part+1)
 	used[part] = max(used[part], number)
 	return used
 }
@@ -134,8 +133,10 @@ func (s *Subscription) showsDelivery(acked PartProgress) bool {
 
 // receipts returns e's dues as an acceptance at epoch stores them, or nil if it needs none.
 func (e entry) receipts(epoch uint64) *fairfeedv1.SinkReceipts {
-	receipts := e.sub.noReceipts(epoch)
-	if receipts == nil || !e.sub.needsReceipts() {
+	receipts := &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: e.sub.MovedAt()}
+	if !e.sub.needsReceipts() && receipts.MovedAt == 0 {
+		return nil
+	} else if !e.sub.needsReceipts() {
 		return receipts
 	}
 	for _, due := range e.dues() {
@@ -144,14 +145,6 @@ func (e entry) receipts(epoch uint64) *fairfeedv1.SinkReceipts {
 		})
 	}
 	return receipts
-}
-
-// noReceipts is receipts before any part is added.
-func (s *Subscription) noReceipts(epoch uint64) *fairfeedv1.SinkReceipts {
-	if !s.needsReceipts() && s.MovedAt() == 0 {
-		return nil
-	}
-	return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: s.MovedAt()}
 }
 
 // receiptsAfterSeek is receipts for a generation that begins at startTS, and so sends the later changes again.
@@ -175,11 +168,6 @@ func onlySequences(parts []*fairfeedv1.SinkReceipt) (kept []*fairfeedv1.SinkRece
 		kept = append(kept, &fairfeedv1.SinkReceipt{Sequence: receipt.GetSequence()})
 	}
 	return kept
-}
-
-// receiptsAfterMove asks nothing of a sink's new destination.
-func receiptsAfterMove(epoch uint64) *fairfeedv1.SinkReceipts {
-	return &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: epoch}
 }
 
 // exportedReceipts is nil while the positions say as much.

@@ -27,7 +27,7 @@ func (w sinkWorld) sub() *Subscription { return must(w.Refresh(w.ctx, "orders"))
 
 // deliver has a new owner of a part acknowledge the present.
 func (w sinkWorld) deliver(part uint32, stamped bool) position.Due {
-	sub := must(w.takeOver(w.ctx, "orders", part, func(*Subscription) error { return nil }))
+	sub := must(w.TakeOverSink(w.ctx, "orders", part, func(*Subscription) error { return nil }))
 	receipt := position.Receipt{Base: position.Base{Epoch: sub.Epoch, Session: sub.Parts[part].Session, Serial: 1}, TS: w.fake.Advance(time.Second)}
 	acked := token(sub, part, receipt.TS)
 	if stamped {
@@ -98,7 +98,7 @@ func TestAnAcknowledgementWithNoReceiptIsDueAsItsPosition(t *testing.T) {
 
 // useNumbers has a new owner of a part acknowledge a marker.
 func (w sinkWorld) useNumbers(part uint32, upTo uint64) {
-	sub := must(w.takeOver(w.ctx, "orders", part, func(*Subscription) error { return nil }))
+	sub := must(w.TakeOverSink(w.ctx, "orders", part, func(*Subscription) error { return nil }))
 	receipt := position.Receipt{Base: position.Base{Epoch: sub.Epoch, Session: sub.Parts[part].Session, Serial: 1}, TS: w.fake.Advance(time.Second), Sequence: upTo}
 	check(w.t, w.Ack(w.ctx, "orders", must(position.Stamp(token(sub, part, receipt.TS), receipt))))
 }

@@ -29,7 +29,9 @@ func (w *world) startEvents() {
 }
 
 func TestAnImportDoesNotCutAReplayShort(t *testing.T) {
-	pause := func(w *world) { must(w.Update(w.ctx, "events", new(true), nil)) }
+	pause := func(w *world) {
+		must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "events", Paused: new(true)}))
+	}
 	seek := func(w *world) { must(w.Seek(w.ctx, w.Cached("events"), 0, false, admission.Census{})) }
 	for name, test := range map[string]struct {
 		between, replay func(*world)

@@ -33,15 +33,12 @@ func (s *Subscription) reservationsPrefix() string {
 // release gives back those above used, unless there has been another reservation.
 func (c *Catalog) ReserveMarkers(ctx context.Context, name string, part int, through uint64, check func(*Subscription) error) (release func(ctx context.Context, used uint64), _ error) {
 	for {
-		sub, err := c.Refresh(ctx, name)
-		if err == nil {
-			err = check(sub)
-		}
+		e, err := c.refreshIf(ctx, name, check)
 		if err != nil {
 			return nil, err
 		}
-		key := sub.reservationsPrefix() + strconv.Itoa(part)
-		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), sub.revision)), clientv3.OpPut(key, sortable(through)))
+		key := e.sub.reservationsPrefix() + strconv.Itoa(part)
+		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), e.sub.revision)), clientv3.OpPut(key, sortable(through)))
 		if err != nil {
 			return nil, err
 		}
@@ -50,7 +47,7 @@ func (c *Catalog) ReserveMarkers(ctx context.Context, name string, part int, thr
 					// If this fails, the next owner only fills those numbers.
 					_, _ = c.commit(ctx, conditions(revisionIs(key, resp.Header.Revision)), clientv3.OpPut(key, sortable(used)))
 				}, c.withLedger(ctx, func(l *ledger) error {
-					return cmp.Or(l.merge(ctx, map[string]*catalogv1.Claim{markersKey(sub.chainOf(part)): {Stamp: max(through, 1)}}), c.tellWitness(ctx))
+					return cmp.Or(l.merge(ctx, map[string]*catalogv1.Claim{markersKey(e.sub.chainOf(part)): {Stamp: max(through, 1)}}), c.tellWitness(ctx))
 				})
 		}
 	}

@@ -60,18 +60,11 @@ func (c *Catalog) Claim(ctx context.Context, names []string, count CountShards) 
 		}
 	}
 	err = c.mendAll(ctx, claimed, mending{count: count, asked: true, force: true})
-	for i, sub := range claimed {
-		claimed[i] = c.Standing(sub).Subscription
-	}
-	return claimed, err
+	return each(claimed, func(sub *Subscription) *Subscription { return c.Standing(sub).Subscription }), err
 }
 
 func namesOf(subs []*Subscription) []string {
-	names := make([]string, len(subs))
-	for i, sub := range subs {
-		names[i] = sub.Name
-	}
-	return names
+	return each(subs, func(sub *Subscription) string { return sub.Name })
 }
 
 // MendForPosition is for a consumer that is about to take over sub. A position of a later epoch shows that the ledger has missed one.
@@ -107,7 +100,7 @@ func (c *Catalog) mendAll(ctx context.Context, subs []*Subscription, how mending
 			return about(sub.Name, err)
 		}
 		in.head.RestoredEpoch, in.isMend, in.mayFail, in.hasStamp = e.sub.stateEpoch(), true, how.asked, !how.doubted
-		in.replaces, in.deleted = e.sub, tombstoneOf(e)
+		in.previous, in.deleted = e.sub, tombstoneOf(e)
 		all = append(all, in)
 	}
 	if err := c.review(ctx, all, how.force); err != nil {
@@ -125,7 +118,7 @@ func (c *Catalog) mendAll(ctx context.Context, subs []*Subscription, how mending
 		if code := status.Code(in.refusal); how.asked || ctx.Err() != nil || slices.Contains([]codes.Code{codes.OK, codes.Unavailable, codes.NotFound}, code) {
 			return nil
 		}
-		return c.hold(ctx, in.replaces, "it cannot go on by itself after a restore: "+status.Convert(in.refusal).Message())
+		return c.hold(ctx, in.previous, "it cannot go on by itself after a restore: "+status.Convert(in.refusal).Message())
 	})
 	err = cmp.Or(err, c.settle(ctx, namesOf(subs)...))
 	for _, in := range all {

@@ -279,11 +279,11 @@ func TestAnExportReplacesARestoredStateThatDiffersOnlyInItsSettings(t *testing.T
 	unsunk := w.createSink("a-unsunk", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 	w.consume("b-paused")
 	w.consume("c-same")
-	must(w.Update(w.ctx, "c-same", nil, new(uint64(50))))
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "c-same", ScanRowsPerSecond: new(uint64(50))}))
 	etcd := w.backUpEtcd()
 	earlier := must(w.Export(w.ctx))
 	must(w.SetSink(w.ctx, unsunk, ""))
-	must(w.Update(w.ctx, "b-paused", new(true), nil))
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "b-paused", Paused: new(true)}))
 	later := must(w.Export(w.ctx))
 
 	restored := w.openOn(etcd)
@@ -414,7 +414,7 @@ func TestAnExportThatIsLaterOnlyInItsSettingsSendsNoRowsAgain(t *testing.T) {
 	acked := w.Acked(w.settle("orders"), 0).TS
 	etcd := w.backUpEtcd()
 	must(w.SetSink(w.ctx, w.settle("orders"), topicURI+"?later"))
-	must(w.Update(w.ctx, "orders", nil, new(uint64(7))))
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: new(uint64(7))}))
 	export := must(w.Export(w.ctx))
 
 	restored := w.start(etcd, Config{})

@@ -3,9 +3,6 @@ package catalog
 import (
 	"math"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -51,15 +48,14 @@ type Resumption struct {
 func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position, edition uint64) (Resumption, error) {
 	editions, share := sub.shape.editions, sub.Parts[part]
 	if from != nil && !editions.knows(edition) {
-		return Resumption{}, status.Errorf(codes.Aborted,
-			"subscription %q no longer knows the keys that the position stands for; seek with a snapshot", sub.Name)
+		return Resumption{}, aborted("subscription %q no longer knows the keys that the position stands for; seek with a snapshot", sub.Name)
 	}
 	var acked PartProgress
 	var slowestTS uint64
 	if from == nil || from.Widened {
 		e := c.entry(sub.Name)
 		if e.sub == nil || !e.sub.sameAcceptance(sub) {
-			return Resumption{}, status.Errorf(codes.Unavailable, "subscription %q has just changed; try again", sub.Name)
+			return Resumption{}, unavailable("subscription %q has just changed; try again", sub.Name)
 		}
 		acked, slowestTS = e.progress[part], e.progress.Slowest().TS
 	}
@@ -114,10 +110,8 @@ func (s *Subscription) unbegun(owed keys.Set, at position.Position, edition uint
 	if s.isAtStart(at) {
 		set = owed
 	}
-	for _, edit := range s.shape.editions.edits {
-		if edit.edition > edition {
-			set = set.Union(edit.scan.Intersect(owed))
-		}
+	for _, edit := range s.shape.editions.after(edition) {
+		set = set.Union(edit.scan.Intersect(owed))
 	}
 	return set.Subtract(s.shape.editions.rescannedAfter(min(at.TS, edition)))
 }

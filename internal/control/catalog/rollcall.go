@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -48,7 +45,7 @@ func (c *Catalog) callRoll(mayEnd bool) {
 	l, roll, catalogTerm := c.ledger, *c.roll.Load(), c.term.Load()
 	if elected := roll.catalogTerm != 0 && roll.catalogTerm != catalogTerm; elected || roll.ledgerTerm != l.term {
 		lapsed := tso.Sub(l.now, l.pulse.ts) >= listedFor
-		remembers := l.witness.count > 0 && tso.Sub(l.now, l.get(pullersDir+c.self).GetStamp()) < listedFor
+		remembers := l.witness.count > 0 && tso.Sub(l.now, l.get(pullersDir+c.config.Self).GetStamp()) < listedFor
 		wasAway, knowsNothing := lapsed || roll.isOpen && roll.wasAway, lapsed && !remembers || roll.stopsAll && roll.knowsNothing
 		roll = rollCall{ts: l.now, isOpen: true, wasAway: wasAway, knowsNothing: knowsNothing, ledgerTerm: l.term, elected: elected, mayBeClone: roll.mayBeClone}
 	}
@@ -56,7 +53,7 @@ func (c *Catalog) callRoll(mayEnd bool) {
 	roll.mayBeClone = roll.mayBeClone && !mayEnd
 	for address, r := range l.dirs[pullersDir] {
 		// A listing with no roll call was put back by a witness, and is not its process's own word.
-		if roll.isOpen && r.isLive() && address != c.self && (r.Stamp < roll.ts || r.RollCallTs == 0) {
+		if roll.isOpen && r.isLive() && address != c.config.Self && (r.Stamp < roll.ts || r.RollCallTs == 0) {
 			roll.awaited = min(cmp.Or(roll.awaited, address), address)
 			roll.mayBeClone = roll.mayBeClone || roll.wasAway && r.CatalogId == c.meta.GetCatalogId()
 		}
@@ -117,7 +114,7 @@ func (c *Catalog) lookUntil(ctx context.Context, isOver func(*rollCall) bool) er
 			}
 		}
 		if isStepped(ctx) || time.Since(began) > 2*shortRollCall || !wait.Sleep(ctx, rollCallPoll) {
-			return status.Errorf(codes.Unavailable, "this puller is %s", c.roll.Load())
+			return unavailable("this puller is %s", c.roll.Load())
 		}
 	}
 	return nil

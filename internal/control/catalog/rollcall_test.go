@@ -56,7 +56,7 @@ func TestAfterPDIsRestoredNoPullerServesBeforeItsListedPeersHaveLooked(t *testin
 	empty.wantTakeoverWaits("until puller peer has confirmed")
 	_, err := empty.Identify(w.ctx, reader(sub, 0))
 	wantError(t, err, codes.Unavailable, "until puller peer has confirmed")
-	w.restorePD(backup, w.witness).wantWithheld("orders", "")
+	w.restorePD(backup, w.config.Witness).wantWithheld("orders", "")
 }
 
 func TestAPullerThatMissedTheLastClaimLetsItsPeersLookAfterAnElection(t *testing.T) {
@@ -102,7 +102,7 @@ func TestAPullerThatRestartsWithItsDiskDoesNotWaitLongForADeadPeer(t *testing.T)
 	w.consume("orders")
 	w.start(pd, Config{Self: "dead"})
 	elect()
-	w = w.start(pd, Config{Self: "peer", Witness: w.witness})
+	w = w.start(pd, Config{Self: "peer", Witness: w.config.Witness})
 	w.wantTakeoverWaits("waiting up to 3s")
 	w.fake.Advance(shortRollCall)
 	w.wantGoesOn("orders", 0, false)

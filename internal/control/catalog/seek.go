@@ -56,7 +56,11 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 		}
 		ctx, checked = unconditional(ctx), c.Standing(checked).Subscription
 	}
-	e, err := c.entryToSeek(ctx, checked, request)
+	fits := func(e entry) error { return asked.fits(e, checked) }
+	e, err := c.refreshEntry(ctx, checked.Name)
+	if err == nil {
+		err = fits(e)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -108,50 +112,29 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	} else if err != nil {
 		return nil, err
 	}
-	for {
-		a.positions, a.replaces = request.positions(e, shape, heard), e.progress
-		head, err := request.head(e, staged, shape, a.positions)
-		if err != nil {
-			c.abandon(ctx, a)
-			return nil, err
-		}
-		a.head = head
-		if sought, err := c.publish(ctx, a, e.sub); sought != nil || err != nil {
-			return sought, err
-		}
-		current, err := c.entryToSeek(ctx, checked, request)
-		switch {
-		case err != nil:
-		case !current.sub.sameAcceptance(sub) || current.wentBackFrom(e) || current.sub.Lost != sub.Lost:
-			// Another seek came first, perhaps with a later timestamp, so that the epoch would fall. Or more is owed than was staged.
-			c.abandon(ctx, a)
-			return c.seek(ctx, checked, asked)
-		case current.sub.revision == e.sub.revision && slices.EqualFunc(current.progress, e.progress, sameRevision):
-			err = errTooSlow
-		}
-		if err != nil {
-			c.abandon(ctx, a)
-			return nil, err
-		}
-		e = current
+	if sought, err := c.publishOver(ctx, a, e, fits, func(e entry) error {
+		a.positions = request.positions(e, shape, heard)
+		a.head = e.sub.reaccept(staged)
+		return request.complete(a.head, e, shape, a.positions)
+	}); sought != nil || err != nil {
+		return sought, err
 	}
+	return c.seek(ctx, checked, asked)
 }
 
-// entryToSeek reads a subscription afresh, and fails if the request does not fit what it has become since it was checked.
-func (c *Catalog) entryToSeek(ctx context.Context, checked *Subscription, request seek) (entry, error) {
-	e, err := c.refreshEntry(ctx, checked.Name)
+// fits fails if the request does not fit what a subscription has become since it was checked.
+func (s seek) fits(e entry, checked *Subscription) error {
 	switch current := e.sub; {
-	case err != nil:
 	case current.ID != checked.ID:
-		err = status.Errorf(codes.NotFound, "subscription %q was deleted during the seek", checked.Name)
-	case !current.sameAcceptance(checked) && (request.move != nil || current.Generation == checked.Generation || !slices.Equal(current.Ranges, checked.Ranges)):
-		err = status.Errorf(codes.Aborted, "subscription %q was changed during the seek; try again", checked.Name)
-	case current.Lost && request.move != nil && !request.snapshot:
-		err = status.Errorf(codes.FailedPrecondition, "subscription %q has failed: %s", checked.Name, current.Failure)
-	case !request.snapshot:
-		err = e.checkScansNothingUnasked()
+		return status.Errorf(codes.NotFound, "subscription %q was deleted during the seek", checked.Name)
+	case !current.sameAcceptance(checked) && (s.move != nil || current.Generation == checked.Generation || !slices.Equal(current.Ranges, checked.Ranges)):
+		return aborted("subscription %q was changed during the seek; try again", checked.Name)
+	case current.Lost && s.move != nil && !s.snapshot:
+		return refused("subscription %q has failed: %s", checked.Name, current.Failure)
+	case !s.snapshot:
+		return e.checkScansNothingUnasked()
 	}
-	return e, err
+	return nil
 }
 
 // wentBackFrom reports whether a restored consumer has acknowledged something older than any part of earlier had.
@@ -192,9 +175,8 @@ func (s seek) positions(e entry, next *shape, heard uint64) Progress {
 	return positions
 }
 
-// head returns e's head after the seek.
-func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progress) (*catalogv1.Head, error) {
-	head := e.sub.reaccept(staged, next)
+// complete makes a copy of e's head that of the new generation.
+func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Progress) error {
 	head.Generation = max(head.Generation+1, head.ImportTs)
 	// A consumer that reconnects without a position has only its session to be known by.
 	for part, session := range head.Sessions {
@@ -209,10 +191,10 @@ func (s seek) head(e entry, staged *catalogv1.Head, next *shape, positions Progr
 	head.SinkReceipts = e.receiptsAfterSeek(head.AcceptTs, s.ts, s.snapshot)
 	if s.move != nil {
 		if err := s.move(head); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	head.NoEmptyValues = s.snapshot && head.Spec.Sink != ""
 	head.HasStrays = e.hasStrays() || s.snapshot && next.rebuildLeavesStrays(head)
-	return head, checkCopyIsKnown(e.sub.Name, head)
+	return checkCopyIsKnown(e.sub.Name, head)
 }

@@ -43,7 +43,7 @@ func TestAConsumerMaySeekOnlySoOften(t *testing.T) {
 
 func TestASubscriptionMustFitTheSmallestPuller(t *testing.T) {
 	w := newWorld(t)
-	w.smallest = func() (string, int64) { return "tiny:1", 1280 << 10 }
+	w.config.Smallest = func() (string, int64) { return "tiny:1", 1280 << 10 }
 	w.create("first", 1, scattered(1000)...)
 	w.create("second", 1, scattered(1000)...)
 	_, err := w.Create(w.ctx, spec("third", 1, scattered(1200)...), admission.Census{})

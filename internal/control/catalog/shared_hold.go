@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
@@ -25,10 +26,7 @@ type sharedHold struct {
 
 // shareHold places one hold for all their positions that are still usable. It returns nil if they are too few to share one.
 func (c *Catalog) shareHold(ctx context.Context, all []*imported) (*sharedHold, error) {
-	var positions []uint64
-	for _, in := range all {
-		positions = append(positions, in.positions.Slowest().TS)
-	}
+	positions := each(all, func(in *imported) uint64 { return in.positions.Slowest().TS })
 	if len(positions) < 2 {
 		return nil, nil
 	}
@@ -70,10 +68,8 @@ func (c *Catalog) handToKeeper(ctx context.Context, holds []uint64, ops ...clien
 		if err != nil {
 			return err
 		}
-		record, revision := &catalogv1.Hold{}, int64(0)
-		for _, kv := range found.Kvs {
-			record, revision = decodeHold(kv.Value), kv.ModRevision
-		}
+		stored := append(found.Kvs, new(mvccpb.KeyValue))[0]
+		record := decodeHold(stored.Value)
 		if record.TermTs == 0 { // No keeper has led yet, and the first replaces this term.
 			if record.TermTs, err = c.Now(ctx); err != nil {
 				return err
@@ -84,12 +80,9 @@ func (c *Catalog) handToKeeper(ctx context.Context, holds []uint64, ops ...clien
 				record.EarlierTerms = append(record.EarlierTerms, id)
 			}
 		}
-		resp, err := c.commit(ctx, conditions(revisionIs(holdKey, revision)), append(ops, putOp(holdKey, record))...)
-		if err != nil {
-			return err
-		}
-		if resp.Succeeded {
-			return nil // The watch brings it to the cache, after all that came before.
+		resp, err := c.commit(ctx, conditions(revisionIs(holdKey, stored.ModRevision)), append(ops, putOp(holdKey, record))...)
+		if err != nil || resp.Succeeded {
+			return err // The watch brings it to the cache, after all that came before.
 		}
 	}
 }

@@ -1,15 +1,15 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"slices"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
 // Sink returns the URI to which the cluster delivers s, or "". Its version rises whenever it is set.
@@ -48,7 +48,7 @@ func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, plac
 	place = placeFor(uri, place)
 	return c.seek(ctx, checked, seek{place: place, snapshot: snapshot, rolling: rolling, census: census, move: func(head *catalogv1.Head) error {
 		leaveTopic(head)
-		head.SinkIdentity, head.SinkPlace, head.SinkReceipts = nil, place, receiptsAfterMove(head.AcceptTs)
+		head.SinkIdentity, head.SinkPlace, head.SinkReceipts = nil, place, &fairfeedv1.SinkReceipts{Epoch: head.AcceptTs, MovedAt: head.AcceptTs}
 		return checked.setSink(head, uri)
 	}})
 }
@@ -56,7 +56,7 @@ func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, plac
 // setSink makes the sink of a later head start again with uri, unless that is no longer the sink of s.
 func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 	if head.Id != s.ID || head.SinkVersion != s.head.SinkVersion {
-		return status.Errorf(codes.Aborted, "the sink of subscription %q was changed meanwhile", s.Name)
+		return aborted("the sink of subscription %q was changed meanwhile", s.Name)
 	}
 	head.Spec.Sink = uri
 	head.SinkVersion++
@@ -83,15 +83,60 @@ func (c *Catalog) BindSink(ctx context.Context, name string, found *fairfeedv1.S
 	return bound, c.checkServed(ctx, bound) // It may be another place than the one that was claimed.
 }
 
-// TakeOverSink is TakeOver for a process that runs the sink. It changes nothing if check, which sees the current subscription, fails.
-func (c *Catalog) TakeOverSink(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
-	return c.takeOver(ctx, name, part, check)
-}
-
 // AdmitConsumer refuses one whose acknowledgements would make a sink skip changes.
 func (s *Subscription) AdmitConsumer() error {
 	if s.head.Spec.Sink == "" {
 		return nil
 	}
-	return status.Errorf(codes.FailedPrecondition, "subscription %q is delivered to a sink, so others may only peek at it", s.Name)
+	return refused("subscription %q is delivered to a sink, so others may only peek at it", s.Name)
+}
+
+// HasNoEmptyValues reports whether a sink has been given all the rows and changes of s so far, and has found no value of no bytes.
+func (s *Subscription) HasNoEmptyValues() bool { return s.head.NoEmptyValues && !s.SkippedRows() }
+
+// NoteEmptyValue must succeed before a sink delivers such a value. It changes nothing if check fails.
+func (c *Catalog) NoteEmptyValue(ctx context.Context, name string, check func(*Subscription) error) error {
+	_, err := c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
+		head.NoEmptyValues = false
+		return check(sub)
+	})
+	return err
+}
+
+// Both keep the head small, since each takeover rewrites it.
+const (
+	// recentPassedKeys are kept even when the sink is past them.
+	recentPassedKeys = 50
+	maxPassedKeys    = 1000
+)
+
+// PassKey lets a sink leave out the rows of key that its destination has refused so far, and starts it again.
+func (c *Catalog) PassKey(ctx context.Context, name string, key []byte) (*Subscription, error) {
+	now, err := c.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	key = change.NamedKey(key)
+	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
+		if head.Spec.Sink == "" {
+			return refused("subscription %q has no sink", name)
+		}
+		passed := slices.DeleteFunc(head.PassedKeys, func(earlier *fairfeedv1.PassedKey) bool { return bytes.Equal(earlier.Key, key) })
+		passed = append(passed, &fairfeedv1.PassedKey{Key: key, Ts: now})
+		for progress := c.Progress(sub); len(passed) > recentPassedKeys && !progress.mayMeet(passed[0], sub.Epoch); {
+			passed = passed[1:]
+		}
+		if len(passed) > maxPassedKeys {
+			return exhausted("the sink has yet to get past the %d keys that were passed, which is the limit; give it a dead-letter place", maxPassedKeys)
+		}
+		head.PassedKeys = passed
+		return sub.setSink(head, head.Spec.Sink)
+	})
+}
+
+// mayMeet reports whether a part that starts again could be sent a row that passed covers.
+func (p Progress) mayMeet(passed *fairfeedv1.PassedKey, epoch uint64) bool {
+	return slices.ContainsFunc(p, func(part PartProgress) bool {
+		return part.TS < passed.Ts || len(part.Owed) > 0 && epoch <= passed.Ts
+	})
 }

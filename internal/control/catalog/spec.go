@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"regexp"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -63,14 +65,8 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 	case spec.Parts > MaxParts:
 		return Spec{}, overLimit("parts", int(spec.Parts), MaxParts)
 	}
-	if err := CheckPriority(spec.Priority); err != nil {
-		return Spec{}, err
-	}
-	if err := checkCopy(spec.Copy); err != nil {
-		return Spec{}, err
-	}
 	ranges, err := parseKeys(spec.Ranges, spec.Prefixes)
-	if err != nil {
+	if err := cmp.Or(CheckPriority(spec.Priority), checkCopy(spec.Copy), err); err != nil {
 		return Spec{}, err
 	}
 	switch {
@@ -176,32 +172,48 @@ func (s Spec) conflict(sub *Subscription) error {
 	// A program that repeats its create at every start survives an operator's changes, as long as it still gets all its keys.
 	asCreated := bytes.Equal(digest(s.Ranges, RulesOf(ours), int(ours.Parts)), sub.head.CreatedDigest) &&
 		len(s.Ranges.Subtract(sub.Ranges)) == 0 && !hasRemovedTables(ours.Tables, theirs.Tables)
-	var setting string
-	switch {
-	case !asCreated && !slices.Equal(s.Ranges, sub.Ranges):
-		setting = "ranges"
-	case !asCreated && !slices.Equal(ours.Tables, theirs.Tables):
-		setting = "tables"
-	case !asCreated && !RulesOf(ours).equal(RulesOf(theirs)):
-		setting = "columns or where"
-	case ours.Start != theirs.Start || ours.StartTs != theirs.StartTs:
-		setting = "start"
-	case ours.PreviousValues != theirs.PreviousValues:
-		setting = "previous_values"
-	case ours.KeysOnly != theirs.KeysOnly:
-		setting = "keys_only"
-	case ours.Copy != copyUnsaid && ours.Copy != theirs.Copy:
-		setting = "copy"
-	case !asCreated && ours.Parts != theirs.Parts:
-		setting = "parts"
-	case ours.Sink != theirs.Sink:
-		setting = "sink"
-	case ours.ScanRowsPerSecond != theirs.ScanRowsPerSecond && ours.ScanRowsPerSecond != sub.ScanRowsPerSecond:
-		setting = "scan_rows_per_second"
-	case ours.Priority != theirs.Priority && ours.Priority != sub.Priority:
-		setting = "priority"
-	default:
-		return nil
+	for _, setting := range []struct {
+		name    string
+		differs bool
+	}{
+		{"ranges", !asCreated && !slices.Equal(s.Ranges, sub.Ranges)},
+		{"tables", !asCreated && !slices.Equal(ours.Tables, theirs.Tables)},
+		{"columns or where", !asCreated && !RulesOf(ours).equal(RulesOf(theirs))},
+		{"start", ours.Start != theirs.Start || ours.StartTs != theirs.StartTs},
+		{"previous_values", ours.PreviousValues != theirs.PreviousValues},
+		{"keys_only", ours.KeysOnly != theirs.KeysOnly},
+		{"copy", ours.Copy != copyUnsaid && ours.Copy != theirs.Copy},
+		{"parts", !asCreated && ours.Parts != theirs.Parts},
+		{"sink", ours.Sink != theirs.Sink},
+		{"scan_rows_per_second", ours.ScanRowsPerSecond != theirs.ScanRowsPerSecond && ours.ScanRowsPerSecond != sub.ScanRowsPerSecond},
+		{"priority", ours.Priority != theirs.Priority && ours.Priority != sub.Priority},
+	} {
+		if setting.differs {
+			return status.Errorf(codes.AlreadyExists, "the name %q is in use with other settings: it differs in %s", s.Name, setting.name)
+		}
 	}
-	return status.Errorf(codes.AlreadyExists, "the name %q is in use with other settings: it differs in %s", s.Name, setting)
+	return nil
+}
+
+// Priority orders subscriptions where there is not enough for all.
+type Priority = fairfeedv1.SubscriptionSpec_Priority
+
+// ScanPriority returns the scheduler's name for priority.
+func ScanPriority(priority Priority) queue.Priority {
+	switch priority {
+	case fairfeedv1.SubscriptionSpec_HIGH:
+		return queue.High
+	case fairfeedv1.SubscriptionSpec_LOW:
+		return queue.Low
+	default:
+		return queue.Normal
+	}
+}
+
+// CheckPriority refuses a number that names no priority.
+func CheckPriority(priority Priority) error {
+	if _, known := fairfeedv1.SubscriptionSpec_Priority_name[int32(priority)]; !known {
+		return invalid("priority %d is not HIGH, NORMAL or LOW", priority)
+	}
+	return nil
 }

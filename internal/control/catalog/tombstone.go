@@ -39,14 +39,16 @@ func tombstoneOf(e entry) *catalogv1.Tombstone {
 	return tombstone
 }
 
-func (c *Catalog) tombstoneOp(ctx context.Context, name string, tombstone *catalogv1.Tombstone) (clientv3.Op, error) {
+// bury runs ops, which delete a subscription, and leaves its tombstone. It reports false unless unchanged holds.
+func (c *Catalog) bury(ctx context.Context, name string, tombstone *catalogv1.Tombstone, unchanged clientv3.Cmp, ops []clientv3.Op) (bool, error) {
 	lease, err := call(ctx, "etcd", func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) {
 		return c.etcd.Grant(ctx, int64(tombstoneTTL.Seconds()))
 	})
 	if err != nil {
-		return clientv3.Op{}, err
+		return false, err
 	}
-	return clientv3.OpPut(tombstoneKey(name), string(marshal(tombstone)), clientv3.WithLease(lease.ID)), nil
+	ops = append(ops, clientv3.OpPut(tombstoneKey(name), string(marshal(tombstone)), clientv3.WithLease(lease.ID)))
+	return c.commitAndApply(ctx, update{name: name, absent: true}, conditions(unchanged), ops...)
 }
 
 // leftKey marks a name whose claim is forgotten. The marks are few, since they are hashes.
@@ -85,7 +87,6 @@ func (c *Catalog) succeed(ctx context.Context, a *acceptance, spec Spec) error {
 		if owed.edition = now; len(owed.clear) > 0 || len(former) > 0 && a.head.Snapshot && a.head.Spec.Sink == "" {
 			shape.editions = shape.editions.with(owed)
 		}
-		shape.summarizeIn(a.head)
 		return nil
 	}
 	return c.askForPlace(ctx, a, placeOf(a.head), shape.ranges.Union(owed.clear), spec.Claim)

@@ -36,7 +36,8 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 		StartTs: sub.StartTS, Generation: sub.Generation, Paused: sub.Paused, Snapshot: sub.Snapshot, Rolling: sub.Rolling,
 	}
 	out.Spec.Ranges, out.SinkIdentity, out.HasStrays = sub.SpecRanges(), sub.SinkIdentity(), e.hasStrays()
-	out.Hashed, out.CreatedDigest = sub.head.Hashed || sub.head.Edited, sub.head.CreatedDigest
+	_, contiguous := sub.shape.division.Cuts()
+	out.Hashed, out.CreatedDigest = !contiguous || sub.Edition != 0, sub.head.CreatedDigest
 	editions := sub.shape.editions
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()
 	out.SinkReceipts = e.exportedReceipts()
@@ -82,8 +83,6 @@ type imported struct {
 	epoch uint64
 	// deleted is the tombstone of its name, or stands for what it replaces.
 	deleted *catalogv1.Tombstone
-	// replaces is an earlier state of it that the catalog has, or nil.
-	replaces *Subscription
 	// stamp is that of the export if it has one, and otherwise no later than it would have been.
 	stamp    uint64
 	hasStamp bool
@@ -105,15 +104,12 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 	if err != nil {
 		return nil, err
 	}
-	names := make([]string, len(all))
-	for i, in := range all {
-		names[i] = in.name
-	}
+	names := each(all, func(in *imported) string { return in.name })
 	if err := c.settle(ctx, names...); err != nil {
 		return nil, err
 	}
 	if err := forEach(ctx, all, func(ctx context.Context, in *imported) (err error) {
-		if in.result, err = c.findImported(ctx, in); err == nil && in.result == nil && in.replaces == nil {
+		if in.result, err = c.findImported(ctx, in); err == nil && in.result == nil && in.previous == nil {
 			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); in.deleted.Id == in.head.Id {
 				in.head.Ended = in.deleted.Ended
 			}
@@ -145,28 +141,18 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 	if err := cmp.Or(forEach(ctx, all, c.importSettings), c.settle(ctx, names...), c.importClusterState(ctx, export)); err != nil {
 		return nil, err
 	}
-	subs := make([]*Subscription, len(all))
-	for i, in := range all {
-		subs[i] = in.result
-	}
-	return subs, nil
+	return each(all, func(in *imported) *Subscription { return in.result }), nil
 }
 
 // restore publishes nothing until the history of all is held.
 func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
-	added, size := len(missing), 0
 	var loaded, replaced shapes
 	for _, in := range missing {
-		size, loaded = size+in.shape.keyBytes, append(loaded, in.shape)
-		if in.replaces != nil {
-			added, size = added-1, size-in.replaces.KeyBytes()
-			replaced = append(replaced, in.replaces.shape)
+		if loaded = append(loaded, in.shape); in.previous != nil {
+			replaced = append(replaced, in.previous.shape)
 		}
 	}
-	if err := c.checkRoom(added, size); err != nil {
-		return err
-	}
-	if err := c.checkWeight(loaded, replaced); err != nil {
+	if err := c.checkRoom(loaded, replaced); err != nil {
 		return err
 	}
 	hold, err := c.shareHold(ctx, missing)
@@ -191,29 +177,28 @@ func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountS
 	publishing = true
 	return forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
 		in.staged = false
-		in.result, err = c.publishImported(ctx, in)
+		in.result, err = c.publishOrFind(ctx, &in.acceptance, func() (*Subscription, error) { return c.findImported(ctx, in) })
 		return err
 	})
 }
 
-func (c *Catalog) publishImported(ctx context.Context, in *imported) (*Subscription, error) {
-	find := func() (*Subscription, error) { return c.findImported(ctx, in) }
-	if in.replaces == nil {
-		return c.publishNew(ctx, &in.acceptance, find)
-	}
+// publishOrFind publishes a in place of a.previous, or under a new name if that is nil. If the name has changed
+// meanwhile, it returns what find does. Takeovers go on, so find may instead set a later revision to replace.
+func (c *Catalog) publishOrFind(ctx context.Context, a *acceptance, find func() (*Subscription, error)) (*Subscription, error) {
 	for {
-		previous := in.replaces
-		in.head.SinkVersion = previous.head.SinkVersion + 1 // which starts a stopped sink again
-		if sub, err := c.publish(ctx, &in.acceptance, previous); sub != nil || err != nil {
+		previous := a.previous
+		if previous != nil {
+			a.head.SinkVersion = previous.head.SinkVersion + 1 // which starts a stopped sink again
+		}
+		if sub, err := c.publish(ctx, a, previous); sub != nil || err != nil {
 			return sub, err
 		}
-		// Takeovers go on meanwhile.
 		sub, err := find()
-		if sub == nil && err == nil && (in.replaces.revision == previous.revision || in.replaces.stamp() != previous.stamp()) {
-			err = status.Errorf(codes.Unavailable, "subscription %q was changed meanwhile; try again", in.name)
+		if later := a.previous; sub == nil && err == nil && (previous == nil || later.revision == previous.revision || later.stamp() != previous.stamp()) {
+			err = unavailable("subscription %q was changed meanwhile; try again", a.name)
 		}
 		if sub != nil || err != nil {
-			c.abandon(ctx, &in.acceptance)
+			c.abandon(ctx, a)
 			return sub, err
 		}
 	}
@@ -232,7 +217,7 @@ func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription
 		return nil, status.Errorf(codes.AlreadyExists,
 			"the name %q is in use by another subscription; delete that one to import this", in.name)
 	case in.isMend || c.judgementOf(e.sub).verdict >= needsEpoch || in.supersedes(e.sub):
-		in.replaces, in.deleted = e.sub, tombstoneOf(e)
+		in.previous, in.deleted = e.sub, tombstoneOf(e)
 		return nil, nil
 	}
 	return e.sub, nil
@@ -243,8 +228,7 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 	case export.GetFormatVersion() < 1 || export.GetFormatVersion() > exportVersion:
 		return nil, invalid("the export has format %d and this fairfeed reads formats 1 to %d", export.GetFormatVersion(), exportVersion)
 	case export.ClusterId != c.store.ClusterID():
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"the export comes from cluster id %d, but this store has cluster id %d", export.ClusterId, c.store.ClusterID())
+		return nil, refused("the export comes from cluster id %d, but this store has cluster id %d", export.ClusterId, c.store.ClusterID())
 	case len(export.Subscriptions) > MaxSubscriptions:
 		return nil, overLimit("subscriptions", len(export.Subscriptions), MaxSubscriptions)
 	case export.GetScanCap() > MaxScanCap:
@@ -313,7 +297,6 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	if in.shape, err = parseShape(exported, spec.Ranges); err != nil {
 		return nil, err
 	}
-	in.shape.summarizeIn(in.head)
 	in.head.SkippedRows = new(exported.SkippedRows || in.epoch == 0) // Formats 1 and 2 do not say.
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
 	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(in.epoch, in.shape.editions.current(), in.head.StartTs))

@@ -21,7 +21,7 @@ func (w *world) exportAndEmpty() (*fairfeedv1.Export, *Subscription) {
 	running := w.consume("running")
 	check(w.t, w.Ack(w.ctx, "running", token(running, 0, w.fake.Advance(time.Minute))))
 	paused, rate := true, uint64(50)
-	must(w.Update(w.ctx, "running", &paused, &rate))
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "running", Paused: &paused, ScanRowsPerSecond: &rate}))
 
 	export := must(w.deaf().Export(w.ctx))
 	check(w.t, w.Delete(w.ctx, "scanning"))

@@ -4,19 +4,13 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // TakenUnscanned asks etcd for the keys that a part may be taking up with no scan, until it has acknowledged that.
 // No clear comes for them, so whatever rows its destination has of them stay. It fails if check does.
 func (c *Catalog) TakenUnscanned(ctx context.Context, name string, part int, check func(*Subscription) error) (keys.Set, error) {
-	e, err := c.refreshEntry(ctx, name)
-	if err == nil {
-		err = check(e.sub)
-	}
+	e, err := c.refreshIf(ctx, name, check)
 	if err != nil || !e.sub.SkippedRows() {
 		return nil, err
 	}
@@ -24,10 +18,8 @@ func (c *Catalog) TakenUnscanned(ctx context.Context, name string, part int, che
 	taken, acked := e.sub.Parts[part].Ranges, e.progress[part]
 	if acked.Acknowledged() {
 		var added keys.Set
-		for _, edit := range e.sub.shape.editions.edits {
-			if edit.edition > acked.edition {
-				added = added.Union(edit.unscannedAdds)
-			}
+		for _, edit := range e.sub.shape.editions.after(acked.edition) {
+			added = added.Union(edit.unscannedAdds)
 		}
 		taken = taken.Intersect(added)
 	}
@@ -49,7 +41,7 @@ func (e entry) checkScansNothingUnasked() error {
 	if len(unasked) == 0 {
 		return nil
 	}
-	return status.Errorf(codes.FailedPrecondition, "subscription %q takes only the changes of the keys from %.80q, and this would send their existing rows, "+
+	return refused("subscription %q takes only the changes of the keys from %.80q, and this would send their existing rows, "+
 		"since a clear of them is not acknowledged; let every part acknowledge first, or add --snapshot", e.sub.Name, unasked[0].Start)
 }
 
@@ -66,7 +58,7 @@ func (change Change) unscannedKeys(e entry, moved keys.Set) (keys.Set, error) {
 	case change.Snapshot:
 		return nil, nil
 	case e.sub.hasConsumers() && len(moved.Intersect(unasked)) > 0: // Either default would harm some consumers.
-		return nil, status.Errorf(codes.FailedPrecondition, "subscription %q began with no snapshot, so say how its keys change parts: "+
+		return nil, refused("subscription %q began with no snapshot, so say how its keys change parts: "+
 			"add --changes-only to send no existing rows, or if each part keeps its own copy, --snapshot to scan them", e.sub.Name)
 	default:
 		return unasked, nil
@@ -76,4 +68,27 @@ func (change Change) unscannedKeys(e entry, moved keys.Set) (keys.Set, error) {
 // hasConsumers reports whether programs have read s, and no sink has taken their place.
 func (s *Subscription) hasConsumers() bool {
 	return s.head.Spec.Sink == "" && slices.Max(s.head.Sessions) != 0
+}
+
+// SkippedRows reports whether s was asked to do without some rows or changes, and has not been asked for all its rows since.
+// Its copy then differs from the store at every watermark. That is assumed where a release kept no record.
+func (s *Subscription) SkippedRows() bool {
+	return s.head.SkippedRows == nil || *s.head.SkippedRows || !s.WantsRows() || s.shape.hasUnscannedAdds()
+}
+
+// leavesSkipped is SkippedRows after the seek.
+func (s seek) leavesSkipped(e entry) bool {
+	if s.snapshot {
+		return len(s.unscannedKeys(e.sub).Intersect(e.sub.Ranges)) > 0
+	}
+	return e.sub.SkippedRows() || s.move != nil || s.ts > e.progress.Slowest().TS
+}
+
+// hasUnscannedAdds also finds the keys that such a release added during a rolling upgrade, leaving the record as it was.
+func (s *shape) hasUnscannedAdds() bool {
+	var lacking keys.Set
+	for _, edit := range s.editions.edits {
+		lacking = lacking.Union(edit.unscannedAdds).Subtract(edit.scan)
+	}
+	return len(lacking.Intersect(s.ranges)) > 0
 }

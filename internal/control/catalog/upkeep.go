@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/gchold"
@@ -51,7 +52,7 @@ func newUpkeep(c *Catalog) *upkeep {
 func (c *Catalog) RunUpkeep(ctx context.Context, chosen func() bool) error {
 	u := newUpkeep(c)
 	failing := false
-	for wait.Sleep(ctx, min(roundInterval, max(c.HoldTTL()/8, roundInterval/10))) {
+	for wait.Sleep(ctx, min(roundInterval, max(c.holds.TTL()/8, roundInterval/10))) {
 		err := u.round(ctx, chosen())
 		if err != nil && !failing && ctx.Err() == nil {
 			c.logger.Warn("cannot maintain GC holds; retrying", "error", err)
@@ -79,7 +80,8 @@ func (u *upkeep) round(ctx context.Context, chosen bool) error {
 	}
 	holdErr := u.keeper.Lead(ctx, now, safepoint)
 	stale := slices.DeleteFunc(u.snapshot(), func(e entry) bool { return !e.hasStaleFailure(safepoint) })
-	return errors.Join(holdErr, u.updateFailures(ctx, stale), u.sweep(ctx, now), u.forgetReleased(ctx, now, safepoint))
+	failErr := forEach(ctx, stale[:min(len(stale), roundCalls)], func(ctx context.Context, e entry) error { return unlessDeleted(u.updateFailure(ctx, e.sub.Name)) })
+	return errors.Join(holdErr, failErr, u.sweep(ctx, now), u.forgetReleased(ctx, now, safepoint))
 }
 
 // unrenewedFor returns for how long this puller has seen the record of the hold go unwritten.
@@ -90,31 +92,14 @@ func (u *upkeep) unrenewedFor(now uint64) time.Duration {
 	return tso.Sub(now, u.seenAt)
 }
 
-func (u *upkeep) updateFailures(ctx context.Context, stale []entry) error {
-	return forEach(ctx, stale[:min(len(stale), roundCalls)], func(ctx context.Context, e entry) error {
-		if err := u.updateFailure(ctx, e.sub.Name); status.Code(err) != codes.NotFound {
-			return err
-		}
-		return nil
-	})
-}
-
 // sweep finishes what deletes, seeks and dead pullers left behind.
 func (u *upkeep) sweep(ctx context.Context, now uint64) error {
 	return errors.Join(
-		u.sweepMarkers(ctx, retiredPrefix, tso.Add(now, -retireGrace), func(ctx context.Context, key string, acceptTS uint64) error {
-			if err := u.holds.Release(ctx, acceptTS); err != nil {
-				return err
-			}
+		u.sweepMarkers(ctx, retiredPrefix, tso.Add(now, -retireGrace), func(key string, _ uint64) error {
 			_, err := u.commit(ctx, nil, clientv3.OpDelete(key))
 			return err
 		}),
-		u.sweepMarkers(ctx, uploadsPrefix, tso.Add(now, -provisionalTTL), func(ctx context.Context, _ string, acceptTS uint64) error {
-			if err := u.holds.Release(ctx, acceptTS); err != nil {
-				return err
-			}
-			return u.dropUpload(ctx, acceptTS)
-		}))
+		u.sweepMarkers(ctx, uploadsPrefix, tso.Add(now, -provisionalTTL), func(_ string, acceptTS uint64) error { return u.dropUpload(ctx, acceptTS) }))
 }
 
 // forgetReleased deletes the ledger's records that were released so long ago that no position from before then is usable.
@@ -147,8 +132,8 @@ func (u *upkeep) forgetReleased(ctx context.Context, now, safepoint uint64) erro
 	})
 }
 
-// sweepMarkers calls clean for the markers under prefix that are older than before.
-func (u *upkeep) sweepMarkers(ctx context.Context, prefix string, before uint64, clean func(context.Context, string, uint64) error) error {
+// sweepMarkers releases the hold of each marker under prefix that is older than before, and then calls clean.
+func (u *upkeep) sweepMarkers(ctx context.Context, prefix string, before uint64, clean func(string, uint64) error) error {
 	resp, err := u.get(ctx, prefix, clientv3.WithRange(prefix+sortable(before)), clientv3.WithLimit(roundCalls))
 	if err != nil {
 		return err
@@ -158,7 +143,10 @@ func (u *upkeep) sweepMarkers(ctx context.Context, prefix string, before uint64,
 		if err != nil {
 			return damaged(string(kv.Key))
 		}
-		return clean(ctx, string(kv.Key), acceptTS)
+		if err := u.holds.Release(ctx, acceptTS); err != nil {
+			return err
+		}
+		return clean(string(kv.Key), acceptTS)
 	})
 }
 
@@ -178,4 +166,52 @@ func forEach[T any](ctx context.Context, items []T, do func(context.Context, T) 
 		})
 	}
 	return group.Wait()
+}
+
+// updateFailure sets or clears name's failure, by whether its slowest position is usable now.
+func (c *Catalog) updateFailure(ctx context.Context, name string) error {
+	for {
+		e, err := c.refreshEntry(ctx, name)
+		if err != nil {
+			return err
+		}
+		safepoint, err := c.safepoint(ctx)
+		if err != nil || !e.hasStaleFailure(safepoint) {
+			return err
+		}
+		head := proto.CloneOf(e.sub.head)
+		head.Failure = ""
+		var unmoved []clientv3.Cmp
+		for part, progress := range e.progress {
+			if progress.TS < safepoint {
+				head.Failure = historyGone(e.progress.Slowest().TS, safepoint) + "; seek to go on"
+				unmoved = conditions(revisionIs(partKey(name, part), progress.revision))
+			}
+		}
+		next, err := c.swapHead(ctx, e.sub, head, unmoved)
+		if next != nil && next.Failure != "" {
+			c.logger.Warn("a subscription has failed", "subscription", name, "reason", next.Failure)
+		}
+		if next != nil || err != nil {
+			return err
+		}
+	}
+}
+
+// hasStaleFailure reports whether e's failure, or lack of one, disagrees with safepoint.
+func (e entry) hasStaleFailure(safepoint uint64) bool {
+	return !e.sub.Lost && (e.progress.Slowest().TS < safepoint) != (e.sub.Failure != "")
+}
+
+func historyGone(ts, oldest uint64) string {
+	return fmt.Sprintf("history at %s is gone: it is before the GC safepoint, and the oldest usable timestamp is %s",
+		describeTS(ts), describeTS(oldest))
+}
+
+func inFuture(ts, now uint64) error {
+	return invalid("timestamp %s is in the future: the store's time is %s", describeTS(ts), describeTS(now))
+}
+
+func describeTS(ts uint64) string {
+	return fmt.Sprintf("%d (%s)", ts, tso.Time(ts).UTC().Format(time.RFC3339))
 }

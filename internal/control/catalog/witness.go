@@ -72,10 +72,10 @@ func (w *witnessState) see(key string, claim *catalogv1.Claim) {
 func (c *Catalog) readWitness(ctx context.Context) (all []*catalogv1.Testimony) {
 	w := &c.ledger.witness
 	w.id = rand.Text()
-	if c.witness == nil {
+	if c.config.Witness == nil {
 		return nil
 	}
-	notes, err := c.witness.Notes(ctx)
+	notes, err := c.config.Witness.Notes(ctx)
 	if err != nil {
 		c.logger.Warn("cannot read what was last seen of the ledger", "error", err)
 	}
@@ -113,10 +113,10 @@ func (c *Catalog) tellWitness(ctx context.Context) error {
 	w.count, w.news = firstKV(resp, 1).Version, false
 	var saving errgroup.Group // Side by side, they share the disk's syncs.
 	for i, unsaved := range w.unsaved {
-		if unsaved && c.witness != nil {
+		if unsaved && c.config.Witness != nil {
 			saving.Go(func() error {
 				note := &catalogv1.Sighting{ClusterId: c.store.ClusterID(), WitnessId: w.id, Count: w.count, Claims: w.seen[i]}
-				err := c.witness.PutNote(ctx, fmt.Sprintf("ledger-%02x", i), marshal(&catalogv1.Testimony{Ledger: note}))
+				err := c.config.Witness.PutNote(ctx, fmt.Sprintf("ledger-%02x", i), marshal(&catalogv1.Testimony{Ledger: note}))
 				w.unsaved[i] = err != nil
 				return err
 			})

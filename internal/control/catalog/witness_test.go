@@ -41,8 +41,8 @@ func TestAfterPDIsRestoredNoStampProvesAnything(t *testing.T) {
 	check(t, w.Delete(w.ctx, "deleted"))
 	w.change(Change{Name: "changed", Add: keys.Set{span("x", "z")}})
 	latest, export := w.settle("changed"), must(w.Export(w.ctx))
-	late := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())}).witness
-	other := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())}).witness
+	late := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())}).config.Witness
+	other := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())}).config.Witness
 
 	unaware := w.restorePD(backup, nil) // A puller with an empty disk comes first, and hides nothing.
 	unaware.beat()
@@ -62,8 +62,8 @@ func TestAfterPDIsRestoredNoStampProvesAnything(t *testing.T) {
 func TestANameThatWasLostWithAnEtcdIsNotTakenForANewOne(t *testing.T) {
 	for name, lose := range map[string]func(w *world, backup *clientv3.Client) *world{
 		"another etcd":   func(w *world, _ *clientv3.Client) *world { return w.withNewEtcd() },
-		"PD is restored": func(w *world, backup *clientv3.Client) *world { return w.restorePD(backup, w.witness) },
-		"PD is lost":     func(w *world, _ *clientv3.Client) *world { return w.restorePD(catalogtest.Etcd(w.t), w.witness) },
+		"PD is restored": func(w *world, backup *clientv3.Client) *world { return w.restorePD(backup, w.config.Witness) },
+		"PD is lost":     func(w *world, _ *clientv3.Client) *world { return w.restorePD(catalogtest.Etcd(w.t), w.config.Witness) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, request := newWitnessedWorld(t), spec("orders", 1, span("a", "z"))
@@ -93,7 +93,7 @@ func TestTheWitnessKeepsReplaysAndMarkerNumbers(t *testing.T) {
 	writer := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())})
 	must(writer.ReserveMarkers(w.ctx, "files", 0, 40, anyOwner))
 
-	restored := w.restorePD(backup, writer.witness)
+	restored := w.restorePD(backup, writer.config.Witness)
 	wantPosition(t, restored.Acked(restored.claim("events"), 0), start-1)
 	if due := must(restored.Dues(w.ctx, restored.Cached("files")))[0]; due.Ceiling != 40 || !due.Forgotten {
 		t.Errorf("the file sink is due %+v", due)

@@ -279,12 +279,12 @@ func (oneSubscription) Identify(context.Context, *pullerv1.Reader) (*catalog.Sub
 func TestOpenLegObeysPauseAndTakeover(t *testing.T) {
 	f := newFixture(t)
 	reader := f.open(new(fairfeedv1.SubscribeRequest)).Reader
-	paused := catalogtest.Must(f.catalog.Update(t.Context(), "orders", new(true), nil))
+	paused := catalogtest.Must(f.catalog.Update(t.Context(), &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(true)}))
 	var sent []*pullerv1.ReadResponse
 	l := newLeg(f.Service, paused, &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: reader}}, func(message *pullerv1.ReadResponse) (err error) {
 		sent = append(sent, message)
 		if len(sent) == 1 {
-			_, err = f.catalog.Update(t.Context(), "orders", new(false), nil)
+			_, err = f.catalog.Update(t.Context(), &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(false)})
 		}
 		return err
 	})
@@ -334,7 +334,7 @@ func TestALegSendsNothingAfterAMessageThatFailed(t *testing.T) {
 func TestAnImportEndsAPeekButKeepsItsPosition(t *testing.T) {
 	f := newFixture(t)
 	peek := f.open(&fairfeedv1.SubscribeRequest{Peek: true})
-	export := catalogtest.Must(f.catalog.Export(t.Context()))
+	export := catalogtest.Must(f.catalog.ExportPage(t.Context(), nil))
 	if err := f.catalog.Delete(t.Context(), "orders"); err != nil {
 		t.Fatal(err)
 	}
@@ -346,7 +346,7 @@ func TestAnImportEndsAPeekButKeepsItsPosition(t *testing.T) {
 
 func TestAnExportFromBeforeASeekHidesNoTakeoverSince(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	export := catalogtest.Must(f.catalog.Export(ctx))
+	export := catalogtest.Must(f.catalog.ExportPage(ctx, nil))
 	catalogtest.Must(f.catalog.Seek(ctx, f.catalog.Cached("orders"), 0, false, admission.Census{}))
 	displaced := f.open(&fairfeedv1.SubscribeRequest{}).Reader
 	f.open(&fairfeedv1.SubscribeRequest{})
@@ -426,7 +426,7 @@ func TestAPositionThatWentOnWithoutAnExportsAddedKeysGoesBackForThem(t *testing.
 	if err := f.catalog.Ack(ctx, "orders", token(with, exportedTS)); err != nil {
 		t.Fatal(err)
 	}
-	export, laterTS := catalogtest.Must(f.catalog.Export(ctx)), catalogtest.Must(f.catalog.Now(ctx))
+	export, laterTS := catalogtest.Must(f.catalog.ExportPage(ctx, nil)), catalogtest.Must(f.catalog.Now(ctx))
 	wantResume := func(issued *pullerv1.Reader, want uint64) {
 		t.Helper()
 		if plan := f.open(&fairfeedv1.SubscribeRequest{Position: token(issued, laterTS)}); plan.ResumeTs != want {

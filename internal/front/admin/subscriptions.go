@@ -120,17 +120,7 @@ func (s *Service) UpdateSubscription(ctx context.Context, req *fairfeedv1.Update
 	if err := s.updateSink(ctx, req); err != nil {
 		return nil, err
 	}
-	if req.GetCopy() != fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED {
-		if _, err := s.cfg.Catalog.SetCopy(ctx, req.GetName(), req.GetCopy()); err != nil {
-			return nil, err
-		}
-	}
-	if req.Priority != nil {
-		if _, err := s.cfg.Catalog.SetPriority(ctx, req.GetName(), *req.Priority); err != nil {
-			return nil, err
-		}
-	}
-	sub, err := s.cfg.Catalog.Update(ctx, req.GetName(), req.Paused, req.ScanRowsPerSecond)
+	sub, err := s.cfg.Catalog.Update(ctx, req)
 	if err != nil {
 		return nil, err
 	}

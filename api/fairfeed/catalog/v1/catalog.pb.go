@@ -771,9 +771,8 @@ type Head struct {
 	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
 	// When it was imported. Later sessions and generations are numbered from here, above any used before.
 	ImportTs uint64 `protobuf:"varint,21,opt,name=import_ts,json=importTs,proto3" json:"import_ts,omitempty"`
-	// Whether the shape has territories in place of cuts, and whether it has editions.
+	// Only release 9638e84 reads this. It makes an export list the territories.
 	Hashed bool `protobuf:"varint,23,opt,name=hashed,proto3" json:"hashed,omitempty"`
-	Edited bool `protobuf:"varint,24,opt,name=edited,proto3" json:"edited,omitempty"`
 	// Stands for the keys and parts that it was created with, if it has been changed.
 	CreatedDigest []byte `protobuf:"bytes,25,opt,name=created_digest,json=createdDigest,proto3" json:"created_digest,omitempty"`
 	// Rises whenever spec.sink is set, even to what it was, which starts a stopped sink again.
@@ -987,13 +986,6 @@ func (x *Head) GetImportTs() uint64 {
 func (x *Head) GetHashed() bool {
 	if x != nil {
 		return x.Hashed
-	}
-	return false
-}
-
-func (x *Head) GetEdited() bool {
-	if x != nil {
-		return x.Edited
 	}
 	return false
 }
@@ -1895,7 +1887,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xd5\x0e\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xc3\x0e\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1919,8 +1911,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\arolling\x18\x0f \x01(\bR\arolling\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12\x1b\n" +
 	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\x12\x16\n" +
-	"\x06hashed\x18\x17 \x01(\bR\x06hashed\x12\x16\n" +
-	"\x06edited\x18\x18 \x01(\bR\x06edited\x12%\n" +
+	"\x06hashed\x18\x17 \x01(\bR\x06hashed\x12%\n" +
 	"\x0ecreated_digest\x18\x19 \x01(\fR\rcreatedDigest\x12!\n" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +
 	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12M\n" +
@@ -1956,7 +1947,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
-	"\r_skipped_rowsJ\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\xf7\x03\n" +
+	"\r_skipped_rowsJ\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\xf7\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
