@@ -48,7 +48,7 @@ type PartProgress struct {
 func startOf(sub *Subscription) Progress {
 	progress := make(Progress, len(sub.Parts))
 	for i, part := range sub.Parts {
-		progress[i] = PartProgress{TS: sub.StartTS, advanceTS: sub.head.AcceptTs}
+		progress[i] = PartProgress{TS: sub.StartTS, advanceTS: sub.head.GetAcceptTs()} // A puller reads for itself with no head.
 		if sub.Snapshot {
 			progress[i].Owed = part.Territory.Bounds().Clip(part.Ranges.Span())
 		}
