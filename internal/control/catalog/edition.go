@@ -52,6 +52,9 @@ func (e edit) fromStore() keys.Set {
 
 // FromStore returns the keys whose changes above ts must be read from the store, and up to when.
 func (s *Subscription) FromStore(ts uint64) (set keys.Set, upTo uint64) {
+	if ts >= s.Edition { // A puller reads for itself with no shape.
+		return nil, 0
+	}
 	for _, edit := range s.shape.editions.after(ts) {
 		if some := edit.fromStore(); len(some) > 0 {
 			set, upTo = set.Union(some), edit.edition

@@ -8,6 +8,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func TestAnImportKeepsThePriorityAndTheOneThatItWasCreatedWith(t *testing.T) {
@@ -34,5 +35,13 @@ func TestAnUnknownPriorityIsRefused(t *testing.T) {
 	_, err := ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: [][]byte{{'a'}}, Priority: 7})
 	if status.Code(err) != codes.InvalidArgument {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPullersOwnReadNeedsNothingStored(t *testing.T) {
+	all := keys.Set{keys.Everything}
+	own := &Subscription{Ranges: all, Parts: []Part{{Ranges: all}}}
+	if fromStore, _ := own.FromStore(1); len(fromStore) > 0 || newStillWorld(t).TicketLeft(own).Left != 0 {
+		t.Error("it owes something")
 	}
 }
