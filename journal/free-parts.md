@@ -14,4 +14,4 @@ The first version used the test of `unless_connected`, for which a frozen consum
 | SIGKILL | 4.1 s (one run) | 3.9 to 4.5 s (three) |
 | SIGSTOP | 9.5 to 10.6 s (five) | 5.8 to 7.2 s (three) |
 
-A plain consumer's lease is held by its puller or gateway, so only the connection tells that it is gone.
+A plain consumer's lease is held by its puller or gateway, so [only the connection tells](bugs/frozen-http-worker-keeps-its-part.md) that it is gone.

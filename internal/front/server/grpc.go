@@ -27,9 +27,8 @@ var grpcOptions = []grpc.ServerOption{
 	grpc.WriteBufferSize(64 << 10),
 	grpc.ReadBufferSize(4 << 10),
 	grpc.ConnectionTimeout(greetingTimeout),
-	// A silent peer is dropped within ten seconds. The timeout outlasts the five
-	// that gRPC's C library may take to answer while its program is busy elsewhere.
-	grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * time.Second, Timeout: 7 * time.Second}),
+	// The timeout outlasts the five seconds that gRPC's C library may take to answer while its program is busy elsewhere.
+	grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: longestSilence - pingAfter}),
 	grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 500 * time.Millisecond, PermitWithoutStream: true}),
 }
 

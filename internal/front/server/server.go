@@ -66,7 +66,7 @@ type Puller interface {
 // Server holds the port.
 type Server struct {
 	config   Config
-	listener net.Listener
+	listener *net.TCPListener
 	draining atomic.Bool
 }
 
@@ -113,7 +113,7 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 		return err
 	}
 	grpcServer := s.newGRPCServer(puller, memoryGuard)
-	mux := s.newMux(memoryGuard.Listener(puller.Sense(s.listener)))
+	mux := s.newMux(memoryGuard.Listener(puller.Sense(watchingListener{s.listener})))
 	grpcListener, httpListener := mux.Match(cmux.HTTP2()), mux.Match(cmux.Any())
 
 	// The first part to return ends the others, and its error is the cause.

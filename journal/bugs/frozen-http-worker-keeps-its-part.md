@@ -1,0 +1,20 @@
+# A worker that reads over HTTP and is frozen keeps its part from the spares
+
+**Found by** reading what [free parts](../free-parts.md) promise beside what the server can see.
+
+**How it shows.** The spares wait for as long as the worker's machine keeps its connection open. The part's lag grows, and the alert for a consumer that does not acknowledge fires. No row is lost.
+
+**Cause.** HTTP/1 has no ping, and the kernel goes on acknowledging for a program that is stopped. On the wire it is the same as a worker that is busy with a row.
+
+**Fixed** for the cases that can be told apart:
+
+| The worker | Before | Now, until the spare's first watermark (one run each) |
+|---|---|---|
+| Uses gRPC, and is frozen | Dropped after 10 s of silence | 8.9 s, since it is dropped after 8.5 |
+| Uses HTTP, and its machine is gone | Dropped when TCP gives up, by default in 15 minutes | 8.8 s |
+
+The server now asks the kernel how long its packets have gone unanswered. `TCP_USER_TIMEOUT` would be one call, but it also ends a connection whose reader has only paused.
+
+**Open** for a frozen program on a live machine. A deadline for acknowledgements was not built: it would give the part of a slow worker to a spare while the first still writes its rows.
+
+**Tests.** `TestASpareSucceedsAFrozenHTTPWorker` is expected to fail. The two beside it cover the table.
