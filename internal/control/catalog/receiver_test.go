@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -88,4 +89,15 @@ func TestWebhooksThatAnEarlierReleaseLetShareKeysGoOn(t *testing.T) {
 	must(w.SetSink(w.ctx, w.settle("other"), "http://other/?receiver=other"))
 	w.wantGoesOn("one", 0, false)
 	w.wantGoesOn("other", 0, false)
+}
+
+func TestAWebhookThatHasYetToAcknowledgeKeepsNoOtherFromItsKeys(t *testing.T) {
+	w := newWorld(t)
+	check(t, w.createHook("down", "http://one/", "", span("a", "m")))
+	w.start(w.etcd, Config{Self: "running"})
+	must(w.modify(w.ctx, "down", func(_ *Subscription, head *catalogv1.Head) error {
+		head.HasStrays = true
+		return nil
+	}))
+	check(t, w.createHook("other", "http://other/", "", span("n", "z")))
 }

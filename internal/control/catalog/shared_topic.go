@@ -48,9 +48,10 @@ func (c *Catalog) followedAt(place, found string, butID uint64) (followed keys.S
 
 // Uncleared returns the keys that sub does not follow, and that its sink may have yet to delete. A paused
 // sink's search for strays does not count: it has yet to begin, and will leave out what others follow by then.
+// Nor does a webhook's, since its receiver deletes only the rows that this subscription was the last to write.
 func (c *Catalog) Uncleared(sub *Subscription) keys.Set {
 	e := entry{sub: sub, progress: c.Progress(sub)}
-	if e.hasStrays() && !sub.Paused {
+	if e.hasStrays() && !sub.Paused && !isReceiver(sub.place()) {
 		return keys.Set{keys.Everything}.Subtract(sub.Ranges).Subtract(c.FollowedByOthers(sub))
 	}
 	cleared, _ := sub.shape.editions.since(e.progress.oldestEdition())

@@ -143,7 +143,7 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 			"the destination has rows written with %s, and readers could not tell them from rows with %s; choose an empty one", written.Shape, found.Shape)
 	case samePlace && hadSink, found.Delivered && (samePlace || known == nil && !left):
 		// A destination that stores its position can make up for what a consumer took while there was no sink.
-		_, err = s.cfg.Catalog.SetSink(ctx, sub, uri)
+		_, err = afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.SetSink(ctx, sub, uri) })
 		return err
 	case found.Delivered && !present:
 		return status.Error(codes.FailedPrecondition, "the subscription has been delivered elsewhere since it was delivered there, which would leave a hole; choose an empty destination")
@@ -165,7 +165,9 @@ func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri, 
 		census, err = s.countOwed(ctx, sub, sub.Ranges, s.cfg.Catalog.Progress(sub).Slowest().TS)
 	}
 	if err == nil {
-		sub, err = s.cfg.Catalog.MoveSink(ctx, sub, uri, place, snapshot, rolling, census)
+		sub, err = afterClears(ctx, func() (*catalog.Subscription, error) {
+			return s.cfg.Catalog.MoveSink(ctx, sub, uri, place, snapshot, rolling, census)
+		})
 	}
 	if err != nil {
 		return s.refuse(err)
