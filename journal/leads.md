@@ -69,13 +69,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Consumers' parts can share a copy of tables only by key. Tables with one definition for all parts would need the barrier that sinks have.
 - A copy that goes by tables' names, or keeps partitions that are no longer listed, would be wrong after a seek. That was read from the events, and not run.
 - A table's rows [wait for the next resolved timestamp](cost-of-typed-rows.md#what-is-left) of the definitions.
-- A replica adds a column to a table with no primary key. If its rows are at MySQL's limit of 65,535 bytes already, the sink stops.
 - An added table shows no scan until a consumer connects.
 - In a store that has definitions, a raw subscription leaves out `t\x80…` keys that belong to no table.
-
-## Webhooks that name no receiver
-
-- A webhook that has yet to acknowledge its search for strays blocks a new unnamed one, on any keys. `create` waits 10 s for it, and `update --sink` refuses at once. Both name the remedy.
 
 ## Exports and imports
 

@@ -24,8 +24,8 @@ Digests have 64 bits and a seed of the process's own. A row's key is hashed toge
 Files hold every version, so they first go through the tally that [Kafka's clear](kafka-clear.md) had, which is now a package for both.
 
 **Repair is a rescan of single keys.** Writing rows as of the watermark would race with the sink, which is further on. A rescan has the sink itself write them in order.
-A replica's extra row may have no key in the store, since a collation's weights cannot be had from its text. It is deleted in the frozen transaction, if it is still as it was read.
-In MySQL one race is left: the source inserts the very same row meanwhile. The second comparison reports that row as missing, which is one reason that a repair always ends with one.
+A replica's extra row may have no key in the store, since a collation's weights cannot be had from its text. It is deleted if it is still as it was read, and so is [a wrong row that may be in the way](bugs/repair-stops-the-replica.md).
+One race is left: the source inserts the very same row meanwhile. The second comparison reports that row as missing, which is one reason that a repair always ends with one.
 
 **The frozen transaction holds up the sink's DDL.** Neither server's snapshot hides a rename or a truncation, so letting one through would end a long comparison, or falsify it.
 

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	concurrentComparisons = 2
-	progressInterval      = time.Second
+	progressInterval = time.Second
 	// runnerSilence is how long a runner may go without a word before another starts afresh.
 	runnerSilence = 10 * time.Second
 )
@@ -32,7 +31,7 @@ func (h *Host) Compare(ctx context.Context, request *peerv1.CompareCopyRequest, 
 	for tried, i := range rand.Perm(len(runners)) {
 		var outcome *fairfeedv1.Verification
 		outcome, err = compareAt(ctx, peerv1.NewSinksClient(h.Peer(runners[i].Address)), tried == len(runners)-1, request, progress)
-		if code := status.Code(err); code != codes.Unavailable && code != codes.Unimplemented {
+		if code := status.Code(err); code != codes.Unavailable && code != codes.Unimplemented && code != codes.ResourceExhausted {
 			return outcome, err
 		}
 	}
@@ -87,7 +86,7 @@ func (c checker) CompareCopy(request *peerv1.CompareCopyRequest, stream peerv1.S
 			if err == nil {
 				return stream.Send(outcome)
 			}
-			if status.Code(err) == codes.NotFound {
+			if status.Code(err) == codes.NotFound || errors.Is(err, errNoRoomToCompare) {
 				return err
 			}
 			return status.Error(codes.FailedPrecondition, describe(err))
@@ -108,12 +107,11 @@ func (h *Host) compare(ctx context.Context, request *peerv1.CompareCopyRequest, 
 	case subject.Reader.Epoch != request.Epoch:
 		return nil, verify.ErrChanged
 	}
-	select {
-	case h.comparing <- struct{}{}:
-		defer func() { <-h.comparing }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	ctx, end, err := h.comparisons.begin(ctx)
+	if err != nil {
+		return nil, err
 	}
+	defer end()
 	api, err := h.Connect(ctx)
 	if err != nil {
 		return nil, err
@@ -122,8 +120,18 @@ func (h *Host) compare(ctx context.Context, request *peerv1.CompareCopyRequest, 
 	disk := h.Disk.Part(h.Disk.Limit() / 4)
 	return verify.Run(ctx, verify.Config{
 		Subject: subject, API: api, Disk: disk, Progress: progress, Discard: request.Discard, Patience: time.Duration(request.PatienceSeconds) * time.Second,
+		Stopped: func() error { return h.stopped(sink) },
 		Freeze: func(ctx context.Context) (destination.Copy, error) {
 			return verifiable.Freeze(ctx, h.Environment, sink.Source, disk)
 		},
 	})
+}
+
+func (h *Host) stopped(sink Sink) error {
+	for _, part := range h.Status(sink) {
+		if part.State == fairfeedv1.SinkStatus_STOPPED {
+			return errors.New("the sink has stopped: " + part.LastError)
+		}
+	}
+	return nil
 }

@@ -111,16 +111,17 @@ type Host struct {
 	written, refused prometheus.Counter
 	// changed is raised when a part has something new to report.
 	changed wait.Signal
-	// comparing has an element for each comparison that is running.
-	comparing chan struct{}
+	// capacity is how many parts it may run.
+	capacity    int
+	comparisons comparisons
 }
 
 // New returns a Host. It starts no goroutine.
 func New(config Config) *Host {
-	capacity := min((config.MemoryBytes+partBytes-1)/partBytes, maxCapacity)
+	capacity := int(min((config.MemoryBytes+partBytes-1)/partBytes, maxCapacity))
 	return &Host{
-		Config: config, roster: roster.New(config.Etcd, config.Self, int(capacity), config.Logger), changed: wait.NewSignal(),
-		comparing: make(chan struct{}, concurrentComparisons),
+		Config: config, roster: roster.New(config.Etcd, config.Self, capacity, config.Logger), changed: wait.NewSignal(),
+		capacity: capacity, comparisons: comparisons{room: capacity},
 		written: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "fairfeed_sink_changes_total", Help: "Changes and snapshot rows that this process's sinks have made durable.",
 		}),
@@ -173,6 +174,7 @@ func (h *Host) Run(ctx context.Context) {
 				workers.Go(d.run)
 			}
 		}
+		h.comparisons.setRoom(h.capacity - len(running))
 		h.roster.Report(statuses(running))
 		select {
 		case <-ctx.Done():

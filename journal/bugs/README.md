@@ -46,6 +46,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Consumers, takeovers and gateways
 
 - [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
+- [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 
 ### Kafka and webhooks
 
@@ -351,6 +352,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [Two webhooks own the same keys at one receiver, if its URL is written in two ways](one-receiver-has-two-urls.md)
+- [A webhook that had yet to acknowledge kept every new unnamed one out](new-webhook-blocks-all-keys.md)
+- [Two sinks that both found a topic empty wrote it in two encodings](two-encodings-in-an-empty-topic.md)
 - [Outages that let a few requests through pinned a webhook to one row a request](brownout-pins-webhook-to-one-row.md)
 - [After a topic's retention, a Debezium sink's clear deleted nothing and said nothing](retention-hides-cleared-keys.md)
 - [A put over a row with an empty value was called an insert](empty-previous-value.md)
@@ -399,6 +402,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
+- [A replica's parts waited for each other's locks](replicas-parts-wait-for-each-other.md)
+- [A repair stopped a replica whose wrong rows had each other's unique values](repair-stops-the-replica.md)
+- [An adopted replica never showed a watermark again after a seek back](adopted-replica-never-whole-after-seek.md)
 - [A table's constraints made its sink retry for ever](constraints-retry-for-ever.md)
 - [A rescan emptied a table that people were reading](rescan-empties-live-table.md)
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)

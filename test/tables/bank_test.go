@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -133,6 +134,17 @@ func transferUntilDone(ctx context.Context, db *sql.DB, random *rand.Rand) error
 	return nil
 }
 
+// verifyUntilDone lets a fault end a comparison, but not change its verdict.
+func (l *lab) verifyUntilDone(ctx context.Context, t *testing.T, name string) error {
+	for clock.Sleep(ctx, faultGap) {
+		output, _ := exec.CommandContext(ctx, filepath.Join(bin, "fairfeed"), "subscription", "verify", name, "--server", strings.Join(l.pullers, ",")).CombinedOutput()
+		if t.Logf("verify %s: %s", name, output[max(len(output)-300, 0):]); strings.Contains(string(output), "differs from the store") {
+			return fmt.Errorf("verify finds %s wrong", name)
+		}
+	}
+	return nil
+}
+
 func TestReplicasThroughFaults(t *testing.T) {
 	if *faultRounds == 0 {
 		t.Skip("`make test-faults` runs it, with -fault-rounds")
@@ -187,6 +199,7 @@ func TestReplicasThroughFaults(t *testing.T) {
 	for i, d := range targets {
 		work.Go(func() error { return transferUntilDone(playing, f.db, random(10+i)) })
 		work.Go(func() error { return d.fail(t.Context(), random(20+i)) })
+		work.Go(func() error { return f.verifyUntilDone(playing, t, d.kind) })
 		audits.Go(func() error {
 			states, err := d.audit(auditing)
 			if t.Logf("%s showed %d states of the bank", d.kind, states); err == nil && states < 3 {

@@ -91,9 +91,10 @@ func TestTopicsEqualMySQLAfterRandomSQLAndFailures(t *testing.T) {
 func TestTopicsStayRightThroughEveryOperation(t *testing.T) {
 	t.Parallel()
 	k := startTopics(t)
-	for name, parts := range map[string]int{"whole": 1, "thirds": 3} {
+	for name, parts := range map[string]int{"whole": 1, "thirds": 3, "debezium": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			topic := "{table}" + map[string]string{"debezium": "?protocol=debezium"}[name]
 			s := k.createDatabase(t, name)
 			fill := func(table string, from, to int) string {
 				return fmt.Sprintf("REPLACE %s (id, n) WITH RECURSIVE r (i) AS (SELECT %d UNION ALL SELECT i + 1 FROM r WHERE i < %d) SELECT i, %[3]d FROM r;", table, from, to)
@@ -112,7 +113,7 @@ func TestTopicsStayRightThroughEveryOperation(t *testing.T) {
 			}
 			s.run("CREATE TABLE a (id INT PRIMARY KEY, n INT); CREATE TABLE b LIKE a; CREATE TABLE c LIKE a; ALTER TABLE c PARTITION BY HASH (id) PARTITIONS 2;" +
 				fill("a", 1, 40) + fill("b", 20, 60) + fill("c", 1, 30))
-			k.create(s, name, "{table}", fmt.Sprint("--parts ", parts))
+			k.create(s, name, topic, fmt.Sprint("--parts ", parts))
 			step("the snapshot", "")
 			step("truncations", "TRUNCATE a; ALTER TABLE c TRUNCATE PARTITION p1;"+fill("a", 30, 50)+fill("c", 1, 5))
 			step("a swap of names", "RENAME TABLE a TO aside, b TO a, aside TO b;"+fill("a", 1, 3))
@@ -149,10 +150,10 @@ func TestTopicsStayRightThroughEveryOperation(t *testing.T) {
 			ask("delete", "--force")
 			s.run("TRUNCATE a; DELETE FROM b WHERE id > 55;" + fill("a", 55, 65))
 			s.landed()
-			k.expect(t, fmt.Sprintf("fairfeed subscription create heir-%[1]s --timeout 2m --table '%[1]s.*' --sink %s", name, k.uri(name+".{table}")))
+			k.expect(t, fmt.Sprintf("fairfeed subscription create heir-%[1]s --timeout 2m --table '%[1]s.*' --sink %s", name, k.uri(name+"."+topic)))
 			k.awaitSink(t, "heir-"+name, s.landed())
 			compareLines(t, "the successor", canalCopy(t, k.records(t, name+".")), s.canalRows())
-			k.expect(t, fmt.Sprintf("! fairfeed subscription create rival --timeout 2m --table '%s.a' --sink %s", name, k.uri(name+".{table}")), "heir-"+name)
+			k.expect(t, fmt.Sprintf("! fairfeed subscription create rival --timeout 2m --table '%s.a' --sink %s", name, k.uri(name+"."+topic)), "heir-"+name)
 		})
 	}
 }

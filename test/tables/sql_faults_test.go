@@ -201,3 +201,32 @@ func (g replicaRig) reloadUnderReaders(t *testing.T) {
 	})
 	r.mustEqual()
 }
+
+// The lock might be another part's, which would never let go.
+func (g replicaRig) deleteBesideALock(t *testing.T) {
+	s, r := g.start(t, "locked", "CREATE TABLE t (a INT, b INT, n INT, PRIMARY KEY (a, b)); INSERT t VALUES (1, 1, 0), (2, 1, 0), (3, 1, 0), (4, 1, 0), (5, 1, 0)")
+	r.create(g.uri(""), "").mustEqual()
+	other := g.newReplica(s, g.target, "")
+	other.run("BEGIN; UPDATE locked.t SET n = 1 WHERE a = 3 AND b = 1")
+	defer other.run("ROLLBACK")
+	s.run("DELETE FROM t WHERE a <> 3")
+	r.mustEqual()
+}
+
+func (g replicaRig) restoreUnderTheSink(t *testing.T) {
+	s, r := g.start(t, "restored", thousands+"CREATE TABLE t (id INT PRIMARY KEY, n INT) SELECT n AS id, 0 AS n FROM numbers WHERE n < 2000")
+	r.create(g.uri("parts=3"), "").mustEqual()
+	const its = " FROM fairfeed.parts WHERE subscription = 'restored'"
+	r.pause()
+	r.run("CREATE SCHEMA saved; CREATE TABLE saved.t AS SELECT * FROM restored.t; CREATE TABLE saved.parts AS SELECT *" + its)
+	r.command("resume", "")
+	s.run("DELETE FROM t WHERE id % 3 = 0; UPDATE t SET n = id")
+	r.mustEqual()
+	await(t, "the backup is restored", func() bool { // It may lose a deadlock with the sink.
+		_, err := r.conn.ExecContext(t.Context(), "BEGIN; DELETE"+its+`; INSERT INTO fairfeed.parts SELECT * FROM saved.parts;
+			DELETE FROM restored.t; INSERT INTO restored.t SELECT * FROM saved.t; COMMIT`)
+		r.run("ROLLBACK")
+		return err == nil
+	})
+	r.mustEqual()
+}

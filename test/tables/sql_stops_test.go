@@ -97,6 +97,18 @@ func (g replicaRig) adopt(t *testing.T) {
 	}
 	r.command("resume", "")
 	r.mustEqual()
+	r.run("UPDATE adopted.t SET u = u + 7; DELETE FROM adopted.p WHERE id = 11; INSERT INTO adopted.t (k) VALUES ('planted')")
+	r.command("verify", "--repair "+patiently, "was missing", "was extra", "was changed", "equals the store")
+	r.mustEqual()
+	before := r.watermark()
+	s.run("UPDATE t SET k = 'd' WHERE k = 'b'; UPDATE t SET k = 'b' WHERE k = 'c'")
+	r.mustEqual()
+	r.seek(fmt.Sprint("--to ", before))
+	r.mustEqual()
+	r.seek("--to now")
+	if r.reach("resume_ts"); r.watermark() != 0 {
+		t.Error("a replica that has skipped changes shows a watermark")
+	}
 	s.run("ALTER TABLE t DROP PRIMARY KEY")
 	r.mustStop("adopted.t needs its rows again", "--snapshot")
 	r.command("seek", "--to now --snapshot --force")

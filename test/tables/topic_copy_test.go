@@ -82,6 +82,26 @@ type canalMessage struct {
 	Data                  []map[string]*string
 }
 
+// fromDebezium is for tables of integers. Its readers go by the record's key.
+func fromDebezium(t *testing.T, record kafkaRecord) canalMessage {
+	var value struct {
+		Payload struct {
+			Op     string
+			After  map[string]*int64
+			Source struct{ DB, Table string }
+		}
+	}
+	check(t, json.Unmarshal([]byte(record.Payload), &value))
+	cells := map[string]*string{}
+	for name, number := range value.Payload.After {
+		if number != nil {
+			cells[name] = new(fmt.Sprint(*number))
+		}
+	}
+	op := map[string]string{"c": "INSERT", "u": "UPDATE", "d": "DELETE"}[value.Payload.Op]
+	return canalMessage{Database: value.Payload.Source.DB, Table: value.Payload.Source.Table, Type: op, Data: []map[string]*string{cells}}
+}
+
 // canalCopy applies records as a reader of canal-json does that knows nothing of fairfeed, and returns a line for each row.
 // It demands that compaction, which goes by the records' keys, would leave the same rows.
 func canalCopy(t *testing.T, records []kafkaRecord) []string {
@@ -89,6 +109,9 @@ func canalCopy(t *testing.T, records []kafkaRecord) []string {
 	for _, record := range records {
 		var m canalMessage
 		check(t, json.Unmarshal([]byte(record.Payload), &m))
+		if m.Type == "" {
+			m = fromDebezium(t, record)
+		}
 		key, cells := record.Key, map[string]string{}
 		for name, value := range m.Data[0] {
 			if value != nil {

@@ -20,10 +20,14 @@ func (g replicaRig) narrow(t *testing.T) {
 		if got, want := r.query("SELECT "+copied+" ORDER BY 1"), s.query("SELECT "+query+" ORDER BY 1"); fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Fatalf("the replica has %s, and %s gives %s", got, query, want)
 		}
+		r.command("verify", patiently, "equals the store")
 	}
 	same("* FROM narrowed.users", "id, seat, age FROM users WHERE age > 17")
 	s.run(`BEGIN; UPDATE users SET seat = 0 WHERE id = 1; UPDATE users SET seat = 1 WHERE id = 3; UPDATE users SET seat = 3 WHERE id = 1; COMMIT;
 		UPDATE users SET age = 50 - age; ALTER TABLE users ADD extra INT DEFAULT 7; ALTER TABLE visits TRUNCATE PARTITION p0`)
+	same("* FROM narrowed.users", "id, seat, age, extra FROM users WHERE age > 17")
+	r.run("UPDATE narrowed.users SET id = 3 WHERE id = 1; UPDATE narrowed.users SET age = 0") // The condition leaves out row 3.
+	r.command("verify", "--repair "+patiently, "was extra", "was missing", "was changed", "equals the store")
 	same("* FROM narrowed.users", "id, seat, age, extra FROM users WHERE age > 17")
 	same("n FROM narrowed.visits", "n FROM visits")
 	r.command("change", `--force --columns '!ssn, !seat, !age, !extra' --where ''`)

@@ -22,6 +22,8 @@ type Change struct {
 	Op                fairfeedv1.Change_Op
 	// PreviousEmpty says that the previous value has no bytes, and is not missing. Sinks find that out, and a leg of tables may omit the bytes.
 	PreviousEmpty bool
+	// OmitPrevious has a sink write only that there was one. It is not encoded.
+	OmitPrevious bool
 }
 
 // HasPrevious reports whether c is known to have replaced a row.

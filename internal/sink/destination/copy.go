@@ -44,6 +44,8 @@ type Entry struct {
 	Digest uint64
 	// Locate is set if Scan knows no Key. It returns a locator, and works only during the visit.
 	Locate func() any
+	// Contested says that the row may have a unique value which another needs. If it is wrong, it must go before the right ones come.
+	Contested bool
 }
 
 var digestSeed = maphash.MakeSeed()

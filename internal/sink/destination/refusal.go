@@ -32,3 +32,16 @@ func Spell(key []byte) string {
 	}
 	return string(text)
 }
+
+// Offer gives c to write, and again without its previous value if the error is one that refuses reports.
+//
+// A row is never refused for that value, which has often been refused itself: the destination
+// would then miss the very write or delete that mends the key.
+func Offer(c *change.Change, write func(*change.Change) error, refuses func(error) bool) error {
+	if err := write(c); err == nil || len(c.PreviousValue) == 0 || !refuses(err) {
+		return err
+	}
+	without := *c
+	without.OmitPrevious = true
+	return write(&without)
+}

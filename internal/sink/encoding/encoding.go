@@ -56,8 +56,6 @@ func (o Options) JSONShape() string {
 type Encoder struct {
 	Options
 	previousValues, keysOnly bool
-	// omitPrevious leaves out even a previous value that fits the format.
-	omitPrevious bool
 	// wholeCharacters keeps half a surrogate pair from fitting the format json.
 	wholeCharacters bool
 	envelope        envelope
@@ -69,16 +67,6 @@ func New(options Options, source destination.Source) *Encoder {
 	e := &Encoder{Options: options, previousValues: source.PreviousValues, keysOnly: source.KeysOnly, envelope: newEnvelope(options, source.Name)}
 	e.SetTime(time.Now())
 	return e
-}
-
-// WithoutPrevious returns an encoder for a change that the destination takes only without its previous value.
-//
-// A row is never refused for that value, which has often been refused itself: the destination
-// would then miss the very write or delete that mends the key.
-func (e *Encoder) WithoutPrevious() *Encoder {
-	without := *e
-	without.omitPrevious = true
-	return &without
 }
 
 // WithWholeCharacters returns an encoder whose Fields suit a column of JSON that readers validate.
@@ -108,7 +96,7 @@ func (e *Encoder) plain(f Format, data []byte) ([]byte, error) {
 
 // omitsPrevious reports whether c has a previous value that is not written.
 func (e *Encoder) omitsPrevious(c *change.Change) bool {
-	return c.HasPrevious() && (e.omitPrevious || e.check(e.Values, c.PreviousValue) != nil)
+	return c.HasPrevious() && (c.OmitPrevious || e.check(e.Values, c.PreviousValue) != nil)
 }
 
 // OpName returns the name of an operation in the raw encoding.

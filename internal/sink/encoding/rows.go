@@ -29,8 +29,6 @@ var RowOps = [...]string{
 // RowEncoder writes the changes of tables with their columns by name. It belongs to one goroutine.
 type RowEncoder struct {
 	Tables *row.Tables
-	// OmitPrevious is for a change that the destination takes only without its previous row.
-	OmitPrevious bool
 
 	row    row.Row
 	buffer row.Buffer
@@ -59,7 +57,7 @@ func (e *RowEncoder) AppendJSON(dst []byte, c *change.Change) ([]byte, error) {
 	dst = row.AppendObject(append(dst, `","row":`...), r.Table, r.Values)
 	switch {
 	case r.PreviousValues == nil:
-	case e.OmitPrevious:
+	case c.OmitPrevious:
 		dst = append(dst, `,"previous_row_omitted":true`...)
 	default:
 		dst = row.AppendObject(append(dst, `,"previous_row":`...), r.Table, r.PreviousValues)

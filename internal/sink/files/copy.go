@@ -16,7 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
-const tallyBytes = 16 << 20
+const tallyBytes = 8 << 20
 
 // frozen is a destination.Copy: the chains up to some markers, read by the readers' rule.
 type frozen struct {

@@ -91,7 +91,7 @@ func (w *writer) storeDefinitions(schema destination.Schema) (err error) {
 	}}
 	for _, d := range definitions(schema) {
 		line, encodeErr := json.Marshal(d)
-		if err = cmp.Or(encodeErr, lines.addRow(lines.rows, &change.Change{Value: line})); err == nil {
+		if err = cmp.Or(encodeErr, lines.addRow(&change.Change{Value: line})); err == nil {
 			err = lines.rollIfFull()
 		}
 		if err != nil {

@@ -32,11 +32,10 @@ var ownColumns = []struct {
 
 // tableLayout is that of one version of a table.
 type tableLayout struct {
-	table        *fairfeedv1.Table
-	types        []columnType
-	decoder      *row.Tables
-	omitPrevious bool
-	ops          [len(encoding.RowOps)]parquet.Value
+	table   *fairfeedv1.Table
+	types   []columnType
+	decoder *row.Tables
+	ops     [len(encoding.RowOps)]parquet.Value
 
 	row    row.Row
 	buffer row.Buffer
@@ -44,8 +43,8 @@ type tableLayout struct {
 	space, exact []byte
 }
 
-func newTableLayout(table *fairfeedv1.Table, decoder *row.Tables, omitPrevious bool) *tableLayout {
-	l := &tableLayout{table: table, decoder: decoder, omitPrevious: omitPrevious}
+func newTableLayout(table *fairfeedv1.Table, decoder *row.Tables) *tableLayout {
+	l := &tableLayout{table: table, decoder: decoder}
 	for _, c := range table.Columns {
 		kind, _ := row.Describe(c)
 		l.types = append(l.types, typeOf(c, kind))
@@ -115,7 +114,7 @@ func (l *tableLayout) add(run [][]parquet.Value, c *change.Change) (rowBytes int
 	if len(l.exact) > 0 {
 		exact = keep(&l.space, append(append(append(l.space, '{'), l.exact[1:]...), '}'))
 	}
-	if r.PreviousValues != nil && !l.omitPrevious {
+	if r.PreviousValues != nil && !c.OmitPrevious {
 		previous = keep(&l.space, row.AppendObject(l.space, l.table, r.PreviousValues))
 	}
 	at := len(r.Values)

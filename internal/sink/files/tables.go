@@ -84,19 +84,17 @@ func (t *tableWriter) writePile(p *pile) {
 	files := cutter{to: t.writer, into: new(marker), name: func() listed {
 		return listed{Path: fmt.Sprintf("%s-%d-%05d.%s", stem, t.part.Session, t.fileCount.Add(1)-1, t.format), PhysicalID: p.id}
 	}}
-	files.newRows = func(omitPrevious bool) rowWriter {
-		if t.format == parquetFormat {
-			return newLayoutWriter(newTableLayout(table, decoder, omitPrevious), codecs[t.compression], p.bytes)
-		}
-		return &lineWriter{encoder: &encoding.RowEncoder{Tables: decoder, OmitPrevious: omitPrevious}}
-	}
 	t.written = append(t.written, files.into)
 	t.encoders.Go(func() error {
 		defer p.spill.release()
 		if t.ctx.Err() != nil {
 			return context.Cause(t.ctx)
 		}
-		files.rows = files.newRows(false)
+		if t.format == parquetFormat {
+			files.rows = newLayoutWriter(newTableLayout(table, decoder), codecs[t.compression], p.bytes)
+		} else {
+			files.rows = &lineWriter{encoder: &encoding.RowEncoder{Tables: decoder}}
+		}
 		err := files.end(p.read(files.writeAll))
 		for i := range files.into.LeftOut {
 			files.into.LeftOut[i].PhysicalID = p.id

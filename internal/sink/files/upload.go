@@ -18,9 +18,8 @@ type cutter struct {
 	// into lists the files and the rows that are left out. Its last file is current, unless that is nil.
 	into *marker
 	// name returns the next file, with no rows yet.
-	name    func() listed
-	newRows func(omitPrevious bool) rowWriter
-	rows    rowWriter
+	name func() listed
+	rows rowWriter
 
 	current upload
 	// currentLimit is the size at which current ends.
@@ -55,7 +54,7 @@ func (w *cutter) write(c *change.Change) error {
 	if size, pace := 4*change.Size(c), w.to.part.Pace; int64(size) > w.currentLimit && size > pace.Size() && pace.Ceiling() < w.to.fileBytes {
 		return w.writeAlone(c)
 	}
-	err := w.addRow(w.rows, c)
+	err := w.addRow(c)
 	if misfit, refused := errors.AsType[misfitError](err); refused {
 		return w.refuse(c, misfit.error)
 	}
@@ -73,7 +72,7 @@ func (w *cutter) rollIfFull() error {
 }
 
 // addRow begins a file if there is none.
-func (w *cutter) addRow(rows rowWriter, c *change.Change) (err error) {
+func (w *cutter) addRow(c *change.Change) (err error) {
 	if w.current == nil {
 		file := w.name()
 		if w.current, err = w.to.chain.place.Begin(file.Path); err != nil {
@@ -81,9 +80,9 @@ func (w *cutter) addRow(rows rowWriter, c *change.Change) (err error) {
 		}
 		w.into.Files = append(w.into.Files, file)
 		w.currentLimit = int64(w.to.part.Pace.Size())
-		rows.begin(w.current)
+		w.rows.begin(w.current)
 	}
-	if err = rows.write(c); err == nil {
+	if err = w.rows.write(c); err == nil {
 		w.into.Files[len(w.into.Files)-1].Rows++
 	}
 	return err
@@ -99,28 +98,25 @@ func (w *cutter) writeAlone(c *change.Change) error {
 	if err := w.roll(); err != nil {
 		return err
 	}
-	err := w.storeAlone(w.rows, c)
-	if errors.Is(err, errTooLarge) && len(c.PreviousValue) > 0 {
-		err = w.storeAlone(w.newRows(true), c)
-	}
+	err := destination.Offer(c, w.storeAlone, func(err error) bool { return errors.Is(err, errTooLarge) })
 	if errors.Is(err, errTooLarge) && w.to.ctx.Err() == nil && probe(w.to.ctx, w.to.chain.place) == nil || errors.As(err, new(misfitError)) {
 		return w.refuse(c, err)
 	}
 	return err
 }
 
-func (w *cutter) storeAlone(rows rowWriter, c *change.Change) error {
+func (w *cutter) storeAlone(c *change.Change) error {
 	at := len(w.into.Files)
-	err := w.addRow(rows, c)
+	err := w.addRow(c)
 	file := w.current
 	if file == nil {
 		return err
 	}
-	if w.current, err = nil, cmp.Or(err, rows.end()); err != nil {
+	if w.current, err = nil, cmp.Or(err, w.rows.end()); err != nil {
 		file.Abandon()
 	} else {
-		w.into.Files[at].Bytes = rows.size()
-		err = w.to.finish(file, rows.size(), int(rows.size()))
+		w.into.Files[at].Bytes = w.rows.size()
+		err = w.to.finish(file, w.rows.size(), int(w.rows.size()))
 	}
 	if err != nil {
 		w.into.Files = w.into.Files[:at]

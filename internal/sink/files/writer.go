@@ -70,7 +70,7 @@ func (f *files) Open(ctx context.Context, env destination.Environment, part dest
 		folder.report = part.Report
 	}
 	w := &writer{files: f, chain: chain{place: place, part: part.Number, ofTables: part.Tables}, part: part, large: make(chan struct{}, concurrentFinishes)}
-	w.cutter = cutter{to: w, into: &w.next, name: w.nameKeyFile, newRows: w.newKeyRows, rows: w.newKeyRows(false)}
+	w.cutter = cutter{to: w, into: &w.next, name: w.nameKeyFile, rows: w.newKeyRows()}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.finishing.SetLimit(concurrentSmallFinishes)
 	part.Pace.Start(f.fileBytes, f.fileBytes)
@@ -97,11 +97,8 @@ func (w *writer) nameKeyFile() listed {
 	return listed{Path: fmt.Sprintf("%s-%d-%05d.%s", w.chain.stem(w.next.Sequence), w.part.Session, len(w.next.Files), w.format)}
 }
 
-func (w *writer) newKeyRows(omitPrevious bool) rowWriter {
+func (w *writer) newKeyRows() rowWriter {
 	encoder := encoding.New(w.encoding, w.part.Source)
-	if omitPrevious {
-		encoder = encoder.WithoutPrevious()
-	}
 	if w.format == parquetFormat {
 		return newParquetWriter(encoder, codecs[w.compression])
 	}

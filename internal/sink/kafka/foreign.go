@@ -2,15 +2,33 @@ package kafka
 
 import (
 	"bytes"
-	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 // A reader takes one encoding, so a topic gets no second. Since no sink mixes them, its first record speaks for the rest.
+// Two sinks may both find a topic empty. So each looks again between its first records and their commit, when at least one sees the other's.
+
+// concurrentReaders bounds the connections that this takes.
+const concurrentReaders = 8
+
+// confirmEncodings fails if another encoding precedes the open transaction in one of its topics.
+func (w *writer) confirmEncodings() error {
+	var reading errgroup.Group
+	reading.SetLimit(concurrentReaders)
+	for name := range w.transaction.topics {
+		topic := w.topics[name]
+		if id, _ := w.ours.Load(name); id != topic.topicID && (!w.part.Tables || name != w.topic) {
+			reading.Go(func() error { return w.judgeFirstRecords(topic) })
+		}
+	}
+	return reading.Wait()
+}
 
 // check tries the one topic of a URI that names no tables. Any others are tried as their tables come.
 func (w *tableWriter) check() error {
@@ -34,14 +52,17 @@ func (w *tableWriter) checkEncodings(topics []*description) error {
 			return destination.Permanentf("a table's topic would have that name, which is kept for the sink's own use; choose other topics")
 		}
 		if err == nil && slices.ContainsFunc(ends[topic.name], func(end int64) bool { return end > 0 }) {
-			err = w.judgeFirstRecord(topic, w.checkEncoding)
+			err = w.judgeFirstRecords(topic)
 		}
 	}
 	return err
 }
 
-func (w *tableWriter) checkEncoding(topic string, record *kgo.Record) error {
+func (w *writer) checkEncoding(topic string, record *kgo.Record) error {
 	switch h := readHeaders(record); {
+	case !w.part.Tables && h.writtenAs != nil:
+		return destination.Permanentf("it holds tables' rows, written as %.300q, whose readers would fail on another encoding; choose an empty topic", h.writtenAs)
+	case !w.part.Tables:
 	case h.writtenAs != nil && !bytes.Equal(h.writtenAs, w.writtenAs):
 		return destination.Permanentf("topic %s holds rows that were written as %.300q, and this sink writes %q; choose an empty topic", topic, h.writtenAs, w.writtenAs)
 	case h.writtenAs == nil && (h.source != nil || !w.protocol.Resembles(record.Value)):
@@ -51,35 +72,45 @@ func (w *tableWriter) checkEncoding(topic string, record *kgo.Record) error {
 	return nil
 }
 
-func (w *writer) checkHoldsNoTables() error {
-	return w.judgeFirstRecord(&w.description, func(_ string, record *kgo.Record) error {
-		if h := readHeaders(record); h.writtenAs != nil {
-			return destination.Permanentf("it holds tables' rows, written as %.300q, whose readers would fail on another encoding; choose an empty topic", h.writtenAs)
-		}
-		return nil
-	})
-}
-
-// judgeFirstRecord shows judge the first committed record that it finds, and that is no tombstone. It waits for no open transaction.
-func (w *writer) judgeFirstRecord(topic *description, judge func(topic string, record *kgo.Record) error) (verdict error) {
+// judgeFirstRecords checks each partition's first record, until it finds one that is committed. It waits for no open transaction.
+func (w *writer) judgeFirstRecords(topic *description) error {
 	r, err := w.openReader(topic)
 	if err != nil {
 		return err
 	}
 	defer r.close()
+	r.glances = true
 	for partition, next := range r.starts {
-		found := false
-		for fetches, before := 0, int64(-1); fetches < spreadFetches && before < next && next < r.ends[partition]; fetches++ {
-			before = next
-			err := r.readSome(int32(partition), &next, func(record *kgo.Record) {
-				if !found && record.Value != nil {
-					found, verdict = true, judge(topic.name, record)
-				}
-			})
-			if err = cmp.Or(verdict, err); err != nil || found {
-				return err
+		r.isolation = readCommitted
+		record, err := r.first(int32(partition), &next)
+		if record != nil {
+			if err = w.checkEncoding(topic.name, record); err == nil {
+				w.ours.Store(topic.name, topic.topicID)
 			}
+			return err
+		}
+		if r.isolation = readUncommitted; err == nil && next >= r.stable {
+			record, err = r.first(int32(partition), &next)
+		}
+		if record != nil && w.checkEncoding(topic.name, record) != nil {
+			err = fmt.Errorf("another producer has begun to write topic %s in another encoding", topic.name)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// first returns a partition's first record from next on that is no tombstone, or nil if none comes soon.
+func (r *reader) first(partition int32, next *int64) (found *kgo.Record, err error) {
+	for fetches, before := 0, int64(-1); found == nil && err == nil && fetches < spreadFetches && before < *next && *next < r.ends[partition]; fetches++ {
+		before = *next
+		err = r.readSome(partition, next, func(record *kgo.Record) {
+			if found == nil && record.Value != nil {
+				found = record
+			}
+		})
+	}
+	return found, err
 }

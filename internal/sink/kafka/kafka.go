@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -67,6 +68,8 @@ type kafka struct {
 	bookmarks  bookmarks
 	keySearch  keySearch
 	nameSearch nameSearch
+	// ours has, by name, the ids of the topics that are known to have committed records in this encoding.
+	ours sync.Map
 	// batches sizes those that the brokers take, as the part's pace does transactions.
 	batches destination.Pace
 }
@@ -142,7 +145,7 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 		if source.Tables {
 			err = newTableWriter(w).check()
 		} else {
-			err = w.checkHoldsNoTables()
+			err = w.judgeFirstRecords(&w.description)
 		}
 		if err != nil {
 			return err

@@ -23,6 +23,8 @@ import (
 
 const (
 	fetchBytes      = 2 << 20
+	glanceBytes     = 128 << 10
+	readUncommitted = 0
 	readCommitted   = 1
 	lastFetchByName = 12
 	// longestRequest is the most that the client allows. The writer's deadline is the one that counts.
@@ -43,6 +45,11 @@ type reader struct {
 	leaders      map[int32]int32
 	// extended has the partitions that extend has written to.
 	extended []int32
+	// glances says that only a few records are wanted, and that nothing may be written.
+	glances   bool
+	isolation int8
+	// stable is where the oldest open transaction begins in the partition last fetched, or else its end.
+	stable int64
 
 	mu sync.Mutex
 	// deadline is the writer's, and nil once the reader is closed.
@@ -50,7 +57,7 @@ type reader struct {
 }
 
 func (w *writer) openReader(topic *description) (_ *reader, err error) {
-	r := &reader{w: w, topic: topic, decompressor: kgo.DefaultDecompressor(), deadline: w.deadline}
+	r := &reader{w: w, topic: topic, decompressor: kgo.DefaultDecompressor(), deadline: w.deadline, isolation: readCommitted}
 	options := append(slices.Clone(w.connection), kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(longestRequest), kgo.Dialer(r.dial))
 	if !topic.hasID() {
 		// Brokers that keep an older protocol among themselves offer later fetches, which name a topic only by its id.
@@ -147,7 +154,7 @@ func (r *reader) readSome(partition int32, next *int64, visit func(*kgo.Record))
 		r.leaders = nil
 		return err
 	}
-	if len(answer.RecordBatches) == 0 && answer.LastStableOffset > *next && !slices.Contains(r.extended, partition) {
+	if r.stable = answer.LastStableOffset; len(answer.RecordBatches) == 0 && r.stable > *next && !r.glances && !slices.Contains(r.extended, partition) {
 		return r.extend(partition)
 	}
 	aborted, end := newAborts(answer.AbortedTransactions), r.ends[partition]
@@ -207,8 +214,11 @@ func (r *reader) fetch(partition int32, offset int64) (answer kmsg.FetchResponse
 	}
 	wanted := kmsg.NewFetchRequestTopicPartition()
 	wanted.Partition, wanted.FetchOffset, wanted.PartitionMaxBytes = partition, offset, fetchBytes
+	if r.glances {
+		wanted.PartitionMaxBytes = glanceBytes
+	}
 	request := kmsg.NewPtrFetchRequest()
-	request.IsolationLevel, request.MinBytes, request.MaxBytes, request.MaxWaitMillis = readCommitted, 1, math.MaxInt32, int32(metadataAge.Milliseconds())
+	request.IsolationLevel, request.MinBytes, request.MaxBytes, request.MaxWaitMillis = r.isolation, 1, math.MaxInt32, int32(metadataAge.Milliseconds())
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: r.topic.name, TopicID: r.topic.topicID, Partitions: []kmsg.FetchRequestTopicPartition{wanted}}}
 	response, err := request.RequestWith(w.ctx, r.client.Broker(int(leader)))
 	if err != nil {

@@ -79,8 +79,8 @@ func (m *recordMaker) setTime(now time.Time) {
 }
 
 // ofChange returns c's record, or why it can have none. A raw delete is its own tombstone, but Debezium's is followed by one.
-func (m *recordMaker) ofChange(encoder *encoding.Encoder, c *change.Change) (record, tombstone *kgo.Record, err error) {
-	record, err = m.encode(encoder, c)
+func (m *recordMaker) ofChange(c *change.Change) (record, tombstone *kgo.Record, err error) {
+	record, err = m.encode(c)
 	if err == nil && m.encoder.Debezium && c.Op == fairfeedv1.Change_DELETE {
 		tombstone = m.tombstone(record.Key, c.CommitTS)
 		tombstone.Headers = append(tombstone.Headers, record.Headers[commonHeaders:]...)
@@ -90,7 +90,7 @@ func (m *recordMaker) ofChange(encoder *encoding.Encoder, c *change.Change) (rec
 
 // ofDelete returns the records of a clear's delete. No delete is refused: if the usual ones do not fit in maxBytes, bare stands in for them.
 func (m *recordMaker) ofDelete(key []byte, bare *kgo.Record, commitTS uint64, maxBytes int) []*kgo.Record {
-	record, tombstone, err := m.ofChange(m.encoder, &change.Change{Key: key, Op: fairfeedv1.Change_DELETE, CommitTS: commitTS})
+	record, tombstone, err := m.ofChange(&change.Change{Key: key, Op: fairfeedv1.Change_DELETE, CommitTS: commitTS})
 	if err != nil || tombstone == nil || limitedBytes(record) > maxBytes || !bytes.Equal(record.Key, bare.Key) {
 		return []*kgo.Record{bare}
 	}
@@ -101,11 +101,11 @@ func (m *recordMaker) tombstone(recordKey []byte, commitTS uint64) *kgo.Record {
 	return m.newRecord(recordKey, nil, deleteOp, commitTS)
 }
 
-func (m *recordMaker) encode(encoder *encoding.Encoder, c *change.Change) (*kgo.Record, error) {
-	if encoder.Debezium {
-		return m.envelope(encoder, c)
+func (m *recordMaker) encode(c *change.Change) (*kgo.Record, error) {
+	if m.encoder.Debezium {
+		return m.envelope(c)
 	}
-	fields, err := encoder.Fields(c)
+	fields, err := m.encoder.Fields(c)
 	if err != nil {
 		return nil, err
 	}
@@ -121,13 +121,13 @@ func (m *recordMaker) encode(encoder *encoding.Encoder, c *change.Change) (*kgo.
 	return record, nil
 }
 
-func (m *recordMaker) envelope(encoder *encoding.Encoder, c *change.Change) (*kgo.Record, error) {
-	key, needsBytes, err := encoder.AppendKey(m.room(len(c.Key)), c)
+func (m *recordMaker) envelope(c *change.Change) (*kgo.Record, error) {
+	key, needsBytes, err := m.encoder.AppendKey(m.room(len(c.Key)), c)
 	if err != nil {
 		return nil, err
 	}
 	m.claim(key)
-	value, err := encoder.AppendJSON(m.room(len(c.Key)+len(c.Value)+len(c.PreviousValue)), c)
+	value, err := m.encoder.AppendJSON(m.room(len(c.Key)+len(c.Value)+len(c.PreviousValue)), c)
 	if err != nil {
 		return nil, err
 	}

@@ -21,8 +21,7 @@ import (
 // schema.Address and its key's values. So whatever else takes rows away is written as their deletes.
 type tableWriter struct {
 	*writer
-	writtenAs []byte
-	register  register
+	register register
 	// tables is by physical id.
 	tables map[int64]*table
 	// lost, unless nil, says that a topic has gone with rows in it. cleared is the keys that have been cleared since.
@@ -53,7 +52,7 @@ type table struct {
 }
 
 func newTableWriter(w *writer) *tableWriter {
-	return &tableWriter{writer: w, writtenAs: []byte(w.path + "?" + w.protocol.Shape()), java: javaPartitioner(w.topic), postponed: postponed{disk: w.part.Disk}}
+	return &tableWriter{writer: w, java: javaPartitioner(w.topic), postponed: postponed{disk: w.part.Disk}}
 }
 
 func (w *tableWriter) newTable(definition *fairfeedv1.Table) (*table, error) {

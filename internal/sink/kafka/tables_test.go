@@ -315,3 +315,37 @@ func BenchmarkTables(b *testing.B) {
 		})
 	}
 }
+
+func TestAnEmptyTopicGoesToTheFirstEncodingThatCommits(t *testing.T) {
+	for _, names := range [][2]string{{"pattern", "debezium"}, {"keys", "pattern"}, {"debezium", "keys"}} {
+		t.Run(names[0]+" before "+names[1], func(t *testing.T) {
+			f := newFixture(t)
+			open := func(which, number int) destination.Writer {
+				asOwn := func(part *destination.Part) { part.Name = fmt.Sprint("sink", number) }
+				rest := map[string]string{"pattern": "{table}?", "debezium": "orders?protocol=debezium"}[names[which]]
+				if rest == "" {
+					part := sinktest.Part(1)
+					asOwn(&part)
+					return f.open(part)
+				}
+				w := f.openTables(rest, asOwn)
+				must(t, w.list(newDefinition(5, "orders")))
+				return w
+			}
+			snapshot := edit(5, 1, "", "1=a")
+			snapshot.Op = fairfeedv1.Change_SNAPSHOT
+			rows := slices.Values([]change.Change{snapshot})
+
+			first, second, idle := open(0, 0), open(1, 1), open(1, 2)
+			must(t, first.Write(rows), first.(interface{ send() error }).send(), second.Write(rows))
+			if err := second.Flush(nowhere); err == nil || destination.IsPermanent(err) {
+				t.Fatalf("beside an open transaction, which may yet be aborted, got %v", err)
+			}
+			second.Close()
+			must(t, first.Flush(nowhere))
+			sinktest.Stops(t, cmp.Or(idle.Write(rows), idle.Flush(nowhere)), "choose an empty topic")
+			idle.Close()
+			must(t, first.Write(rows), first.Flush(nowhere))
+		})
+	}
+}

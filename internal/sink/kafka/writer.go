@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,8 @@ type writer struct {
 	client          *kgo.Client
 	transactionalID string
 	records         *recordMaker
+	// writtenAs is the value of that header, for tables.
+	writtenAs []byte
 	// batchBytes is the most in a batch of several records, and clientLimit the most that the client lets through.
 	batchBytes, clientLimit int
 	// notice says whom the notices are from.
@@ -95,7 +98,7 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	}
 	w := &writer{kafka: k, topic: k.path, part: part, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
 	if part.Tables {
-		w.topic = registerName(k.path)
+		w.topic, w.writtenAs = registerName(k.path), []byte(k.path+"?"+k.protocol.Shape())
 	}
 	w.connection = slices.Clip(append(connection, kgo.WithLogger(&w.retried)))
 	w.ctx, w.fail = context.WithCancelCause(ctx)
@@ -203,8 +206,9 @@ func (w *writer) Begin(epoch uint64) {
 func (w *writer) Write(changes iter.Seq[change.Change]) error {
 	return w.withTimeout(func() error {
 		w.records.setTime(time.Now())
-		for c := range changes {
-			if err := w.write(&c); err != nil {
+		var c change.Change
+		for c = range changes {
+			if err := w.refuseIfLarge(&c, destination.Offer(&c, w.write, isTooLarge)); err != nil {
 				return err
 			}
 		}
@@ -213,17 +217,11 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 }
 
 func (w *writer) write(c *change.Change) error {
-	record, tombstone, err := w.records.ofChange(w.records.encoder, c)
+	record, tombstone, err := w.records.ofChange(c)
 	if err != nil {
 		return w.refuse(c, err)
 	}
-	err = w.addRow(record, tombstone)
-	if isTooLarge(err) && len(c.PreviousValue) > 0 {
-		if record, tombstone, err = w.records.ofChange(w.records.encoder.WithoutPrevious(), c); err == nil {
-			err = w.addRow(record, tombstone)
-		}
-	}
-	return w.refuseIfLarge(c, err)
+	return w.addRow(record, tombstone)
 }
 
 func (w *writer) refuseIfLarge(c *change.Change, err error) error {
@@ -268,8 +266,8 @@ func (w *writer) produce(record *kgo.Record, onResult func(*kgo.Record, error)) 
 		}
 		w.transaction = &transaction{began: time.Now(), maxBytes: w.part.Pace.Size(), topics: map[string]bool{}}
 	}
-	if open := w.transaction; record.Topic != open.lastTopic && record.Topic != "" {
-		open.topics[record.Topic], open.lastTopic = true, record.Topic
+	if open, topic := w.transaction, cmp.Or(record.Topic, w.topic); topic != open.lastTopic {
+		open.topics[topic], open.lastTopic = true, topic
 	}
 	bytes := len(record.Key) + len(record.Value)
 	for _, header := range record.Headers {
@@ -346,12 +344,18 @@ func (w *writer) commit() error {
 	if err := w.confirmTopic(); err != nil {
 		return err
 	}
+	if err := w.confirmEncodings(); err != nil {
+		return err
+	}
 	if err := w.part.Confirm(w.ctx); err != nil {
 		return err
 	}
 	w.transaction = nil
 	if err := w.endTransaction(); err != nil {
 		return err
+	}
+	for name := range open.topics {
+		w.ours.Store(name, w.topics[name].topicID)
 	}
 	w.part.Pace.Succeeded(open.bytes, time.Since(open.began), w.timeout)
 	w.deadline.Reset(w.timeout)

@@ -122,10 +122,18 @@ func (d dialect) onDuplicate(t *replica.Table) string {
 
 func (dialect) In(columns, tuples string) string { return "(" + columns + ") IN (" + tuples + ")" }
 
-// DeleteByKey names the index, because a scan of a small table would wait for the locks of other parts.
-func (d dialect) DeleteByKey(t *replica.Table) string {
-	return fmt.Sprintf("DELETE %[1]s FROM %[1]s FORCE INDEX (%[2]s)", t.SQL(d), d.indexName(t.KeyIndex()))
+// DeleteByKey keeps the server from scanning a table that is small beside the list, and so waiting for the locks of other parts.
+// FORCE INDEX does not, and MariaDB has nothing that does.
+func (d dialect) DeleteByKey(t *replica.Table, tuples []string) string {
+	columns := replica.Names(d, t.KeyColumns())
+	if !d.mariaDB {
+		return "DELETE /*+ INDEX(t) */ FROM " + t.SQL(d) + " AS t WHERE " + d.In(columns, strings.Join(tuples, ","))
+	}
+	each := fmt.Sprintf("DELETE %[1]s FROM %[1]s WHERE (%s) = ", t.SQL(d), columns) // The form for one table finds no index for a tuple.
+	return "BEGIN NOT ATOMIC " + each + strings.Join(tuples, "; "+each) + "; END"
 }
+
+func (dialect) LimitLockWaits() string { return "SET innodb_lock_wait_timeout = 1" }
 
 func (d dialect) Digest(t *replica.Table) string {
 	return "left(sha2(concat_ws(',', " + replica.Join(t.KeyColumns(), func(c replica.Column) string {

@@ -4,15 +4,8 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
 )
-
-// refusal is the server's error about one of a statement's rows.
-type refusal struct {
-	error
-	fault fault
-}
-
-func (r *refusal) Unwrap() error { return r.error }
 
 func isDelete(c *change.Change) bool { return c.Op == fairfeedv1.Change_DELETE }
 
@@ -28,34 +21,19 @@ func (w *writer) apply(changes []*change.Change) error {
 	return w.applyByHalves(changes)
 }
 
-// applyByHalves finds the rows that the server refuses, since its error does not name them.
-// It writes a snapshot's rows as it does puts, which succeeds even where load missed a key that is present.
+// applyByHalves writes a snapshot's rows as it does puts, which succeeds even where load missed a key that is present.
 func (w *writer) applyByHalves(changes []*change.Change) error {
-	var sifter destination.Sifter
-	for len(changes) > 0 {
-		piece := changes[:sifter.Limit(len(changes))]
+	return replica.WriteByHalves(changes, func(piece []*change.Change) error {
 		refused, err := w.try(piece, w.table.upsert)
-		var evicted bool
-		if refused != nil && refused.fault == inRival {
-			evicted, err = w.evict(piece)
+		if refused != nil {
+			return refused
 		}
-		switch {
-		case err != nil || evicted:
-		case refused == nil:
-			sifter.Taken(len(piece))
-			changes = changes[len(piece):]
-		case sifter.Refused(len(piece)):
-			changes, err = changes[1:], w.refuse(piece[0], refused)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return err
+	}, w.evict, w.refuse)
 }
 
 // refuse deals with a change that has failed alone.
-func (w *writer) refuse(c *change.Change, refused *refusal) error {
+func (w *writer) refuse(c *change.Change, refused *replica.Refusal) error {
 	if held, err := w.hold(c, refused); held || err != nil {
 		return err
 	}
@@ -93,7 +71,7 @@ func (w *writer) refuseDelete(c *change.Change, refused error) error {
 		destination.NameRow(c), refused, w.part.Name)
 }
 
-func (w *writer) try(changes []*change.Change, forSnapshot statement) (*refusal, error) {
+func (w *writer) try(changes []*change.Change, forSnapshot statement) (*replica.Refusal, error) {
 	if len(changes) == 0 {
 		return nil, nil
 	}
@@ -106,13 +84,13 @@ func (w *writer) try(changes []*change.Change, forSnapshot statement) (*refusal,
 }
 
 // attempt runs work. If the server refuses a row, attempt undoes it all, and the transaction can go on.
-func (s *session) attempt(work func() error) (refused *refusal, _ error) {
+func (s *session) attempt(work func() error) (refused *replica.Refusal, _ error) {
 	if _, err := s.conn.Exec(s.ctx, "SAVEPOINT attempt"); err != nil {
 		return nil, err
 	}
 	err := work()
-	if fault := faultOf(err); fault != notInRow {
-		refused = &refusal{withholdValues(err), fault}
+	if fault := faultOf(err); fault != replica.Passing {
+		refused = &replica.Refusal{Err: withholdValues(err), Fault: fault}
 		_, err = s.conn.Exec(s.ctx, "ROLLBACK TO attempt")
 	}
 	if err == nil {

@@ -164,3 +164,6 @@ func (d dialect) appendField(dst []byte, v row.Value) ([]byte, error) {
 	}
 	return replica.AppendEscaped(dst, fitting, &escapes), nil
 }
+
+// Narrow has nothing to do, since no type has a width.
+func (dialect) Narrow(*replica.Table, []*fairfeedv1.Column) {}

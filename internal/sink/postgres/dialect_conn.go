@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -14,7 +15,7 @@ import (
 )
 
 // replicaSettings fix how values are spelled. A table's statistics lag behind its load, so the planner must not choose to scan it for a few keys.
-// A lock's time limit ends a wait between two parts, which the server cannot see is a deadlock.
+// A lock's time limit lets in the readers who queue behind a schema change.
 // Only some users may switch foreign keys off. CheckCascades covers the others.
 const replicaSettings = `
 	SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET bytea_output = 'hex'; SET extra_float_digits = 1;
@@ -53,10 +54,8 @@ func classify(err error) error {
 	switch failure, fromServer := errors.AsType[*pgconn.PgError](err); {
 	case !fromServer || failure.Code == codeNoPrivilege || failure.SchemaName == "pg_catalog":
 		return err
-	case faultOf(err) == inRival:
-		return &replica.Refusal{Err: withholdValues(err), Fault: replica.InRival}
-	case faultOf(err) != notInRow:
-		return &replica.Refusal{Err: withholdValues(err), Fault: replica.InRow}
+	case faultOf(err) != replica.Passing:
+		return &replica.Refusal{Err: withholdValues(err), Fault: faultOf(err)}
 	case hasCode(failure, "0A", "2B", "3F", "42"):
 		return &replica.Refusal{Err: err, Fault: replica.InStatement}
 	}
@@ -126,7 +125,11 @@ func (dialect) In(columns, tuples string) string {
 	return "(" + columns + ") IN (VALUES " + tuples + ")"
 }
 
-func (d dialect) DeleteByKey(t *replica.Table) string { return "DELETE FROM " + t.SQL(d) }
+func (d dialect) DeleteByKey(t *replica.Table, tuples []string) string {
+	return "DELETE FROM " + t.SQL(d) + " WHERE " + d.In(replica.Names(d, t.KeyColumns()), strings.Join(tuples, ","))
+}
+
+func (dialect) LimitLockWaits() string { return "SET lock_timeout = '1s'" }
 
 func (d dialect) Digest(t *replica.Table) string {
 	return "left(encode(sha256(textsend(ROW(" + replica.Names(d, t.KeyColumns()) + ")::text)), 'hex'), 32)"

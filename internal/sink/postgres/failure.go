@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
 )
 
 var (
@@ -56,35 +57,22 @@ func isDeadlock(err error) bool {
 	return fromServer && failure.Code == codeDeadlock
 }
 
-// fault says why the server has refused a statement.
-type fault int
-
-const (
-	notInRow fault = iota
-	// inRow says that it might have taken the statement but for one of its rows.
-	inRow
-	// inRival says that another row has a value which that one may not share.
-	inRival
-	// inReference says that the row breaks a foreign key.
-	inReference
-)
-
-func faultOf(err error) fault {
+func faultOf(err error) replica.Fault {
 	switch failure, fromServer := errors.AsType[*pgconn.PgError](err); {
 	case errors.Is(err, errIntercepted):
-		return inRow
+		return replica.InRow
 	case !fromServer || hasCode(failure, passingCodes...) || failure.Code == codeSequenceExhausted || slices.Contains(serverLimits, failure.File):
-		return notInRow
+		return replica.Passing
 	case isRaised(failure):
-		return inRow
+		return replica.InRow
 	case hasCode(failure, codeUnique, codeExclusion):
-		return inRival
+		return replica.InRival
 	case hasCode(failure, codeForeignKey):
-		return inReference
+		return replica.InReference
 	case hasCode(failure, rowCodes...):
-		return inRow
+		return replica.InRow
 	}
-	return notInRow
+	return replica.Passing
 }
 
 // withholdValues makes the error of a statement that had rows fit for a log. The server quotes the data that it

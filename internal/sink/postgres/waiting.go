@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
 )
 
 // Valid data can break a constraint that spans rows, because the other row is still to be written: later in this transaction,
@@ -34,7 +35,7 @@ type waiter struct {
 	heldAt  uint64
 	vacated bool
 	// refusal is from its last try.
-	refusal *refusal
+	refusal *replica.Refusal
 }
 
 func (w *waiter) size() int { return len(w.Key) + len(w.Value) }
@@ -73,8 +74,8 @@ func (c *constraintTrouble) afterCommit(err error, watermark uint64, waiting boo
 		*c = constraintTrouble{}
 	case err == nil && tso.Time(watermark).After(c.latest): // An earlier commit may come at each try, before the one that fails.
 		c.since = time.Time{}
-	case faultOf(err) == notInRow:
-	case faultOf(err) != inRow && !c.traced:
+	case faultOf(err) == replica.Passing:
+	case faultOf(err) != replica.InRow && !c.traced:
 		c.traced, c.latest = true, time.Now()
 	case c.lasts():
 		return destination.Permanentf("a deferred constraint has refused the commit for %s: %w; drop it or remove the cause, and `resume` the subscription",
@@ -84,8 +85,8 @@ func (c *constraintTrouble) afterCommit(err error, watermark uint64, waiting boo
 }
 
 // hold makes a change wait if another row may yet make room for it.
-func (w *writer) hold(c *change.Change, refused *refusal) (held bool, _ error) {
-	if refused.fault != inRival && (refused.fault != inReference || !w.trouble.traced) {
+func (w *writer) hold(c *change.Change, refused *replica.Refusal) (held bool, _ error) {
+	if refused.Fault != replica.InRival && (refused.Fault != replica.InReference || !w.trouble.traced) {
 		return false, nil
 	}
 	g := w.gaps
@@ -122,7 +123,7 @@ func (w *writer) settle(watermark uint64) error {
 	}
 	for _, waiter := range w.gaps.waiters() {
 		// Nothing is left to come that could free a unique value.
-		final := w.part.Count == 1 && !w.gaps.unswept && watermark != 0 && watermark >= w.gaps.aheadTS && waiter.refusal.fault == inRival
+		final := w.part.Count == 1 && !w.gaps.unswept && watermark != 0 && watermark >= w.gaps.aheadTS && waiter.refusal.Fault == replica.InRival
 		switch {
 		case err != nil:
 		case final || tso.Time(reached).Sub(waiter.since) > constraintPatience:
@@ -166,10 +167,10 @@ func (w *writer) retry() error {
 func (w *writer) vacate() error {
 	var doomed [][]byte
 	for _, waiter := range w.gaps.waiting {
-		if waiter.refusal.fault == inRival && (w.part.Count == 1 || time.Since(waiter.since) > swapPatience) {
+		if waiter.refusal.Fault == replica.InRival && (w.part.Count == 1 || time.Since(waiter.since) > swapPatience) {
 			doomed, waiter.vacated = append(doomed, waiter.Key), true
 		}
-		waiter.vacated = waiter.vacated || waiter.refusal.fault != inRival
+		waiter.vacated = waiter.vacated || waiter.refusal.Fault != replica.InRival
 	}
 	if refused, err := w.try(deletesOf(doomed), nil); len(doomed) == 0 || refused != nil || err != nil {
 		return err

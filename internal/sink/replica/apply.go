@@ -27,8 +27,8 @@ const (
 // work is what a chunk does to one table.
 type work struct {
 	*encoder
-	// deletes lists the keys of rows.
-	deletes []byte
+	// deletes has the keys of rows, as tuples.
+	deletes []string
 	puts    []put
 	// latest is each key's place in puts. It is nil while there are only snapshot rows, in order.
 	latest map[string]int
@@ -122,7 +122,11 @@ func (w *work) keepLatest(next put) {
 }
 
 func (p *part) apply(all []*work) error {
-	if err := p.begin(); err != nil {
+	var settings []string
+	if p.sharing && !p.impatient {
+		p.impatient, settings = true, []string{p.conn.LimitLockWaits()}
+	}
+	if err := p.exec(settings...); err != nil {
 		return err
 	}
 	for _, w := range all {
@@ -167,58 +171,51 @@ func (p *part) applyTo(w *work) error {
 	if w.replays || p.progress.Stale[w.Serial] {
 		how = Upsert
 	}
-	return p.write(w, puts, how, false)
+	if how == Load && len(puts) > 0 {
+		if err := p.write(w, puts, Load); faultOf(err) < InRow {
+			return err
+		}
+	}
+	how = Upsert
+	return WriteByHalves(puts, func(piece []put) error { return p.write(w, piece, how) }, func(piece []put) (bool, error) {
+		evicted, err := p.evict(w, piece)
+		if w.replays && how != Replace {
+			how, evicted = Replace, true
+		}
+		return evicted, err
+	}, func(refused put, reason *Refusal) error { return p.leaveOut(w, refused, reason) })
 }
 
-func (p *part) delete(e *encoder, keys []byte) error {
-	if len(keys) == 0 {
-		return nil
+// deletedAtOnce bounds the memory that a server takes to parse the statement.
+const deletedAtOnce = 2000
+
+func (p *part) delete(e *encoder, keys []string) error {
+	for some := range slices.Chunk(keys, deletedAtOnce) {
+		if err := p.exec(p.conn.DeleteByKey(e.Table, some)); err != nil {
+			return err
+		}
 	}
-	return p.exec(p.conn.DeleteByKey(e.Table) + " WHERE " + p.conn.In(Names(p.conn, e.KeyColumns()), string(keys)))
+	return nil
 }
 
-// write finds the rows that the server refuses by halves, since its error does not name them.
-func (p *part) write(w *work, puts []put, how WriteMode, evicted bool) error {
-	if len(puts) == 0 {
-		return nil
-	}
+func (p *part) write(w *work, puts []put, how WriteMode) error {
 	rows := make([][]byte, len(puts))
 	for i := range puts {
 		rows[i] = puts[i].text
 	}
-	stale := p.progress.Stale[w.Serial]
-	err := p.conn.Write(w.Table, rows, how)
-	switch fault := faultOf(err); {
-	case err == nil && stale:
-		return p.unmark(w.Table, w.matching(w.KeyIndex(), puts))
-	case fault != InRow && fault != InRival:
-		return err
-	case how == Load:
-		return p.write(w, puts, Upsert, evicted)
-	case fault == InRival && !evicted && (stale || w.replays):
-		if err := p.evict(w, puts); err != nil {
-			return err
-		}
-		if w.replays {
-			how = Replace
-		}
-		return p.write(w, puts, how, true)
-	case len(puts) == 1:
-		return p.leaveOut(w, puts[0], err)
-	}
-	if err := p.write(w, puts[:len(puts)/2], how, evicted); err != nil {
+	if err := p.conn.Write(w.Table, rows, how); err != nil || !p.progress.Stale[w.Serial] {
 		return err
 	}
-	return p.write(w, puts[len(puts)/2:], how, evicted)
+	return p.unmark(w.Table, w.matching(w.KeyIndex(), puts))
 }
 
 // evict deletes the rows that have a unique value which one of puts needs, if they are known to be out of date.
 // Any other collision comes of a constraint that the source lacks, and so no row may give way.
-func (p *part) evict(w *work, puts []put) error {
+func (p *part) evict(w *work, puts []put) (evicted bool, _ error) {
 	var statements []string
 	for _, index := range w.Indexes {
 		switch plain := w.isPlain(index); {
-		case !index.Unique || w.replays && !plain:
+		case !index.Unique || w.replays && !plain || !w.replays && !p.progress.Stale[w.Serial]:
 		case w.replays:
 			statements = append(statements, "DELETE FROM "+w.SQL(p.conn)+" WHERE "+w.matching(index, puts))
 		case plain:
@@ -227,7 +224,14 @@ func (p *part) evict(w *work, puts []put) error {
 			statements = append(statements, p.deleteStale(w.Table, "TRUE"))
 		}
 	}
-	return p.exec(statements...)
+	for _, statement := range statements {
+		deleted, err := p.conn.Exec(statement)
+		if err != nil {
+			return false, err
+		}
+		evicted = evicted || deleted > 0
+	}
+	return evicted, nil
 }
 
 func (p *part) leaveOut(w *work, refused put, reason error) error {

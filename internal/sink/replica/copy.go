@@ -121,10 +121,11 @@ func (f *frozen) Scan(tableOf func([]byte) *fairfeedv1.Table, visit func(*destin
 		var entry destination.Entry
 		var cells [][]byte
 		d := newDigester(f.conn, source, t)
+		contested := slices.ContainsFunc(t.Indexes, func(index Index) bool { return index.Unique && index.Name != t.Key })
 		locate := func() any { return locator{d, d.condition(cells), entry.Digest} }
 		err := f.conn.Scan(d.query(), func(next [][]byte) {
 			cells, entry = next, d.ofCells(next)
-			entry.Locate = locate
+			entry.Locate, entry.Contested = locate, contested
 			visit(&entry)
 		})
 		if err != nil {
@@ -140,20 +141,28 @@ type locator struct {
 	digest uint64
 }
 
+// Discard gives each row a transaction of its own, which cannot deadlock with the sink's.
 func (f *frozen) Discard(locators []any) error {
-	var written []Name
-	for _, found := range locators {
-		l, same := found.(locator), true
-		err := f.conn.Scan(l.query()+" WHERE "+l.where+" FOR UPDATE", func(cells [][]byte) { same = same && l.ofCells(cells).Digest == l.digest })
-		if err == nil && same {
-			_, err = f.conn.Exec("DELETE FROM " + l.table.SQL(f.conn) + " WHERE " + l.where)
+	err := execAll(f.conn, "COMMIT")
+	for i := 0; err == nil && i < len(locators); i++ {
+		l := locators[i].(locator)
+		if err = f.discard(l); err != nil {
+			return fmt.Errorf("deleting a wrong row of %s: %w", l.table.Name, err)
 		}
-		if err != nil {
-			return fmt.Errorf("deleting an extra row of %s: %w", l.table.Name, err)
-		}
-		written = append(written, l.table.Name)
 	}
-	if err := f.conn.CheckCascades(slices.Compact(written)); err != nil {
+	return err
+}
+
+func (f *frozen) discard(l locator) error {
+	if err := execAll(f.conn, "BEGIN"); err != nil {
+		return err
+	}
+	same := false
+	err := f.conn.Scan(l.query()+" WHERE "+l.where+" FOR UPDATE", func(cells [][]byte) { same = l.ofCells(cells).Digest == l.digest })
+	if err == nil && same {
+		err = cmp.Or(execAll(f.conn, "DELETE FROM "+l.table.SQL(f.conn)+" WHERE "+l.where), f.conn.CheckCascades([]Name{l.table.Name}))
+	}
+	if err != nil {
 		return err
 	}
 	return execAll(f.conn, "COMMIT")

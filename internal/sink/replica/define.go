@@ -18,6 +18,11 @@ import (
 // before a schema change lists the old tables first, and so nothing undoes what an earlier owner has done for that change.
 func (w *writer) Define(s destination.Schema) error {
 	w.schemaTS = s.TS
+	if p := &w.progress; p.Adopted != 0 && p.Adopted != w.turn.Generation {
+		if p.Adopted = w.turn.Generation; s.TS > p.ResumeTS { // A seek has skipped changes.
+			p.Adopted = 0
+		}
+	}
 	want := func(source *fairfeedv1.Table) {
 		w.wanted[source.Id], w.due[source.Id] = source, true
 		for _, id := range schema.PhysicalIDs(source) {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -64,6 +63,8 @@ type Dialect interface {
 	Column(source *fairfeedv1.Table, c *fairfeedv1.Column, virtual bool) (Column, bool)
 	// Index returns the nearest that the server has to an index over these columns. It reports false if there is none.
 	Index(t *Table, index Index) (Index, bool)
+	// Narrow changes the types of a table that is too wide for the server. sources has the origin of each of its columns.
+	Narrow(t *Table, sources []*fairfeedv1.Column)
 	// Options returns what follows the columns in CREATE TABLE.
 	Options(source *fairfeedv1.Table) string
 
@@ -81,8 +82,10 @@ type Dialect interface {
 	AppendRow(dst []byte, columns []*fairfeedv1.Column, values []row.Value) ([]byte, error)
 	// In returns the condition that some columns equal one of a list of tuples, each of which is in parentheses.
 	In(columns, tuples string) string
-	// DeleteByKey begins a DELETE that touches only the rows whose keys its WHERE lists.
-	DeleteByKey(*Table) string
+	// DeleteByKey returns a statement that locks only the rows whose keys are among some tuples.
+	DeleteByKey(t *Table, tuples []string) string
+	// LimitLockWaits returns a statement after which the session waits for no lock for over a second.
+	LimitLockWaits() string
 	// Digest returns an expression that makes 32 hex digits of a row's key.
 	Digest(*Table) string
 	// InsertNew returns an INSERT of those rows of a query that a table lacks.
@@ -91,36 +94,6 @@ type Dialect interface {
 
 // Move renames a table.
 type Move struct{ From, To Name }
-
-// Fault says why a server has refused a statement.
-type Fault int
-
-const (
-	// Passing is no refusal: the same statement may succeed later.
-	Passing Fault = iota
-	// InStatement says that no row is to blame.
-	InStatement
-	// InRow says that it might have been taken but for one of its rows.
-	InRow
-	// InRival says that another row has a value which that one may not share.
-	InRival
-)
-
-// Refusal is a server's error that trying again would only repeat.
-type Refusal struct {
-	Err   error
-	Fault Fault
-}
-
-func (r *Refusal) Error() string { return r.Err.Error() }
-func (r *Refusal) Unwrap() error { return r.Err }
-
-func faultOf(err error) Fault {
-	if refusal, ok := errors.AsType[*Refusal](err); ok {
-		return refusal.Fault
-	}
-	return Passing
-}
 
 // execAll stops at the first error.
 func execAll(conn Conn, statements ...string) error {

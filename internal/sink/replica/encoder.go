@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -26,7 +27,7 @@ type encoder struct {
 func newEncoder(d Dialect, source *fairfeedv1.Table, t *Table) (*encoder, error) {
 	decoder, err := row.NewDecoder(source)
 	e := &encoder{Table: t, dialect: d, decoder: decoder}
-	e.columns = append(slices.Clip(source.Columns), ownColumn(rowIDColumnID, 0), ownColumn(partitionColumnID, 0))
+	e.columns = withOwnColumns(source)
 	e.written, e.key = e.places(t.Written()), e.places(t.KeyColumns())
 	for _, place := range e.written {
 		e.writtenColumns = append(e.writtenColumns, e.columns[place])
@@ -89,31 +90,28 @@ func (e *encoder) appendRow(dst []byte, d *decoded) ([]byte, error) {
 }
 
 // appendTuple adds some of a row's values to a list. It leaves out those that the server cannot hold, since no row there has them.
-func (e *encoder) appendTuple(list []byte, d *decoded, places []int) []byte {
-	longer, separator := list, byte('(')
-	if len(list) > 0 {
-		longer = append(longer, ',')
-	}
+func (e *encoder) appendTuple(list []string, d *decoded, places []int) []string {
+	tuple, separator := make([]byte, 0, 32), byte('(')
 	for _, place := range places {
 		var err error
-		if longer, err = e.dialect.AppendValue(append(longer, separator), e.columns[place], d.values[place]); err != nil {
+		if tuple, err = e.dialect.AppendValue(append(tuple, separator), e.columns[place], d.values[place]); err != nil {
 			return list
 		}
 		separator = ','
 	}
-	return append(longer, ')')
+	return append(list, string(append(tuple, ')')))
 }
 
 // matching returns the condition that a row has the same values in an index as one of puts.
 func (e *encoder) matching(index Index, puts []put) string {
 	columns := e.columnsOf(index)
 	places := e.places(columns)
-	var list []byte
+	var list []string
 	var d decoded
 	for _, p := range puts {
 		if e.decode(&d, p.Key, p.Value) == nil { // It has been decoded before.
 			list = e.appendTuple(list, &d, places)
 		}
 	}
-	return e.dialect.In(Names(e.dialect, columns), string(list))
+	return e.dialect.In(Names(e.dialect, columns), strings.Join(list, ","))
 }

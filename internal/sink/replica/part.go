@@ -38,7 +38,9 @@ type part struct {
 	// The rest belongs to the job that is running, if any.
 	conn          Conn
 	inTransaction bool
-	touched       map[Name]bool
+	// impatient says that its waits for locks are limited.
+	impatient bool
+	touched   map[Name]bool
 }
 
 func (w *writer) startPart(number int, conn Conn) *part {
@@ -64,7 +66,7 @@ func (p *part) start(job func() error) {
 // partOf keeps the rows that could wait for each other's locks in one part. Its answer changes only at a flush.
 func (w *writer) partOf(e *encoder, key []byte) *part {
 	switch {
-	case len(w.parts) == 1 || w.failed || w.progress.Stale[e.Serial]:
+	case !w.sharing || w.progress.Stale[e.Serial]:
 		return w.lead
 	case e.constrained:
 		return w.parts[e.part]

@@ -14,15 +14,18 @@ import (
 // MaxParts bounds a replica's connections, and the rows that it holds for them.
 const MaxParts = 32
 
+const timeAlone = 20 * time.Second
+
 type replica struct {
 	server        Server
 	adopts        bool
 	parts         int
 	flushInterval time.Duration
 
-	// failed says that no rows have been committed since a writer failed. The next then uses one part,
-	// in case two waited for each other's locks, as an index or a trigger that somebody has added can make them.
-	failed bool
+	// Two parts can wait for each other's locks, as an index or a trigger that somebody has added can make them, and no server sees that deadlock.
+	// So they soon give up, and after any failure one part writes alone: until it has committed rows, and for timeAlone.
+	failed   bool
+	failedAt time.Time
 }
 
 // New reads the parameters that all replicas have.

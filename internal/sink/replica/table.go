@@ -170,6 +170,11 @@ func ownColumn(id, added int64) *fairfeedv1.Column {
 	return &fairfeedv1.Column{Id: id, Name: name, Type: fairfeedv1.Column_BIGINT, DefaultValue: new("0"), OriginalDefault: new(strconv.FormatInt(added, 10))}
 }
 
+// withOwnColumns returns the columns that a row has values for, and then the sink's own two.
+func withOwnColumns(source *fairfeedv1.Table) []*fairfeedv1.Column {
+	return append(slices.Clip(source.Columns), ownColumn(rowIDColumnID, 0), ownColumn(partitionColumnID, 0))
+}
+
 // design returns the table that the server should have. With no clustered key, it finds rows by their ids in the store,
 // so that its keys may come and go. If ownKey is set it uses a key of its own if it can, as an adopted table must.
 func design(d Dialect, source *fairfeedv1.Table, serial string, ownKey bool) *Table {
@@ -184,5 +189,6 @@ func design(d Dialect, source *fairfeedv1.Table, serial string, ownKey bool) *Ta
 		key.Primary = len(t.Indexes) == 0 || !t.Indexes[0].Primary
 		t.Indexes, t.Key = append(t.Indexes, key), key.Name
 	}
+	d.Narrow(t, slices.DeleteFunc(slices.Concat(withOwnColumns(source), source.VirtualColumns), func(c *fairfeedv1.Column) bool { return !t.has(c.Id) }))
 	return t
 }

@@ -35,6 +35,8 @@ type writer struct {
 	// skipped says that the stream has left out rows or changes for good.
 	skipped bool
 	hasRows bool
+	// sharing says that the parts other than the lead get rows too.
+	sharing bool
 
 	// wanted has the stream's tables as of schemaTS by their ids, and sources by their physical ids.
 	wanted, sources map[int64]*fairfeedv1.Table
@@ -134,6 +136,7 @@ func (w *writer) encoderOf(physicalID int64) (*encoder, error) {
 		if err := cmp.Or(w.settle(), w.learnScope()); err != nil {
 			return nil, err
 		}
+		w.sharing = len(w.parts) > 1 && !w.failed && time.Since(w.failedAt) > timeAlone
 		w.hasRows = true
 	}
 	if e := w.encoders[physicalID]; e != nil {
@@ -225,7 +228,7 @@ func (w *writer) inEach(parts []*part, work func(*part) error) error {
 // note returns the first failure.
 func (w *writer) note(err error) error {
 	w.fail(err)
-	w.failed = true
+	w.failed, w.failedAt = true, time.Now()
 	return context.Cause(w.ctx)
 }
 

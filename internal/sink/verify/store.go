@@ -16,7 +16,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
-const streamBytes = 8 << 20
+// streamBytes, twice, and suspectBytes leave the copy a third of the memory that a sink's part has.
+const streamBytes = 4 << 20
 
 // storeScan reads each part's rows as of its watermark. It peeks at a position that owes them all, so to the pullers it is one more snapshot.
 type storeScan struct {

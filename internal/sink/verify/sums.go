@@ -20,7 +20,7 @@ const (
 	// With so many buckets, a billion rows leave under 4,000 in each.
 	buckets = 1 << 18
 	// suspectBytes bounds the rows that the second reading keeps, and rowBytes is about what each takes besides its key.
-	suspectBytes = 16 << 20
+	suspectBytes = 12 << 20
 	rowBytes     = 112
 	// An outcome lists differences up to either limit. It may have two such lists, and must fit in a message.
 	maxDifferences, maxDifferenceBytes = 10_000, 1 << 20
@@ -79,12 +79,12 @@ type rowName struct {
 }
 
 type suspect struct {
-	table   *fairfeedv1.Table
-	key     string
-	locator any
-	digests [sides]uint64
-	counts  [sides]uint16
-	named   bool
+	table            *fairfeedv1.Table
+	key              string
+	locator          any
+	digests          [sides]uint64
+	counts           [sides]uint16
+	named, contested bool
 }
 
 // suspects chooses as many of the buckets that differ as fit in maxBytes, and at least one.
@@ -115,15 +115,15 @@ func (s *suspects) add(of side, e *destination.Entry) {
 	r := s.rows[id]
 	r.table, r.key, r.named = e.Table, cmp.Or(r.key, string(e.Key)), e.Row != nil
 	if r.digests[of], r.counts[of] = r.digests[of]+e.Digest, min(r.counts[of]+1, 2); e.Locate != nil {
-		r.locator = e.Locate()
+		r.locator, r.contested = e.Locate(), e.Contested
 	}
-	if r.counts[inStore] > 0 {
+	if r.counts[inStore] > 0 && (!r.contested || r.digests[inStore] == r.digests[inCopy]) {
 		r.locator = nil
 	}
 	s.rows[id] = r
 }
 
-// differences also returns the locators of the extra rows that it lists.
+// differences also returns the locators of those that a repair deletes.
 func (s *suspects) differences() (listed []*fairfeedv1.Difference, locators []any, more bool) {
 	type found struct {
 		*fairfeedv1.Difference

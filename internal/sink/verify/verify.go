@@ -45,7 +45,9 @@ type Config struct {
 	Progress *Progress
 	// Patience is how long the copy may have no watermark.
 	Patience time.Duration
-	// Discard has the extra rows deleted that have no key in the store.
+	// Stopped fails if the sink has, so that no watermark will come.
+	Stopped func() error
+	// Discard has the rows deleted that a rescan would not mend.
 	Discard bool
 }
 
@@ -118,10 +120,14 @@ func (c *comparison) freeze(ctx context.Context) (err error) {
 				c.copy.Close()
 			}
 		}
-		switch {
+		switch stopped := c.Stopped(); {
 		case !errors.Is(err, destination.ErrNotWhole):
 			return err
-		case time.Since(began) > c.Patience || !freezing.Sleep(ctx, tries):
+		case stopped != nil:
+			return stopped
+		case !freezing.Sleep(ctx, tries):
+			return context.Cause(ctx)
+		case time.Since(began) > c.Patience:
 			return fmt.Errorf("%w; try again once `describe` says that the subscription is running, and its sink delivering", err)
 		}
 	}

@@ -35,7 +35,7 @@ const (
 // With transactions, it then goes back to the end of the last whole one, if it has any.
 type bounds struct {
 	maxRows, maxBytes, enoughBytes int
-	transactions                   bool
+	transactions, omitPrevious     bool
 	// keptBytes at the end of the rows are not for this batch.
 	keptBytes int
 }
@@ -47,7 +47,7 @@ func newBatch(notice encoding.Notice, encoder encoding.JSONEncoder, rows []byte,
 	b := &batch{id: newMessageID(), body: make([]byte, 0, min(2*len(rows), within.enoughBytes)+1024)}
 	b.body = append(append(b.body, bytes.TrimSuffix(notice.JSON(), []byte("}"))...), `,"payload":[`...)
 	encoder.SetTime(time.Now())
-	var c change.Change
+	c := change.Change{OmitPrevious: within.omitPrevious}
 	var whole batch
 	for b.takenBytes < len(rows)-within.keptBytes && (b.rows == 0 || b.rows < within.maxRows && len(b.body)+closingBytes < within.enoughBytes) {
 		size, longer := change.Next(rows[b.takenBytes:], &c), b.body

@@ -19,13 +19,10 @@ type sender struct {
 	gathered []byte
 }
 
-func (s *sender) encoder(omitPrevious bool) encoding.JSONEncoder {
-	switch {
-	case s.part.Tables:
-		s.tables.Tables, s.tables.OmitPrevious = s.decoder, omitPrevious
+func (s *sender) encoder() encoding.JSONEncoder {
+	if s.part.Tables {
+		s.tables.Tables = s.decoder
 		return &s.tables
-	case omitPrevious:
-		return s.keys.WithoutPrevious()
 	}
 	return s.keys
 }
@@ -44,17 +41,14 @@ func (s *sender) sendAllBut(rows []byte, keptBytes, slackBytes int) (rest []byte
 		if nextRows = s.batchRows; s.transactions {
 			within.transactions, within.keptBytes, within.maxBytes = true, keptBytes, within.maxBytes-orderBytes
 		}
-		b, err := newBatch(s.notice, s.encoder(false), rows, within)
+		b, err := newBatch(s.notice, s.encoder(), rows, within)
 		if err != nil {
 			if rows, err = s.refuseFirst(rows, err); err != nil {
 				return nil, err
 			}
 			continue
 		}
-		err = s.send(s.numbered(b))
-		if _, refused := errors.AsType[refusal](err); refused && b.rows == 1 {
-			err = s.sendWithoutPrevious(rows, err)
-		}
+		err = s.offer(b, rows)
 		answer, refused := errors.AsType[refusal](err)
 		switch {
 		case err == nil:
@@ -76,17 +70,18 @@ func (s *sender) sendAllBut(rows []byte, keptBytes, slackBytes int) (rest []byte
 	return rows, nil
 }
 
-// sendWithoutPrevious tries the first of rows again, in case its previous value was at fault. If it has none, refused stands.
-func (s *sender) sendWithoutPrevious(rows []byte, refused error) error {
-	var c change.Change
-	if change.Next(rows, &c); len(c.PreviousValue) == 0 {
-		return refused
-	}
-	b, err := newBatch(s.notice, s.encoder(true), rows, bounds{transactions: s.transactions})
-	if err != nil {
-		return err
-	}
-	return s.send(s.numbered(b))
+// offer sends a batch of the first of rows.
+func (s *sender) offer(b *batch, rows []byte) error {
+	var first change.Change
+	change.Next(rows, &first)
+	return destination.Offer(&first, func(c *change.Change) (err error) {
+		if c.OmitPrevious {
+			if b, err = newBatch(s.notice, s.encoder(), rows, bounds{transactions: s.transactions, omitPrevious: true}); err != nil {
+				return err
+			}
+		}
+		return s.send(s.numbered(b))
+	}, func(err error) bool { return b.rows == 1 && errors.As(err, new(refusal)) })
 }
 
 // refuseFirst gives up on the first of rows, and returns the others.

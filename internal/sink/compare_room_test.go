@@ -1,0 +1,30 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestComparisonsGetOnlyTheMemoryThatSinksLeave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := comparisons{room: 2}
+		first, endFirst, _ := c.begin(t.Context())
+		second, endSecond, _ := c.begin(t.Context())
+		if c.setRoom(1); first.Err() != nil || !errors.Is(context.Cause(second), errNoRoomToCompare) {
+			t.Fatalf("beside a new sink they have %v and %v", first.Err(), second.Err())
+		}
+		endSecond()
+		began := time.Now()
+		time.AfterFunc(time.Minute, endFirst)
+		if _, _, err := c.begin(t.Context()); err != nil || time.Since(began) < time.Minute {
+			t.Fatalf("a third waited %s, and got %v", time.Since(began), err)
+		}
+		c.setRoom(0)
+		if _, _, err := c.begin(t.Context()); !errors.Is(err, errNoRoomToCompare) {
+			t.Fatalf("with no room, got %v", err)
+		}
+	})
+}
