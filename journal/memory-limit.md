@@ -1,5 +1,7 @@
 # Holding the memory limit against callers
 
+The two budgets for messages, and the rules for slow readers, have since been [replaced](frames.md).
+
 ## The problem
 
 The limit was shared out among the log, the feed and pages. Nothing counted what callers made a puller hold. Peaks of resident memory, before this design:

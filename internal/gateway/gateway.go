@@ -76,7 +76,7 @@ type Gateway struct {
 
 // New returns a gateway, which connects when it is first called. It sets the runtime's memory limit.
 func New(config Config) (*Gateway, error) {
-	clients, err := newClients(client.Config{Addrs: config.Pullers, TLS: config.TLS, DialOptions: []grpc.DialOption{peers.RelayWindow(config.MemoryLimit), memory.RationLegs()}})
+	clients, err := newClients(client.Config{Addrs: config.Pullers, TLS: config.TLS, DialOptions: []grpc.DialOption{peers.RelayWindow(config.MemoryLimit)}})
 	if err != nil {
 		return nil, err
 	}

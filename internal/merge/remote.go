@@ -3,7 +3,10 @@ package merge
 import (
 	"context"
 
+	"google.golang.org/grpc/status"
+
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/model/packing"
 )
@@ -13,16 +16,31 @@ type Remote struct{ Pool *peers.Pool }
 
 // Read implements Cluster.
 func (r Remote) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
-	stream, err := pullerv1.NewPullerClient(r.Pool.Conn(puller)).Read(ctx, packing.Unpack())
+	stream, err := pullerv1.NewPullerClient(r.Pool.Conn(puller)).Read(ctx, packing.Framed())
 	if err != nil {
 		return err
 	}
 	_ = stream.Send(request) // Recv has the reason for any failure
+	// A gateway joins a large message only once it has the memory. Meanwhile flow control keeps the later frames at the puller.
+	claim := budget.NewClaim(ctx)
+	reserve := func(bytes int) error {
+		if claim.Cover(bytes) {
+			claim.Moved()
+			return nil
+		}
+		select {
+		case <-claim.Ask(bytes):
+			return nil
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
 	for err == nil {
 		var message *pullerv1.ReadResponse
-		if message, err = stream.Recv(); err == nil {
+		if message, err = packing.Receive(stream, reserve); err == nil {
 			err = deliver(message)
 		}
+		claim.Release()
 		if err == nil && message.Snapshot && request.Rolling {
 			_ = stream.Send(&pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: request.Leg.Reader}})
 		}

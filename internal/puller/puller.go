@@ -41,7 +41,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/start"
 	"github.com/fairfeed/fairfeed/internal/deliver/tables"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
-	"github.com/fairfeed/fairfeed/internal/front/memory"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
@@ -159,7 +158,7 @@ func keepConnecting(ctx context.Context, config Config, connect func(*Puller) er
 		p := &Puller{config: config}
 		p.config.PeerOptions = slices.Concat(config.PeerOptions, (&protocol.Pin{Own: p.clusterID}).DialOptions())
 		p.peers = peers.New(slices.Concat(p.config.PeerOptions, []grpc.DialOption{
-			grpc.WithContextDialer(p.sockets.Dial), peers.RelayWindow(config.MemoryLimit), memory.RationLegs(),
+			grpc.WithContextDialer(p.sockets.Dial), peers.RelayWindow(config.MemoryLimit),
 		})...)
 		err := connect(p)
 		if err == nil {

@@ -17,8 +17,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After random faults, streams can take over 30 s to be fresh](slow-recovery-after-random-faults.md)
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
-- [Late consumers of large rows, on narrow links, make a healthy subscription fall behind](slow-links-starve-others.md)
-- [Consumers that had kept up fall behind once they count as slow](slow-share-starves-current-consumers.md) (partly fixed)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
 - [Behind a huge transaction, a shard's history is read again at once](history-read-again-behind-huge-transaction.md)
@@ -31,7 +29,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
 - [Under API v2, a consumer that owes far more of one key than the disk holds never catches up](hot-key-outgrows-the-disk.md)
-- [A stream waited over two minutes for a small puller's memory](stream-waited-for-memory.md)
 
 ### Memory
 
@@ -144,6 +141,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Slow consumers that had earned patience made a healthy subscription fall ever further behind](earned-patience-starves-others.md)
 - [Steady readers of small rows kept another subscription's large row waiting for ever](large-row-starved-by-overdraft.md)
 - [A fast consumer that was closed once waited in line with the slow ones](one-pause-starves-fast-consumer.md)
+- [Late consumers of large rows, on narrow links, make a healthy subscription fall behind](slow-links-starve-others.md)
+- [Consumers that had kept up fall behind once they count as slow](slow-share-starves-current-consumers.md)
+- [A stream waited over two minutes for a small puller's memory](stream-waited-for-memory.md)
 - [A Go consumer on a slow link never got a large row](go-consumer-on-slow-link-gets-no-row.md)
 
 ### Memory

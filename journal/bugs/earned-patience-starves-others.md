@@ -17,4 +17,4 @@ The healthy consumer's worst lag is now 0.2 s: in both runs, at 128 MiB, with th
 **Cost.** Slow consumers have half the memory, so fewer read at once. Where the other half is too little for the rest, they are closed as they were before they earned anything.
 A healthy consumer that was [closed twice](one-pause-starves-fast-consumer.md) takes its next four large messages in turn with the slow ones. One that needs over 16 s for a message of over a quarter of the budget is closed even if it is alone.
 
-**Tests.** `memory.TestSlowReadersKeepNoLargeRowFromTheOthers` and `TestAReaderThatCameBackGetsItsTurnAndIsSlowNoMore`.
+**Tests.** `memory.TestEarnedPatienceIsNotTakenFromAQuickReader` and `TestQuickReadersDoNotPassALargeRowForEver`.

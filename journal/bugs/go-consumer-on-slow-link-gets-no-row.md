@@ -12,4 +12,4 @@
 
 Peeks, and legs that a gateway or a puller relays, earn nothing. Their own links were not tested.
 
-**Test.** `memory.TestAGoConsumerEarnsPatienceOnlyForItsLink`.
+**Test.** `memory.TestReadersThatPauseOverLargeRowsAndComeBackGetPastThem`.

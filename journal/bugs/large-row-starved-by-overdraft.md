@@ -8,4 +8,4 @@
 
 **Fix.** Each connection has its own account of the overdraft, and repays that with the last of its ordinary messages. All that was taken in turn goes to the line. The same run's lags are 0.2 s.
 
-**Test.** `memory.TestOrdinaryMessagesDoNotPassALargeOneForEver`.
+**Test.** `memory.TestQuickReadersDoNotPassALargeRowForEver`.

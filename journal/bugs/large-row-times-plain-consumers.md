@@ -15,4 +15,4 @@ Two full pullers that relay for each other can still wait for each other, until 
 
 It costs a mutex for each batch of over 16 KiB, and a message of a few bytes before each such batch that is relayed.
 
-**Test** `TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers`, with two pullers and a gateway; `TestACallThatSitsOnItsClaimIsEndedOnlyWhenAnotherWaits`; `TestARelayReceivesALargeMessageOnlyOnceItHasRoom`.
+**Test** `TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers`, with two pullers and a gateway; `TestACallThatSitsOnItsClaimIsEndedOnlyWhenAnotherWaits`; `merge.TestARelayReceivesALargeMessageOnlyOnceItHasRoom`.

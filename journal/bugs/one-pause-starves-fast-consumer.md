@@ -10,4 +10,4 @@
 
 **Cost.** A consumer that really is slow has one more turn among the prompt ones. [Other ways to count as slow](slow-share-starves-current-consumers.md) are left.
 
-**Test.** `memory.TestAReaderThatWasClosedOnceDoesNotWaitWithTheSlowOnes`. The reader in `TestAReaderThatCameBackGetsItsTurnAndIsSlowNoMore` has now been closed twice, so that it still begins as slow.
+**Test.** `memory.TestAReaderThatWasEndedOnceDoesNotWaitWithTheSlowOnes`. The reader in `TestQuickReadersDoNotPassALargeRowForEver` has now been closed twice, so that it still begins as slow.

@@ -10,4 +10,4 @@
 
 Once ordinary messages have used up the overdraft they wait in line again, or they could keep large ones waiting for ever. A healthy subscription's own large rows [were dealt with later](earned-patience-starves-others.md).
 
-**Test.** `memory.TestAnOrdinaryMessageDoesNotWaitBehindLargeOnes`.
+**Test.** `memory.TestAnOrdinaryMessageDoesNotWaitBehindACrowdThatHasJustCome`.

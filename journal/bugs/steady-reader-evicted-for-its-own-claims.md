@@ -11,4 +11,4 @@ That is not enough for several, which really are short of it. A consumer that co
 
 **Cost.** Other streams' large rows waited that long for such a consumer, [which was a bug](earned-patience-starves-others.md). Peeks cannot be told apart, and earn nothing. They, and a consumer that needs over 16 s for a row, are still closed for as long as others wait for the memory.
 
-**Tests.** `memory.TestAReaderIsNotEndedForItsOwnClaims` and `TestASlowReaderThatComesBackIsGivenTimeForALargeRow`.
+**Tests.** `memory.TestACallWaitsForItsOwnClaimsOnlyWhileItWaitsForItsConsumer` and `TestReadersThatPauseOverLargeRowsAndComeBackGetPastThem`.

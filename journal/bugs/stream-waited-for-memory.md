@@ -14,6 +14,6 @@ The other subscription may only have waited for the two scan slots that those re
 
 **What was tried.** The seed was played twice more on `98f77c5`, with a build that logs the claims. Both passed. Twice more on `6413b9f`, with under two cores each, most streams were late and no claim was stuck. `fdc9dc7` had meanwhile mended [another endless wait for a large row](large-row-starved-by-overdraft.md), which needs steady readers that this run lacked.
 
-To avoid it, give each puller 256 MiB or more. A goroutine profile of the puller, from `/debug/pprof/goroutine`, would probably show the cause.
+**Closed** when that code was [replaced](../frames.md). The budget for sends is gone, and a call that stands still is now ended for its own further claims too, unless it waits for its consumer.
 
-**Test.** None: it has not been repeated.
+**Test.** `memory.TestACallWaitsForItsOwnClaimsOnlyWhileItWaitsForItsConsumer`, for the first guess. The failure itself has not been repeated.

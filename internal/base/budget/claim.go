@@ -2,6 +2,9 @@ package budget
 
 import "context"
 
+// SmallBytes of a message need no claim: flow control bounds how many a stream has of those.
+const SmallBytes = 32 << 10
+
 // Claim is memory for one message at a time, which is taken before that is copied or received. It belongs to one goroutine.
 // A call whose claims keep others waiting while it makes no progress is ended.
 type Claim interface {
@@ -9,6 +12,8 @@ type Claim interface {
 	Cover(bytes int) bool
 	// Ask gives up what it has, and waits in line for so many bytes. The channel is closed once they are covered.
 	Ask(bytes int) <-chan struct{}
+	// Moved notes progress with the message that the call's own connection does not show.
+	Moved()
 	// Release gives up what it has, or has asked for.
 	Release()
 }
@@ -31,6 +36,7 @@ func NewClaim(ctx context.Context) Claim {
 type unlimited struct{}
 
 func (unlimited) Cover(int) bool { return true }
+func (unlimited) Moved()         {}
 func (unlimited) Release()       {}
 
 func (unlimited) Ask(int) <-chan struct{} {

@@ -349,7 +349,7 @@ func TestARowLargerThanTheGateLeavesItsOverlayRoom(t *testing.T) {
 	r.service.config.Backfill.Gate = headroom.NewGate(1e15, 12<<20)
 	r.service.config.Backfill.Gate.Settle(queue.Cost{Memory: 60 << 20})
 	r.beginOverlay()
-	if err := r.transmit(&pullerv1.ReadResponse{Changes: change.Append(nil, &change.Change{Key: []byte("a"), CommitTS: 6})}); err != nil {
+	if err := r.send(t.Context(), &pullerv1.ReadResponse{Changes: change.Append(nil, &change.Change{Key: []byte("a"), CommitTS: 6})}); err != nil {
 		t.Fatal(err)
 	}
 	if err := r.sendPages(t.Context(), snapshotRequest, []backfill.Page{newPage(1, 1)}); err != nil {

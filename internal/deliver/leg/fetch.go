@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -97,21 +98,34 @@ func jobError(err error) error {
 func (l *leg) sendPaged(ctx context.Context, message *pullerv1.ReadResponse) error {
 	rows := message.Rows
 	l.dropOtherParts(message)
-	if err := l.takePageTurn(ctx); err != nil {
+	done, err := l.awaitRoomForPages(ctx, len(message.Changes))
+	if err != nil {
 		return err
 	}
 	if err := l.lockOutUnpaused(ctx); err != nil {
-		l.pageTurn.end()
+		done()
 		return err
 	}
 	outcome := make(chan error, 1)
-	go l.transmitPagedAndUnlock(message, rows, outcome)
+	go l.transmitPagedAndUnlock(message, rows, done, outcome)
 	select {
 	case err := <-outcome:
 		return err
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()
 	}
+}
+
+// awaitRoomForPages gets the memory for a message's frames, or else its turn at a merge in this process. Call done once it has gone.
+func (l *leg) awaitRoomForPages(ctx context.Context, bytes int) (done func(), err error) {
+	if !l.out.copies {
+		return l.pageTurn.end, l.takePageTurn(ctx)
+	}
+	claim := budget.NewClaim(ctx)
+	if err = l.awaitMemory(ctx, claim, bytes); err != nil {
+		claim.Release()
+	}
+	return claim.Release, err
 }
 
 func (l *leg) lockOutUnpaused(ctx context.Context) error {
@@ -127,8 +141,8 @@ func (l *leg) lockOutUnpaused(ctx context.Context) error {
 }
 
 // transmitPagedAndUnlock keeps no hold on message once it has passed it on, since a connection makes its own copy before it blocks.
-func (l *leg) transmitPagedAndUnlock(message *pullerv1.ReadResponse, rows uint32, outcome chan<- error) {
-	defer l.pageTurn.end()
+func (l *leg) transmitPagedAndUnlock(message *pullerv1.ReadResponse, rows uint32, done func(), outcome chan<- error) {
+	defer done()
 	defer l.unlockOut()
 	pages, snapshot := message.Pages, message.Snapshot
 	err := l.transmitLocked(message)

@@ -43,7 +43,7 @@ type leg struct {
 
 	sub                   atomic.Pointer[catalog.Subscription]
 	established, recalled atomic.Bool
-	// sent is what the stream has been told that it has. Only transmit changes it.
+	// sent is what the stream has been told that it has. Only transmitLocked changes it.
 	sent      atomic.Pointer[keys.Progress]
 	heartbeat *time.Ticker
 	status    legStatus

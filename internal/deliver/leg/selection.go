@@ -77,7 +77,13 @@ func (l *leg) relaySchemas(ctx context.Context) error {
 	defer l.lockOut()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return l.service.config.Selector.SendSchemas(ctx, l.sub.Load(), l.request.Leg, func(message *pullerv1.ReadResponse) error { return l.send(ctx, message) })
+		return l.service.config.Selector.SendSchemas(ctx, l.sub.Load(), l.request.Leg, func(message *pullerv1.ReadResponse) error {
+			defer l.claim.Release()
+			if err := l.awaitMemory(ctx, l.claim, len(message.Changes)); err != nil {
+				return err
+			}
+			return l.send(ctx, message)
+		})
 	})
 	group.Go(func() error {
 		_, _, err := await[struct{}](ctx, l, nil)

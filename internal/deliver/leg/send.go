@@ -76,10 +76,12 @@ func (l *leg) messageBytes() int { return min(maxMessageBytes, l.service.config.
 
 // send waits while the subscription is paused, and fails once its consumer may no longer read.
 func (l *leg) send(ctx context.Context, message *pullerv1.ReadResponse) error {
-	if err := l.awaitUnpaused(ctx); err != nil {
+	l.dropOtherParts(message)
+	if err := l.lockOutUnpaused(ctx); err != nil {
 		return err
 	}
-	return l.transmit(message)
+	defer l.unlockOut()
+	return l.transmitLocked(message)
 }
 
 func (l *leg) awaitUnpaused(ctx context.Context) error {
@@ -108,14 +110,6 @@ func (l *leg) awaitUnpaused(ctx context.Context) error {
 func (l *leg) lockOut()   { <-l.out.free }
 func (l *leg) unlockOut() { l.out.free <- struct{}{} }
 
-// transmit hands a message to the consumer, less the keys of other parts and the rows that a change has replaced.
-func (l *leg) transmit(message *pullerv1.ReadResponse) error {
-	l.dropOtherParts(message)
-	l.lockOut()
-	defer l.unlockOut()
-	return l.transmitLocked(message)
-}
-
 func (l *leg) dropOtherParts(message *pullerv1.ReadResponse) {
 	if keep := l.sub.Load().Parts[l.request.Leg.Reader.Part].Keep; keep != nil && !l.request.Leg.GetSelection().GetSchemas() {
 		message.Changes = change.Filter(message.Changes, func(c *change.Change) bool {
@@ -128,6 +122,7 @@ func (l *leg) dropOtherParts(message *pullerv1.ReadResponse) {
 	}
 }
 
+// transmitLocked hands a message to the consumer, less the rows that a change has replaced.
 func (l *leg) transmitLocked(message *pullerv1.ReadResponse) error {
 	if l.out.err != nil {
 		return l.out.err

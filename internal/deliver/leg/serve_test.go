@@ -250,7 +250,7 @@ func TestAPageOlderThanWhatTheOverlayForgotIsNotSent(t *testing.T) {
 		r.service.config.Backfill.Gate = headroom.NewGate(1e15, c.memory)
 		r.beginOverlay()
 		for _, message := range []*pullerv1.ReadResponse{{ResolvedTs: c.resolved}, {Changes: change.Append(nil, &change.Change{Key: []byte("f000"), CommitTS: 6})}} {
-			if err := r.transmit(message); err != nil {
+			if err := r.send(t.Context(), message); err != nil {
 				t.Fatal(err)
 			}
 		}

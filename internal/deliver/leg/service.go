@@ -2,7 +2,7 @@
 // their changes from the log, and from the store for just those keys that the log fails. An exact snapshot
 // goes before the changes, and a rolling one beside them. A leg keeps each key in order, and repeats nothing without saying so first.
 //
-// A live change goes from tail.sendAttached, which reads the log, through pace.send and leg.send to leg.transmit.
+// A live change goes from tail.sendAttached, which reads the log, through pace.send and leg.send to leg.transmitLocked.
 package leg
 
 import (
@@ -155,8 +155,10 @@ func (s *Service) Read(stream pullerv1.Puller_ReadServer) error {
 	if err != nil {
 		return err
 	}
+	var sending sync.WaitGroup
+	defer sending.Wait()
 	return s.serve(stream.Context(), request, nil, func(l *leg) {
-		l.out.send, l.out.copies = l.wire.sender(stream, l.sub.Load()), true
+		l.out.send, l.out.copies = l.wire.sender(stream, l.sub.Load(), &sending), true
 		if !request.Rolling || len(request.Unscanned) == 0 {
 			return
 		}

@@ -1,9 +1,12 @@
 package leg
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
@@ -23,15 +26,60 @@ type wire struct {
 }
 
 // sender packs the messages for stream.
-func (w *wire) sender(stream grpc.ServerStream, sub *catalog.Subscription) sender {
+func (w *wire) sender(stream grpc.ServerStream, sub *catalog.Subscription, sending *sync.WaitGroup) sender {
 	omitReplaced := !wantsReplacedRows(sub)
-	return func(response *pullerv1.ReadResponse) error {
-		message, bytes := &packing.Message{ReadResponse: response, OmitReplaced: omitReplaced}, len(response.Changes)
-		err := stream.SendMsg(message)
-		if message.PackedBytes > 0 {
-			w.savedPerMille.Store(int64(bytes-message.PackedBytes) * 1000 / int64(bytes))
+	return func(message *pullerv1.ReadResponse) error {
+		bytes := len(message.Changes)
+		if bytes == 0 {
+			return stream.SendMsg(message)
 		}
+		frames, err := packing.Frames(message, omitReplaced)
+		if err != nil {
+			return err
+		}
+		saved := bytes
+		for _, frame := range frames {
+			if packed, ok := frame.(mem.Buffer); ok {
+				saved -= packed.Len()
+			}
+		}
+		w.savedPerMille.Store(int64(max(saved, 0)) * 1000 / int64(bytes))
+		if len(frames) == 1 {
+			return stream.SendMsg(frames[0])
+		}
+		return sendFrames(stream, frames, sending)
+	}
+}
+
+// sendFrames returns as soon as the call is ended, so that a reader who has stopped can be made to hold only the frame that is blocked.
+// That reader drops the half message, and opens another leg from where it was.
+func sendFrames(stream grpc.ServerStream, frames []any, sending *sync.WaitGroup) error {
+	ctx, unsent, outcome := stream.Context(), make(chan any, len(frames)), make(chan error, 1)
+	for _, frame := range frames {
+		unsent <- frame
+	}
+	clear(frames)
+	close(unsent)
+	sending.Go(func() {
+		for frame := range unsent {
+			err := status.FromContextError(ctx.Err()).Err() // Some before this one may have been dropped.
+			if err == nil {
+				err = stream.SendMsg(frame)
+			}
+			if err != nil {
+				outcome <- err
+				return
+			}
+		}
+		outcome <- nil
+	})
+	select {
+	case err := <-outcome:
 		return err
+	case <-ctx.Done():
+		for range unsent {
+		}
+		return status.FromContextError(ctx.Err()).Err()
 	}
 }
 

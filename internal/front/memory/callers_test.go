@@ -17,7 +17,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
-// legs sends each leg as many bytes as its min_page_ts says, shortened if it remembers, and then keeps it open.
+// legs sends each leg as many bytes as its min_page_ts says, and then keeps it open.
 type legs struct {
 	pullerv1.UnimplementedPullerServer
 }
@@ -28,10 +28,8 @@ func (legs) Open(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan,
 
 func (legs) Read(stream pullerv1.Puller_ReadServer) error {
 	request, err := stream.Recv()
-	if message := (&pullerv1.ReadResponse{Changes: noise(request.GetMinPageTs())}); request.GetRemembers() {
-		err = stream.SendMsg(shortened{message})
-	} else if err == nil {
-		err = stream.Send(message)
+	if err == nil {
+		err = stream.Send(&pullerv1.ReadResponse{Changes: noise(request.MinPageTs)})
 	}
 	if err == nil {
 		_, err = stream.Recv()
@@ -39,24 +37,25 @@ func (legs) Read(stream pullerv1.Puller_ReadServer) error {
 	return err
 }
 
-func readLeg(ctx context.Context, client pullerv1.PullerClient, bytes uint64) (*pullerv1.ReadResponse, error) {
+func readLeg(ctx context.Context, client pullerv1.PullerClient) error {
 	stream, err := client.Read(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	_ = stream.Send(&pullerv1.ReadRequest{MinPageTs: bytes}) // Recv has the reason for any failure
-	return stream.Recv()
+	_ = stream.Send(new(pullerv1.ReadRequest)) // Recv has the reason for any failure
+	_, err = stream.Recv()
+	return err
 }
 
 func TestLegsAreRationedLikeOtherStreams(t *testing.T) {
 	_, dial := startPort(t, 1<<20)
 	client := pullerv1.NewPullerClient(dial())
 	for range assuredStreams {
-		if _, err := readLeg(t.Context(), client, 0); err != nil {
+		if err := readLeg(t.Context(), client); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if _, err := readLeg(t.Context(), client, 0); status.Code(err) != codes.Unavailable {
+	if err := readLeg(t.Context(), client); status.Code(err) != codes.Unavailable {
 		t.Errorf("one leg more got: %v", err)
 	}
 	if _, err := client.Open(t.Context(), new(fairfeedv1.SubscribeRequest)); status.Code(err) != codes.Unavailable {
@@ -68,7 +67,7 @@ func TestATokenWithFewStreamsIsLetInAfterOneWithManyIsRefused(t *testing.T) {
 	guard, dial := startPort(t, 4*heapBytes)
 	client := pullerv1.NewPullerClient(dial())
 	greedy, modest := metadata.AppendToOutgoingContext(t.Context(), "authorization", "a"), metadata.AppendToOutgoingContext(t.Context(), "authorization", "b")
-	if _, err := readLeg(greedy, client, 0); err != nil {
+	if err := readLeg(greedy, client); err != nil {
 		t.Fatal(err)
 	}
 	guard.mu.Lock()
@@ -85,10 +84,10 @@ func TestATokenWithFewStreamsIsLetInAfterOneWithManyIsRefused(t *testing.T) {
 	runtime.GC()
 	guard.heap.fullness()
 
-	if _, err := readLeg(greedy, client, 0); status.Code(err) != codes.Unavailable {
+	if err := readLeg(greedy, client); status.Code(err) != codes.Unavailable {
 		t.Errorf("the token with many got: %v", err)
 	}
-	if _, err := readLeg(modest, client, 0); err != nil {
+	if err := readLeg(modest, client); err != nil {
 		t.Errorf("the token with none got: %v", err)
 	}
 }

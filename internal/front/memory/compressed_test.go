@@ -23,7 +23,7 @@ func TestACompressedMessageCountsUntilItIsRead(t *testing.T) {
 	_ = stream.Send(&pullerv1.ReadRequest{MinPageTs: messageBytes})
 	_ = stream.Send(&pullerv1.ReadRequest{Unscanned: []*fairfeedv1.KeyRange{{Start: noise(1 << 20)}}})
 	_ = stream.Send(new(pullerv1.ReadRequest))
-	if guard.transit.TryAcquire(guard.transitBytes) {
+	if guard.legs.used() == 0 {
 		t.Fatal("a message that has not been read holds none of the budget")
 	}
 	if message, err := stream.Recv(); !bytes.Equal(message.GetChanges(), noise(messageBytes)) {
@@ -32,10 +32,8 @@ func TestACompressedMessageCountsUntilItIsRead(t *testing.T) {
 	if err := readAll(fairfeedv1.NewFairfeedClient(conn).Subscribe(t.Context(), new(fairfeedv1.SubscribeRequest))); err != nil {
 		t.Errorf("messages that shrink to nearly nothing got: %v", err)
 	}
-	// This waits for ever if any of the budget is lost.
-	if err := guard.transit.Acquire(t.Context(), guard.transitBytes); err != nil {
-		t.Fatal(err)
-	}
+	guard.legs.awaitEmpty()
+	guard.others.awaitEmpty()
 }
 
 // noise does not compress.

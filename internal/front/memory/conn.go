@@ -9,11 +9,12 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 )
 
 const (
-	// smallBytes of a message are not counted: flow control bounds how many a stream has of those.
-	smallBytes = 16 << 10
+	smallBytes = budget.SmallBytes
 	// A write of under chatterBytes may be a mere ping, and is no progress.
 	chatterBytes = 1 << 10
 	// writeStep cuts a long write, so that its progress shows.
@@ -64,7 +65,7 @@ func (g *Guard) enrol(accepted net.Conn) *conn {
 		return nil
 	}
 	g.lastID++
-	c := &conn{Conn: accepted, guard: g, id: g.lastID, holders: make(map[*call]struct{}), streams: make(map[*call]struct{})}
+	c := &conn{Conn: accepted, guard: g, id: g.lastID, streams: make(map[*call]struct{})}
 	c.queued = make(map[*outgoing]struct{})
 	c.open, c.markClosed = context.WithCancel(context.Background())
 	c.usedAt.set()
@@ -72,7 +73,7 @@ func (g *Guard) enrol(accepted net.Conn) *conn {
 	return c
 }
 
-// conn is a connection with an account of what it holds of the transit budget.
+// conn is a connection that knows its large messages, and whether it moves.
 type conn struct {
 	net.Conn
 	guard      *Guard
@@ -80,7 +81,7 @@ type conn struct {
 	open       context.Context
 	markClosed context.CancelFunc
 
-	// movedAt is its last sizeable write, or when it began to hold anything. sentAt is when a send last began or ended.
+	// movedAt is its last sizeable write, or when it began to have large messages. sentAt is when a send last began or ended.
 	movedAt, sentAt moment
 	sending         atomic.Int64
 	// calls, which is under Guard.mu, counts those under way. usedAt is when the last ended.
@@ -92,25 +93,11 @@ type conn struct {
 	// work is what its present JSON request has been promised.
 	work promises
 
-	// probation is how many more large messages it counts as slow for.
-	probation atomic.Int64
-	// largeAt is when it began on its oldest large message.
-	largeAt moment
-
 	mu sync.Mutex
-	// large is the part of held that is for large messages. share, which is of the guard's slowShare, is at most that, and overdraft at most the rest.
-	held, large, share, overdraft int64
-	// holders is the calls whose messages have some of held.
-	holders map[*call]struct{}
-	// seat is that of its last consumer, and earned how long that may take over a large row.
-	seat   seat
-	earned time.Duration
-	// queued is the messages that gRPC has yet to write to it.
+	// queued is the large messages that have yet to be written to it.
 	queued map[*outgoing]struct{}
 	// streams is all its streaming calls.
 	streams map[*call]struct{}
-	// relayed is held for messages that the JSON API has taken from gRPC, and has yet to write out.
-	relayed int64
 	// jsonCalls counts the requests that the JSON API is answering.
 	jsonCalls int
 }
@@ -123,88 +110,6 @@ type localAddr struct {
 
 func (c *conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
 
-// take waits for bytes of the budget, and returns how many to give back. One message may have it all.
-func (c *conn) take(ctx context.Context, bytes, queueBytes int64) (int64, error) {
-	g := c.guard
-	bytes = min(bytes, g.transitBytes)
-	var share, overdraft int64
-	slow := c.slow()
-	if slow && bytes > ordinaryBytes {
-		c.probation.Add(-1)
-		if share = min(g.reserve.charge(bytes), g.transitBytes/2); !g.slowShare.TryAcquire(share) {
-			if err := g.queue(bytes, queueBytes, slow, func() error { return g.slowShare.Acquire(ctx, share) }); err != nil {
-				return 0, err
-			}
-		}
-	}
-	switch {
-	case g.transit.TryAcquire(bytes):
-	case g.transit.overdraw(bytes):
-		overdraft = bytes
-	default:
-		if err := g.queue(bytes, queueBytes, slow, func() error { return g.transit.await(ctx, bytes) }); err != nil {
-			g.slowShare.Release(share)
-			return 0, err
-		}
-	}
-	// Encoding makes more garbage. The bytes are not the connection's yet, so this wait is no stall of its own.
-	if bytes >= largeClaimBytes {
-		g.heap.awaitSweep(ctx, bytes)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.open.Err() != nil {
-		g.transit.giveBack(bytes, overdraft)
-		g.slowShare.Release(share)
-		return 0, errClosed
-	}
-	if c.held == 0 {
-		c.movedAt.set()
-	}
-	c.held, c.share, c.overdraft = c.held+bytes, c.share+share, c.overdraft+overdraft
-	if bytes > ordinaryBytes {
-		if c.large == 0 {
-			c.largeAt.set()
-		}
-		c.large += bytes
-	}
-	return bytes, nil
-}
-
-// queue counts a message while it waits. That is in memory already, so it fails if others already wait for over queueBytes.
-func (g *Guard) queue(bytes, queueBytes int64, slow bool, await func() error) error {
-	defer g.grant()
-	defer g.wanted.Add(-bytes)
-	if g.wanted.Add(bytes)-bytes > queueBytes {
-		g.refusals.WithLabelValues(endedStream).Inc()
-		return errCrowded
-	}
-	if !slow {
-		g.promptWaits.begin()
-		defer g.promptWaits.end()
-	}
-	return status.FromContextError(await()).Err()
-}
-
-// giveBackLocked does nothing once a closed connection has given back everything.
-func (c *conn) giveBackLocked(bytes int64) {
-	bytes = min(bytes, c.held)
-	if bytes == 0 {
-		return
-	}
-	if bytes > ordinaryBytes {
-		c.large = max(c.large-bytes, 0)
-		c.timeLargeLocked()
-	}
-	c.held -= bytes
-	c.large = min(c.large, c.held)
-	// The overdraft is repaid last. A reader that always has a message under way would otherwise give nothing to those in line.
-	repaid, spare := max(c.overdraft-(c.held-c.large), 0), max(c.share-c.guard.reserve.charge(c.large), 0)
-	c.overdraft, c.share = c.overdraft-repaid, c.share-spare
-	c.guard.transit.giveBack(bytes, repaid)
-	c.guard.slowShare.Release(spare)
-}
-
 // send notes that a send is under way, until sent is called.
 func (c *conn) send() { c.sentAt.set(); c.sending.Add(1) }
 func (c *conn) sent() { c.sentAt.set(); c.sending.Add(-1) }
@@ -214,7 +119,7 @@ func (c *conn) stalledFor() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.held > 0:
+	case len(c.queued) > 0:
 		return c.movedAt.age()
 	case c.sending.Load() > 0:
 		return min(c.sentAt.age(), c.movedAt.age())
@@ -225,19 +130,6 @@ func (c *conn) stalledFor() time.Duration {
 // clock is the time by which its streams are judged.
 func (c *conn) clock() time.Duration {
 	return time.Since(started) - time.Duration(c.writeTime.Load())/linkPatience*(linkPatience-1)
-}
-
-// heldByStalledStreams returns what is held by those that have not moved for maxPatience, though others on the connection may have.
-func (c *conn) heldByStalledStreams() (bytes int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := c.clock()
-	for call := range c.holders {
-		if now-call.movedAt > c.patienceLocked(maxPatience) {
-			bytes += call.held
-		}
-	}
-	return bytes
 }
 
 func (c *conn) Write(p []byte) (written int, err error) {
@@ -284,17 +176,22 @@ func (c *conn) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.markClosed()
-	for m := range c.queued {
-		m.encoded.Store(nil)
-	}
-	clear(c.queued)
-	c.settleIfClosedLocked()
+	// The JSON API may still be making copies of its messages.
+	c.settleLocked(func(m *outgoing) bool {
+		if !m.call.relayed {
+			m.encoded.Store(nil)
+		}
+		return c.jsonCalls == 0
+	})
 	return err
 }
 
-// settleIfClosedLocked gives back all that a closed connection held, once the JSON API has stopped making copies for it.
-func (c *conn) settleIfClosedLocked() {
-	if c.open.Err() != nil && c.jsonCalls == 0 {
-		c.giveBackLocked(c.held)
+// settleLocked gives back the memory of the messages that are done with.
+func (c *conn) settleLocked(done func(*outgoing) bool) {
+	for m := range c.queued {
+		if done(m) {
+			delete(c.queued, m)
+			m.claim.giveBack()
+		}
 	}
 }

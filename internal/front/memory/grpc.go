@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -53,8 +52,10 @@ func (g *Guard) rationStream(server any, stream grpc.ServerStream, info *grpc.St
 		return err
 	}
 	defer c.releaseIfReset(stream.Context())
-	c.announces = info.FullMethod == pullerv1.Puller_Read_FullMethodName && len(metadata.ValueFromIncomingContext(c.ctx, announceKey)) > 0
-	c.ctx, c.cancel = context.WithCancelCause(budget.WithClaims(context.WithValue(c.ctx, callKey{}, c), c.newClaim))
+	if info.FullMethod == pullerv1.Puller_Read_FullMethodName {
+		c.room = g.legs
+	}
+	c.ctx, c.cancel = context.WithCancelCause(budget.WithClaims(c.ctx, c.newClaim))
 	defer c.cancel(nil)
 	defer c.conn.addStream(c)()
 	if err = handle(server, rationedStream{stream, c}); errors.Is(context.Cause(c.ctx), errCrowded) {
@@ -129,11 +130,11 @@ func (s rationedStream) SendMsg(message any) error {
 	s.call.sending.Store(true)
 	defer s.call.sending.Store(false)
 	m, large := prepared.(*outgoing)
+	if _, frame := message.(mem.Buffer); frame {
+		s.call.moved()
+	}
 	if !large {
 		return s.ServerStream.SendMsg(message)
-	}
-	if err := s.announce(m); err != nil {
-		return err
 	}
 	if compressor := s.compressor(); compressor != nil {
 		return s.sendCompressed(m, compressor)
@@ -154,23 +155,24 @@ type call struct {
 	work       promises
 	waits      budget.Waits
 
-	// These are a stream's. progressedAt is when it last moved or gave up a claim, and excused counts its waits that are others' doing.
-	cancel       context.CancelCauseFunc
-	announces    bool
-	sending      atomic.Bool
-	progressedAt moment
-	excused      atomic.Int32
+	room *room
+	account
+	// movedAt is when it last got further with a large message, and movedOnLink the connection's clock then.
+	movedAt     moment
+	movedOnLink atomic.Int64
+	// sweeping says that it waits for the collector, which is no stall of its own.
+	sweeping atomic.Bool
 
-	// waiting, which is under the workroom's mutex, is its claims that have yet to be granted, oldest first.
-	waiting []*claim
-
-	// These are under conn.mu. held is what its messages have of conn.held, and movedAt the connection's clock when they last moved.
-	held    int64
-	movedAt time.Duration
+	// These are a stream's.
+	cancel  context.CancelCauseFunc
+	sending atomic.Bool
+	seat    atomic.Pointer[seat]
 }
 
+func (c *call) isLeg() bool { return c.room == c.guard.legs }
+
 func (g *Guard) newCall(ctx context.Context) (_ *call, leave func(), _ error) {
-	c := &call{guard: g}
+	c := &call{guard: g, room: g.others}
 	c.ctx = budget.WithWaits(ctx, &c.waits)
 	from, _ := peer.FromContext(ctx)
 	if local, direct := from.LocalAddr.(localAddr); direct {
@@ -230,9 +232,7 @@ func (c *call) receive(request any) error {
 	if err := proto.Unmarshal(encoded, message); err != nil {
 		return status.Errorf(codes.InvalidArgument, "the request is not a %s: %v", message.ProtoReflect().Descriptor().Name(), err)
 	}
-	if !c.announces { // A relay's connection has many consumers.
-		c.conn.recognize(request)
-	}
+	c.recognize(request)
 	return c.promise(c.guard.config.Copies(request), copyCost)
 }
 
@@ -249,35 +249,38 @@ func (c *call) promise(size, cost Size) error {
 	return err
 }
 
-// prepare waits until a large message fits in the transit budget, and returns what to give gRPC.
-func (c *call) prepare(message any) (any, error) {
-	m := &outgoing{message: message.(proto.Message), call: c}
-	m.size = proto.Size(m.message)
-	if m.size <= smallBytes {
+// prepare waits until there is room for a large message, and returns what to give gRPC.
+func (c *call) prepare(message any) (_ any, err error) {
+	whole, isWhole := message.(proto.Message)
+	if !isWhole { // It is a frame.
 		return message, nil
 	}
-	charge, queueBytes := int64(m.size), c.guard.room.limit.Load()
-	if c.relayed { // The JSON API is for light consumers, and is turned away first.
-		charge, queueBytes = charge*jsonCost.Bytes, queueBytes/2
+	size := proto.Size(whole)
+	if size <= smallBytes {
+		return message, nil
 	}
-	c.waits.Begin()
-	defer c.waits.End()
-	defer c.excuse()()
-	held, err := c.conn.take(c.ctx, charge, queueBytes)
-	if err != nil {
+	m := &outgoing{message: whole, size: size, call: c}
+	if m.claim, err = c.claimCopy(size); err != nil {
 		return nil, err
 	}
-	m.held = held
-	c.hold(held)
-	return m, nil
+	if c.charge(size) >= largeClaimBytes { // Encoding makes more garbage.
+		c.sweeping.Store(true)
+		c.guard.heap.awaitSweep(c.ctx, c.charge(size))
+		c.moved()
+		c.sweeping.Store(false)
+	}
+	return m, c.conn.queue(m)
 }
 
-// codec is protobuf's, but for outgoing and for messages that encode themselves.
+// codec is protobuf's, but for outgoing and for a leg's frames, which are encoded already.
 type codec struct{ encoding.CodecV2 }
 
-func (codec) Marshal(v any) (mem.BufferSlice, error) {
-	if m, large := v.(*outgoing); large {
+func (c codec) Marshal(v any) (mem.BufferSlice, error) {
+	switch m := v.(type) {
+	case *outgoing:
 		return m.encode()
+	case mem.Buffer:
+		return mem.BufferSlice{m}, nil
 	}
-	return encodeSmall(v.(proto.Message))
+	return c.CodecV2.Marshal(v)
 }

@@ -5,13 +5,21 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"strings"
 	"testing"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
 func collections() uint32 {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	return stats.NumForcedGC
+}
+
+func prepareOn(t *testing.T, on *conn, bytes int, relayed bool) (any, error) {
+	c := &call{ctx: t.Context(), guard: on.guard, conn: on, room: on.guard.others, relayed: relayed}
+	return c.prepare(&fairfeedv1.Heartbeat{WaitingFor: strings.Repeat("x", bytes)})
 }
 
 func TestALargeMessageIsEncodedOnlyAfterASweepThatItNeeds(t *testing.T) {
@@ -30,17 +38,17 @@ func TestALargeMessageIsEncodedOnlyAfterASweepThatItNeeds(t *testing.T) {
 			return footprint{c.sixteenths.inUse * unit, c.sixteenths.garbage * unit, c.sixteenths.idle * unit}
 		}
 		before := collections()
-		if _, err := conn.take(t.Context(), largeClaimBytes, 0); err != nil || collections() > before != c.sweeps {
+		if _, err := prepareOn(t, conn, largeClaimBytes, false); err != nil || collections() > before != c.sweeps {
 			t.Errorf("with %s it swept %d times: %v", name, collections()-before, err)
 		}
 	}
 }
 
 func TestLargeClaimsGoOneAtATimeInACrowdedHeap(t *testing.T) {
-	guard, _, _ := newQueueingStream(t.Context(), 0)
+	guard, conn, _ := newQueueingStream(t.Context(), 0)
 	guard.heap.footprint = func() footprint { return footprint{inUse: guard.heap.limit} }
-	guard.room.limit.Store(4 * claimCost * largeClaimBytes)
-	c := &call{guard: guard, conn: new(conn)}
+	guard.others.limit.Store(4 * claimCost * largeClaimBytes)
+	c := &call{guard: guard, conn: conn, room: guard.others}
 	first, second := c.newClaim(), c.newClaim()
 	if !first.Cover(largeClaimBytes) || second.Cover(largeClaimBytes) {
 		t.Fatal("not just the first was let in")
@@ -55,15 +63,15 @@ func TestAClosedConnectionKeepsItsBudgetWhileJSONIsMadeForIt(t *testing.T) {
 	guard, conn, _ := newQueueingStream(t.Context(), 0)
 	request := httptest.NewRequestWithContext(context.WithValue(t.Context(), http.LocalAddrContextKey, conn.LocalAddr()), http.MethodGet, "/", nil)
 	err := guard.ServeJSON(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-		if _, err := conn.take(t.Context(), guard.transitBytes, 0); err != nil {
+		if _, err := prepareOn(t, conn, messageBytes, true); err != nil {
 			t.Fatal(err)
 		}
 		_ = conn.Close()
-		if guard.transit.TryAcquire(1) {
+		if guard.others.used() == 0 {
 			t.Fatal("the budget is free while the message is still in memory")
 		}
 	}), httptest.NewRecorder(), request)
-	if err != nil || !guard.transit.TryAcquire(guard.transitBytes) {
+	if err != nil || guard.others.used() != 0 {
 		t.Errorf("the budget has not come back: %v", err)
 	}
 }

@@ -63,7 +63,7 @@ func (c *conn) countJSONCall(change int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.jsonCalls += change
-	c.settleIfClosedLocked()
+	c.settleLocked(func(*outgoing) bool { return c.jsonCalls == 0 })
 }
 
 // writtenOut ends what the JSON API was promised and charged for the lines that it has written.
@@ -71,8 +71,7 @@ func (c *conn) writtenOut() {
 	c.work.end()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.giveBackLocked(c.relayed)
-	c.relayed = 0
+	c.settleLocked(func(m *outgoing) bool { return m.taken })
 }
 
 type responseWriter struct {

@@ -1,23 +1,19 @@
 // Package memory keeps what callers can make a puller allocate within its limit.
 //
-// Messages that a connection has yet to take share a fixed budget, and requests that are arriving another. Streams, and the
-// work on a request, which can be many times its size, are let in only while the heap has room for them. When memory runs
-// short, the connections that hold some and make no progress, or whose streams do, are closed. See journal/memory-limit.md.
+// Large messages share two rooms: one for legs, and one for all other calls. Requests that are arriving have a budget too. Streams,
+// and the work on a request, which can be many times its size, are let in only while the heap has space for them.
+// When memory runs short, the calls that hold some and make no progress are ended. See journal/memory-limit.md and journal/frames.md.
 package memory
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -61,15 +57,10 @@ type Guard struct {
 	config Config
 	heap   *heap
 
-	transit      *transit
+	// transitBytes is the least size of a room.
 	transitBytes int64
-	// wanted is the bytes that wait for the transit budget.
-	wanted atomic.Int64
-	room   workroom
-	// slowShare comes before the transit budget, for the large messages of slow connections.
-	slowShare   *semaphore.Weighted
-	reserve     reserve
-	promptWaits promptWaits
+	// A leg may wait for room at the puller that reads it. If they shared one, two pullers' legs could wait for each other.
+	legs, others *room
 	// uploads is for requests that are arriving.
 	uploads         *budget.Bytes
 	uploadsWaiting  atomic.Int64
@@ -80,7 +71,7 @@ type Guard struct {
 	mu      sync.Mutex
 	conns   map[uint64]*conn
 	callers map[string]*caller
-	evicted map[seat]eviction
+	ended   map[seat]ending
 	lastID  uint64
 }
 
@@ -97,15 +88,13 @@ func New(config Config) *Guard {
 	transitBytes := max(config.HeapBytes/transitDivisor, minTransitBytes)
 	g := &Guard{
 		config: config, heap: newHeap(config.HeapBytes), conns: map[uint64]*conn{}, callers: map[string]*caller{},
-		transit: newTransit(transitBytes), transitBytes: transitBytes, uploads: budget.New(transitBytes),
+		ended: map[seat]ending{}, transitBytes: transitBytes, uploads: budget.New(transitBytes),
 		refusals: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "fairfeed_memory_refusals_total", Help: "Connections, requests and messages refused, and stalled connections closed, for want of memory.",
 		}, []string{"reason"}),
 	}
-	g.evicted, g.slowShare = make(map[seat]eviction), semaphore.NewWeighted(transitBytes/2)
-	g.room.holders = make(map[*call]int64)
-	g.room.slowTurnAt.set()
-	g.resizeRoom()
+	g.legs, g.others = newRoom(g.heap), newRoom(g.heap)
+	g.reviewRooms()
 	for _, reason := range []string{refusedConnection, refusedRequest, endedStream, closedStalled} {
 		g.refusals.WithLabelValues(reason)
 	}
@@ -120,33 +109,36 @@ func (g *Guard) Run(ctx context.Context) {
 	for reviews := 1; wait.Sleep(ctx, reviewInterval); reviews++ {
 		if reviews%int(maxPatience/reviewInterval) == 0 {
 			g.closeUnused()
-			g.forgetEvictions()
+			g.forgetEndings()
 		}
 		if patience, short := g.patience(); short {
 			g.closeStalled(patience)
-			g.closeStalledStreams()
-			g.endStalledHolders()
 		}
-		g.resizeRoom()
+		g.reviewRooms()
 	}
 }
 
-// patience returns how long a connection may stall, if memory is short. It falls with the
-// shortage, so that many stalled readers keep others waiting hardly longer than a few.
-func (g *Guard) patience() (_ time.Duration, short bool) {
-	share := float64(g.transitBytes) / float64(g.transitBytes+g.wanted.Load()+g.room.asked.Load())
-	fullness := g.heap.fullness()
-	if g.streams.Load() > assuredStreams {
-		share = min(share, (1-fullness)/(1-crowdedShare))
+// reviewRooms gives them about half of what the heap has free. Requests and the puller's own work need the rest.
+func (g *Guard) reviewRooms() {
+	for _, r := range []*room{g.legs, g.others} {
+		r.resize(max(g.transitBytes, (g.heap.unused()+g.transitBytes)/4))
+		for _, stall := range r.stalls() {
+			g.end(stall)
+		}
 	}
-	return max(time.Duration(share*float64(maxPatience)), minPatience), share < 1
+}
+
+// patience returns how long any connection may stall, if the heap is short. It falls with the shortage.
+func (g *Guard) patience() (_ time.Duration, short bool) {
+	share := (1 - g.heap.fullness()) / (1 - crowdedShare)
+	return max(time.Duration(share*float64(maxPatience)), minPatience), share < 1 && g.streams.Load() > assuredStreams
 }
 
 func (g *Guard) closeStalled(patience time.Duration) {
 	var stalled []*conn
 	g.mu.Lock()
 	for _, c := range g.conns {
-		if c.overdue(patience) {
+		if c.stalledFor() > patience {
 			stalled = append(stalled, c)
 		}
 	}
@@ -156,34 +148,9 @@ func (g *Guard) closeStalled(patience time.Duration) {
 	}
 }
 
-// closeStalledStreams takes the budget back from streams that have stalled beside others that move, as those of relays and gateways do.
-// gRPC cannot drop one stream's queue, so the others must reconnect. It therefore closes only as many connections as the waiting sends need.
-func (g *Guard) closeStalledStreams() {
-	wanted := g.wanted.Load()
-	if wanted == 0 {
-		return
-	}
-	stalled, excess := make(map[*conn]int64), -min(g.transitBytes/2, max(g.transitBytes-wanted, 0))
-	g.mu.Lock()
-	for _, c := range g.conns {
-		if bytes := c.heldByStalledStreams(); bytes > 0 {
-			stalled[c], excess = bytes, excess+bytes
-		}
-	}
-	g.mu.Unlock()
-	for _, c := range slices.SortedFunc(maps.Keys(stalled), func(a, b *conn) int { return cmp.Compare(stalled[b], stalled[a]) }) {
-		if excess <= 0 {
-			return
-		}
-		excess -= stalled[c]
-		g.evict(c, "closed a connection on which some streams had stopped being read, to stay within --memory-limit")
-	}
-}
-
 func (g *Guard) evict(c *conn, why string) {
 	g.refusals.WithLabelValues(closedStalled).Inc()
 	g.config.Logger.Warn(why, "remote", c.RemoteAddr().String())
-	g.noteEviction(c)
 	c.endStreams(errCrowded)
 	_ = c.Close() // It is of no further use either way.
 }

@@ -93,11 +93,11 @@ func readAll(stream fairfeedv1.Fairfeed_SubscribeClient, err error) error {
 	return err
 }
 
-// Together the stalled readers want four times the budget, and they answer pings, so nothing else would end them.
+// Together the stalled readers want four times the room, and they answer pings, so nothing else would end them.
 func TestStalledReadersMakeWayAndLeakNothing(t *testing.T) {
 	guard, dial := start(t, heapBytes)
 	var stalled []fairfeedv1.Fairfeed_SubscribeClient
-	for range 2 * guard.transitBytes / messageBytes {
+	for range 2 * guard.others.limit.Load() / messageBytes {
 		stream, err := dial().Subscribe(t.Context(), new(fairfeedv1.SubscribeRequest))
 		if err != nil {
 			t.Fatal(err)
@@ -127,10 +127,7 @@ func TestStalledReadersMakeWayAndLeakNothing(t *testing.T) {
 	if ended < len(stalled)/2 {
 		t.Errorf("only %d of %d stalled readers were ended", ended, len(stalled))
 	}
-	// This waits for ever if any of the budget is lost.
-	if err := guard.transit.Acquire(t.Context(), guard.transitBytes); err != nil {
-		t.Fatal(err)
-	}
+	guard.others.awaitEmpty()
 }
 
 func TestAStalledReaderIsLeftAloneWhileThereIsRoom(t *testing.T) {
@@ -139,7 +136,7 @@ func TestAStalledReaderIsLeftAloneWhileThereIsRoom(t *testing.T) {
 	if err := readAll(dial().Subscribe(t.Context(), new(fairfeedv1.SubscribeRequest))); err != nil {
 		t.Fatal(err)
 	}
-	if _, short := guard.patience(); short {
+	if guard.others.wanted() > 0 {
 		t.Error("memory is short with one reader")
 	}
 	if err := readAll(stalled, err); err != nil {

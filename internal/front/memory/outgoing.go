@@ -2,8 +2,6 @@ package memory
 
 import (
 	"context"
-	"encoding"
-	"maps"
 	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
@@ -15,12 +13,14 @@ import (
 // pieceBytes is the least that gRPC is given of a message in one buffer. Each that it frees shows that the stream moves.
 const pieceBytes = 64 << 10
 
-// outgoing is a message that holds some of the transit budget, until gRPC is done with all of its pieces.
+// outgoing is a message that holds some of a room, until gRPC is done with all of its pieces.
 type outgoing struct {
 	message proto.Message
 	size    int
 	call    *call
-	held    int64
+	claim   *claim
+	// taken, which is under conn.mu, says that the JSON API has it from gRPC, and has yet to write it out.
+	taken bool
 
 	// encoded is nil once it has been sent or abandoned.
 	encoded atomic.Pointer[[]byte]
@@ -36,31 +36,12 @@ func (m *outgoing) encode() (mem.BufferSlice, error) {
 }
 
 func (m *outgoing) marshal() ([]byte, error) {
-	encoded, err := appendMessage(bufpool.Get(m.size), m.message)
+	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(bufpool.Get(m.size), m.message)
 	m.message = nil
 	if err != nil {
-		m.call.moved(m.held)
+		m.sent()
 	}
 	return encoded, err
-}
-
-// appendMessage lets a message encode itself, if it has a shorter form. Its size must just have been taken.
-func appendMessage(dst []byte, message proto.Message) ([]byte, error) {
-	if own, ok := message.(encoding.BinaryAppender); ok {
-		return own.AppendBinary(dst)
-	}
-	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(dst, message)
-}
-
-// encodeSmall is for a message that needs none of the transit budget.
-func encodeSmall(message proto.Message) (mem.BufferSlice, error) {
-	size := proto.Size(message)
-	if mem.IsBelowBufferPoolingThreshold(size) {
-		encoded, err := appendMessage(make([]byte, 0, size), message)
-		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
-	}
-	encoded, err := appendMessage(bufpool.Get(size), message)
-	return mem.BufferSlice{mem.NewBuffer(&encoded, bufpool.Pool{})}, err
 }
 
 // cut takes over encoded, which is from bufpool.
@@ -75,20 +56,31 @@ func (m *outgoing) cut(encoded []byte) (pieces mem.BufferSlice) {
 		pieces = append(pieces, p)
 	}
 	m.unsent.Store(int32(len(pieces)))
-	m.call.queue(m)
+	if !m.call.relayed && m.call.conn.open.Err() != nil { // The JSON API's messages go through a pipe, which stays open.
+		m.encoded.Store(nil)
+	}
 	return pieces
 }
 
 func (m *outgoing) pieceSent() {
+	m.call.moved()
 	if m.unsent.Add(-1) > 0 {
-		m.call.moved(0)
 		return
 	}
 	if encoded := m.encoded.Swap(nil); encoded != nil {
 		bufpool.Put(*encoded)
 	}
-	m.call.unqueue(m)
-	m.call.moved(m.held)
+	m.sent()
+}
+
+func (m *outgoing) sent() {
+	c := m.call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if m.taken = m.call.relayed; !m.taken {
+		delete(c.queued, m)
+		m.claim.giveBack()
+	}
 }
 
 // piece is a buffer whose memory can be taken away. gRPC never frees what a closed connection had queued,
@@ -120,46 +112,19 @@ func (p *piece) Free() {
 	}
 }
 
-// queue notes a message that only its connection's Close may be left to free. The JSON API's go through a pipe, which stays open.
-func (c *call) queue(m *outgoing) {
-	c.conn.mu.Lock()
-	defer c.conn.mu.Unlock()
-	switch {
-	case c.relayed:
-	case c.conn.open.Err() != nil:
-		m.encoded.Store(nil)
-	default:
-		c.conn.queued[m] = struct{}{}
+// queue notes a message that only its connection's Close may be left to free.
+func (c *conn) queue(m *outgoing) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open.Err() != nil {
+		m.claim.giveBack()
+		return errClosed
 	}
-}
-
-func (c *call) unqueue(m *outgoing) {
-	c.conn.mu.Lock()
-	defer c.conn.mu.Unlock()
-	delete(c.conn.queued, m)
-}
-
-// hold notes bytes that the call has taken through its connection.
-func (c *call) hold(bytes int64) {
-	c.conn.mu.Lock()
-	defer c.conn.mu.Unlock()
-	if c.held == 0 {
-		c.movedAt, c.conn.holders[c] = c.conn.clock(), struct{}{}
+	if len(c.queued) == 0 {
+		c.movedAt.set()
 	}
-	c.held += bytes
-}
-
-// moved notes that gRPC has finished with a piece, and with messages that held so many bytes.
-func (c *call) moved(bytes int64) {
-	c.conn.mu.Lock()
-	defer c.conn.mu.Unlock()
-	c.movedAt = c.conn.clock()
-	c.progressedAt.set()
-	if bytes = c.dropLocked(bytes); c.relayed {
-		c.conn.relayed += bytes
-	} else {
-		c.conn.giveBackLocked(bytes)
-	}
+	c.queued[m] = struct{}{}
+	return nil
 }
 
 // releaseIfReset follows a stream's handler. gRPC never frees a message that it is given just as the stream
@@ -170,16 +135,5 @@ func (c *call) releaseIfReset(stream context.Context) {
 	}
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	c.conn.giveBackLocked(c.dropLocked(c.held))
-	maps.DeleteFunc(c.conn.queued, func(m *outgoing, _ struct{}) bool { return m.call == c })
-}
-
-// dropLocked takes up to so many bytes off the call's account, and returns how many.
-func (c *call) dropLocked(bytes int64) int64 {
-	bytes = min(bytes, c.held)
-	c.held -= bytes
-	if c.held == 0 {
-		delete(c.conn.holders, c)
-	}
-	return bytes
+	c.conn.settleLocked(func(m *outgoing) bool { return m.call == c && !m.taken })
 }

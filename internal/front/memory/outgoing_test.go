@@ -11,15 +11,10 @@ import (
 	"weak"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
-	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
@@ -64,21 +59,19 @@ func (s *queueingStream) serve(guard *Guard, handle func(grpc.ServerStream) erro
 func TestAStreamThatIsResetGivesBackWhatGRPCNeverFrees(t *testing.T) {
 	for _, reset := range []bool{true, false} {
 		ctx, cancel := context.WithCancel(t.Context())
-		guard, c, stream := newQueueingStream(ctx, 0)
+		guard, _, stream := newQueueingStream(ctx, 0)
 		err := stream.serve(guard, func(stream grpc.ServerStream) error {
 			if reset {
 				defer cancel()
 			}
 			return stream.SendMsg(large)
 		})
-		if err != nil || c.held == 0 != reset {
-			t.Errorf("reset %t: once its handler has returned, it holds %d bytes: %v", reset, c.held, err)
+		if err != nil || guard.others.used() == 0 != reset {
+			t.Errorf("reset %t: once its handler has returned, it holds %d bytes: %v", reset, guard.others.used(), err)
 		}
 		// What comes back late must not be taken off another stream's account.
-		other, err := c.take(t.Context(), 1000, 0)
-		stream.queued.Free()
-		if err != nil || c.held != other || len(c.holders) > 0 {
-			t.Errorf("reset %t: in the end %d bytes are held, by %d calls: %v", reset, c.held, len(c.holders), err)
+		if stream.queued.Free(); guard.others.used() != 0 || len(guard.others.holders) > 0 {
+			t.Errorf("reset %t: in the end %d bytes are held, by %d calls", reset, guard.others.used(), len(guard.others.holders))
 		}
 		cancel()
 	}
@@ -103,36 +96,15 @@ func TestOnlyAStreamThatStandsStillOnAFreeLinkHasStalled(t *testing.T) {
 					piece.Free()
 				}
 			}
-			if held := conn.heldByStalledStreams(); held > 0 != c.stalled {
-				t.Errorf("when %s, stalled streams hold %d bytes", name, held)
+			conn.movedAt.set() // Another stream moves.
+			if stalled := stream.queued[0].(*piece).of.call.stalledLocked(maxPatience, new(call)); stalled != c.stalled {
+				t.Errorf("when %s, stalled is %t", name, stalled)
 			}
 		})
 	}
 }
 
-func TestAHandlerCanTellThatItsSendWaitsForMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		guard, _, stream := newQueueingStream(t.Context(), 0)
-		guard.transit.TryAcquire(guard.transitBytes)
-		var during bool
-		err := stream.serve(guard, func(stream grpc.ServerStream) error {
-			waits := budget.WaitsOf(stream.Context())
-			time.AfterFunc(time.Second, func() {
-				during = waits.Any()
-				guard.transit.Release(guard.transitBytes)
-			})
-			if err := stream.SendMsg(large); err != nil || !waits.Any() {
-				return err
-			}
-			return status.Error(codes.Internal, "it is still said to wait")
-		})
-		if err != nil || !during {
-			t.Errorf("it was said to wait: %t; %v", during, err)
-		}
-	})
-}
-
-// A relay's connection carries the legs of stalled consumers, beside a healthy one's, which keeps it moving.
+// A connection carries stalled streams beside a healthy one, which keeps it moving.
 func TestStalledStreamsOnABusyConnectionMakeWay(t *testing.T) {
 	guard, dial := start(t, heapBytes)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -143,12 +115,12 @@ func TestStalledStreamsOnABusyConnectionMakeWay(t *testing.T) {
 			_, _ = relay.CreateSubscription(ctx, chatter)
 		}
 	}()
-	for range guard.transitBytes / messageBytes * 3 / 4 {
+	for range guard.others.limit.Load() / messageBytes * 3 / 4 {
 		if _, err := relay.Subscribe(t.Context(), new(fairfeedv1.SubscribeRequest)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	for guard.wanted.Load() == 0 && wait.Sleep(ctx, time.Millisecond) {
+	for guard.others.wanted() == 0 && wait.Sleep(ctx, time.Millisecond) {
 	}
 	if err := readAll(dial().Subscribe(ctx, new(fairfeedv1.SubscribeRequest))); err != nil {
 		t.Errorf("a healthy stream on another connection got: %v", err)
@@ -182,29 +154,7 @@ func TestAClosedConnectionLetsGoOfTheMessagesThatGRPCStillHas(t *testing.T) {
 		t.Error("its budget is free, and its message is still in memory")
 	}
 	stream.queued.Free()
-	if !guard.transit.TryAcquire(guard.transitBytes) {
+	if guard.others.used() != 0 {
 		t.Error("some of the budget is lost")
-	}
-}
-
-// shortened encodes itself without its changes.
-type shortened struct{ *pullerv1.ReadResponse }
-
-func (m shortened) AppendBinary(dst []byte) ([]byte, error) {
-	return proto.MarshalOptions{}.MarshalAppend(dst, &pullerv1.ReadResponse{Rows: uint32(len(m.Changes))})
-}
-
-func TestAMessageOfAnySizeMayEncodeItself(t *testing.T) {
-	_, dial := startPort(t, heapBytes)
-	client := pullerv1.NewPullerClient(dial())
-	for _, bytes := range []uint64{10, smallBytes / 2, 10 * smallBytes} {
-		stream, err := client.Read(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		_ = stream.Send(&pullerv1.ReadRequest{MinPageTs: bytes, Remembers: true}) // Recv has the reason for any failure
-		if got, err := stream.Recv(); len(got.GetChanges()) > 0 || uint64(got.GetRows()) != bytes {
-			t.Errorf("of %d bytes, %d came, as %d rows: %v", bytes, len(got.GetChanges()), got.GetRows(), err)
-		}
 	}
 }

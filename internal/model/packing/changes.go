@@ -1,6 +1,6 @@
 // Package packing shortens the changes that a leg sends over a connection. They come in key order and close in time,
-// so each is written as its difference from the one before. It takes the place of protobuf's own copy
-// at both ends, and no other code sees packed changes. See journal/packing.md.
+// so each is written as its difference from the one before. It also cuts messages into small frames. It takes the place
+// of protobuf's own copy at both ends, and no other code sees packed changes or half a message. See journal/packing.md.
 package packing
 
 import (
@@ -27,22 +27,24 @@ const (
 	hasPreviousLength
 )
 
+// maxHeaderBytes is the most that a packed change takes beside its key and values.
+const maxHeaderBytes = 1 + 6*binary.MaxVarintLen64
+
 var errDamaged = errors.New("the packed changes are damaged")
 
 // numbers describes a change, for the next one to differ from.
 type numbers struct{ keyLength, valueLength, commitTS, duration uint64 }
 
-// appendChanges packs encoded changes, and returns their size once they are unpacked.
-func appendChanges(dst, encoded []byte, omitReplaced bool) (_ []byte, size int) {
+// appendChanges packs encoded changes while dst stays within limit. It returns the rest, and the size of those packed once they are unpacked.
+func appendChanges(dst, encoded []byte, omitReplaced bool, limit int) (_, rest []byte, size int) {
 	var (
 		c       change.Change
 		last    numbers
 		lastKey []byte
 	)
-	for n := change.Next(encoded, &c); n > 0; n = change.Next(encoded, &c) {
+	for n := change.Next(encoded, &c); n > 0 && len(dst)+maxHeaderBytes+n <= limit; n = change.Next(encoded, &c) {
 		encoded = encoded[n:]
-		if omitReplaced && c.Op == fairfeedv1.Change_PUT && c.HasPrevious() {
-			c.PreviousValue, c.PreviousEmpty = nil, true
+		if omitReplaced && omitReplacedRow(&c) {
 			n = change.Size(&c)
 		}
 		size += n
@@ -71,7 +73,16 @@ func appendChanges(dst, encoded []byte, omitReplaced bool) (_ []byte, size int) 
 		}
 		last, lastKey = next, c.Key
 	}
-	return dst, size
+	return dst, encoded, size
+}
+
+// omitReplacedRow reports whether c is a put that had one.
+func omitReplacedRow(c *change.Change) bool {
+	if c.Op != fairfeedv1.Change_PUT || !c.HasPrevious() {
+		return false
+	}
+	c.PreviousValue, c.PreviousEmpty = nil, true
+	return true
 }
 
 func sharedBytes(a, b []byte) (n int) {
@@ -87,13 +98,13 @@ func sharedBytes(a, b []byte) (n int) {
 	return n
 }
 
-// unpackChanges returns encoded changes of exactly that size.
-func unpackChanges(packed []byte, size int) ([]byte, error) {
+// unpackChanges appends encoded changes of exactly that size.
+func unpackChanges(encoded, packed []byte, size int) ([]byte, error) {
+	size += len(encoded)
 	var (
-		encoded = make([]byte, 0, size)
-		r       = reader{data: packed}
-		c       change.Change
-		last    numbers
+		r    = reader{data: packed}
+		c    change.Change
+		last numbers
 	)
 	for r.at < len(packed) {
 		flags := packed[r.at]

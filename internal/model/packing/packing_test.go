@@ -3,27 +3,56 @@ package packing
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
 const now = 1_800_000_000_000 << 18
 
-func pack(t testing.TB, m *Message) []byte {
+// link holds frames as they cross a connection.
+type link [][]byte
+
+func pack(t testing.TB, message *pullerv1.ReadResponse, omitReplaced bool) (sent link) {
 	t.Helper()
-	packed, err := m.AppendBinary(nil)
+	frames, err := Frames(message, omitReplaced)
+	for _, frame := range frames {
+		var encoded []byte
+		if buffer, ok := frame.(mem.Buffer); !ok {
+			encoded, err = proto.Marshal(frame.(proto.Message))
+		} else if encoded = buffer.ReadOnlyData(); len(encoded) > budget.SmallBytes {
+			t.Errorf("a frame has %d bytes", len(encoded))
+		}
+		sent = append(sent, encoded)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	return packed
+	return sent
+}
+
+func (l *link) RecvMsg(frame any) error {
+	if len(*l) == 0 {
+		return io.EOF
+	}
+	*frame.(*mem.Buffer), *l = mem.SliceBuffer((*l)[0]), (*l)[1:]
+	return nil
+}
+
+func receive(from link) (*pullerv1.ReadResponse, error) {
+	return Receive(&from, func(int) error { return nil })
 }
 
 func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -31,7 +60,7 @@ func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.Int
 // awkwardChanges often repeats each field of the last change, and often gives it an extreme.
 func awkwardChanges(random *rand.Rand) (encoded []byte) {
 	text := func() []byte {
-		b := make([]byte, oneOf(random, 0, 1, 7, 8, 9, 127, 128, random.IntN(20_000)))
+		b := make([]byte, oneOf(random, 0, 1, 7, 8, 9, 127, 128, random.IntN(20_000), random.IntN(2)*(frameBytes-random.IntN(100))))
 		for i := range b {
 			b[i] = byte(random.IntN(2) * 0xff)
 		}
@@ -59,8 +88,9 @@ func TestAnyMessageArrivesAsItWasSent(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		sent := &pullerv1.ReadResponse{Changes: awkwardChanges(random), ResolvedTs: oneOf[uint64](random, 0, now), Rows: uint32(random.IntN(2))}
-		want, got := proto.CloneOf(sent), new(pullerv1.ReadResponse)
-		if err := unmarshal(pack(t, &Message{ReadResponse: sent}), got); err != nil || !proto.Equal(got, want) || !proto.Equal(sent, want) {
+		sent.WaitingFor = strings.Repeat("x", oneOf(random, 0, 0, random.IntN(50_000)))
+		want := proto.CloneOf(sent)
+		if got, err := receive(pack(t, sent, false)); err != nil || !proto.Equal(got, want) || !proto.Equal(sent, want) {
 			t.Fatalf("seed %d: the message differs, with error %v", seed, err)
 		}
 	}
@@ -73,26 +103,48 @@ func TestOnlyAPutLosesTheRowThatItReplaced(t *testing.T) {
 		encoded := change.Append(nil, &change.Change{Key: key, Value: value, Op: fairfeedv1.Change_PUT})
 		return change.Append(change.Append(encoded, &update), &change.Change{Key: key, PreviousValue: old, Op: fairfeedv1.Change_DELETE})
 	}
-	sent, got := &pullerv1.ReadResponse{Changes: encode(change.Change{PreviousValue: old})}, new(pullerv1.ReadResponse)
-	err := unmarshal(pack(t, &Message{ReadResponse: sent, OmitReplaced: true}), got)
-	if want := encode(change.Change{PreviousEmpty: true}); err != nil || !bytes.Equal(got.Changes, want) {
-		t.Errorf("got %q, %v; want %q", got.Changes, err, want)
+	for _, replaced := range [][]byte{old, make([]byte, 3*frameBytes)} {
+		got, err := receive(pack(t, &pullerv1.ReadResponse{Changes: encode(change.Change{PreviousValue: replaced})}, true))
+		if want := encode(change.Change{PreviousEmpty: true}); err != nil || !bytes.Equal(got.Changes, want) {
+			t.Errorf("got %.100q, %v; want %q", got.GetChanges(), err, want)
+		}
 	}
 }
 
 func TestDamageIsAnErrorAndNoPanic(t *testing.T) {
-	packed, size := appendChanges(nil, tableRows(5, 10, fairfeedv1.Change_PUT), false)
-	for i := range packed {
-		if _, err := unpackChanges(packed[:i], size); err == nil {
+	sent := &pullerv1.ReadResponse{Changes: tableRows(5, 10, fairfeedv1.Change_PUT)}
+	frame := pack(t, sent, false)[0]
+	for i := 1; i < len(frame); i++ {
+		if _, err := receive(link{frame[:i]}); err == nil {
 			t.Errorf("the first %d bytes passed for all", i)
 		}
 		for b := range 256 {
-			damaged := bytes.Clone(packed)
+			damaged := bytes.Clone(frame)
 			damaged[i] = byte(b)
-			if encoded, err := unpackChanges(damaged, size); err == nil && len(encoded) != size {
-				t.Errorf("byte %d as %d gave %d bytes, of %d", i, b, len(encoded), size)
+			if got, err := receive(link{damaged}); err == nil && len(got.Changes) != len(sent.Changes) {
+				t.Errorf("byte %d as %d gave %d bytes, of %d", i, b, len(got.Changes), len(sent.Changes))
 			}
 		}
+	}
+}
+
+func TestAMessageIsJoinedOnlyOnceThereIsRoomAndNeverInPart(t *testing.T) {
+	sent := &pullerv1.ReadResponse{Changes: tableRows(2, 100_000, fairfeedv1.Change_PUT), ResolvedTs: now}
+	frames := pack(t, sent, false)
+	for i := range frames {
+		if got, err := receive(frames[:i]); got != nil || !errors.Is(err, io.EOF) {
+			t.Errorf("%d of %d frames gave a message, or %v", i, len(frames), err)
+		}
+	}
+	unread, errFull := frames, errors.New("full")
+	_, err := Receive(&unread, func(bytes int) error {
+		if bytes != len(sent.Changes) {
+			t.Errorf("it asked for %d bytes, of %d", bytes, len(sent.Changes))
+		}
+		return errFull
+	})
+	if !errors.Is(err, errFull) || len(unread) != len(frames)-1 {
+		t.Errorf("with no room it left %d of %d frames: %v", len(unread), len(frames), err)
 	}
 }
 
@@ -116,7 +168,8 @@ func TestAChangeCostsLittleBesideItsValue(t *testing.T) {
 	const count = 1000
 	for op, most := range map[fairfeedv1.Change_Op]int{fairfeedv1.Change_PUT: 14, fairfeedv1.Change_SNAPSHOT: 4} {
 		encoded := tableRows(count, 100, op)
-		overhead := len(pack(t, &Message{ReadResponse: &pullerv1.ReadResponse{Changes: encoded}}))
+		frames := pack(t, &pullerv1.ReadResponse{Changes: encoded}, false)
+		overhead := len(bytes.Join(frames, nil)) - 50*(len(frames)-1) // Each further frame has a header, and a whole key and timestamps.
 		for c := range change.All(encoded) {
 			overhead -= len(c.Value)
 		}
@@ -129,25 +182,22 @@ func TestAChangeCostsLittleBesideItsValue(t *testing.T) {
 func BenchmarkMessages(b *testing.B) {
 	for _, size := range []struct{ count, valueBytes int }{{2, 150}, {300, 8}, {300, 150}, {60, 4000}} {
 		response := &pullerv1.ReadResponse{Changes: tableRows(size.count, size.valueBytes, fairfeedv1.Change_PUT), ResolvedTs: now}
-		for _, form := range []struct {
-			name   string
-			append func([]byte) ([]byte, error)
-		}{
-			{"plain", func(dst []byte) ([]byte, error) { return proto.MarshalOptions{}.MarshalAppend(dst, response) }},
-			{"packed", func(dst []byte) ([]byte, error) { return (&Message{ReadResponse: response}).AppendBinary(dst) }},
-		} {
-			wire, _ := form.append(nil)
-			run := func(name string, work func()) {
-				b.Run(fmt.Sprintf("%dx%d/%s/%s", size.count, size.valueBytes, form.name, name), func(b *testing.B) {
-					for b.Loop() {
-						work()
-					}
-					b.ReportMetric(float64(b.Elapsed())/float64(b.N*size.count), "ns/change")
-					b.ReportMetric(float64(len(wire))/float64(size.count), "B/change")
-				})
-			}
-			run("send", func() { _, _ = form.append(wire[:0]) })
-			run("receive", func() { _ = unmarshal(wire, new(pullerv1.ReadResponse)) })
+		frames := pack(b, response, false)
+		run := func(name string, work func()) {
+			b.Run(fmt.Sprintf("%dx%d/%s", size.count, size.valueBytes, name), func(b *testing.B) {
+				for b.Loop() {
+					work()
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*size.count), "ns/change")
+				b.ReportMetric(float64(len(bytes.Join(frames, nil)))/float64(size.count), "B/change")
+			})
 		}
+		run("send", func() {
+			frames, _ := Frames(response, false)
+			for _, frame := range frames {
+				frame.(mem.Buffer).Free()
+			}
+		})
+		run("receive", func() { _, _ = receive(frames) })
 	}
 }

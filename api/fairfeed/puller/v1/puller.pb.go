@@ -1046,7 +1046,7 @@ func (x *ReadRequest) GetFromPuller() bool {
 
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded fairfeed.v1.Changes. A puller sends them as field 11, which internal/model/packing writes and reads.
+	// An encoded fairfeed.v1.Changes. A puller sends them as field 11 of one or more frames, which internal/model/packing writes and reads.
 	Changes []byte `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
 	// Set when the changes are pages from the store: the progress that they complete. That of
 	// a snapshot holds only for a stream which also has every change up to its timestamp.
@@ -1070,9 +1070,7 @@ type ReadResponse struct {
 	// The least time between two rounds of probes for this leg. It grows with the puller's legs, so that their probes do not.
 	ProbeRestMs uint32 `protobuf:"varint,13,opt,name=probe_rest_ms,json=probeRestMs,proto3" json:"probe_rest_ms,omitempty"`
 	// How many storage nodes the puller has lost. When it rises, the reader probes without waiting for a stall.
-	LostNodes uint32 `protobuf:"varint,30,opt,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
-	// If not 0, this message only gives the size of the next, to a reader that sent the header fairfeed-announce.
-	NextBytes     uint64 `protobuf:"varint,40,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
+	LostNodes     uint32 `protobuf:"varint,30,opt,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,13 +1192,6 @@ func (x *ReadResponse) GetProbeRestMs() uint32 {
 func (x *ReadResponse) GetLostNodes() uint32 {
 	if x != nil {
 		return x.LostNodes
-	}
-	return 0
-}
-
-func (x *ReadResponse) GetNextBytes() uint64 {
-	if x != nil {
-		return x.NextBytes
 	}
 	return 0
 }
@@ -1411,7 +1402,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	" \x01(\x04R\tminPageTs\x12\x1c\n" +
 	"\tremembers\x18\f \x01(\bR\tremembers\x12\x1f\n" +
 	"\vfrom_puller\x18< \x01(\bR\n" +
-	"fromPullerJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\x89\x04\n" +
+	"fromPullerJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xf0\x03\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -1429,9 +1420,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\ain_step\x18\f \x01(\bR\x06inStep\x12\"\n" +
 	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMs\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x1e \x01(\rR\tlostNodes\x12\x1d\n" +
-	"\n" +
-	"next_bytes\x18( \x01(\x04R\tnextBytesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\f\"\xa8\x02\n" +
+	"lost_nodes\x18\x1e \x01(\rR\tlostNodesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\xa8\x02\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +

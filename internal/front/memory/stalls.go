@@ -1,0 +1,135 @@
+package memory
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+const (
+	// A call that is known to be slow may stall for up to slowPatience, while only slow ones wait.
+	slowPatience = 16 * time.Second
+	// That is remembered of a consumer for seatMemory after its stream was ended.
+	seatMemory = 5 * time.Minute
+	// maxNameBytes keeps a request that will be refused from being remembered.
+	maxNameBytes = 128
+)
+
+// moved notes that the call has got further with a message.
+func (c *call) moved() {
+	c.movedAt.set()
+	c.movedOnLink.Store(int64(c.conn.clock()))
+}
+
+func (c *call) awaitsConsumerLocked() bool { return c.queued > 0 || c.sending.Load() }
+
+// stalledLocked reports whether the call has made no use of its memory for too long. usual is for a connection that takes nothing.
+//
+// A consumer that comes back is sent the same row again. If it were ended each time that it paused over that, it would
+// never get further. So it has twice as long as it last took, but no more than the waiter's own pace can bear.
+func (c *call) stalledLocked(usual time.Duration, waiter *call) bool {
+	earned := min(2*max(c.turn, waiter.turn), 16*waiter.turn, slowPatience)
+	if !c.awaitsConsumerLocked() {
+		inLineToSend := func(other *claim) bool { return other.made && other.call == c }
+		return c.movedAt.age() > max(maxPatience, earned) && !slices.ContainsFunc(c.room.line, inLineToSend)
+	}
+	return min(c.movedAt.age(), c.conn.movedAt.age()) > max(usual, earned) ||
+		!c.relayed && c.conn.clock()-time.Duration(c.movedOnLink.Load()) > max(maxPatience, earned)
+}
+
+// stall is a call that must give up its memory.
+type stall struct {
+	call *call
+	turn time.Duration
+	// closes says that nothing less than closing its connection would free that. gRPC cannot drop one stream's queue.
+	closes bool
+}
+
+// stalls returns as many stalled holders as those in line need, whatever they wait for: a consumer, a pause, a gate or another of their own claims.
+func (r *room) stalls() (stalls []stall) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	first, needed := r.demandLocked()
+	if first == nil || first.since.age() < minPatience {
+		return nil
+	}
+	waiter := first.call
+	for _, c := range r.line {
+		if !c.furtherLocked() && c.since.age() >= minPatience && c.call.turn < waiter.turn {
+			waiter = c.call
+		}
+	}
+	// Patience falls with the shortage, so that many stalled readers keep others waiting hardly longer than a few.
+	usual := max(time.Duration(float64(maxPatience)*float64(r.limit.Load())/float64(r.limit.Load()+needed)), minPatience)
+	for _, c := range slices.SortedFunc(maps.Keys(r.holders), func(a, b *call) int { return cmp.Compare(b.held(), a.held()) }) {
+		if needed > 0 && !c.sweeping.Load() && c.stalledLocked(usual, waiter) {
+			// A leg sends its frames from a goroutine of their own, so it can end while one is blocked.
+			closes := c.queued > 0 || c.sending.Load() && (!c.isLeg() || c.ctx.Err() != nil)
+			needed, stalls = needed-c.held(), append(stalls, stall{c, max(c.turn, c.movedAt.age(), maxPatience), closes})
+			c.moved() // It has as long again to let go.
+		}
+	}
+	return stalls
+}
+
+func (g *Guard) end(s stall) {
+	c := s.call
+	if at := c.seat.Load(); at != nil {
+		g.mu.Lock()
+		g.ended[*at] = ending{time.Now(), s.turn}
+		g.mu.Unlock()
+	}
+	switch {
+	case s.closes && c.conn.open.Err() == nil:
+		g.evict(c.conn, "closed a connection on which a stream had stopped being read, to stay within --memory-limit")
+	case !s.closes && c.ctx.Err() == nil:
+		g.refusals.WithLabelValues(endedStream).Inc()
+		c.cancel(errCrowded)
+	}
+}
+
+// seat names a consumer across its calls.
+type seat struct {
+	name string
+	part uint32
+	legs bool
+}
+
+type ending struct {
+	at   time.Time
+	turn time.Duration
+}
+
+// recognize lets a consumer that was ended go on with the turn that it took then.
+func (c *call) recognize(request any) {
+	var at seat
+	switch r := request.(type) { // Peeks cannot be told apart.
+	case *fairfeedv1.SubscribeRequest:
+		if !r.Peek {
+			at = seat{name: r.Name, part: r.Part}
+		}
+	case *pullerv1.ReadRequest:
+		if reader := r.GetLeg().GetReader(); reader.GetSession() != 0 {
+			at = seat{name: reader.Name, part: reader.Part, legs: true}
+		}
+	}
+	if at.name == "" || len(at.name) > maxNameBytes || !c.seat.CompareAndSwap(nil, &at) {
+		return
+	}
+	c.guard.mu.Lock()
+	turn := c.guard.ended[at].turn
+	c.guard.mu.Unlock()
+	c.room.mu.Lock()
+	defer c.room.mu.Unlock()
+	c.turn = turn
+}
+
+func (g *Guard) forgetEndings() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	maps.DeleteFunc(g.ended, func(_ seat, e ending) bool { return time.Since(e.at) > seatMemory })
+}

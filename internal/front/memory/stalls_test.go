@@ -1,0 +1,143 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+)
+
+func TestACallThatSitsOnItsClaimIsEndedOnlyWhenAnotherWaits(t *testing.T) {
+	withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
+		_, stream := connect(ctx, guard)
+		ended := make(chan error, 1)
+		go func() {
+			ended <- stream.serve(guard, func(stream grpc.ServerStream) error {
+				claim := budget.NewClaim(stream.Context())
+				defer claim.Release()
+				<-claim.Ask(heapBytes)
+				<-stream.Context().Done()
+				return stream.Context().Err()
+			})
+		}()
+		time.Sleep(time.Minute)
+		if len(ended) > 0 {
+			t.Fatalf("with nobody waiting, it got: %v", <-ended)
+		}
+		if _, err := (reader{rowBytes: heapBytes}).read(ctx, guard, 1); err != nil {
+			t.Fatalf("the room was not taken back: %v", err)
+		}
+		if err := <-ended; !errors.Is(err, errCrowded) || guard.others.used() != 0 {
+			t.Errorf("it got %v, and %d bytes are in use", err, guard.others.used())
+		}
+	})
+}
+
+// A piece may wait for another of its stream, which needs the memory that the first holds.
+func TestACallWaitsForItsOwnClaimsOnlyWhileItWaitsForItsConsumer(t *testing.T) {
+	for _, sends := range []bool{true, false} {
+		withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
+			conn, stream := connect(ctx, guard)
+			err := stream.serve(guard, func(stream grpc.ServerStream) (err error) {
+				held, next := budget.NewClaim(stream.Context()), budget.NewClaim(stream.Context())
+				defer next.Release()
+				<-held.Ask(heapBytes)
+				granted := next.Ask(heapBytes)
+				if sends {
+					err = stream.SendMsg(large)
+				}
+				time.Sleep(time.Minute)
+				held.Release()
+				<-granted
+				return err
+			})
+			if (err == nil) != sends || conn.open.Err() != nil {
+				t.Errorf("sends %t: it got %v, and its connection %v", sends, err, conn.open.Err())
+			}
+		})
+	}
+}
+
+func TestReadersThatPauseOverLargeRowsAndComeBackGetPastThem(t *testing.T) {
+	withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
+		pausing := reader{name: "others", rowBytes: 5e6, pause: 3 * time.Second}
+		pausing.crowd(ctx, guard, 20)
+		pausing.name, pausing.pause = "slowest", 7*time.Second
+		for err := errCrowded; err != nil; {
+			if _, err = pausing.read(ctx, guard, 3); ctx.Err() != nil {
+				t.Fatalf("it never got past its pause: %v", err)
+			}
+		}
+	})
+}
+
+func TestEarnedPatienceIsNotTakenFromAQuickReader(t *testing.T) {
+	withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
+		guard.ended[seat{name: "slow"}] = ending{time.Now(), slowPatience}
+		reader{name: "slow", rowBytes: heapBytes, pause: 10 * time.Second}.crowd(ctx, guard, 20)
+		time.Sleep(5 * time.Second)
+		if lag, err := (reader{rowBytes: 10e6, takes: time.Millisecond}).read(ctx, guard, 3); err != nil || lag > 10*time.Second {
+			t.Errorf("it took %v: %v", lag, err)
+		}
+	})
+}
+
+func TestAReaderThatWasEndedOnceDoesNotWaitWithTheSlowOnes(t *testing.T) {
+	withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
+		guard.ended[seat{name: "once"}] = ending{time.Now(), maxPatience}
+		reader{rowBytes: messageBytes, takes: 10 * time.Second, unclaimed: true}.crowd(ctx, guard, 20)
+		time.Sleep(25 * time.Second)
+		if lag, err := (reader{name: "once", rowBytes: messageBytes, takes: time.Millisecond, unclaimed: true}).read(ctx, guard, 10); err != nil || lag > time.Second {
+			t.Errorf("it took %v: %v", lag, err)
+		}
+	})
+}
+
+// blockedStream takes nothing until its caller goes away.
+type blockedStream struct{ *queueingStream }
+
+func (s blockedStream) SendMsg(any) error {
+	<-s.ctx.Done()
+	return s.ctx.Err()
+}
+
+// That connection may carry the legs of all of a gateway's consumers.
+func TestAStalledLegIsEndedAndItsConnectionIsClosedOnlyIfItKeepsItsMemory(t *testing.T) {
+	for _, letsGo := range []bool{true, false} {
+		withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
+			conn, stream := connect(ctx, guard)
+			serve := func(stream grpc.ServerStream, use func(grpc.ServerStream)) error {
+				return guard.rationStream(nil, stream, &grpc.StreamServerInfo{FullMethod: pullerv1.Puller_Read_FullMethodName}, func(_ any, stream grpc.ServerStream) error {
+					claim := budget.NewClaim(stream.Context())
+					defer claim.Release()
+					<-claim.Ask(heapBytes)
+					use(stream)
+					return nil
+				})
+			}
+			go func() {
+				_ = serve(blockedStream{stream}, func(stream grpc.ServerStream) {
+					go func() { _ = stream.SendMsg(mem.SliceBuffer("frame")) }()
+					if <-stream.Context().Done(); !letsGo {
+						<-conn.open.Done()
+					}
+				})
+			}()
+			synctest.Wait()
+			if lag, err := (reader{rowBytes: heapBytes}).read(ctx, guard, 1); lag > 0 || err != nil {
+				t.Errorf("a call that is no leg waited %v for it: %v", lag, err)
+			}
+			_, other := connect(ctx, guard)
+			if err := serve(other, func(grpc.ServerStream) {}); err != nil || (conn.open.Err() == nil) != letsGo {
+				t.Errorf("lets go %t: the other leg got %v, and the connection %v", letsGo, err, conn.open.Err())
+			}
+		})
+	}
+}
