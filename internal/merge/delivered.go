@@ -25,6 +25,8 @@ type delivered struct {
 	memory  *budget.Bytes
 	charged int64
 	entries []byte
+	// runs divides entries by message, so that most are dropped without being read again.
+	runs []run
 	// expected indexes the entries that were there when the last replay began. It is empty once that is over.
 	// Until then those entries are kept whatever the memory, since the next replay's index is built from them too.
 	expected seen.Set
@@ -32,6 +34,12 @@ type delivered struct {
 	trimAt int
 	// lostTS is the highest timestamp that it had no room for.
 	lostTS uint64
+}
+
+// run is entries that were added together.
+type run struct {
+	bytes  int
+	highTS uint64
 }
 
 // all yields each entry's key and timestamp.
@@ -55,12 +63,31 @@ func appendEntry(entries, key []byte, ts uint64) []byte {
 
 // forget drops the entries that match.
 func (d *delivered) forget(match func(key []byte, ts uint64) bool) {
-	kept := d.entries[:0] // writing in place never overtakes the reading
+	kept, highTS := d.entries[:0], uint64(0) // writing in place never overtakes the reading
 	for key, ts := range d.all() {
 		if !match(key, ts) {
-			kept = appendEntry(kept, key, ts)
+			kept, highTS = appendEntry(kept, key, ts), max(highTS, ts)
 		}
 	}
+	d.runs = append(d.runs[:0], run{len(kept), highTS})
+	d.keep(kept)
+}
+
+// dropPassed drops the first runs that ts covers, if they are at least a quarter of all. It reports whether they were.
+func (d *delivered) dropPassed(ts uint64) bool {
+	runs, bytes := 0, 0
+	for ; runs < len(d.runs) && d.runs[runs].highTS <= ts; runs++ {
+		bytes += d.runs[runs].bytes
+	}
+	if bytes == 0 || bytes < len(d.entries)/4 {
+		return false
+	}
+	d.runs = slices.Delete(d.runs, 0, runs)
+	d.keep(d.entries[:copy(d.entries, d.entries[bytes:])])
+	return true
+}
+
+func (d *delivered) keep(kept []byte) {
 	d.entries, d.trimAt = kept, 2*len(kept)+minTrimBytes
 	if cap(kept) > 4*d.trimAt {
 		d.entries = slices.Clone(kept)
@@ -106,12 +133,15 @@ func (d *delivered) strip(encoded []byte) (fresh, rest []byte) {
 
 // add remembers the changes that progress, which includes their message, does not cover. It returns their highest timestamp.
 func (d *delivered) add(encoded []byte, progress keys.Progress) (highTS uint64) {
-	var c change.Change
-	for n := change.Next(encoded, &c); n > 0; n = change.Next(encoded, &c) {
-		if c.CommitTS > progress.TS {
-			d.entries = appendEntry(d.entries, c.Key, c.CommitTS)
+	entries := d.entries
+	for key, ts, n := change.Version(encoded); n > 0; key, ts, n = change.Version(encoded) {
+		if ts > progress.TS {
+			entries = appendEntry(entries, key, ts)
 		}
-		highTS, encoded = max(highTS, c.CommitTS), encoded[n:]
+		highTS, encoded = max(highTS, ts), encoded[n:]
+	}
+	if added := len(entries) - len(d.entries); added > 0 {
+		d.entries, d.runs = entries, append(d.runs, run{added, highTS})
 	}
 	if progress.TS >= d.expected.MaxTS() {
 		d.expected = seen.Set{}
@@ -119,7 +149,9 @@ func (d *delivered) add(encoded []byte, progress keys.Progress) (highTS uint64) 
 	if len(d.entries) < d.trimAt {
 		return highTS
 	}
-	d.trim(progress)
+	if !d.dropPassed(progress.TS) || d.charged > d.memory.Free() {
+		d.trim(progress)
+	}
 	// A record that is larger than the free memory is dropped, so that one held-back stream cannot cost the others theirs.
 	if d.charged > d.memory.Free() {
 		d.forget(func(key []byte, ts uint64) bool {
@@ -141,11 +173,14 @@ func (d *delivered) recharge() {
 
 // absorb adds what other remembers within r.
 func (d *delivered) absorb(other *delivered, r keys.Range) {
+	added := run{bytes: -len(d.entries)}
 	for key, ts := range other.all() {
 		if r.Contains(string(key)) {
-			d.entries = appendEntry(d.entries, key, ts)
+			d.entries, added.highTS = appendEntry(d.entries, key, ts), max(added.highTS, ts)
 		}
 	}
+	added.bytes += len(d.entries)
+	d.runs = append(d.runs, added)
 	d.lostTS = max(d.lostTS, other.lostTS)
 }
 

@@ -16,11 +16,13 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 )
@@ -51,7 +53,8 @@ var defaults = []grpc.DialOption{
 	grpc.WithInitialWindowSize(streamWindowBytes),
 	grpc.WithInitialConnWindowSize(connWindowBytes),
 	grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-	grpc.WithDisableServiceConfig(), // Spares a DNS TXT look-up on every connect.
+	experimental.WithBufferPool(bufpool.Pool{}), // gRPC's own pool zeroes all of a buffer to lend it.
+	grpc.WithDisableServiceConfig(),             // Spares a DNS TXT look-up on every connect.
 }
 
 // RelayWindow bounds what a puller may send a stream that is relayed, beyond the message that is being read. A leg
