@@ -125,7 +125,11 @@ func Key(encoded []byte) []byte {
 // no earlier than after the first change. It also returns the number in head.
 func Cut(encoded []byte, maxChanges, maxBytes int) (head, rest []byte, changes int) {
 	rest = encoded
-	for ; changes < maxChanges; changes++ {
+	for cold := len(rest); changes < maxChanges; changes++ {
+		if len(rest) <= cold {
+			cold = max(len(rest)-warmBytes, 0)
+			warm(rest[:len(rest)-cold])
+		}
 		body, after := cutField(rest, tagChange)
 		if body == nil || changes > 0 && len(encoded)-len(after) > maxBytes {
 			break
@@ -134,6 +138,18 @@ func Cut(encoded []byte, maxChanges, maxBytes int) (head, rest []byte, changes i
 	}
 	size := len(encoded) - len(rest)
 	return encoded[:size:size], rest, changes
+}
+
+const warmBytes, cacheLineBytes = 32 << 10, 64
+
+// warm brings b into the processor's cache, many lines at once. A walk from change to change would wait for each in turn.
+//
+//go:noinline
+func warm(b []byte) (sum byte) {
+	for i := 0; i < len(b); i += cacheLineBytes {
+		sum += b[i]
+	}
+	return sum
 }
 
 // All yields the changes in encoded.

@@ -2,6 +2,7 @@ package change
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -149,4 +150,25 @@ func BenchmarkWithoutValues(b *testing.B) {
 		WithoutValues(encoded)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*changes), "ns/change")
+}
+
+// A page has left the processor's caches by the time that it is sent.
+func BenchmarkCutAndDecodeColdRows(b *testing.B) {
+	for _, valueBytes := range []int{100, 1000} {
+		b.Run(fmt.Sprint(valueBytes), func(b *testing.B) {
+			rows := 200 << 20 / valueBytes
+			encoded := bytes.Repeat(Append(nil, &Change{Key: make([]byte, 19), Value: make([]byte, valueBytes)}), rows)
+			for b.Loop() {
+				var c Change
+				value := make([]byte, valueBytes)
+				for head, rest := []byte(nil), encoded; len(rest) > 0; {
+					for head, rest, _ = Cut(rest, rows, 256<<10); len(head) > 0; {
+						head = head[Next(head, &c):]
+						copy(value, c.Value)
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*rows), "ns/row")
+		})
+	}
 }
