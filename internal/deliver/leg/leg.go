@@ -33,7 +33,7 @@ type leg struct {
 	// scanPace is shared with the subscription's other legs here.
 	scanPace *scanPace
 	booking  booking
-	// unsent outlines the keys whose rows the snapshot has yet to send. It changes only during a send.
+	// unsent outlines the keys whose rows the snapshot has yet to send. It changes in place, and only during a send.
 	unsent keys.Set
 	// holes counts its ranges.
 	holes    atomic.Int64

@@ -78,7 +78,7 @@ func (l *leg) scanPortion(ctx context.Context, o *overlay, portion, others keys.
 	if err := l.awaitPagesSent(ctx); err != nil {
 		return nil, nil, err
 	}
-	return held.Union(ready.Intersect(l.unsent)), passedOver, nil
+	return held.Union(ready.Intersect(slices.Clone(l.unsent))), passedOver, nil
 }
 
 // awaitReady waits until the changes of portion have come as far as any that the overlay does not know of.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +35,7 @@ func (l *leg) scanExact(ctx context.Context, unscanned keys.Set) error {
 
 // scan sends the rows of unscanned, each page as of what ts then gives.
 func (l *leg) scan(ctx context.Context, unscanned keys.Set, ts func() uint64) error {
-	l.setUnsent(unscanned)
+	l.replaceUnsent(0, len(l.unsent), unscanned)
 	for len(unscanned) > 0 {
 		if err := l.scanOnce(ctx, unscanned, ts); !errors.Is(err, errRecalled) {
 			return err
@@ -43,7 +44,7 @@ func (l *leg) scan(ctx context.Context, unscanned keys.Set, ts func() uint64) er
 		if err := cmp.Or(l.awaitBooking(ctx), l.awaitWindow(ctx)); err != nil {
 			return err
 		}
-		unscanned = unscanned.Intersect(l.unsent)
+		unscanned = unscanned.Intersect(slices.Clone(l.unsent))
 	}
 	return nil
 }
@@ -66,10 +67,14 @@ func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64
 	})
 }
 
-func (l *leg) setUnsent(unsent keys.Set) {
-	l.unsent = l.ranges.Outline(unsent)
+// replaceUnsent replaces so many of its ranges, in place.
+func (l *leg) replaceUnsent(from, count int, with keys.Set) {
+	with = l.ranges.Outline(with)
+	l.status.update(func() {
+		l.unsent = slices.Replace(l.unsent, from, from+count, with...)
+		l.status.unsent = l.unsent
+	})
 	l.holes.Store(int64(len(l.unsent)))
-	l.status.update(func() { l.status.unsent = l.unsent })
 }
 
 // noteScannedLocked follows a message of the snapshot that has been sent.
@@ -78,14 +83,17 @@ func (l *leg) noteScannedLocked(pages []*pullerv1.Progress, rows uint32) {
 	for i, page := range pages {
 		done[i] = keys.FromProto(page.Range)
 	}
-	l.setUnsent(l.unsent.Subtract(keys.NewSet(done...)))
+	// A message of large pages touches one of hundreds of ranges.
+	sent := keys.NewSet(done...)
+	touched := l.unsent.Meeting(sent.Span())
+	l.replaceUnsent(len(l.unsent)-len(l.unsent.From(sent.Span().Start)), len(touched), touched.Subtract(sent))
 	l.service.snapshotRows.Add(float64(rows))
 	l.status.update(func() { l.status.snapshotRows += uint64(rows) })
 }
 
 func (l *leg) shardsLeft() uint64 {
 	var unsent keys.Set
-	l.status.update(func() { unsent = l.status.unsent })
+	l.status.update(func() { unsent = slices.Clone(l.status.unsent) })
 	return max(l.sub.Load().Census.Count(unsent), 1)
 }
 
