@@ -42,7 +42,9 @@ type receiver struct {
 	// expected is what is left of the reply that last got bytes.
 	expected int
 	// consumed is the part of the window that has not been given back.
-	consumed   int
+	consumed int
+	// behind says that the last read filled the buffer.
+	behind     bool
 	quietTicks int
 }
 
@@ -89,7 +91,7 @@ func (r *receiver) readFrame() error {
 		if k = r.give(k, f.Data()); k != nil && f.StreamEnded() {
 			r.cancel(k, status.Error(codes.Internal, "the server ended the call without a status"))
 		}
-		r.consume(int(f.Length))
+		r.consumed += int(f.Length)
 	case *http2.MetaHeadersFrame:
 		if k != nil {
 			r.readHeaders(k, f)
@@ -117,8 +119,7 @@ func (r *receiver) readData(id uint32, size int) error {
 		}
 		n := min(size, len(r.unread))
 		k = r.give(k, r.unread[:n])
-		r.unread, size = r.unread[n:], size-n
-		r.consume(n)
+		r.unread, size, r.consumed = r.unread[n:], size-n, r.consumed+n
 	}
 	return nil
 }
@@ -136,9 +137,9 @@ func (r *receiver) give(k *call, data []byte) *call {
 	return k
 }
 
-// consume gives the server back its window, a quarter at a time.
-func (r *receiver) consume(size int) {
-	if r.consumed += size; r.consumed >= windowBytes/4 {
+// giveBack returns the window a quarter at a time. While the socket has more, the server is ahead, and can wait for more of it.
+func (r *receiver) giveBack() {
+	if r.consumed >= windowBytes*3/4 || r.consumed >= windowBytes/4 && !r.behind {
 		r.update(func() { _ = r.mu.framer.WriteWindowUpdate(0, uint32(r.consumed)) })
 		r.consumed = 0
 	}
@@ -220,6 +221,7 @@ func (r *receiver) Read(p []byte) (n int, err error) {
 
 // fill adds to unread, which is shorter than a frame's header. It keeps the connection alive meanwhile.
 func (r *receiver) fill() error {
+	r.giveBack()
 	old, size := r.buffer, smallBufferBytes
 	if r.expected >= largeBufferBytes/2 || r.expected > smallBufferBytes && len(old) == largeBufferBytes {
 		size = largeBufferBytes
@@ -234,7 +236,7 @@ func (r *receiver) fill() error {
 	for {
 		n, err := r.conn.Read(r.buffer[kept:])
 		if r.unread = r.buffer[:kept+n]; n > 0 {
-			r.quietTicks = 0
+			r.quietTicks, r.behind = 0, kept+n == size
 			return nil
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
