@@ -12,7 +12,7 @@ The danger is an empty value that passes for a real one. Except where there are 
 | Tables | As a rule for columns, [after a puller's merge](columns-and-where.md) | In the leg, whose rows run ahead of the schema |
 
 A table's snapshot skips values only if its key gives back the whole primary key. That excludes a key that is not clustered, a prefix of a column, and all text: a key has only what the collation compares, and even `utf8mb4_bin` drops trailing spaces.
-The leg and the merge decide this by the same function of the definition, and TiDB lets no DDL alter a clustered key in place.
+The leg and the merge decide this by the same function of the definition, and TiDB lets no DDL alter a clustered key in place. With `--where` no table skips them, since a rename can bring any under a condition.
 
 ## What we missed at first
 

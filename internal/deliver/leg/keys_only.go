@@ -1,22 +1,20 @@
 package leg
 
 import (
-	"context"
-
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // keysThatSuffice returns those whose values the leg's snapshot need not read.
-func (l *leg) keysThatSuffice(ctx context.Context) (keys.Set, error) {
+func (l *leg) keysThatSuffice() keys.Set {
 	switch sub := l.sub.Load(); {
-	case !sub.KeysOnly:
-		return nil, nil
+	case !sub.KeysOnly || len(sub.Rules().Where) > 0: // A rename can bring any table under a condition.
+		return nil
 	case len(sub.Tables) == 0:
-		return keys.Set{keys.Everything}, nil
+		return keys.Set{keys.Everything}
 	default:
-		return l.service.config.Selector.KeysThatSuffice(ctx, sub.Rules(), l.request.Leg.Selection.FromTs)
+		return l.service.config.Selector.KeysThatSuffice(sub.Tables)
 	}
 }
 

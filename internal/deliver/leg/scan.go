@@ -50,12 +50,8 @@ func (l *leg) scan(ctx context.Context, unscanned keys.Set, ts func() uint64) er
 }
 
 func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64) error {
-	keysOnly, err := l.keysThatSuffice(ctx)
-	if err != nil {
-		return err
-	}
 	turn := snapshotTurn(l.sub.Load())
-	source := &backfill.Snapshot{Name: l.sub.Load().Name, TS: ts, Rolling: l.request.Rolling, KeysOnly: keysOnly, Holes: &l.holes}
+	source := &backfill.Snapshot{Name: l.sub.Load().Name, TS: ts, Rolling: l.request.Rolling, KeysOnly: l.keysThatSuffice(), Holes: &l.holes}
 	request := backfill.Request{Ranges: unscanned, Source: source, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
 	request.Left = l.shardsLeft
 	return l.fetch(ctx, request, &l.status.snapshot, func(ctx context.Context, bytes, _ int) error {

@@ -19,8 +19,8 @@ type Selector interface {
 	Select(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, within keys.Set) (keys.Set, error)
 	// Compare returns the keys as of ts that rules pick and some former ones do not, or narrow otherwise, and those that only former ones pick.
 	Compare(ctx context.Context, former []catalog.Rules, rules catalog.Rules, ts uint64) (added, removed keys.Set, _ error)
-	// KeysThatSuffice returns the keys, as of ts, of the tables of which rules need no values.
-	KeysThatSuffice(ctx context.Context, rules catalog.Rules, ts uint64) (keys.Set, error)
+	// KeysThatSuffice returns those of the tables that rules pick, and whose keys hold all of their primary keys.
+	KeysThatSuffice(rules []string) keys.Set
 	// SendSchemas makes the messages of a leg of schemas, until it fails.
 	SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error
 	// ProbeSchemas corrects what the feed has answered for such a leg.

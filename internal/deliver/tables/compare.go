@@ -54,18 +54,19 @@ func (s *Service) Definitions(ctx context.Context, rules []string, ts uint64) (t
 	return tables, err
 }
 
-// KeysThatSuffice implements leg.Selector.
-func (s *Service) KeysThatSuffice(ctx context.Context, rules catalog.Rules, ts uint64) (keys.Set, error) {
-	view, err := rules.View()
-	if err != nil {
-		return nil, err
+// KeysThatSuffice implements leg.Selector. No DDL changes a clustered key in place, so the latest definitions serve for any time.
+func (s *Service) KeysThatSuffice(rules []string) keys.Set {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.furthestLocked()
+	if f == nil {
+		return nil
 	}
-	tables, err := s.Definitions(ctx, rules.Tables, ts)
 	var ids []int64
-	for _, table := range tables {
-		if view.KeySuffices(table) {
-			ids = append(ids, schema.PhysicalIDs(table)...)
+	for _, definition := range f.history.At(f.history.To, f.selection(rules).wanted) {
+		if row.KeyHoldsPrimary(definition.Table) {
+			ids = append(ids, schema.PhysicalIDs(definition.Table)...)
 		}
 	}
-	return row.Ranges(ids), err
+	return row.Ranges(ids)
 }

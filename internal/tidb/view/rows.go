@@ -16,8 +16,9 @@ type rows struct {
 	// kept is the ids of the columns that are, ascending.
 	kept []int64
 	// decoder reads just the columns that tests take.
-	decoder     *row.Decoder
-	tests       []func([]row.Value) bool
+	decoder *row.Decoder
+	tests   []func([]row.Value) bool
+	// keySuffices says that a snapshot may have left the values unread.
 	keySuffices bool
 }
 
@@ -37,7 +38,7 @@ func (v view) bind() (tests []func([]row.Value) bool, _ error) {
 }
 
 func (v view) rows() (r *rows, err error) {
-	r = &rows{table: v.table, keySuffices: v.keySuffices()}
+	r = &rows{table: v.table, keySuffices: v.keysOnly && len(v.rules) == 0 && row.KeyHoldsPrimary(v.table)}
 	for _, column := range v.table.Columns {
 		if v.keeps(column.Name) {
 			r.kept = append(r.kept, column.Id)
@@ -49,13 +50,6 @@ func (v view) rows() (r *rows, err error) {
 		r.decoder, err = row.NewDecoder(&fairfeedv1.Table{Database: t.Database, Name: t.Name, Handle: t.Handle, Indexes: t.Indexes, Columns: v.tested()})
 	}
 	return r, err
-}
-
-// KeySuffices reports whether the keys of table's rows have all that the rules need, so that a snapshot can leave the values unread.
-func (r *Rules) KeySuffices(table *fairfeedv1.Table) bool { return r.of(table).keySuffices() }
-
-func (v view) keySuffices() bool {
-	return v.keysOnly && len(v.conditions()) == 0 && row.KeyHoldsPrimary(v.table)
 }
 
 // matches is false of no row at all.
