@@ -3,6 +3,8 @@ package tables
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +12,40 @@ import (
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/lab/store/control"
 )
+
+// copyKeys follows the primary keys of the database shop.
+func (l *lab) copyKeys(t *testing.T, name string) *typedCopy {
+	must(l.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{"shop.*"}, KeysOnly: true}}))
+	return l.openCopy(t, name, client.Options{})
+}
+
+// mustHaveKeysOf reads as far as whole has, and compares the copy with that one's primary keys.
+func (c *typedCopy) mustHaveKeysOf(whole *typedCopy) {
+	c.t.Helper()
+	c.readTo(whole.watermark)
+	var got, want []string
+	for _, table := range whole.tables {
+		primary := map[int64]bool{}
+		for _, column := range table.Columns {
+			primary[column.Id] = slices.ContainsFunc(table.Indexes, func(index *fairfeedv1.Index) bool {
+				return index.Primary && slices.ContainsFunc(index.Parts, func(part *fairfeedv1.Index_Part) bool { return part.Column == column.Name })
+			})
+		}
+		for id := range partitionsOf(table) {
+			for key, row := range whole.rows[id] {
+				row = maps.Clone(row)
+				maps.DeleteFunc(row, func(id int64, _ string) bool { return !primary[id] })
+				want = append(want, fmt.Sprintf("%x %v", key, row))
+			}
+		}
+	}
+	for _, rows := range c.rows {
+		for key, row := range rows {
+			got = append(got, fmt.Sprintf("%x %v", key, row))
+		}
+	}
+	compareLines(c.t, c.name, got, want)
+}
 
 func TestKeysOnlyGivesThePrimaryKeyAndReadsOnlyTheValuesThatHoldIt(t *testing.T) {
 	t.Parallel()
@@ -88,4 +124,22 @@ func TestKeysOnlyFollowsAPrimaryKeyThatComesAndGoes(t *testing.T) {
 	topic := canalCopy(t, k.records(t, "canal-json."))
 	s.run("ALTER TABLE t DROP number; ALTER TABLE t DROP ssn")
 	compareLines(t, "canal-json", topic, s.canalRows())
+}
+
+func TestAPrimaryKeyOfAnyTypeComesWithoutTheRow(t *testing.T) {
+	t.Parallel()
+	f := startFront(t, "--row-format", "mixed")
+	s := f.createDatabase(t, "shop")
+	for i, c := range [][2]string{
+		{"BIGINT UNSIGNED", "18446744073709551615"}, {"FLOAT", "-1.1"}, {"DOUBLE", "1e300"}, {"DECIMAL(30, 4)", "-12.5"}, {"BIT(9)", "257"}, {"YEAR", "2024"},
+		{"DATE", "'2024-02-29'"}, {"DATETIME(3)", "'2024-02-29 01:02:03.5'"}, {"TIMESTAMP(6)", "'2024-02-29 01:02:03.5'"}, {"TIME(2)", "'-100:02:03.5'"},
+		{"BINARY(4)", "'a '"}, {"CHAR(4)", "'É'"}, {"VARCHAR(4) COLLATE utf8mb4_bin", "'a '"}, {"ENUM('a', 'b')", "'b'"}, {"SET('a', 'b') CHARSET binary", "'a,b'"},
+	} {
+		s.run(fmt.Sprintf("CREATE TABLE t%d (id %s, n INT, body TEXT, PRIMARY KEY (id, n)); INSERT INTO t%[1]d VALUES (%[3]s, 1, 'x'), (%[3]s, 2, 'x')", i, c[0], c[1]))
+	}
+	s.landed()
+	f.subscribe(t, "whole", "shop")
+	whole := f.openCopy(t, "whole", client.Options{})
+	whole.mustEqual(s)
+	f.copyKeys(t, "bare").mustHaveKeysOf(whole)
 }

@@ -71,7 +71,7 @@ func TestCopiesEqualMySQLAfterRandomSQL(t *testing.T) {
 		Spec: &fairfeedv1.SubscriptionSpec{Name: "halves", Tables: []string{"shop.*"}, PreviousValues: true, Parts: 2},
 	}))
 	halves := []*typedCopy{f.openCopy(t, "halves", client.Options{}), f.openCopy(t, "halves", client.Options{Part: 1})}
-	live := f.openCopy(t, "live", client.Options{})
+	live, bare := f.openCopy(t, "live", client.Options{}), f.copyKeys(t, "bare")
 	for i := 1; i <= *statements && !t.Failed(); i++ {
 		statement := expand("{statement}", random)
 		_, err := s.conn.ExecContext(t.Context(), statement)
@@ -80,12 +80,15 @@ func TestCopiesEqualMySQLAfterRandomSQL(t *testing.T) {
 		}
 		if s.run("COMMIT"); i%betweenComparisons == 0 {
 			live.mustEqual(s)
+			bare.mustHaveKeysOf(live)
 			together(halves, s.landed()).mustEqual(s)
 		}
 	}
 	f.subscribe(t, "snapshot", "shop")
 	f.openCopy(t, "replay", client.Options{}).mustEqual(s)
-	f.openCopy(t, "snapshot", client.Options{}).mustEqual(s)
+	snapshot := f.openCopy(t, "snapshot", client.Options{})
+	snapshot.mustEqual(s)
+	f.copyKeys(t, "bare-snapshot").mustHaveKeysOf(snapshot)
 }
 
 // together returns what the copies of a subscription's parts hold between them, once each has read to ts.
