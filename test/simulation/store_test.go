@@ -293,5 +293,6 @@ func (*store) PushLocks(context.Context, []*tikv.Lock, uint64) (bool, error) { r
 // ClearLocks clears none: every transaction ends by itself.
 func (*store) ClearLocks(context.Context, []*tikv.Lock, uint64) (time.Duration, error) { return 0, nil }
 func (*store) Safepoint(context.Context) (uint64, error)                               { return 0, nil }
+func (*store) SafepointWithin(context.Context, time.Duration) (uint64, error)          { return 0, nil }
 func (*store) Address(uint64) string                                                   { return "" }
 func (*store) Disconnect(uint64)                                                       {}
