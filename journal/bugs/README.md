@@ -200,6 +200,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A sink that first opened a receiver just as another left it was missed by both](first-open-races-hand-over.md)
 - [A late acknowledgement dropped keys that a widened position had cleared](late-ack-drops-cleared-keys.md)
 - [A rebuilt copy kept keys that had changed parts with no scan](rebuilt-copy-keeps-keys-moved-with-no-scan.md)
+- [A seek that asked for an exact snapshot got a rolling one, after a change of parts](change-of-parts-makes-snapshot-roll.md)
 
 ### Exports, imports and etcd
 

@@ -225,7 +225,7 @@ func (change Change) edit(e entry, next *shape, mayBeInCopy keys.Set) (edit, err
 	// A part may resume from a position that has heard of clears which the keys' former part had not.
 	edit.clear = edit.clear.Union(e.owedClears().clear)
 	again := e.clearedUnscanned().Intersect(next.ranges)
-	edit.scan, edit.rescan = edit.scan.Union(again), edit.rescan.Union(again)
+	edit.scan, edit.clear = edit.scan.Union(again), edit.clear.Union(again)
 	return edit, nil
 }
 

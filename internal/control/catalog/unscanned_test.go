@@ -106,3 +106,15 @@ func TestWhatCannotGoWithoutOldRowsIsRefused(t *testing.T) {
 	w.change(Change{Name: "s", Parts: 3, ChangesOnly: true})
 	w.wantDuties("s", nil, nil)
 }
+
+func TestASnapshotFromBeforeAChangeOfPartsIsExactIfNobodyAskedForARescan(t *testing.T) {
+	w, some := newWorld(t), keys.Set{span("a", "c")}
+	w.create("s", 1, span("a", "m"))
+	w.settle("s")
+	w.change(Change{Name: "s", Remove: some})
+	w.change(Change{Name: "s", Add: some, ChangesOnly: true})
+	before := must(w.Now(w.ctx))
+	if must(w.Seek(w.ctx, w.change(Change{Name: "s", Parts: 3}), before, true, admission.Census{})).Rolling {
+		t.Error("the snapshot is a rolling one")
+	}
+}
