@@ -1,4 +1,4 @@
-# One snapshot of real shards, deleted after 20 s. Its rate should grow with store.scan_slots_per_node,
+# One snapshot of large shards, deleted after 20 s. Its rate should grow with store.scan_slots_per_node,
 # and, once timeline.0.max_rows_per_s makes its consumers the limit, with timeline.0.parts.
 name: snapshot-rate
 seed: 5312
@@ -6,18 +6,18 @@ duration_s: 22
 drain_s: 5
 store:
   nodes: 4
-  shards: 2000
-  data: [{range: [0, 2000], rows_per_shard: 96000, value_bytes: [[1000, 1.0]]}]
+  shards: 600
+  data: [{range: [0, 600], rows_per_shard: 24000, value_bytes: [[1000, 1.0]]}]
   scan_slots_per_node: 6
   initial_setup_ms: 2
   scan_mib_s_per_slot: 1
 pullers: {count: 2, memory_gib: 1}
 writes:
-  - {id: shop, range: [0, 2000], changes_per_s: 200}
+  - {id: shop, range: [0, 600], changes_per_s: 200}
 subscriptions:
-  - {id: billing, range: [0, 2000]}
+  - {id: billing, range: [0, 600]}
 timeline:
-  - {at_s: 1, do: create_subscription, id: analyst, range: [0, 2000], start: rolling, parts: 1, max_rows_per_s: 0, for_s: 20}
+  - {at_s: 1, do: create_subscription, id: analyst, range: [0, 600], start: rolling, parts: 1, max_rows_per_s: 0, for_s: 20}
 pass:
   - {check: safety, subs: all, basis: promise}
   - {check: scan_cap, basis: promise}
