@@ -30,3 +30,4 @@ pass:
   - {check: puller_limits, basis: derived}
   - {check: go_live_ratio, subs: [urgent], under: 1.3, basis: goal}
   - {check: live, subs: [promoted], by_s: 47.5, basis: goal}
+  - {check: scan_estimate, subs: [urgent], window_s: [11, 22], under_s: 3, basis: goal}

@@ -107,6 +107,7 @@ type Job struct {
 	// reservedBytes is the memory of its unfinished reads, and meanBytes what its recent ones took of the link.
 	reservedBytes, meanBytes int64
 	demand                   demand
+	outranked                bool
 }
 
 // NewJob returns a job that has not started.

@@ -2,6 +2,9 @@ package backfill
 
 import "github.com/fairfeed/fairfeed/internal/schedule/queue"
 
+// An outranked job has one part in outrankedParts of a share. Its reads would otherwise hold most of the memory while they wait for slots.
+const outrankedParts = 4
+
 // share is the memory that the job of a request may hold. One more is kept for the next to come.
 // Jobs of a lower priority do not count: the slots that a job has no memory for would be theirs.
 func (p *Pool) share(r *Request) int64 {
@@ -9,7 +12,21 @@ func (p *Pool) share(r *Request) int64 {
 	for lower := r.Lane.Priority + 1; lower <= queue.Low; lower++ {
 		jobs -= p.newcomers[lower.Index()].Load()
 	}
-	return p.Gate.Memory() / (max(jobs, 1) + 1)
+	share := p.Gate.Memory() / (max(jobs, 1) + 1)
+	if p.outranked(r.Lane) {
+		return share / outrankedParts
+	}
+	return share
+}
+
+// outranked reports whether lane is a newcomer's, and the pool has another with a higher priority.
+func (p *Pool) outranked(lane queue.Lane) bool {
+	for higher := queue.High; higher < lane.Priority; higher++ {
+		if p.newcomers[higher.Index()].Load() > 0 {
+			return lane.Class == queue.Page
+		}
+	}
+	return false
 }
 
 // count adds the job to its pool's counts, or takes it out.
@@ -20,8 +37,12 @@ func (j *Job) count(delta int64) {
 	}
 }
 
-// followPriority applies a change of priority, also to the reads that are in line.
+// followPriority applies a change in the job's priority, or the coming of a higher one, to the reads that are in line.
 func (j *Job) followPriority() {
+	was := j.outranked
+	if j.outranked = j.pool.outranked(j.request.Lane); j.outranked && !was {
+		j.routes.recall()
+	}
 	if j.request.Priority == nil {
 		return
 	}

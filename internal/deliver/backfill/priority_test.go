@@ -61,7 +61,7 @@ func TestNoTaskWaitsTenMinutesBehindAHigherPriority(t *testing.T) {
 	})
 }
 
-func TestJobsOfALowerPriorityDoNotShrinkAShareOfMemory(t *testing.T) {
+func TestMostOfTheMemoryGoesToTheHighestPriority(t *testing.T) {
 	pool := &Pool{Gate: newGate(1200)}
 	var jobs []*Job
 	for _, priority := range []queue.Priority{queue.High, queue.Normal, queue.Low, queue.Low, queue.Low} {
@@ -69,7 +69,7 @@ func TestJobsOfALowerPriorityDoNotShrinkAShareOfMemory(t *testing.T) {
 		job.count(1)
 		jobs = append(jobs, job)
 	}
-	for i, want := range []int64{600, 400, 200} {
+	for i, want := range []int64{600, 100, 50} {
 		if got := pool.share(&jobs[i].request); got != want {
 			t.Errorf("job %d may hold %d bytes, want %d", i, got, want)
 		}
