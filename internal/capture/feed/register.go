@@ -32,6 +32,9 @@ func (f *Feed) enqueueLocked(s *shard) {
 		n.parkLocked(s)
 		return
 	}
+	if a.cause != missedARound { // which is no new error
+		s.flapping = s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow
+	}
 	task := slots.Task{Node: s.route.Node, Since: a.began}
 	task.Class, task.Due = f.urgency(s)
 	switch {
@@ -41,7 +44,7 @@ func (f *Feed) enqueueLocked(s *shard) {
 		task.Owner = polledShards
 	case a.cause == heldByTransaction:
 		task.Owner = heldShards
-	case s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow:
+	case s.flapping:
 		task.Owner = flappingShards
 	}
 	task.Start = func(ticket *slots.Ticket) { n.grant(grant{s, a, ticket}) }

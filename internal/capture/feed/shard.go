@@ -42,6 +42,8 @@ type shard struct {
 	// unverified is the check of the safepoint that its catch-up awaits, if any.
 	unverified  *awaitedCheck
 	initialized bool
+	// flapping says that it was last put in line within flapWindow of a recovery.
+	flapping bool
 	// recovered says that the shard last went live, at liveAt, after an error.
 	recovered bool
 	// behindLock says that a long transaction may have been open when it was last registered. See mayRegisterAgain.

@@ -57,3 +57,23 @@ func TestAShardThatHasWaitedLongIsNotPassed(t *testing.T) {
 		}
 	})
 }
+
+// The lane of flapping shards may never empty, so a rank there would be a wait of its whole length.
+func TestFlappingShardsGoInTheOrderOfTheirErrorsWhateverTheirRanks(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.SetRanks(lastShardsFirst)
+		routes := numberedRoutes(20)
+		r.startLive(routes...)
+		for round := range 2 {
+			for _, route := range routes {
+				r.receive(1, tikv.Batch{Events: []tikv.Event{{Group: r.groups[route.Shard], Shard: route.Shard, Err: &backToItsNode}}})
+				r.routerTurn(tikv.MaxLookup)
+				r.pass(time.Millisecond)
+			}
+			if order := r.registrationOrder(); len(order) != 20 || (order[19] == 20) != (round == 1) {
+				r.t.Errorf("after error %d, the order is %v", round+1, order)
+			}
+			r.readSafepoint(0)
+		}
+	})
+}
