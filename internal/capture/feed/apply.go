@@ -177,6 +177,9 @@ func (n *node) logLocked(s *shard, row *tikv.Row, previousValues bool) {
 
 func (n *node) resolvedLocked(resolved *tikv.Resolved) {
 	highest := n.pulse.heard(resolved.TS)
+	if len(resolved.Shards) > n.shards.count()/16 && n.warmRound != n.pulse.round {
+		n.warmth, n.warmRound = n.warmth+n.shards.warm(), n.pulse.round
+	}
 	for ids := range slices.Chunk(resolved.Shards, shardsPerPass) {
 		members := n.findLocked(ids)
 		if highest {
@@ -185,7 +188,7 @@ func (n *node) resolvedLocked(resolved *tikv.Resolved) {
 		}
 		n.advanceLocked(members[:len(ids)], resolved)
 	}
-	n.effects.listed = append(n.effects.listed, resolved.Shards...)
+	n.effects.listed += len(resolved.Shards)
 }
 
 // advanceLocked resolves the listed shards. A resting one is raised in the roster alone, which spares a cache miss.
@@ -197,6 +200,7 @@ func (n *node) advanceLocked(listed []*member, resolved *tikv.Resolved) {
 		case m == nil:
 		case m.resting && resolved.Group == sharedGroup:
 			n.pulse.list(m, resolved.TS, now)
+			n.shards.list(m)
 			m.resolved = max(m.resolved, resolved.TS)
 		default:
 			restless[count] = m
@@ -216,6 +220,7 @@ func (n *node) advanceLocked(listed []*member, resolved *tikv.Resolved) {
 			n.initializeLocked(s)
 		}
 		n.pulse.list(m, resolved.TS, now)
+		n.shards.list(m)
 		n.raiseLocked(s, resolved.TS)
 		m.resolved, m.resting = s.resolved, s.group == sharedGroup && s.unverified == nil && s.rows.Empty()
 	}

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
@@ -29,8 +28,8 @@ type effects struct {
 	registered, initialized, sampled []*shard
 	provedLong, skipped              []*shard
 	rejections                       []rejection
-	// listed holds the ids of the shards that may have been resolved further.
-	listed []uint64
+	// listed counts the shards that may have been resolved further. The roster knows which.
+	listed int
 }
 
 type gap struct {
@@ -80,9 +79,8 @@ func (n *node) publishLocked() {
 		s.SetState(live)
 		n.reportLocksLocked(s) // a failover brings the locks that the old leader stranded
 	}
-	for ids := range slices.Chunk(e.listed, shardsPerPass) {
-		members := n.findLocked(ids)
-		n.showListedLocked(slices.DeleteFunc(members[:len(ids)], func(m *member) bool { return m == nil }))
+	if e.listed > 0 {
+		n.showListedLocked()
 	}
 	for _, r := range e.rejections {
 		f.showResolvedLocked(r.shard) // it has left the roster
@@ -92,7 +90,7 @@ func (n *node) publishLocked() {
 		f.sendAloneLocked(s)
 	}
 
-	*e = effects{encoded: e.encoded, initialized: e.initialized[:0], sampled: e.sampled[:0], listed: e.listed[:0]}
+	*e = effects{encoded: e.encoded, initialized: e.initialized[:0], sampled: e.sampled[:0]}
 	n.overdue.Store(false)
 }
 
@@ -105,20 +103,23 @@ func (f *Feed) showResolvedLocked(s *shard) {
 }
 
 // showListedLocked is showResolvedLocked for many, in loops whose cache misses overlap.
-func (n *node) showListedLocked(listed []*member) {
-	for _, m := range listed {
-		if m.cell.Stale() {
-			m.cell = m.shard.Cell()
+func (n *node) showListedLocked() {
+	n.shards.takeListed(func(listed []member) {
+		for i := range listed {
+			if m := &listed[i]; m.cell.Stale() {
+				m.cell = m.shard.Cell()
+			}
 		}
-	}
-	var sum uint64
-	for _, m := range listed {
-		sum += m.cell.Published()
-	}
-	for _, m := range listed {
-		m.cell.Raise(m.resolved)
-	}
-	n.warmth, n.feed.output.advanced = n.warmth+sum, true
+		var sum uint64
+		for i := range listed {
+			sum += listed[i].cell.Published()
+		}
+		for i := range listed {
+			listed[i].cell.Raise(listed[i].resolved)
+		}
+		n.warmth += sum
+	})
+	n.feed.output.advanced = true
 }
 
 // warnLocked tells the affected watches that the log lacks some of their changes at or below ts.

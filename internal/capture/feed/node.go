@@ -75,6 +75,8 @@ type node struct {
 	commits uint64
 	// warmth keeps the reads of warmLocked from being optimized away.
 	warmth uint64
+	// warmRound is the last in which the whole roster was read.
+	warmRound uint16
 
 	// These change under both mutexes. probing says that the routes of some of its shards are being looked up.
 	state   nodeState

@@ -16,6 +16,8 @@ type roster struct {
 	// places is an open-addressed index, at most half full, whose length is a power
 	// of two. It holds 1 for the first member, and 0 where it is free.
 	places []uint32
+	// listed has a bit for each member that a round may have raised since the last takeListed.
+	listed []uint64
 }
 
 // member is valid until the roster next gains or loses one.
@@ -28,6 +30,8 @@ type member struct {
 	round    uint16
 	// resting says that the shard has no rows in flight. A round then raises only this entry's resolved, and the shard's own copy falls behind.
 	resting bool
+	// index is its own in members.
+	index uint32
 }
 
 // wake returns the shard, brought up to date. Rounds visit it until it has come to rest again.
@@ -75,7 +79,10 @@ func (r *roster) add(id uint64, s *shard) {
 			r.places[r.place(r.members[i].id)] = uint32(i + 1)
 		}
 	}
-	r.members = append(r.members, member{id: id, shard: s})
+	if len(r.members) == 64*len(r.listed) {
+		r.listed = append(r.listed, 0)
+	}
+	r.members = append(r.members, member{id: id, shard: s, index: uint32(len(r.members))})
 	r.places[r.place(id)] = uint32(len(r.members))
 }
 
@@ -85,7 +92,10 @@ func (r *roster) remove(id uint64) {
 	gone, last := &r.members[r.places[hole]-1], len(r.members)-1
 	gone.wake()
 	r.places[r.place(r.members[last].id)] = r.places[hole]
+	r.members[last].index = gone.index
 	*gone = r.members[last]
+	r.list(gone)
+	r.listed[last/64] &^= 1 << (last % 64)
 	r.members[last], r.members = member{}, r.members[:last]
 
 	// Whatever was pushed past the hole moves back into it, so that no search stops short.
@@ -98,6 +108,18 @@ func (r *roster) remove(id uint64) {
 	if last == 0 {
 		*r = newRoster()
 	}
+}
+
+func (r *roster) list(m *member) { r.listed[m.index/64] |= 1 << (m.index % 64) }
+
+// takeListed visits each member that was listed since the last call, and perhaps others. They come some at a time, in the order of their memory.
+func (r *roster) takeListed(visit func([]member)) {
+	for i, word := range r.listed {
+		if word != 0 {
+			visit(r.members[64*i+bits.TrailingZeros64(word) : 64*i+bits.Len64(word)])
+		}
+	}
+	clear(r.listed)
 }
 
 func (r *roster) count() int { return len(r.members) }

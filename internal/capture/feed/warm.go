@@ -36,3 +36,15 @@ func (n *node) warmLocked(members []*member) {
 	}
 	n.warmth += sum
 }
+
+// warm reads all of the roster in order, which is several times quicker than to miss each part of it in a round's order.
+func (r *roster) warm() (junk uint64) {
+	const placesPerCacheLine = 16
+	for i := 0; i < len(r.places); i += placesPerCacheLine {
+		junk += uint64(r.places[i])
+	}
+	for i := range r.members {
+		junk += r.members[i].id
+	}
+	return junk
+}

@@ -1,10 +1,6 @@
 package keyspace
 
-import (
-	"slices"
-
-	"github.com/fairfeed/fairfeed/internal/model/keys"
-)
+import "github.com/fairfeed/fairfeed/internal/model/keys"
 
 // Minimum finds the lowest resolved timestamp of a fixed set of keys, many times
 // a second. It remembers where in the table they are, so that it compares no keys.
@@ -43,7 +39,7 @@ func (m *Minimum[E]) Compute(t *Table[E], set keys.Set) uint64 {
 			lowest = c.lowest
 		default:
 			for _, run := range p.partial.runsIn(c) {
-				lowest = min(lowest, slices.Min(c.resolved[run.from:run.to]))
+				lowest = min(lowest, lowestOf(c.resolved[run.from:run.to]))
 			}
 		}
 	}
@@ -77,4 +73,16 @@ func (m *Minimum[E]) locate(t *Table[E], set keys.Set) {
 		}
 		m.parts = append(m.parts, part)
 	}
+}
+
+// lowestOf is slices.Min, but with four comparisons that do not wait for each other.
+func lowestOf(all []uint64) uint64 {
+	var a, b, c, d uint64 = Never, Never, Never, Never
+	for ; len(all) >= 4; all = all[4:] {
+		a, b, c, d = min(a, all[0]), min(b, all[1]), min(c, all[2]), min(d, all[3])
+	}
+	for _, ts := range all {
+		a = min(a, ts)
+	}
+	return min(a, b, c, d)
 }

@@ -63,7 +63,7 @@ func renumber[E Entry[E]](c *leaf[E], slot int) {
 
 func (c *leaf[E]) lowestResolved() uint64 {
 	if !c.lowestKnown {
-		c.lowest, c.lowestKnown = slices.Min(c.resolved), true
+		c.lowest, c.lowestKnown = lowestOf(c.resolved), true
 	}
 	return c.lowest
 }
