@@ -172,8 +172,8 @@ func (b *Batch) decodeEvent(data []byte) (err error) {
 func (r *Row) decode(data []byte) (err error) {
 	var kind, operation uint64
 	for at, began := 0, 0; at < len(data) && err == nil; began = at {
-		r.StartTS, at = takeNumber(data, at, 1, r.StartTS)
-		r.CommitTS, at = takeNumber(data, at, 2, r.CommitTS)
+		r.StartTS, at = takeTimestamp(data, at, 1, r.StartTS)
+		r.CommitTS, at = takeTimestamp(data, at, 2, r.CommitTS)
 		kind, at = takeNumber(data, at, 3, kind)
 		operation, at = takeNumber(data, at, 4, operation)
 		r.Key, at = takeBytes(data, at, 5, r.Key)

@@ -17,6 +17,21 @@ func takeNumber(data []byte, at int, number byte, absent uint64) (value uint64, 
 	return takeVarint(data, at, number<<3, absent)
 }
 
+// takeTimestamp is takeNumber, but quick for the nine bytes that the store's timestamps take from 1978 to 3084.
+func takeTimestamp(data []byte, at int, number byte, absent uint64) (value uint64, end int) {
+	const more = 0x8080808080808080
+	field := data[at:]
+	if len(field) < 10 || field[0] != number<<3 || field[9] >= 0x80 || binary.LittleEndian.Uint64(field[1:])&more != more {
+		return takeNumber(data, at, number, absent)
+	}
+	// Groups of 7 bits are joined in pairs, three times over.
+	v := binary.LittleEndian.Uint64(field[1:])
+	v = v&0x007f007f007f007f | v&0x7f007f007f007f00>>1
+	v = v&0x00003fff00003fff | v&0x3fff00003fff0000>>2
+	v = v&0x000000000fffffff | v&0x0fffffff00000000>>4
+	return v | uint64(field[9])<<56, at + 10
+}
+
 // takeBytes is takeNumber for a field of bytes, or a message.
 func takeBytes(data []byte, at int, number byte, absent []byte) (value []byte, end int) {
 	size, from := takeVarint(data, at, number<<3|byte(protowire.BytesType), 0)

@@ -81,8 +81,13 @@ func (s *Shard) Bytes() int64 { return s.counted }
 // Empty reports whether a resolved timestamp would have nothing to free or end in the shard, as of the last Recount.
 func (s *Shard) Empty() bool { return s.counted == 0 && s.rare == nil }
 
-// Warm reads the memory that its next commit will write. The caller must keep the result.
-func (s *Shard) Warm() (junk uint64) { return s.seen.Warm() }
+// Warm reads each of its cache lines. The caller must keep the result.
+func (s *Shard) Warm() (junk uint64) {
+	return uint64(s.seen.Len()) + uint64(s.counted) + s.recency.priorTS
+}
+
+// WarmCommit is Warm for the other memory that its next commit will write.
+func (s *Shard) WarmCommit() (junk uint64) { return s.seen.Warm() }
 
 // Recount returns by how much its memory has grown since the last call.
 func (s *Shard) Recount() (grown int64) {

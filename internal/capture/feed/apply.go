@@ -39,10 +39,9 @@ func (n *node) eventsLocked(events []tikv.Event) error {
 	for i, m := range members[:len(events)] {
 		if m != nil {
 			shards[i] = m.wake()
-			n.warmth += shards[i].rows.Warm()
 		}
 	}
-	n.warmth += n.locks.Warm(events) + n.feed.output.previousValues.Load().Warm(events)
+	n.warmth += warmCommits(shards[:len(events)], events) + n.locks.Warm(events) + n.feed.output.previousValues.Load().Warm(events)
 	for i := range events {
 		if err := n.eventLocked(shards[i], &events[i]); err != nil {
 			return err

@@ -1,5 +1,7 @@
 package feed
 
+import "github.com/fairfeed/fairfeed/internal/tikv"
+
 // The shards that a message names are rarely in the CPU's cache. If it is applied row by row, each cache miss waits
 // for the one before. So these loops first only read that memory, which lets the misses overlap.
 
@@ -31,10 +33,26 @@ func (n *node) warmLocked(members []*member) {
 	var sum uint64
 	for _, m := range members {
 		if m != nil {
-			sum += m.shard.resolved + uint64(m.shard.rows.Bytes())
+			sum += m.shard.resolved + m.shard.rows.Warm()
 		}
 	}
 	n.warmth += sum
+}
+
+// warmCommits reads what the shards will write for those of their events that end with a commit.
+func warmCommits(shards []*shard, events []tikv.Event) (junk uint64) {
+	var committing [shardsPerPass]*shard
+	count := 0
+	for i, s := range shards {
+		if rows := events[i].Rows; s != nil && len(rows) > 0 && rows[len(rows)-1].CommitTS != 0 {
+			committing[count] = s
+			count++
+		}
+	}
+	for _, s := range committing[:count] {
+		junk += s.rows.WarmCommit()
+	}
+	return junk
 }
 
 // warm reads all of the roster in order, which is several times quicker than to miss each part of it in a round's order.

@@ -1,7 +1,10 @@
 // Package tso converts the store's timestamps: Unix milliseconds << 18, plus a counter.
 package tso
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const logicalBits = 18
 
@@ -16,5 +19,15 @@ func Add(ts uint64, d time.Duration) uint64 {
 	return uint64(max(0, int64(ts)+d.Milliseconds()<<logicalBits))
 }
 
-// Sub returns how much later a is than b.
-func Sub(a, b uint64) time.Duration { return Time(a).Sub(Time(b)) }
+// Sub returns how much later a is than b, or the nearest that a Duration can hold.
+func Sub(a, b uint64) time.Duration {
+	const most = math.MaxInt64 / int64(time.Millisecond)
+	switch ms := int64(a>>logicalBits) - int64(b>>logicalBits); {
+	case ms > most:
+		return math.MaxInt64
+	case ms < -most:
+		return math.MinInt64
+	default:
+		return time.Duration(ms) * time.Millisecond
+	}
+}
