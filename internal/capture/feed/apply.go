@@ -187,7 +187,7 @@ func (n *node) resolvedLocked(resolved *tikv.Resolved) {
 		}
 		n.advanceLocked(members[:len(ids)], resolved)
 	}
-	n.effects.listed += len(resolved.Shards)
+	n.clock.unshown = true
 }
 
 // advanceLocked resolves the listed shards. A resting one is raised in the roster alone, which spares a cache miss.

@@ -28,8 +28,6 @@ type effects struct {
 	registered, initialized, sampled []*shard
 	provedLong, skipped              []*shard
 	rejections                       []rejection
-	// listed counts the shards that may have been resolved further. The roster knows which.
-	listed int
 }
 
 type gap struct {
@@ -79,9 +77,6 @@ func (n *node) publishLocked() {
 		s.SetState(live)
 		n.reportLocksLocked(s) // a failover brings the locks that the old leader stranded
 	}
-	if e.listed > 0 {
-		n.showListedLocked()
-	}
 	for _, r := range e.rejections {
 		f.showResolvedLocked(r.shard) // it has left the roster
 		f.rejectedLocked(r.shard, r.err)
@@ -89,37 +84,18 @@ func (n *node) publishLocked() {
 	for _, s := range e.provedLong {
 		f.sendAloneLocked(s)
 	}
+	if n.roundIsOverLocked() { // Those that have left the roster must be off the clock by now.
+		n.showRoundLocked()
+	}
 
 	*e = effects{encoded: e.encoded, initialized: e.initialized[:0], sampled: e.sampled[:0]}
 	n.overdue.Store(false)
 }
 
-// showResolvedLocked shows readers how far s is resolved.
+// showResolvedLocked shows readers how far s is resolved, and takes it off its node's clock.
 func (f *Feed) showResolvedLocked(s *shard) {
-	if s.resolved != s.Published() {
-		s.Publish(s.resolved)
-		f.output.advanced = true
-	}
-}
-
-// showListedLocked is showResolvedLocked for many, in loops whose cache misses overlap.
-func (n *node) showListedLocked() {
-	n.shards.takeListed(func(listed []member) {
-		for i := range listed {
-			if m := &listed[i]; m.cell.Stale() {
-				m.cell = m.shard.Cell()
-			}
-		}
-		var sum uint64
-		for i := range listed {
-			sum += listed[i].cell.Published()
-		}
-		for i := range listed {
-			listed[i].cell.Raise(listed[i].resolved)
-		}
-		n.warmth += sum
-	})
-	n.feed.output.advanced = true
+	f.output.advanced = f.output.advanced || s.resolved != s.Published()
+	s.Publish(s.resolved)
 }
 
 // warnLocked tells the affected watches that the log lacks some of their changes at or below ts.

@@ -55,7 +55,7 @@ func (n *node) unlockAndYield() {
 	switch {
 	case n.overdue.Load() || int64(len(e.encoded))+e.memoryBytes >= largeBlockBytes:
 		f.mu.Lock()
-	case e.listed >= max(shardsPerPass, n.shards.count()*7/8) && f.mu.TryLock(): // while those shards are in this core's cache
+	case n.clock.unshown && n.clock.shared && n.shards.awaited == 0 && f.mu.TryLock(): // while those shards are in this core's cache
 	default:
 		n.mu.Unlock()
 		return

@@ -63,6 +63,7 @@ type node struct {
 	outbox  []tikv.Request
 	locks   assembly.Locks
 	pulse   pulse
+	clock   clock
 	transit transit
 	backlog backlog
 	effects effects
@@ -112,7 +113,7 @@ func (f *Feed) nodeLocked(id uint64) *node {
 		n = &node{
 			id: id, feed: f, wakeSender: wait.NewSignal(), wakeDialer: wait.NewSignal(),
 			shards: newRoster(), retired: make(map[registration]struct{}),
-			pulse:  newPulse(),
+			pulse: newPulse(), clock: clock{name: f.table.NewClock()},
 			cancel: func(error) {}, retries: rate.NewLimiter(retriesPerSecond, 2*retriesPerSecond),
 		}
 		f.nodes[id], f.nodeList = n, append(f.nodeList, n)

@@ -143,6 +143,7 @@ func (n *node) deregisterLocked(s *shard) {
 	if n.shards.has(s) {
 		n.withdrawLocked(s)
 	}
+	n.feed.showResolvedLocked(s)
 	n.registrations--
 	if !s.initialized && !s.attempt.awaitsSafepoint {
 		n.catchUps--

@@ -387,6 +387,10 @@ func (r *rig) audit() {
 	var catchUps uint64
 	for _, n := range r.nodeList {
 		locks, catchUps = locks-n.locks.Len(), catchUps+uint64(n.catchUps)
+		awaited := slices.DeleteFunc(slices.Clone(n.shards.members), func(m member) bool { return !m.onClock || m.listed })
+		if len(awaited) != n.shards.awaited {
+			r.t.Fatalf("node %d awaits %d shards' listings, and counts %d", n.id, len(awaited), n.shards.awaited)
+		}
 		if n.registrations != n.shards.count() {
 			r.t.Fatalf("node %d counts %d registrations of %d", n.id, n.registrations, n.shards.count())
 		}

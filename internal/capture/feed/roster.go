@@ -3,8 +3,6 @@ package feed
 import (
 	"iter"
 	"math/bits"
-
-	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 )
 
 const minRosterPlaces = 16
@@ -16,22 +14,21 @@ type roster struct {
 	// places is an open-addressed index, at most half full, whose length is a power
 	// of two. It holds 1 for the first member, and 0 where it is free.
 	places []uint32
-	// listed has a bit for each member that a round may have raised since the last takeListed.
-	listed []uint64
+	// awaited counts the members that are on the clock, and not listed.
+	awaited int
 }
 
 // member is valid until the roster next gains or loses one.
 type member struct {
 	id    uint64
 	shard *shard
-	cell  keyspace.Cell[*shard]
 	// resolved is as of its last listing, and round is the stream's round in which that came.
 	resolved uint64
 	round    uint16
 	// resting says that the shard has no rows in flight. A round then raises only this entry's resolved, and the shard's own copy falls behind.
 	resting bool
-	// index is its own in members.
-	index uint32
+	// onClock says that the table resolves it by its node's clock, and listed that a round has listed it since the last was shown.
+	onClock, listed bool
 }
 
 // wake returns the shard, brought up to date. Rounds visit it until it has come to rest again.
@@ -79,10 +76,7 @@ func (r *roster) add(id uint64, s *shard) {
 			r.places[r.place(r.members[i].id)] = uint32(i + 1)
 		}
 	}
-	if len(r.members) == 64*len(r.listed) {
-		r.listed = append(r.listed, 0)
-	}
-	r.members = append(r.members, member{id: id, shard: s, index: uint32(len(r.members))})
+	r.members = append(r.members, member{id: id, shard: s})
 	r.places[r.place(id)] = uint32(len(r.members))
 }
 
@@ -91,11 +85,9 @@ func (r *roster) remove(id uint64) {
 	hole, mask := r.place(id), len(r.places)-1
 	gone, last := &r.members[r.places[hole]-1], len(r.members)-1
 	gone.wake()
-	r.places[r.place(r.members[last].id)] = r.places[hole]
-	r.members[last].index = gone.index
-	*gone = r.members[last]
 	r.list(gone)
-	r.listed[last/64] &^= 1 << (last % 64)
+	r.places[r.place(r.members[last].id)] = r.places[hole]
+	*gone = r.members[last]
 	r.members[last], r.members = member{}, r.members[:last]
 
 	// Whatever was pushed past the hole moves back into it, so that no search stops short.
@@ -110,16 +102,11 @@ func (r *roster) remove(id uint64) {
 	}
 }
 
-func (r *roster) list(m *member) { r.listed[m.index/64] |= 1 << (m.index % 64) }
-
-// takeListed visits each member that was listed since the last call, and perhaps others. They come some at a time, in the order of their memory.
-func (r *roster) takeListed(visit func([]member)) {
-	for i, word := range r.listed {
-		if word != 0 {
-			visit(r.members[64*i+bits.TrailingZeros64(word) : 64*i+bits.Len64(word)])
-		}
+func (r *roster) list(m *member) {
+	if m.onClock && !m.listed {
+		r.awaited--
 	}
-	clear(r.listed)
+	m.listed = true
 }
 
 func (r *roster) count() int { return len(r.members) }

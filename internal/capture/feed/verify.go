@@ -48,7 +48,7 @@ func (n *node) admitVerifiedLocked() {
 		}
 		if !s.rows.Shedding() { // a shard that is shedding has forgotten its locks
 			n.raiseLocked(s, min(pendingTS, s.rows.OldestLock()))
-			n.feed.showResolvedLocked(s)
+			n.showAloneLocked(s)
 		}
 		return true
 	})

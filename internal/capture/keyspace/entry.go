@@ -34,37 +34,23 @@ type Place[E any] struct {
 func (p *Place[E]) place() *Place[E] { return p }
 
 // Published returns its resolved timestamp as the table's queries see it, which is 0 until the store has spoken.
-func (p *Place[E]) Published() uint64 { return p.leaf.resolved[p.slot] }
+func (p *Place[E]) Published() uint64 { return p.leaf.resolved(int(p.slot)) }
 
 // Since returns the timestamp above which the log was given all of its changes.
 func (p *Place[E]) Since() uint64 { return p.since }
 
 func (p *Place[E]) State() State { return p.state }
 
+// Publish gives it a resolved timestamp of its own, and takes it off any clock.
 func (p *Place[E]) Publish(resolved uint64) {
-	p.leaf.resolved[p.slot], p.leaf.lowestKnown = resolved, false
+	p.leaf.own[p.slot] = resolved
+	p.PutOn(0)
 }
 
-// Cell remembers where one entry's resolved timestamp is, so that raising it need not visit the entry.
-// The zero value is stale.
-type Cell[E any] struct {
-	leaf  *leaf[E]
-	shape uint32
-	slot  uint16
-}
-
-// Cell returns one that is good until the entry's leaf changes shape.
-func (p *Place[E]) Cell() Cell[E] { return Cell[E]{p.leaf, p.leaf.shape, p.slot} }
-
-// Stale reports whether the entry may have moved.
-func (c *Cell[E]) Stale() bool { return c.leaf == nil || c.leaf.shape != c.shape }
-
-// Published returns the entry's resolved timestamp.
-func (c *Cell[E]) Published() uint64 { return c.leaf.resolved[c.slot] }
-
-// Raise publishes resolved, if that is an advance.
-func (c *Cell[E]) Raise(resolved uint64) {
-	c.leaf.resolved[c.slot], c.leaf.lowestKnown = max(c.leaf.resolved[c.slot], resolved), false
+// PutOn gives it the timestamp of clock, now and after each Advance, until the next Publish.
+func (p *Place[E]) PutOn(clock Clock) {
+	p.leaf.on[p.slot] = clock
+	p.leaf.version++
 }
 
 func (p *Place[E]) SetSince(ts uint64) {

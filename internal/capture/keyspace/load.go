@@ -24,8 +24,8 @@ func (t *Table[E]) SampleLoad(period time.Duration) {
 func (t *Table[E]) Loads(set keys.Set) (loads []Load) {
 	add := func(c *leaf[E], start string, from, to int) {
 		load := Load{Start: start, ChangesPerSecond: c.changesPerSecond * float64(to-from) / float64(len(c.entries))}
-		for _, resolved := range c.resolved[from:to] {
-			if resolved != Never {
+		for slot := from; slot < to; slot++ {
+			if c.resolved(slot) != Never {
 				load.Followed++
 			}
 		}

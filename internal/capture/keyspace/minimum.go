@@ -8,6 +8,7 @@ type Minimum[E Entry[E]] struct {
 	// shape is the table's when parts was made.
 	shape uint64
 	parts []leafPart[E]
+	floor floor
 }
 
 // leafPart is the slots of one leaf that the set overlaps.
@@ -22,6 +23,9 @@ type partialLeaf[E Entry[E]] struct {
 	// runs holds for this shape of the leaf.
 	shape uint32
 	runs  []slotRun
+	// floor holds for this version of it.
+	version uint64
+	floor   floor
 }
 
 type slotRun struct{ from, to uint16 }
@@ -31,22 +35,30 @@ func (m *Minimum[E]) Compute(t *Table[E], set keys.Set) uint64 {
 	if m.shape != t.shape {
 		m.locate(t, set)
 	}
-	lowest := uint64(Never)
+	m.floor.reset()
 	for _, p := range m.parts {
-		switch c := p.leaf; {
-		case c.lowestResolved() >= lowest:
-		case p.partial == nil:
-			lowest = c.lowest
-		default:
-			for _, run := range p.partial.runsIn(c) {
-				lowest = min(lowest, lowestOf(c.resolved[run.from:run.to]))
-			}
+		if p.partial == nil {
+			m.floor.join(p.leaf.wholeFloor())
+		} else {
+			m.floor.join(p.partial.floorIn(p.leaf))
 		}
 	}
+	lowest := m.floor.lowest(*t.clocks)
 	if lowest == Never {
 		return 0 // nothing is known of keys that are not followed
 	}
 	return lowest
+}
+
+func (p *partialLeaf[E]) floorIn(c *leaf[E]) *floor {
+	if p.version != c.version {
+		p.version = c.version
+		p.floor.reset()
+		for _, run := range p.runsIn(c) {
+			p.floor.add(c.on[run.from:run.to], c.own[run.from:run.to])
+		}
+	}
+	return &p.floor
 }
 
 func (p *partialLeaf[E]) runsIn(c *leaf[E]) []slotRun {
@@ -73,16 +85,4 @@ func (m *Minimum[E]) locate(t *Table[E], set keys.Set) {
 		}
 		m.parts = append(m.parts, part)
 	}
-}
-
-// lowestOf is slices.Min, but with four comparisons that do not wait for each other.
-func lowestOf(all []uint64) uint64 {
-	var a, b, c, d uint64 = Never, Never, Never, Never
-	for ; len(all) >= 4; all = all[4:] {
-		a, b, c, d = min(a, all[0]), min(b, all[1]), min(c, all[2]), min(d, all[3])
-	}
-	for _, ts := range all {
-		a = min(a, ts)
-	}
-	return min(a, b, c, d)
 }

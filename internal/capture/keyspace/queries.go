@@ -25,7 +25,7 @@ func (t *Table[E]) Lowest(set keys.Set, floor func(E) uint64) uint64 {
 		}
 		for from, to := range runs(c, ranges) {
 			for slot := from; slot < to; slot++ {
-				if ts := c.resolved[slot]; ts == 0 {
+				if ts := c.resolved(slot); ts == 0 {
 					return 0
 				} else if ts < lowest {
 					lowest = min(lowest, max(ts, floor(c.entries[slot])))
@@ -73,8 +73,8 @@ func (t *Table[E]) Frontier(slack time.Duration) (frontier keys.Timeline) {
 		if c.lowestResolved() >= shared {
 			continue
 		}
-		for slot, ts := range c.resolved {
-			if ts < shared {
+		for slot := range c.entries {
+			if ts := c.resolved(slot); ts < shared {
 				span := c.entries[slot].Span()
 				frontier.Add(keys.Range{Start: done, End: span.Start}, shared)
 				frontier.Add(span, ts)
@@ -90,8 +90,8 @@ func (t *Table[E]) Frontier(slack time.Duration) (frontier keys.Timeline) {
 func (t *Table[E]) resolvedTimestamps() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		for _, c := range t.leaves {
-			for _, ts := range c.resolved {
-				if ts != Never && !yield(ts) {
+			for slot := range c.entries {
+				if ts := c.resolved(slot); ts != Never && !yield(ts) {
 					return
 				}
 			}
@@ -134,10 +134,10 @@ func (t *Table[E]) LowestCheckpoint(set keys.Set) uint64 {
 		for from, to := range runs(c, ranges) {
 			var start uint64 // neighbours start together
 			for slot := from; slot < to; slot++ {
-				if c.resolved[slot] == 0 && start == 0 {
+				if c.resolved(slot) == 0 && start == 0 {
 					start = c.entries[slot].place().since
 				}
-				lowest = min(lowest, cmp.Or(c.resolved[slot], start))
+				lowest = min(lowest, cmp.Or(c.resolved(slot), start))
 			}
 		}
 	}

@@ -15,22 +15,28 @@ import (
 // MaxLeafEntries balances the two costs of a minimum: the leaves inside a range and the entries at its edges.
 const MaxLeafEntries = 256
 
-// Table is a two-level tree whose leaves keep resolved timestamps in a dense array, and their minimum on demand.
+// Table is a two-level tree whose leaves keep resolved timestamps in dense arrays, and their minimum on demand.
 type Table[E Entry[E]] struct {
 	leaves []*leaf[E]
 	// shape changes, from 1, whenever a leaf's span does.
-	shape uint64
+	shape  uint64
+	clocks *clocks
 }
 
 type leaf[E any] struct {
-	lowestKnown, summaryKnown bool
+	// version changes, from 1, with its shape and with each write to on or own. floor is as of floorVersion.
+	version, floorVersion uint64
+	floor                 floor
 	// shape changes, from 1, whenever its entries' ranges do.
-	shape    uint32
-	resolved []uint64
-	lowest   uint64
-	entries  []E
-	span     keys.Range
-	summary  Summary
+	shape        uint32
+	summaryKnown bool
+	// An entry is resolved as far as the clock that it is on, or else to its own timestamp.
+	on      []Clock
+	own     []uint64
+	clocks  *clocks
+	entries []E
+	span    keys.Range
+	summary Summary
 	// changes counts since the last load sample, which gave changesPerSecond.
 	changes          int
 	changesPerSecond float64
@@ -45,9 +51,9 @@ type Summary struct {
 // New returns a table whose one entry, which must span all keys, is not followed.
 func New[E Entry[E]](all E) Table[E] {
 	all.place().since = Never
-	c := &leaf[E]{entries: []E{all}, resolved: []uint64{Never}}
+	c := &leaf[E]{entries: []E{all}, on: []Clock{0}, own: []uint64{Never}, clocks: &clocks{0}}
 	renumber(c, 0)
-	return Table[E]{leaves: []*leaf[E]{c}, shape: 1}
+	return Table[E]{leaves: []*leaf[E]{c}, shape: 1, clocks: c.clocks}
 }
 
 // renumber follows any change to c.entries from slot on.
@@ -57,16 +63,28 @@ func renumber[E Entry[E]](c *leaf[E], slot int) {
 		p.leaf, p.slot = c, uint16(slot)
 	}
 	c.span = keys.Range{Start: c.entries[0].Span().Start, End: c.entries[len(c.entries)-1].Span().End}
-	c.lowestKnown, c.summaryKnown = false, false
+	c.summaryKnown = false
+	c.version++
 	c.shape++
 }
 
-func (c *leaf[E]) lowestResolved() uint64 {
-	if !c.lowestKnown {
-		c.lowest, c.lowestKnown = lowestOf(c.resolved), true
+func (c *leaf[E]) resolved(slot int) uint64 {
+	if clock := c.on[slot]; clock != 0 {
+		return (*c.clocks)[clock]
 	}
-	return c.lowest
+	return c.own[slot]
 }
+
+func (c *leaf[E]) wholeFloor() *floor {
+	if c.floorVersion != c.version {
+		c.floorVersion = c.version
+		c.floor.reset()
+		c.floor.add(c.on, c.own)
+	}
+	return &c.floor
+}
+
+func (c *leaf[E]) lowestResolved() uint64 { return c.wholeFloor().lowest(*c.clocks) }
 
 func summarize[E Entry[E]](c *leaf[E]) *Summary {
 	if !c.summaryKnown {
@@ -181,13 +199,13 @@ func (t *Table[E]) Split(s, right E) {
 	*right.place() = *p
 	c, slot := p.leaf, int(p.slot)+1
 	c.entries = slices.Insert(c.entries, slot, right)
-	c.resolved = slices.Insert(c.resolved, slot, p.Published())
+	c.on, c.own = slices.Insert(c.on, slot, 0), slices.Insert(c.own, slot, p.Published())
 	renumber(c, slot)
 
 	if len(c.entries) > MaxLeafEntries {
 		const half = MaxLeafEntries / 2
-		second := &leaf[E]{entries: slices.Clone(c.entries[half:]), resolved: slices.Clone(c.resolved[half:])}
-		c.entries, c.resolved = slices.Clone(c.entries[:half]), slices.Clone(c.resolved[:half])
+		second := &leaf[E]{entries: slices.Clone(c.entries[half:]), on: slices.Clone(c.on[half:]), own: slices.Clone(c.own[half:]), clocks: t.clocks}
+		c.entries, c.on, c.own = slices.Clone(c.entries[:half]), slices.Clone(c.on[:half]), slices.Clone(c.own[:half])
 		renumber(c, half)
 		renumber(second, 0)
 		t.shape++
@@ -208,7 +226,7 @@ func (t *Table[E]) Absorb(s E) {
 		for _, gone := range c.entries[from:to] {
 			gone.place().state = Removed
 		}
-		c.entries, c.resolved = slices.Delete(c.entries, from, to), slices.Delete(c.resolved, from, to)
+		c.entries, c.on, c.own = slices.Delete(c.entries, from, to), slices.Delete(c.on, from, to), slices.Delete(c.own, from, to)
 		if len(c.entries) == 0 {
 			emptied++
 		} else if i > at {

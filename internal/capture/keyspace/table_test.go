@@ -13,7 +13,6 @@ import (
 type entry struct {
 	Place[*entry]
 	keys keys.Range
-	cell Cell[*entry]
 }
 
 func (e *entry) Span() keys.Range { return e.keys }
@@ -53,6 +52,10 @@ func TestTableAgreesWithAList(t *testing.T) {
 		mostLeaves := 0
 		// A watch keeps its minimum's plan from one shape of the table to the next.
 		watched, kept := keys.Set{span("0100", "0105"), span("0110", "1500"), span("2000", "2900")}, new(Minimum[*entry])
+		clocks := make([]Clock, 150)
+		for i := range clocks {
+			clocks[i] = table.NewClock()
+		}
 		for step := range steps {
 			at := key(random.IntN(keyCount))
 			i := slices.IndexFunc(list, func(s *entry) bool { return s.Span().Contains(at) })
@@ -78,14 +81,11 @@ func TestTableAgreesWithAList(t *testing.T) {
 			s.SetSince(random.Uint64N(1e6))
 			s.Publish(random.Uint64N(1e6))
 			s.SetState(State(random.IntN(int(Removed))))
-			other, ts := list[random.IntN(len(list))], random.Uint64N(1e6)
-			before := other.Published()
-			if other.cell.Stale() {
-				other.cell = other.Cell()
-			}
-			other.cell.Raise(ts)
-			if other.Published() != max(ts, before) {
-				t.Fatalf("seed %d, step %d: raising %v from %d to %d gave %d", seed, step, other.Span(), before, ts, other.Published())
+			clock, ts := clocks[random.IntN(len(clocks))], random.Uint64N(1e6)
+			other := list[random.IntN(len(list))]
+			other.PutOn(clock)
+			if table.Advance(clock, ts); other.Published() != ts {
+				t.Fatalf("seed %d, step %d: %v is at %d, and its clock at %d", seed, step, other.Span(), other.Published(), ts)
 			}
 			mostLeaves = max(mostLeaves, len(table.leaves))
 

@@ -20,3 +20,14 @@ func TestArithmetic(t *testing.T) {
 		t.Errorf("a second before the beginning is %d, want 0", got)
 	}
 }
+
+func TestSubAgreesWithTheTimesEvenBeyondWhatADurationHolds(t *testing.T) {
+	stamps := []uint64{0, 1, 1 << logicalBits, 470e15, 470e15 + 1e9, 1 << 62, 1<<64 - 1}
+	for _, a := range stamps {
+		for _, b := range stamps {
+			if got, want := Sub(a, b), Time(a).Sub(Time(b)); got != want {
+				t.Errorf("%d less %d is %v, want %v", a, b, got, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package keyspace
+
+import "math/bits"
+
+// Clock names a resolved timestamp that many entries share, so that one write advances them all. 0 is none.
+type Clock uint32
+
+// clocks has each Clock's timestamp.
+type clocks []uint64
+
+// NewClock returns one at timestamp 0.
+func (t *Table[E]) NewClock() Clock {
+	*t.clocks = append(*t.clocks, 0)
+	return Clock(len(*t.clocks) - 1)
+}
+
+// Advance publishes resolved for every entry that is on clock.
+func (t *Table[E]) Advance(clock Clock, resolved uint64) { (*t.clocks)[clock] = resolved }
+
+// floor sums up the timestamps of some entries, in a form that stays true as clocks advance.
+type floor struct {
+	// own is the lowest of those that are on no clock, and clocks has a bit for each clock of the others.
+	own    uint64
+	clocks []uint64
+}
+
+func (f *floor) reset() {
+	f.own = Never
+	clear(f.clocks)
+}
+
+func (f *floor) addClocks(word int, set uint64) {
+	for len(f.clocks) <= word {
+		f.clocks = append(f.clocks, 0)
+	}
+	f.clocks[word] |= set
+}
+
+// add takes the same slots of a leaf's two arrays.
+func (f *floor) add(on []Clock, own []uint64) {
+	for slot, clock := range on {
+		if clock == 0 {
+			f.own = min(f.own, own[slot])
+		} else {
+			f.addClocks(int(clock/64), 1<<(clock%64))
+		}
+	}
+}
+
+func (f *floor) join(other *floor) {
+	f.own = min(f.own, other.own)
+	for word, set := range other.clocks {
+		f.addClocks(word, set)
+	}
+}
+
+func (f *floor) lowest(timestamps clocks) uint64 {
+	lowest := f.own
+	for word, set := range f.clocks {
+		for ; set != 0; set &= set - 1 {
+			lowest = min(lowest, timestamps[64*word+bits.TrailingZeros64(set)])
+		}
+	}
+	return lowest
+}
