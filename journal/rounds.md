@@ -13,7 +13,7 @@ The shares are of one puller's CPU, with 24 nodes, 150,000 shards and 120,000 ch
 | Design | Listing | Publishing | Minima | Benchmark, ns a shard |
 |---|---|---|---|---|
 | Before, three runs | 5.6 to 6.0% | 5.8 to 6.4% | 4.0 to 4.6% | 82 to 106 |
-| 1. A bit for each listed shard in place of the second look-up, and the roster read in order first (`BITMAP`), three runs | 5.4 to 5.8% | 4.0 to 4.3% | 4.0 to 4.7% | 39 to 79 |
+| 1. A bit for each listed shard in place of the second look-up, and the roster read in order first (`a9833179`), three runs | 5.4 to 5.8% | 4.0 to 4.3% | 4.0 to 4.7% | 39 to 79 |
 | **2. One timestamp for each node,** one run | 4.9% | 0.9% | 2.1% | 27 |
 
 In the second, an entry of the table is either on its node's clock or has a timestamp of its own. A leaf keeps the set of its clocks and the lowest of the rest, which a round does not change.
