@@ -22,8 +22,10 @@ One puller of 256 MiB, on four cores with its store and consumers. Late consumer
 | The same at 12 MB/s | 3.8 s, with 6 rows still to come | 0.11 s | 79 | **47** |
 | 80 plain, rows of 400 KB, 200 KB/s | 15.2 s, with 27 still to come | 1.0 s | 13.6 | **10.6** |
 | 12 in Go, rows of 5 MB, 2 MB/s | 0.17 s, and 5 connections closed | 0.13 s, and none | 7.4 | 10.6 |
+| 12 plain at a gateway of 256 MiB, 2 MB/s | 2.1 s, and 8 closed | 0.13 s, and none | 6.1 | 7.5 |
+| 30 there, at 12 MB/s | 0.54 s, and 5 closed | 0.15 s, and none | 75 | **37** |
 
-The first and last rows were measured with a line in order of asking. The peak was 159 to 190 MiB, and 175 to 199 before.
+The first and fourth rows were measured with a line in order of asking. The peak was 159 to 190 MiB, and 175 to 202 before.
 Late consumers can get less than they did, since a third of the room is kept from them and the legs' room lies idle.
 
 Frames cost no CPU that we could measure. For a snapshot of 7.7 GB, in alternating runs, the puller took 17.3, 16.0 and 12.6 s before, and 16.6, 12.6 and 14.7 s after.

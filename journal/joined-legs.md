@@ -36,6 +36,16 @@ Three pullers, six nodes, 12,500 shards and Larkspur's 30 subscriptions, with a 
 
 At the higher load the cores were full, and rows' p99 was 120 to 200 ms before and 110 to 540 after. At the lower it was 29 and 47 ms before, and 35 and 27 after.
 
+Failover is as quick. These are the longest lags at 15,000 changes a second, in two runs each:
+
+| Fault | Apart | Joined |
+|---|---|---|
+| A frozen puller | 0.75, 0.72 s | 0.77, 0.76 s |
+| A puller cut off from two nodes | 0.78, 0.74 s | 0.82, 0.73 s |
+| A killed puller | 0.24, 0.24 s | 0.24, 0.24 s |
+
+In `paths/thin-flows.yaml` the lag p99 was 0.25 s apart and 0.28 s joined, in one run each.
+
 ## What we nearly missed
 
 - A watch was woken by any block that touched its span. A joined span includes other slices, so an idle leg would have woken at every tick. Watches now have a span for each slice.

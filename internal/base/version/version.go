@@ -19,4 +19,4 @@ func String() string {
 
 // Protocol is the version of what pullers say to each other and to the Go client.
 // Raise it with any change to legs that the other side could misread. Package protocol enforces it.
-const Protocol = 5
+const Protocol = 6
