@@ -11,6 +11,8 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/control/standby"
+	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -107,14 +109,14 @@ func (p *Puller) assignment(view *cluster.View) (first, inherited keys.Set) {
 	p.slots.SetCap(cmp.Or(p.catalog.ScanCap(), p.config.ScanCap))
 
 	var subscribed []keys.Range
-	previousValues := false
+	previous := change.NoPrevious
 	for _, sub := range subs {
 		subscribed = append(subscribed, sub.Ranges...)
-		previousValues = previousValues || sub.PreviousValues
+		previous = max(previous, leg.NeededPrevious(sub))
 	}
 	all := keys.NewSet(subscribed...)
 	p.subscribed.Store(&all)
-	p.feed.LogPreviousValues(previousValues)
+	p.feed.LogPreviousValues(previous)
 	spans := make([]keys.Range, len(view.Layout.Slices))
 	var ownStarts []string
 	for i, slice := range view.Layout.Slices {

@@ -48,7 +48,7 @@ func (s *sorter) newBlock(parts [][]byte, spare func(size int) rows) *block {
 			}
 			prefix = sharedPrefix(prefix, c.Key)
 			b.lowTS, b.highTS = min(b.lowTS, c.CommitTS), max(b.highTS, c.CommitTS)
-			b.hasPrevious = b.hasPrevious || len(c.PreviousValue) > 0
+			b.hasPrevious = b.hasPrevious || c.HasPrevious()
 			s.unsorted = append(s.unsorted, place{uint32(i), uint32(at), uint32(n)})
 			at, b.size = at+n, b.size+n
 		}

@@ -161,9 +161,13 @@ func (n *node) finishLocked(s *shard, row *tikv.Row, catchUp bool) {
 
 func (n *node) logLocked(s *shard, row *tikv.Row, previousValues bool) {
 	e := &n.effects
-	c := row.Change(previousValues)
-	if !previousValues {
-		e.bareTS = max(e.bareTS, row.CommitTS)
+	c, kept := row.Change(previousValues), change.NoPrevious
+	if previousValues {
+		kept = n.feed.output.keptPrevious()
+		c.Keep(kept)
+	}
+	for lacked := kept + 1; lacked <= change.AllPrevious; lacked++ {
+		e.lackingTS[lacked] = max(e.lackingTS[lacked], row.CommitTS)
 	}
 	e.encoded = change.Append(bufpool.Grow(e.encoded, change.Size(&c)), &c)
 	e.changes++

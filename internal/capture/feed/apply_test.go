@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -98,7 +99,7 @@ func TestGapCountsForItsOwnShardOnly(t *testing.T) {
 			{both, keys.Progress{TS: 90}, both},
 			{keys.Set{keys.Everything}, keys.Progress{TS: 130}, keys.Set{keys.Everything}.Subtract(both)},
 		} {
-			if got, _ := r.Missing(c.set, false, c.progress); !slices.Equal(got, c.want) {
+			if got, _ := r.Missing(c.set, change.NoPrevious, c.progress); !slices.Equal(got, c.want) {
 				t.Errorf("of %v above %v it lacks %v, not %v", c.set, c.progress, got, c.want)
 			}
 		}
@@ -126,7 +127,7 @@ func TestOnlyALiveRegistrationIsResolved(t *testing.T) {
 func TestMarkFollowsItsChanges(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left, right)
-		watch := r.Watch(set("b", "c"), 100, false)
+		watch := r.Watch(set("b", "c"), 100, change.NoPrevious)
 		event := tikv.Event{Group: r.groups[left.Shard], Shard: left.Shard, Rows: []tikv.Row{committed("b", "1", 110)}}
 		r.receive(1, tikv.Batch{Events: []tikv.Event{event}, Resolved: tikv.Resolved{Group: event.Group, TS: 120, Shards: []uint64{left.Shard}}})
 		if mark := watch.Mark(); mark.Blocks != 1 || mark.TS != 120 {
@@ -162,13 +163,13 @@ func TestCommitThatCannotBeLoggedLeavesAGap(t *testing.T) {
 		t.Run(reason, func(t *testing.T) {
 			withRig(t, plentyOfMemory, func(r *rig) {
 				r.startLive(left, right)
-				affected, other := r.Watch(set("b", "n"), 100, false), r.Watch(set("m", "q"), 100, false)
+				affected, other := r.Watch(set("b", "n"), 100, change.NoPrevious), r.Watch(set("m", "q"), 100, change.NoPrevious)
 				r.send(left, committed("b", "later", 120), test.row, committed("b", "next", 140))
 				r.wantLogged("PUT b=later@120", "PUT b=next@140")
 				if affected.gapTS.Load() != test.gapTS || other.gapTS.Load() != 0 || r.gaps(reason) != 1 {
 					r.t.Fatalf("the watches have gaps at %d and %d, want %d and none", affected.gapTS.Load(), other.gapTS.Load(), test.gapTS)
 				}
-				if missing, upTo := r.Missing(affected.ranges, false, keys.Progress{TS: 100}); !slices.Equal(missing, set("b", "m")) || upTo != test.gapTS {
+				if missing, upTo := r.Missing(affected.ranges, change.NoPrevious, keys.Progress{TS: 100}); !slices.Equal(missing, set("b", "m")) || upTo != test.gapTS {
 					r.t.Fatalf("%v is missing up to %d", missing, upTo)
 				}
 			})
@@ -178,7 +179,7 @@ func TestCommitThatCannotBeLoggedLeavesAGap(t *testing.T) {
 
 func TestHistoryCollectedUnderACatchUp(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
-		watch := r.Watch(set("a", "m"), 100, false)
+		watch := r.Watch(set("a", "m"), 100, change.NoPrevious)
 		r.start(left)
 		r.readSafepoint(90)
 		r.send(left, committed("b", "survivor", 120), initialized)
@@ -197,7 +198,7 @@ func TestHistoryCollectedUnderACatchUp(t *testing.T) {
 // The store keeps a key's last version below the safepoint, but not the one that it replaced.
 func TestCollectedPreviousValueIsNotLoggedAsNone(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
-		watch := r.Watch(set("a", "m"), 100, true)
+		watch := r.Watch(set("a", "m"), 100, change.AllPrevious)
 		r.start(left)
 		r.send(left, committed("b", "survivor", 120), committed("c", "insert", 160), initialized, committed("d", "live", 170))
 		r.resolve(200, left)
@@ -223,13 +224,38 @@ func TestPreviousValuesAreCoveredOnlyOnceWanted(t *testing.T) {
 		update := prewrite("b", "new", 115)
 		update.OldValue = []byte("old")
 		r.send(left, update, committed("c", "1", 110))
-		watch := r.Watch(set("a", "m"), 100, true)
+		watch := r.Watch(set("a", "m"), 100, change.AllPrevious)
 		r.send(left, commit("b", 115, 120))
 		if logged := r.published(); string(logged[1].PreviousValue) != "old" {
 			r.t.Fatalf("logged %+v", logged[1])
 		}
-		if missing, upTo := r.Missing(watch.ranges, true, keys.Progress{TS: 100}); len(missing) == 0 || upTo != 110 {
+		if missing, upTo := r.Missing(watch.ranges, change.AllPrevious, keys.Progress{TS: 100}); len(missing) == 0 || upTo != 110 {
 			r.t.Fatalf("%v is missing up to %d, want everything up to 110", missing, upTo)
+		}
+	})
+}
+
+func TestReplacedRowsAreLoggedOnlyOnceWanted(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		write := func(key string, commitTS uint64, deletes bool) {
+			lock, end := prewrite(key, "new", commitTS-1), commit(key, commitTS-1, commitTS)
+			lock.OldValue, lock.Delete, end.Delete = []byte("old"), deletes, deletes
+			r.send(left, lock, end)
+		}
+		watch := r.Watch(set("a", "m"), 100, change.DeletedRows)
+		write("b", 110, true)
+		write("c", 120, false)
+		r.Watch(set("a", "m"), 100, change.AllPrevious)
+		write("d", 130, false)
+		logged := r.published()
+		if string(logged[0].PreviousValue) != "old" || !logged[1].PreviousEmpty || string(logged[2].PreviousValue) != "old" {
+			r.t.Fatalf("logged %+v", logged)
+		}
+		for previous, want := range map[change.Previous]uint64{change.DeletedRows: 0, change.AllPrevious: 120} {
+			if _, upTo := r.Missing(watch.ranges, previous, keys.Progress{TS: 100}); upTo != want {
+				r.t.Errorf("for a reader of kind %d, the log lacks changes up to %d, want %d", previous, upTo, want)
+			}
 		}
 	})
 }
@@ -238,7 +264,7 @@ func TestPreviousValuesAreCoveredOnlyOnceWanted(t *testing.T) {
 func TestAStalePreviousValueLeavesOneGap(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left)
-		watch := r.Watch(set("a", "m"), 100, true)
+		watch := r.Watch(set("a", "m"), 100, change.AllPrevious)
 		stale, right := prewrite("b", "2", 105), prewrite("b", "3", 106)
 		right.OldValue = []byte("2")
 		r.send(left, committed("b", "1", 110), stale, commit("b", 105, 120), right, commit("b", 106, 130))

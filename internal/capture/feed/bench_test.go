@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -66,7 +67,7 @@ func liveFeed(nodes, shards int) (*Feed, [][]uint64) {
 		f.nodeList[at].shards.add(id, s)
 	}
 	for i := range 100 {
-		f.Watch(set(key(i%20*shards/40), key((i%20+1)*shards/40)), 0, false)
+		f.Watch(set(key(i%20*shards/40), key((i%20+1)*shards/40)), 0, change.NoPrevious)
 	}
 	return f, lists
 }

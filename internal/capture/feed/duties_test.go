@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -41,7 +42,7 @@ func TestOnlyAStaleCopyThatNobodyReadsBeginsAfresh(t *testing.T) {
 				r.startLive(left)
 				r.SetDuties(c.owned, c.awaited)
 				if c.read {
-					defer r.Watch(all, 100, false).Close()
+					defer r.Watch(all, 100, change.NoPrevious).Close()
 				}
 				r.table.At(left.Range.Start).behindLock = c.held
 				resolved := r.recoverAfter(c.away)
@@ -65,8 +66,8 @@ func TestAReaderThatComesAsAStaleCopyBeginsAfreshHearsOfTheGap(t *testing.T) {
 		r.startLive(left)
 		r.SetDuties(nil, nil)
 		resolved := r.recoverAfter(time.Minute)
-		watch := r.Watch(keys.Set{left.Range}, resolved, false)
-		missing, _ := r.Missing(keys.Set{left.Range}, false, keys.Progress{TS: resolved})
+		watch := r.Watch(keys.Set{left.Range}, resolved, change.NoPrevious)
+		missing, _ := r.Missing(keys.Set{left.Range}, change.NoPrevious, keys.Progress{TS: resolved})
 		r.publishNodes()
 		if len(missing) == 0 && watch.TakeGap() != tso.Add(r.Now(), -standbyHistory) {
 			r.t.Error("the reader takes the log for whole")

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -20,9 +21,10 @@ const (
 type effects struct {
 	encoded []byte
 	changes int
-	// bareTS is the highest timestamp that was encoded without previous values.
-	highTS, bareTS uint64
-	memoryBytes    int64
+	highTS  uint64
+	// lackingTS is the highest timestamp that was encoded with less than so much of its previous value.
+	lackingTS   [change.AllPrevious + 1]uint64
+	memoryBytes int64
 
 	gaps                             []gap
 	registered, initialized, sampled []*shard
@@ -49,9 +51,12 @@ func (n *node) publishLocked() {
 		o.encoded, e.encoded = append(o.encoded, e.encoded), bufpool.Get(min(size, largeBlockBytes))
 		o.changes, o.bytes, o.highTS = o.changes+e.changes, o.bytes+size, max(o.highTS, e.highTS)
 	}
-	o.previousSince = max(o.previousSince, e.bareTS)
-	if e.bareTS != 0 && o.previousValues.Load() != nil { // a watch began to want previous values after these were encoded
-		f.warnLocked(e.bareTS, func(w *Watch) bool { return w.previousValues })
+	for lacked := change.DeletedRows; lacked <= change.AllPrevious; lacked++ {
+		ts := e.lackingTS[lacked]
+		o.previousSince[lacked] = max(o.previousSince[lacked], ts)
+		if ts != 0 && o.keptPrevious() >= lacked { // a watch began to want them after these were encoded
+			f.warnLocked(ts, func(w *Watch) bool { return w.previous == lacked })
+		}
 	}
 	f.memoryBytes += e.memoryBytes
 	for _, g := range e.gaps {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -116,10 +117,10 @@ func (p *parallel) routeOnce(*rand.Rand) {
 
 func (p *parallel) observe(random *rand.Rand) {
 	some := set(modelKey(random.IntN(modelKeys)), "")
-	watch := p.Watch(some, p.Now(), random.IntN(2) == 0)
+	watch := p.Watch(some, p.Now(), change.Previous(random.IntN(3)))
 	defer watch.Close()
 	watch.Mark()
-	p.Missing(some, false, keys.Progress{})
+	p.Missing(some, change.NoPrevious, keys.Progress{})
 	p.Slowest(keys.Set{keys.Everything}, 5)
 	p.Nodes("self")
 	p.Load(some)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -269,7 +270,7 @@ func TestACommitThatNoPollCanHoldBesideALockLeavesAGap(t *testing.T) {
 					store.rows = append(store.rows, row)
 				}
 				r.reroute()
-				if missing, upTo := r.Missing(set("r", "s"), false, keys.Progress{TS: 100}); len(missing) == 0 || upTo < commitTS {
+				if missing, upTo := r.Missing(set("r", "s"), change.NoPrevious, keys.Progress{TS: 100}); len(missing) == 0 || upTo < commitTS {
 					t.Errorf("the log lacks %v up to %d, after a commit at %d", missing, upTo, commitTS)
 				}
 				later := committed("r9", "1", r.Now()+1)

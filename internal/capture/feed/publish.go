@@ -8,6 +8,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -48,11 +49,15 @@ type output struct {
 	ticks        int
 	watches      watchIndex
 	drained      sync.Cond
-	// previousValues is nil unless they are logged, and otherwise checks them. Changes above previousSince have them.
+	// previousValues is nil unless they are logged, and otherwise checks them. kept says how much of them is.
+	// The changes above previousSince have so much of theirs.
 	previousValues atomic.Pointer[assembly.LastValues]
 	lastValues     *assembly.LastValues
-	previousSince  uint64
+	kept           atomic.Int32
+	previousSince  [change.AllPrevious + 1]uint64
 }
+
+func (o *output) keptPrevious() change.Previous { return change.Previous(o.kept.Load()) }
 
 // SetSlices gives the ranges that are stamped separately, which must cover all keys. A slow one then holds back no reader of another's backlog.
 func (f *Feed) SetSlices(slices []keys.Range) {
@@ -61,19 +66,20 @@ func (f *Feed) SetSlices(slices []keys.Range) {
 	f.output.slices = slices
 }
 
-// LogPreviousValues says whether any subscription wants them.
-func (f *Feed) LogPreviousValues(wanted bool) {
+// LogPreviousValues takes the most that any subscription wants.
+func (f *Feed) LogPreviousValues(wanted change.Previous) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for w := range f.watches {
-		wanted = wanted || w.previousValues
+		wanted = max(wanted, w.previous)
 	}
 	f.logPreviousValuesLocked(wanted)
 }
 
-func (f *Feed) logPreviousValuesLocked(wanted bool) {
+func (f *Feed) logPreviousValuesLocked(wanted change.Previous) {
 	const maxLastValueBytes = 64 << 20
-	if values := &f.output.previousValues; !wanted {
+	f.output.kept.Store(int32(wanted))
+	if values := &f.output.previousValues; wanted == change.NoPrevious {
 		values.Store(nil)
 	} else if values.Load() == nil {
 		// The table outlasts a time without previous values, since its shards still count on what it has.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -26,7 +27,7 @@ func TestAWatchIsWokenByExactlyTheBlocksThatConcernIt(t *testing.T) {
 		}
 		open := func() *reader {
 			from := random.IntN(200)
-			return &reader{watch: r.Watch(set(key(from), key(from+1+random.IntN(1<<random.IntN(7)))), 100, false), passed: r.output.blocks}
+			return &reader{watch: r.Watch(set(key(from), key(from+1+random.IntN(1<<random.IntN(7)))), 100, change.NoPrevious), passed: r.output.blocks}
 		}
 		var readers []*reader
 		for range 100 {
@@ -98,7 +99,7 @@ func TestNoKeysAreNeverResolved(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.SetSlices([]keys.Range{span("", "m"), span("m", "")})
 		r.startLive(left)
-		watch := r.Watch(nil, 100, false)
+		watch := r.Watch(nil, 100, change.NoPrevious)
 		r.send(left, committed("b", "1", 150))
 		r.resolve(200, left)
 		for range ticksPerStamp {
@@ -114,7 +115,7 @@ func TestNoKeysAreNeverResolved(t *testing.T) {
 func TestGapWakesAWatchOnce(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left, right)
-		watch := r.Watch(keys.Set{left.Range}, 100, false)
+		watch := r.Watch(keys.Set{left.Range}, 100, change.NoPrevious)
 		r.send(left, commit("b", 110, 120))
 		<-watch.News()
 		r.send(right, committed("n", "1", 130))
@@ -127,7 +128,7 @@ func TestGapWakesAWatchOnce(t *testing.T) {
 func TestOnlyAWatchThatIsHeldBackGetsAFrontier(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left, right)
-		held, free := r.Watch(keys.NewSet(left.Range, right.Range), 100, false), r.Watch(keys.Set{right.Range}, 100, false)
+		held, free := r.Watch(keys.NewSet(left.Range, right.Range), 100, change.NoPrevious), r.Watch(keys.Set{right.Range}, 100, change.NoPrevious)
 		far := tso.Add(120, 2*ResolvedSpread)
 		r.resolve(120, left)
 		r.resolve(far, right)
@@ -160,7 +161,7 @@ func TestIdleWatchesRestBetweenMarksButNotBeforeAChange(t *testing.T) {
 			r.startLive(left)
 			var watch *Watch
 			for range watches {
-				watch = r.Watch(keys.Set{left.Range}, 100, false)
+				watch = r.Watch(keys.Set{left.Range}, 100, change.NoPrevious)
 			}
 			woken := func() (times int) {
 				for ; len(watch.News()) > 0; times++ {

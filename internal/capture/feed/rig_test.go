@@ -304,7 +304,7 @@ func (r *rig) wantLogged(want ...string) {
 // coverage returns the timestamps between which the log has every change of set, or zeros if not all of it is followed.
 func (r *rig) coverage(set keys.Set) (since, resolved uint64) {
 	if len(r.Unfollowed(set)) == 0 {
-		_, since = r.Missing(set, false, keys.Progress{})
+		_, since = r.Missing(set, change.NoPrevious, keys.Progress{})
 		since = max(since, r.log.Floor())
 	}
 	return since, r.Resolved(set)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -225,7 +226,7 @@ func (s *simulation) changeInterest() {
 	case 1:
 		s.Retain(ranges)
 	case 2:
-		r := &reader{Watch: s.Watch(ranges, past, false), ts: past}
+		r := &reader{Watch: s.Watch(ranges, past, change.NoPrevious), ts: past}
 		r.fetchMissing()
 		s.readers = append(s.readers, r)
 	default:
@@ -238,7 +239,7 @@ func (s *simulation) changeInterest() {
 
 func (r *reader) fetchMissing() {
 	r.TakeGap()
-	_, upTo := r.feed.Missing(r.ranges, false, keys.Progress{TS: r.ts})
+	_, upTo := r.feed.Missing(r.ranges, change.NoPrevious, keys.Progress{TS: r.ts})
 	r.ts = max(r.ts, upTo)
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -32,7 +33,7 @@ func TestStandbyIsUrgentWhileItHasAReader(t *testing.T) {
 		r.SetStandby(set("a", "q"))
 		r.start(routes...)
 		const waiting = 20 - slotsPerNode - 1
-		watch := r.Watch(set("k12", "k20"), 100, false)
+		watch := r.Watch(set("k12", "k20"), 100, change.NoPrevious)
 		if got, want := r.queuedByClass(), map[string]uint64{"start": 8, "standby": waiting - 8}; !maps.Equal(got, want) {
 			r.t.Fatalf("queued %v, want %v", got, want)
 		}
@@ -58,8 +59,8 @@ func TestAReaderThatComesAsAStandbyBeginsHearsOfTheGap(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.SetStandby(keys.Set{left.Range})
 		r.start(left)
-		watch := r.Watch(keys.Set{left.Range}, 100, false)
-		missing, _ := r.Missing(keys.Set{left.Range}, false, keys.Progress{TS: 100})
+		watch := r.Watch(keys.Set{left.Range}, 100, change.NoPrevious)
+		missing, _ := r.Missing(keys.Set{left.Range}, change.NoPrevious, keys.Progress{TS: 100})
 		r.publishNodes()
 		if len(missing) == 0 && watch.TakeGap() != tso.Add(r.Now(), -standbyHistory) {
 			r.t.Error("the reader takes the log for whole")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -91,7 +92,7 @@ func TestManyRangesComeAndGoInSteps(t *testing.T) {
 			many = append(many, keys.Prefix(fmt.Appendf(nil, "k%05d/", i)))
 		}
 		everything := keys.Set{keys.Everything}
-		watch := r.Watch(many[:1], 100, false)
+		watch := r.Watch(many[:1], 100, change.NoPrevious)
 		defer watch.Close()
 		r.Follow(many, 100)
 		if followed := r.Count(everything).Total; followed != uint64(len(many)) {

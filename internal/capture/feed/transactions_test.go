@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -285,7 +286,7 @@ func TestKeyWrittenTwiceInOneTransaction(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, plentyOfMemory, func(r *rig) {
 				r.start(left)
-				watch := r.Watch(set("a", "m"), 100, false)
+				watch := r.Watch(set("a", "m"), 100, change.NoPrevious)
 				r.send(left, test.rows...)
 				r.wantLogged(test.want...)
 				if gap := watch.gapTS.Load() == 120; gap != (test.want == nil) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -15,12 +16,12 @@ type Watch struct {
 	ranges keys.Set
 	span   keys.Range
 	// spans is span by slice, so that a watch of several is not woken for the keys between them.
-	spans          []keys.Range
-	previousValues bool
-	gapTS          atomic.Uint64
-	wake           wait.Signal
-	mark           atomic.Pointer[Mark]
-	frontier       atomic.Pointer[Frontier]
+	spans    []keys.Range
+	previous change.Previous
+	gapTS    atomic.Uint64
+	wake     wait.Signal
+	mark     atomic.Pointer[Mark]
+	frontier atomic.Pointer[Frontier]
 	// touched is the log's length after the last block that may concern it, and touchedBefore after the one before that.
 	touched, touchedBefore atomic.Uint64
 
@@ -41,19 +42,17 @@ type Frontier struct {
 }
 
 // Watch keeps ranges followed. Any that are not followed yet start at ts, in one hold of the mutex, so callers call Follow first.
-func (f *Feed) Watch(ranges keys.Set, ts uint64, previousValues bool) *Watch {
+func (f *Feed) Watch(ranges keys.Set, ts uint64, previous change.Previous) *Watch {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	w := &Watch{feed: f, ranges: ranges, span: ranges.Span(), previousValues: previousValues, wake: wait.NewSignal()}
+	w := &Watch{feed: f, ranges: ranges, span: ranges.Span(), previous: previous, wake: wait.NewSignal()}
 	w.spans = f.spansLocked(ranges)
 	w.mark.Store(new(Mark))
 	f.watches[w], f.output.advanced = struct{}{}, true
 	w.touched.Store(f.output.blocks)
 	w.touchedBefore.Store(f.output.blocks)
 	f.output.watches.opened(w)
-	if previousValues {
-		f.logPreviousValuesLocked(true)
-	}
+	f.logPreviousValuesLocked(max(previous, f.output.keptPrevious()))
 	f.promoteLocked(w)
 	f.followLocked(ranges, ts)
 	return w
@@ -84,7 +83,7 @@ func (w *Watch) TakeGap() uint64 { return w.gapTS.Swap(0) }
 
 // Missing returns the keys of set for which the log was not given every change above a reader's progress.
 // It was given all of theirs above upTo. What the log has dropped since is not counted.
-func (f *Feed) Missing(set keys.Set, previousValues bool, progress keys.Progress) (missing keys.Set, upTo uint64) {
+func (f *Feed) Missing(set keys.Set, previous change.Previous, progress keys.Progress) (missing keys.Set, upTo uint64) {
 	var since keys.Timeline
 	f.mu.Lock()
 	for _, s := range f.table.Find(set, func(leaf *keyspace.Summary) bool { return leaf.Since > progress.TS }) {
@@ -92,8 +91,8 @@ func (f *Feed) Missing(set keys.Set, previousValues bool, progress keys.Progress
 			since.Add(s.Span(), s.Since())
 		}
 	}
-	if previousValues {
-		since.Raise(keys.Everything, f.previousValuesSinceLocked())
+	if previous != change.NoPrevious {
+		since.Raise(keys.Everything, f.previousValuesSinceLocked(previous))
 	}
 	f.mu.Unlock()
 
@@ -106,12 +105,12 @@ func (f *Feed) Missing(set keys.Set, previousValues bool, progress keys.Progress
 	return keys.NewSet(lacking...), upTo
 }
 
-// previousValuesSinceLocked returns the timestamp above which logged changes have their previous values.
-func (f *Feed) previousValuesSinceLocked() uint64 {
-	if f.output.previousValues.Load() == nil {
+// previousValuesSinceLocked returns the timestamp above which logged changes have so much of their previous values.
+func (f *Feed) previousValuesSinceLocked(previous change.Previous) uint64 {
+	if f.output.keptPrevious() < previous {
 		return never
 	}
-	return f.output.previousSince
+	return f.output.previousSince[previous]
 }
 
 // Resolved returns how far the store has resolved set. It is 0 until all of set is followed and the store has spoken for it.

@@ -85,7 +85,7 @@ func (l *leg) progress() keys.Progress { return *l.sent.Load() }
 func (l *leg) run(ctx context.Context) error {
 	config := &l.service.config
 	config.Starts.FollowFor(ctx, l.request.Leg, l.ranges)
-	watch := config.Feed.Watch(l.ranges, config.Feed.Now(), l.sub.Load().PreviousValues)
+	watch := config.Feed.Watch(l.ranges, config.Feed.Now(), NeededPrevious(l.sub.Load()))
 	defer watch.Close()
 	return l.serve(ctx, watch)
 }

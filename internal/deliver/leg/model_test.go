@@ -232,7 +232,7 @@ func (f feedOf) Settle(_ context.Context, set keys.Set, ts uint64) (settled keys
 	return settled
 }
 
-func (f feedOf) Missing(set keys.Set, _ bool, progress keys.Progress) (missing keys.Set, upTo uint64) {
+func (f feedOf) Missing(set keys.Set, _ change.Previous, progress keys.Progress) (missing keys.Set, upTo uint64) {
 	f.m.locked(func() {
 		for _, step := range f.m.since {
 			if lacking := progress.Behind(set.Clip(step.Range), step.TS); len(lacking) > 0 {

@@ -67,7 +67,7 @@ func (s *Service) Beat() {
 
 // missing returns the keys of set for which the log cannot give every change above progress. It has all of theirs above upTo.
 func (s *Service) missing(set keys.Set, sub *catalog.Subscription, progress keys.Progress) (missing keys.Set, upTo uint64) {
-	missing, upTo = s.config.Feed.Missing(set, sub.PreviousValues, progress)
+	missing, upTo = s.config.Feed.Missing(set, NeededPrevious(sub), progress)
 	lacks := func(some keys.Set, ts uint64) {
 		if behind := progress.Behind(some, ts); len(behind) > 0 {
 			missing, upTo = missing.Union(behind), max(upTo, ts)

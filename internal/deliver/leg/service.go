@@ -30,6 +30,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/deliver/start"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
@@ -41,12 +42,12 @@ const maxComparisonsPerSecond = 2000
 // Feed is the part of feed.Feed that legs use.
 type Feed interface {
 	Now() uint64
-	Watch(ranges keys.Set, ts uint64, previousValues bool) *feed.Watch
+	Watch(ranges keys.Set, ts uint64, previous change.Previous) *feed.Watch
 	Resolved(set keys.Set) uint64
 	CaughtUp(set keys.Set) uint64
 	Unresolved(set keys.Set, ts uint64) keys.Set
 	Settle(ctx context.Context, set keys.Set, ts uint64) keys.Set
-	Missing(set keys.Set, previousValues bool, progress keys.Progress) (missing keys.Set, upTo uint64)
+	Missing(set keys.Set, previous change.Previous, progress keys.Progress) (missing keys.Set, upTo uint64)
 	Count(set keys.Set) *fairfeedv1.ShardCounts
 	Unheard() int
 	LostNodes() int

@@ -218,7 +218,7 @@ func (t *tail) detachLost(ctx context.Context, read keys.Set, readErr error) err
 	case t.watch.TakeGap() <= progress.TS:
 		return nil
 	}
-	missing, _ := t.service.config.Feed.Missing(t.ranges, t.sub.Load().PreviousValues, progress)
+	missing, _ := t.service.config.Feed.Missing(t.ranges, NeededPrevious(t.sub.Load()), progress)
 	return t.detach(ctx, missing)
 }
 
@@ -243,7 +243,7 @@ func (t *tail) message(batch changelog.Batch) *pullerv1.ReadResponse {
 	if len(t.lacking) > 0 || batch.LowTS <= max(progress.TS, progress.Ahead.Max()) || batch.HasPrevious && !previousValues {
 		changes = change.Filter(changes, func(c *change.Change) bool {
 			if !previousValues {
-				c.PreviousValue = nil
+				c.Keep(change.NoPrevious)
 			}
 			return c.CommitTS > progress.At(c.Key) && !t.lacking.Contains(string(c.Key))
 		})

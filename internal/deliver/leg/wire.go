@@ -10,13 +10,20 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/packing"
 )
 
-// wantsReplacedRows reports whether a reader needs more of a put's previous value than that there is one.
-func wantsReplacedRows(sub *catalog.Subscription) bool {
+// NeededPrevious returns how much of the previous values a subscription's legs need.
+func NeededPrevious(sub *catalog.Subscription) change.Previous {
+	if !sub.PreviousValues {
+		return change.NoPrevious
+	}
 	sink, _ := sub.Sink() // A replica must know which unique values an update gives up.
-	return len(sub.Tables) == 0 || sub.AsksPreviousValues() || sink != "" || len(sub.Rules().Where) > 0
+	if len(sub.Tables) == 0 || sub.AsksPreviousValues() || sink != "" || len(sub.Rules().Where) > 0 {
+		return change.AllPrevious
+	}
+	return change.DeletedRows
 }
 
 // wire knows how much of a link a leg's changes take. Its zero value is for a leg that packs nothing.
@@ -27,7 +34,7 @@ type wire struct {
 
 // sender packs the messages for stream.
 func (w *wire) sender(stream grpc.ServerStream, sub *catalog.Subscription, sending *sync.WaitGroup) sender {
-	omitReplaced := !wantsReplacedRows(sub)
+	omitReplaced := NeededPrevious(sub) == change.DeletedRows
 	return func(message *pullerv1.ReadResponse) error {
 		bytes := len(message.Changes)
 		if bytes == 0 {

@@ -173,8 +173,8 @@ func Filter(encoded []byte, keep func(*Change) bool) []byte {
 	var c Change
 	run, at := 0, 0 // encoded[run:at] is kept as it is
 	for n := Next(encoded, &c); n > 0; n = Next(encoded[at:], &c) {
-		previous := len(c.PreviousValue)
-		if wanted := keep(&c); !wanted || len(c.PreviousValue) != previous {
+		previous, empty := len(c.PreviousValue), c.PreviousEmpty
+		if wanted := keep(&c); !wanted || len(c.PreviousValue) != previous || c.PreviousEmpty != empty {
 			if kept == nil && (wanted || at > run) {
 				kept = make([]byte, 0, len(encoded)-run)
 			}

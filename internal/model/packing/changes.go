@@ -78,11 +78,8 @@ func appendChanges(dst, encoded []byte, omitReplaced bool, limit int) (_, rest [
 
 // omitReplacedRow reports whether c is a put that had one.
 func omitReplacedRow(c *change.Change) bool {
-	if c.Op != fairfeedv1.Change_PUT || !c.HasPrevious() {
-		return false
-	}
-	c.PreviousValue, c.PreviousEmpty = nil, true
-	return true
+	c.Keep(change.DeletedRows)
+	return c.PreviousEmpty
 }
 
 func sharedBytes(a, b []byte) (n int) {
