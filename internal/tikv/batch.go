@@ -82,14 +82,13 @@ type Batch struct {
 	bytes int
 }
 
-// feedCodec sends generated requests and receives Batches.
+// feedCodec sends encoded requests and receives Batches.
 type feedCodec struct{}
 
 func (feedCodec) Name() string { return "proto" }
 
 func (feedCodec) Marshal(v any) (mem.BufferSlice, error) {
-	data, err := v.(interface{ Marshal() ([]byte, error) }).Marshal()
-	return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	return mem.BufferSlice{mem.SliceBuffer(v.([]byte))}, nil
 }
 
 func (feedCodec) Unmarshal(data mem.BufferSlice, v any) error {

@@ -6,8 +6,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/cdcpb"
-
 	"github.com/fairfeed/fairfeed/internal/tikv/duplex"
 )
 
@@ -49,25 +47,10 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
-type duplexMessages struct{ stream *duplex.Stream }
-
-func (m duplexMessages) Unanswered() time.Duration { return m.stream.Unanswered() }
-
-func (m duplexMessages) Hurry(hurry bool) { m.stream.Hurry(hurry) }
-
-func (m duplexMessages) send(requests []*cdcpb.ChangeDataRequest) (err error) {
-	encoded := make([][]byte, len(requests))
-	for i, request := range requests {
-		encoded[i], err = request.Marshal()
-		if err != nil {
-			return err
-		}
-	}
-	return m.stream.Send(encoded...)
-}
+type duplexMessages struct{ *duplex.Stream }
 
 func (m duplexMessages) receive(batch *Batch) error {
-	data, err := m.stream.Recv()
+	data, err := m.Recv()
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/tikv/client-go/v2/util/codec"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 )
@@ -42,7 +44,7 @@ type Stream interface {
 
 // messages is a feed's transport.
 type messages interface {
-	send([]*cdcpb.ChangeDataRequest) error
+	Send(encoded ...[]byte) error
 	receive(*Batch) error
 	Unanswered() time.Duration
 	Hurry(bool)
@@ -56,7 +58,7 @@ func (grpcMessages) Unanswered() time.Duration { return 0 }
 
 func (grpcMessages) Hurry(bool) {}
 
-func (m grpcMessages) send(requests []*cdcpb.ChangeDataRequest) (err error) {
+func (m grpcMessages) Send(requests ...[]byte) (err error) {
 	for i := 0; i < len(requests) && err == nil; i++ {
 		err = m.stream.SendMsg(requests[i])
 	}
@@ -104,29 +106,42 @@ func (s *Store) newFeedStream(stream messages) *feedStream {
 	return &feedStream{stream: stream, header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion}}
 }
 
-func (s *feedStream) Send(requests ...Request) error {
-	messages := make([]*cdcpb.ChangeDataRequest, len(requests))
+// Send fills in one message again and again, since a cold start sends millions.
+func (s *feedStream) Send(requests ...Request) (err error) {
+	encoded := make([][]byte, len(requests))
+	var space requestSpace
 	for i, r := range requests {
-		messages[i] = s.message(r)
+		if encoded[i], err = space.message(s.header, r).Marshal(); err != nil {
+			return err
+		}
 	}
-	return s.stream.send(messages)
+	return s.stream.Send(encoded...)
 }
 
 func (s *feedStream) Unanswered() time.Duration { return s.stream.Unanswered() }
 
 func (s *feedStream) Hurry(hurry bool) { s.stream.Hurry(hurry) }
 
-func (s *feedStream) message(r Request) *cdcpb.ChangeDataRequest {
-	message := &cdcpb.ChangeDataRequest{Header: s.header, RequestId: r.Group | r.Route.Name()&belowUnfed, RegionId: r.Route.Shard}
+type requestSpace struct {
+	request    cdcpb.ChangeDataRequest
+	epoch      metapb.RegionEpoch
+	start, end []byte
+}
+
+// message is valid until the next call.
+func (s *requestSpace) message(header *cdcpb.Header, r Request) *cdcpb.ChangeDataRequest {
+	message := &s.request
+	*message = cdcpb.ChangeDataRequest{Header: header, RequestId: r.Group | r.Route.Name()&belowUnfed, RegionId: r.Route.Shard}
 	if r.Deregister {
 		message.Request = &cdcpb.ChangeDataRequest_Deregister_{Deregister: &cdcpb.ChangeDataRequest_Deregister{}}
 		return message
 	}
-	message.RegionEpoch = r.Route.epoch()
+	// An empty bound would discard both, so even Infinity is spelled out.
+	s.start, s.end = codec.EncodeBytes(s.start[:0], []byte(r.Route.Range.Start)), codec.EncodeBytes(s.end[:0], []byte(r.Route.Range.End))
+	s.epoch = *r.Route.epoch()
+	message.RegionEpoch, message.StartKey, message.EndKey = &s.epoch, s.start, s.end
 	message.CheckpointTs = r.Checkpoint
 	message.ExtraOp = kvrpcpb.ExtraOp_ReadOldValue
-	// An empty bound would discard both, so even Infinity is spelled out.
-	message.StartKey, message.EndKey = encodeKey(r.Route.Range.Start), encodeKey(r.Route.Range.End)
 	return message
 }
 

@@ -27,7 +27,7 @@ func (f *Feed) followLocked(set keys.Set, ts uint64) {
 	ts = max(min(ts, f.Now()), f.log.Floor())
 	holes, now := f.unfollowedLocked(set), time.Now()
 	for _, hole := range holes {
-		s := f.isolateLocked(hole)[0]
+		s := f.isolateLocked(hole, f.table.Find(keys.Set{hole}, nil))[0]
 		s.attempt, s.start = &attempt{began: now}, max(ts, f.forgotten.Clip(hole).Max())
 		s.SetSince(s.start)
 		s.setResolved(0)
@@ -158,16 +158,15 @@ func (f *Feed) adoptLocked(route tikv.Route) *shard {
 			f.backOffLocked(s, time.Now())
 		}
 	}
-	s := f.mergeLocked(f.isolateLocked(route.Range))
+	s := f.mergeLocked(f.isolateLocked(route.Range, overlapped))
 	s.route = route
 	f.noteVersionLocked(route)
 	s.SetState(lookingUp)
 	return s
 }
 
-// isolateLocked cuts the entries at both ends of r, which must not be registered, and returns those inside.
-func (f *Feed) isolateLocked(r keys.Range) []*shard {
-	parts := f.table.Find(keys.Set{r}, nil)
+// isolateLocked takes the entries that overlap r, which must not be registered. It cuts them at both ends of r, and returns those inside.
+func (f *Feed) isolateLocked(r keys.Range, parts []*shard) []*shard {
 	if last := parts[len(parts)-1]; last.Span().End > r.End {
 		f.splitLocked(last, r.End)
 	}

@@ -1,6 +1,9 @@
 package keyspace
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // Clock names a resolved timestamp that many entries share, so that one write advances them all. 0 is none.
 type Clock uint32
@@ -54,12 +57,23 @@ func (f *floor) join(other *floor) {
 	}
 }
 
+// onClocks yields the timestamp of each of its clocks.
+func (f *floor) onClocks(timestamps clocks) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for word, set := range f.clocks {
+			for ; set != 0; set &= set - 1 {
+				if !yield(timestamps[64*word+bits.TrailingZeros64(set)]) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (f *floor) lowest(timestamps clocks) uint64 {
 	lowest := f.own
-	for word, set := range f.clocks {
-		for ; set != 0; set &= set - 1 {
-			lowest = min(lowest, timestamps[64*word+bits.TrailingZeros64(set)])
-		}
+	for ts := range f.onClocks(timestamps) {
+		lowest = min(lowest, ts)
 	}
 	return lowest
 }

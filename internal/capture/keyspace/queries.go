@@ -86,16 +86,22 @@ func (t *Table[E]) Frontier(slack time.Duration) (frontier keys.Timeline) {
 	return frontier
 }
 
-// resolvedTimestamps yields those of the followed entries.
+// resolvedTimestamps yields those of the followed entries, each at least once.
 func (t *Table[E]) resolvedTimestamps() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
+		var shared floor
 		for _, c := range t.leaves {
+			if c.wholeFloor().own == Never {
+				shared.join(&c.floor)
+				continue
+			}
 			for slot := range c.entries {
 				if ts := c.resolved(slot); ts != Never && !yield(ts) {
 					return
 				}
 			}
 		}
+		shared.onClocks(*t.clocks)(yield)
 	}
 }
 

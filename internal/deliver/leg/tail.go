@@ -21,6 +21,8 @@ const (
 	// A leg that is held back says how far its other keys are at most once in aheadInterval,
 	// and only when it has sent bytesPerAheadByte times as many bytes as that takes to say.
 	aheadInterval, bytesPerAheadByte = 500 * time.Millisecond, 20
+	// A step takes at least leastBytesPerStep, for its timestamp.
+	leastBytesPerStep = 8
 	// probation is how long a newcomer must keep up on spare capacity before its changes count as live.
 	probation = 2 * time.Second
 )
@@ -273,18 +275,27 @@ func (t *tail) reportByRange() *pullerv1.Timeline {
 		return nil
 	}
 	t.aheadAt = time.Now()
+	// In a cold start a frontier has a step for every few shards, and the report would be made only to be dropped.
+	if frontierReached && len(t.lacking) == 0 && !t.affords(leastBytesPerStep*(t.frontier.Resolved.StepsAbove(t.ranges, t.reached)-len(t.ranges))) {
+		t.frontier = nil
+		return nil
+	}
 	ahead := keys.Timeline{{Range: t.ranges.Span(), TS: t.reached}}
 	if frontierReached {
 		ahead, t.frontier = ahead.Join(t.frontier.Resolved.Clip(t.ranges.Span())), nil
 	}
 	ahead = ahead.Only(t.ranges.Subtract(t.lacking)).Outline(t.ranges)
 	report := ahead.Proto()
-	// A rolling snapshot may be waiting for this, so it is then sent at any price.
-	if ahead.Max() <= t.progress().TS || t.unreportedBytes < bytesPerAheadByte*proto.Size(report) && !t.status.isScanning() {
+	if ahead.Max() <= t.progress().TS || !t.affords(proto.Size(report)) {
 		return nil
 	}
 	t.unreportedBytes = 0
 	return report
+}
+
+// affords reports whether a report of that size is worth sending. A rolling snapshot may be waiting for it, so it then is at any price.
+func (t *tail) affords(bytes int) bool {
+	return t.unreportedBytes >= bytesPerAheadByte*bytes || t.status.isScanning()
 }
 
 // endProbation makes a newcomer's leg established once it has kept up for a while.

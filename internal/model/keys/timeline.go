@@ -66,6 +66,19 @@ func (t Timeline) Reached(ts uint64) Set {
 	return NewSet(ranges...)
 }
 
+// StepsAbove counts the steps that are later than ts, once for each range of set that they overlap.
+func (t Timeline) StepsAbove(set Set, ts uint64) (count int) {
+	for _, r := range set {
+		t = t[t.search(r.Start):]
+		for _, step := range t[:sort.Search(len(t), func(i int) bool { return t[i].Start >= r.End })] {
+			if step.TS > ts {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // Clip returns a copy of the steps inside r.
 func (t Timeline) Clip(r Range) Timeline {
 	var clipped Timeline

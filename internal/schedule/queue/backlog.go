@@ -70,7 +70,11 @@ func (b *Backlog[T]) Remove(t *Task[T]) {
 	}
 	c := &b.classes[t.Class]
 	l, i := b.find(t.Lane)
-	l.tasks.Delete(t)
+	if first, _ := l.tasks.Min(); first == t { // A search would miss the cache at each task that it compared.
+		l.tasks.PopMin()
+	} else {
+		l.tasks.Delete(t)
+	}
 	c.count(t, -1)
 	t.arrival = 0
 	l.ranks[t.Rank]--

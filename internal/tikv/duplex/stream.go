@@ -21,6 +21,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/tikv/headers"
 )
@@ -129,13 +130,17 @@ func (s *Stream) Send(messages ...[]byte) error {
 	if err := s.begin(); err != nil {
 		return err
 	}
-	var rest []byte
+	size := 0
+	for _, message := range messages {
+		size += prefixBytes + len(message)
+	}
+	rest := bufpool.Get(size)
+	defer bufpool.Put(rest)
 	for _, message := range messages {
 		rest = append(binary.BigEndian.AppendUint32(append(rest, 0), uint32(len(message))), message...)
 	}
 	s.call.Pacer.requests.Add(int64(len(messages)))
 	for len(rest) > 0 {
-		var size int
 		err := s.write(func() error {
 			o := &s.out
 			size = min(len(rest), frameBytes, o.connWindow, o.streamWindow)
