@@ -13,6 +13,8 @@ const (
 	clockSlack = 50 * time.Millisecond
 	// A node with under manyShards has nothing to save, so its rounds are shown exactly and at once.
 	manyShards = 128
+	// A round that pauses is taken to be over at the next tick, and patiencePerShard later for each shard that it has yet to list.
+	patiencePerShard = 4 * time.Microsecond
 )
 
 // clock is the resolved timestamp that most of a node's shards share in the table, so that a round writes it once
@@ -30,7 +32,7 @@ type clock struct {
 // roundIsOverLocked reports whether there is a round to show. Half of one would take the other half off the clock.
 func (n *node) roundIsOverLocked() bool {
 	return n.clock.unshown && (n.shards.awaited == 0 || n.shards.count() < manyShards ||
-		n.pulse.round-n.clock.shownRound > 1 || time.Since(n.pulse.heardAt) >= PublishInterval*3/4)
+		n.pulse.round-n.clock.shownRound > 1 || time.Since(n.pulse.heardAt) >= PublishInterval*3/4+time.Duration(n.shards.awaited)*patiencePerShard)
 }
 
 // showRoundLocked shows readers how far the node's shards have been listed. The caller holds both mutexes.

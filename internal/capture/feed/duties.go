@@ -13,14 +13,14 @@ type duties struct {
 // SetDuties says which keys this puller owns, and which it is to take over. Until the first call it owns all.
 func (f *Feed) SetDuties(owned, awaited keys.Set) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.setDutiesLocked(duties{unread: f.unwatchedLocked(keys.Set{keys.Everything}.Subtract(owned)), awaited: awaited})
+	changed := f.setDutiesLocked(duties{unread: f.unwatchedLocked(keys.Set{keys.Everything}.Subtract(owned)), awaited: awaited})
+	f.mu.Unlock()
+	f.reclassify(changed, nil)
 }
 
-func (f *Feed) setDutiesLocked(next duties) {
+func (f *Feed) setDutiesLocked(next duties) (changed keys.Set) {
 	old := f.duties.Swap(&next)
-	f.reclassifyChangedLocked(old.unread, next.unread)
-	f.reclassifyChangedLocked(old.awaited, next.awaited)
+	return inOnlyOne(old.unread, next.unread).Union(inOnlyOne(old.awaited, next.awaited))
 }
 
 func (f *Feed) unread(s *shard) bool { return s.within(f.duties.Load().unread) }

@@ -17,8 +17,9 @@ const (
 // SetStandby says which keys' recovery yields to all others'.
 func (f *Feed) SetStandby(set keys.Set) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.setStandbyLocked(f.unwatchedLocked(set))
+	changed := f.setStandbyLocked(f.unwatchedLocked(set))
+	f.mu.Unlock()
+	f.reclassify(changed, nil)
 }
 
 func (f *Feed) unwatchedLocked(set keys.Set) keys.Set {
@@ -31,24 +32,22 @@ func (f *Feed) unwatchedLocked(set keys.Set) keys.Set {
 	return set.Subtract(keys.NewSet(read...))
 }
 
-// promoteLocked notes that w reads its keys here.
-func (f *Feed) promoteLocked(w *Watch) {
+// promoteLocked notes that w reads its keys here. The caller reclassifies those for which that is news.
+func (f *Feed) promoteLocked(w *Watch) (changed keys.Set) {
 	if d := f.duties.Load(); d.unread.Overlaps(w.span) {
-		f.setDutiesLocked(duties{unread: d.unread.Subtract(keys.Set{w.span}), awaited: d.awaited})
+		changed = f.setDutiesLocked(duties{unread: d.unread.Subtract(keys.Set{w.span}), awaited: d.awaited})
 	}
 	if standby := *f.standby.Load(); standby.Overlaps(w.span) {
-		f.setStandbyLocked(standby.Subtract(keys.Set{w.span}))
+		changed = changed.Union(f.setStandbyLocked(standby.Subtract(keys.Set{w.span})))
 	}
+	return changed
 }
 
-func (f *Feed) setStandbyLocked(set keys.Set) { f.reclassifyChangedLocked(*f.standby.Swap(&set), set) }
-
-// reclassifyChangedLocked moves the queued registrations of the keys that are in only one of two sets.
-func (f *Feed) reclassifyChangedLocked(old, next keys.Set) {
-	for _, s := range f.waitingLocked(old.Subtract(next).Union(next.Subtract(old))) {
-		f.reclassifyLocked(s)
-	}
+func (f *Feed) setStandbyLocked(set keys.Set) (changed keys.Set) {
+	return inOnlyOne(*f.standby.Swap(&set), set)
 }
+
+func inOnlyOne(a, b keys.Set) keys.Set { return a.Subtract(b).Union(b.Subtract(a)) }
 
 // Standby returns the keys that are followed only in case their owner fails.
 func (f *Feed) Standby() keys.Set { return *f.standby.Load() }

@@ -26,13 +26,21 @@ func (f *Feed) SetRanks(ranks keys.Timeline) {
 	if slices.Equal(old, ranks) {
 		return
 	}
+	f.reclassify(keys.Set{keys.Everything}, func(s *shard) bool { return rankOf(old, s.Span()) != rankOf(ranks, s.Span()) })
+}
+
+// reclassify moves the queued registrations of set, or those that affected picks, to where they now belong. There may be millions, so it lets the rows through meanwhile.
+func (f *Feed) reclassify(set keys.Set, affected func(*shard) bool) {
+	if len(set) == 0 {
+		return
+	}
 	f.mu.Lock()
-	waiting := f.waitingLocked(keys.Set{keys.Everything})
+	waiting := f.table.Find(set, func(leaf *keyspace.Summary) bool { return leaf.States[queued]+leaf.States[polled] > 0 })
 	f.mu.Unlock()
 	for some := range slices.Chunk(waiting, entriesPerLock) {
 		f.mu.Lock()
 		for _, s := range some {
-			if rankOf(old, s.Span()) != rankOf(ranks, s.Span()) {
+			if affected == nil || affected(s) {
 				f.reclassifyLocked(s)
 			}
 		}
@@ -71,11 +79,6 @@ func (f *Feed) urgency(s *shard) (_ queue.Class, due time.Time) {
 	default:
 		return queue.Recovery, ranked
 	}
-}
-
-// waitingLocked returns the shards of set that wait for a slot, among others.
-func (f *Feed) waitingLocked(set keys.Set) []*shard {
-	return f.table.Find(set, func(leaf *keyspace.Summary) bool { return leaf.States[queued]+leaf.States[polled] > 0 })
 }
 
 func (f *Feed) reclassifyLocked(s *shard) {

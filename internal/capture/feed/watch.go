@@ -44,7 +44,6 @@ type Frontier struct {
 // Watch keeps ranges followed. Any that are not followed yet start at ts, in one hold of the mutex, so callers call Follow first.
 func (f *Feed) Watch(ranges keys.Set, ts uint64, previous change.Previous) *Watch {
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	w := &Watch{feed: f, ranges: ranges, span: ranges.Span(), previous: previous, wake: wait.NewSignal()}
 	w.spans = f.spansLocked(ranges)
 	w.mark.Store(new(Mark))
@@ -53,8 +52,10 @@ func (f *Feed) Watch(ranges keys.Set, ts uint64, previous change.Previous) *Watc
 	w.touchedBefore.Store(f.output.blocks)
 	f.output.watches.opened(w)
 	f.logPreviousValuesLocked(max(previous, f.output.keptPrevious()))
-	f.promoteLocked(w)
+	promoted := f.promoteLocked(w)
 	f.followLocked(ranges, ts)
+	f.mu.Unlock()
+	f.reclassify(promoted, nil)
 	return w
 }
 

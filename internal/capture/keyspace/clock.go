@@ -42,10 +42,10 @@ func (f *floor) addClocks(word int, set uint64) {
 // add takes the same slots of a leaf's two arrays.
 func (f *floor) add(on []Clock, own []uint64) {
 	for slot, clock := range on {
-		if clock == 0 {
-			f.own = min(f.own, own[slot])
-		} else {
+		if clock != 0 {
 			f.addClocks(int(clock/64), 1<<(clock%64))
+		} else if f.own = min(f.own, own[slot]); f.own == 0 {
+			return // No clock can be lower.
 		}
 	}
 }

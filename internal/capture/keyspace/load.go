@@ -24,9 +24,10 @@ func (t *Table[E]) SampleLoad(period time.Duration) {
 func (t *Table[E]) Loads(set keys.Set) (loads []Load) {
 	add := func(c *leaf[E], start string, from, to int) {
 		load := Load{Start: start, ChangesPerSecond: c.changesPerSecond * float64(to-from) / float64(len(c.entries))}
-		for slot := from; slot < to; slot++ {
-			if c.resolved(slot) != Never {
-				load.Followed++
+		load.Followed = to - from
+		for slot := from; slot < to && summarize(c).Since == Never; slot++ {
+			if c.resolved(slot) == Never {
+				load.Followed--
 			}
 		}
 		if load.Followed > 0 {

@@ -63,7 +63,6 @@ func renumber[E Entry[E]](c *leaf[E], slot int) {
 		p.leaf, p.slot = c, uint16(slot)
 	}
 	c.span = keys.Range{Start: c.entries[0].Span().Start, End: c.entries[len(c.entries)-1].Span().End}
-	c.summaryKnown = false
 	c.version++
 	c.shape++
 }
@@ -201,6 +200,7 @@ func (t *Table[E]) Split(s, right E) {
 	c.entries = slices.Insert(c.entries, slot, right)
 	c.on, c.own = slices.Insert(c.on, slot, 0), slices.Insert(c.own, slot, p.Published())
 	renumber(c, slot)
+	c.summary.States[p.state]++
 
 	if len(c.entries) > MaxLeafEntries {
 		const half = MaxLeafEntries / 2
@@ -208,6 +208,8 @@ func (t *Table[E]) Split(s, right E) {
 		c.entries, c.on, c.own = slices.Clone(c.entries[:half]), slices.Clone(c.on[:half]), slices.Clone(c.own[:half])
 		renumber(c, half)
 		renumber(second, 0)
+		c.summaryKnown = false
+		summarize(c) // while its entries are in the cache
 		t.shape++
 		t.leaves = slices.Insert(t.leaves, t.leafAt(second.span.Start), second)
 	}
@@ -227,7 +229,7 @@ func (t *Table[E]) Absorb(s E) {
 			gone.place().state = Removed
 		}
 		c.entries, c.on, c.own = slices.Delete(c.entries, from, to), slices.Delete(c.on, from, to), slices.Delete(c.own, from, to)
-		if len(c.entries) == 0 {
+		if c.summaryKnown = false; len(c.entries) == 0 {
 			emptied++
 		} else if i > at {
 			renumber(c, 0)
