@@ -33,3 +33,22 @@ So a subscription can be up to 50 ms later for a brief lock in a shard that is n
 
 Rows are as bound by memory, and three small changes gave about 2% together: timestamps decoded eight bytes at a time (decoding fell from 5.8–6.7% to 5.3–6.0%),
 `tso.Sub` without `time.Time` (it was 0.6 to 1.5%), and no read of a shard's remembered commits for a prewrite (within the noise).
+
+## Registrations
+
+A cold start of a million quiet shards, with three pullers and the stand-in on four cores, cost the pullers about 45 µs a registration. The profile is flat but for these.
+
+| Change | Share of the pullers' CPU before |
+|---|---|
+| A leg counts a frontier's steps before it builds a report that it cannot afford to send | 11% |
+| The queue pops its first task, and does not search for it | 2.9% |
+| Requests reuse one message and a pooled buffer | About 2% |
+| A split keeps its leaf's summary, and loads are counted from the summaries | 3.8%, while second copies register |
+
+Together with the clock, a whole run's CPU fell from 86 to 102 s (three runs) to 73 to 96 s (five). The cold start took 27 to 44 s before and 22 to 39 after, so no gain in time is shown: the stand-in takes over half of the cores.
+
+A timer on the feed's mutex found something worse. A stream that came to a standby moved every queued registration of its keys to another class in one hold, of up to 2.2 s.
+That looks like a frozen puller, from which more streams move. They now move 1,024 at a time, and the longest such hold was 0.13 s.
+Lag p99 was 1.7 to 7.6 s in six runs before that, and 2.0 and 2.2 s in two after. It comes while the second copies register, which fills those cores.
+
+Not built: decoding routes by hand (5%), and queueing ranges in place of shards, which would spare each waiting shard its ticket and its attempt.
