@@ -36,6 +36,19 @@ Three pullers, six nodes, 12,500 shards and Larkspur's 30 subscriptions, with a 
 
 At the higher load the cores were full, and rows' p99 was 120 to 200 ms before and 110 to 540 after. At the lower it was 29 and 47 ms before, and 35 and 27 after.
 
+With the tick of 20 ms and 40,000 changes a second:
+
+| Pullers | Their cores, apart | Joined | The consumers', apart | Joined |
+|---|---|---|---|---|
+| 1 | 0.46, 0.43, 0.44 | 0.41, 0.34, 0.41 | 0.57, 0.53, 0.53 | 0.48, 0.41, 0.51 |
+| 8 | 1.86, 1.76, 1.87 | 1.60, 1.72, 1.82 | 1.20, 1.14, 1.18 | 0.97, 0.96, 1.01 |
+
+So at this light load eight pullers still take over four times the CPU of one, where the goal was 1.6. They keep a second copy, and a narrow subscription has only one slice at each, so nothing to join.
+Their profile is flat: legs and gRPC's writers 28%, Go's scheduler 21% and the feeds 12%.
+
+Two small changes to the reader came after. It trims its record of delivered changes by message, which took a change from 78–88 ns to 59–75 (`BenchmarkRecord`), and gRPC no longer zeroes its buffers.
+Together they are within the noise of a busy consumer's CPU: 0.72, 0.72 and 0.79 cores before, and 0.70, 0.80 and 0.79 after. The lab's checker is about 45% of that.
+
 Failover is as quick. These are the longest lags at 15,000 changes a second, in two runs each:
 
 | Fault | Apart | Joined |
