@@ -57,24 +57,32 @@ func (s *scan) firstUnreadLocked(span keys.Range) keys.Range {
 	return keys.Range{}
 }
 
-// chooseTSLocked returns the latest of the timestamps that suit s and the most others that lack keys of span.
+// ceiling returns the newest timestamp that a page of span may have. An open transaction elsewhere in the job's keys does not lower it.
+func (s *scan) ceiling(span keys.Range) uint64 {
+	if s.source.Ahead == nil {
+		return s.source.TS()
+	}
+	return max(s.source.TS(), s.source.Ahead(s.job.request.Ranges.Clip(span)))
+}
+
+// chooseTSLocked returns a timestamp that suits s and the most others that lack keys of span. Of those it is the nearest to its source's.
 func (s *scan) chooseTSLocked(span keys.Range) uint64 {
-	newest := s.source.TS()
+	usual, newest := s.source.TS(), s.ceiling(span)
 	var floors, ceilings []uint64
 	for _, other := range s.others {
-		if other.space.maxBytes == 0 || !other.unread.Overlaps(span) {
+		if other.space.maxBytes == 0 || other.firstUnreadLocked(span).Empty() {
 			continue
 		}
-		if floor, ceiling := max(s.floor, other.floor), min(newest, other.source.TS()); floor <= ceiling {
+		if floor, ceiling := max(s.floor, other.floor), min(newest, other.ceiling(span)); floor <= ceiling {
 			floors, ceilings = append(floors, floor), append(ceilings, ceiling)
 		}
 	}
 	slices.Sort(floors)
 	slices.Sort(ceilings)
-	best, most := newest, 0
+	best, most := usual, 0
 	for below, ts := range ceilings {
-		if suited := sort.Search(len(floors), func(i int) bool { return floors[i] > ts }) - below; suited >= most {
-			best, most = ts, suited
+		if reached := sort.Search(len(floors), func(i int) bool { return floors[i] > ts }); reached-below >= most {
+			best, most = max(min(ts, usual), floors[reached-1]), reached-below
 		}
 	}
 	return best
@@ -123,7 +131,7 @@ func (s *scan) lacksLocked(covered keys.Set) keys.Range {
 // memory such a page may find in use. A slow receiver thus keeps to some of the shards, and leaves the others whole.
 func (s *scan) takesLocked(r *read, covered keys.Set) keys.Range {
 	part := s.lacksLocked(covered)
-	if part.Empty() || r.oldest < s.floor || r.oldest > s.source.TS() || r.keysOnly && !s.source.needsNoValues(s.job.request.Ranges.Clip(part)) {
+	if part.Empty() || r.oldest < s.floor || r.oldest > s.ceiling(part) || r.keysOnly && !s.source.needsNoValues(s.job.request.Ranges.Clip(part)) {
 		return keys.Range{}
 	}
 	maxBytes := s.space.maxBytes

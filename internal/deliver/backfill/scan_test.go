@@ -63,6 +63,8 @@ type scanner struct {
 	// It begins after so long, takes pause over each page, and gives up after quitsAfter of them, unless that is 0.
 	after, lag, pause time.Duration
 	quitsAfter        int
+	// held, if set, is the only keys that lag.
+	held keys.Set
 	// forgetful raises its floor after each page.
 	forgetful bool
 
@@ -91,6 +93,12 @@ func (s *scanner) run(f *fixture, number int, began time.Time) {
 	if source.Rolling {
 		source.TS = func() uint64 { return snapshotTS + uint64(max(time.Since(began)-s.lag, s.after).Milliseconds()) }
 	}
+	source.Ahead = func(set keys.Set) uint64 {
+		if !source.Rolling || s.held == nil || len(set.Intersect(s.held)) > 0 {
+			return source.TS()
+		}
+		return snapshotTS + uint64(time.Since(began).Milliseconds())
+	}
 	if s.ranges == nil {
 		s.ranges = keys.Set{keys.Everything}
 	}
@@ -99,7 +107,7 @@ func (s *scanner) run(f *fixture, number int, began time.Time) {
 	defer stop()
 	for page := range pagesOf(job) {
 		claimed := s.ranges.Clip(page.Range)
-		if page.TS < floor || page.TS > source.TS() || len(claimed.Subtract(unread)) > 0 || !s.isWhole(f.store, page, claimed) {
+		if page.TS < floor || page.TS > source.Ahead(claimed) || len(claimed.Subtract(unread)) > 0 || !s.isWhole(f.store, page, claimed) {
 			f.t.Errorf("scanner %d lacks %v as of %d to %d, and gets a wrong page for %v as of %d", number, unread, floor, source.TS(), page.Range, page.TS)
 			return
 		}
@@ -143,6 +151,7 @@ func TestHowOftenSnapshotsReadTheStore(t *testing.T) {
 	}{
 		"rolling twins":                  {[]*scanner{{}, {}}, 1},
 		"one's changes are behind":       {[]*scanner{{}, {lag: 3 * time.Second}}, 1},
+		"one has an open transaction":    {[]*scanner{{lag: time.Hour, held: keys.Set{keyRange(0, 10)}}, {after: time.Millisecond}}, 1.05},
 		"exact twins":                    {[]*scanner{{exactTS: snapshotTS}, {exactTS: snapshotTS}}, 1},
 		"exact at other times":           {[]*scanner{{exactTS: snapshotTS}, {exactTS: snapshotTS + 1}}, 2},
 		"rolling, and exact after it":    {[]*scanner{{}, {exactTS: snapshotTS}}, 1},
@@ -235,7 +244,7 @@ func TestSharedScansGiveEachItsOwnRowsDespiteTrouble(t *testing.T) {
 			scanners := []*scanner{{}, {}}
 			for range 6 {
 				scanners = append(scanners, &scanner{
-					ranges: someKeys(), keysOnly: someKeys(), exactTS: uint64(store.roll(3) / 2 * (snapshotTS + 500)), priority: []queue.Priority{queue.High, queue.Low}[store.roll(2)],
+					ranges: someKeys(), keysOnly: someKeys(), held: someKeys(), exactTS: uint64(store.roll(3) / 2 * (snapshotTS + 500)), priority: []queue.Priority{queue.High, queue.Low}[store.roll(2)],
 					after: sometimes(passTime), lag: sometimes(passTime), pause: sometimes(2 * time.Second), quitsAfter: store.roll(4) / 3 * store.roll(50), forgetful: store.roll(3) == 0,
 				})
 			}

@@ -42,6 +42,8 @@ type Snapshot struct {
 	// TS gives the newest timestamp that a page may have by now. The oldest is what it gave when the job began, until Job.RaiseFloor.
 	// Other jobs call it too, and it must not block.
 	TS func() uint64
+	// Ahead, if set, is TS for some of the keys, which may be later. Only a page that is shared goes beyond TS.
+	Ahead func(keys.Set) uint64
 	// Rolling says that TS rises, so that a page which the store has collected under can be read again.
 	Rolling bool
 	// KeysOnly has the keys whose values need not be read.

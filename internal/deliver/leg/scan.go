@@ -52,6 +52,9 @@ func (l *leg) scan(ctx context.Context, unscanned keys.Set, ts func() uint64) er
 func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64) error {
 	turn := snapshotTurn(l.sub.Load())
 	source := &backfill.Snapshot{Name: l.sub.Load().Name, TS: ts, Rolling: l.request.Rolling, KeysOnly: l.keysThatSuffice(), Holes: &l.holes}
+	if source.Rolling {
+		source.Ahead = func(set keys.Set) uint64 { return l.progress().Min(set) }
+	}
 	request := backfill.Request{Ranges: unscanned, Source: source, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
 	request.Left = l.shardsLeft
 	return l.fetch(ctx, request, &l.status.snapshot, func(ctx context.Context, bytes, _ int) error {
