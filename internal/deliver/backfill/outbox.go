@@ -32,8 +32,6 @@ type outbox struct {
 	batched []*read
 	readyAt time.Time
 	handed  bool
-	// emptyAt is when a snapshot's receiver was last seen to have taken everything.
-	emptyAt time.Time
 	// bytes is the memory of the reads' results, and batchBytes more.
 	bytes, batchBytes int64
 }

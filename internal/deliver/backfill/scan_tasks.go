@@ -2,7 +2,6 @@ package backfill
 
 import (
 	"slices"
-	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -24,12 +23,6 @@ func (j *Job) collectShared() {
 	free := space{heldBytes: j.outbox.bytes, maxHoles: holesPerTask * j.routes.window()}
 	if !j.outbox.stalled() {
 		free.maxBytes = j.pool.share(&j.request)
-	}
-	if j.outbox.empty() {
-		j.outbox.emptyAt = time.Now()
-	}
-	if time.Since(j.outbox.emptyAt) < stalledAfter/2 { // A more urgent job has more memory, and its pages come in larger bursts.
-		free.maxBytes = max(free.maxBytes, j.pool.Gate.Memory()/4)
 	}
 	for _, r := range j.scan.collect(free) {
 		j.routes.adoptShared(r)
