@@ -59,8 +59,8 @@ func (j *Job) turn(t *task) queue.Turn {
 	turn := queue.Turn{Lane: j.request.Lane, Rank: j.request.Rank}
 	if t.hurried {
 		turn.Rank = 0
-	} else if j.scan != nil {
-		turn.Rank = j.scan.rankAt(t.span.Start)
+	} else if turn.Rank > 0 && j.scan != nil && j.scan.wantedByOthers(t.span.Start) {
+		turn.Rank-- // ahead of what only its own subscription lacks, at any puller
 	}
 	if t.aged() {
 		turn.Priority = queue.High

@@ -80,7 +80,7 @@ func (s *scan) join() (origin string) {
 			continue
 		}
 		s.others, other.others = append(s.others, other), append(other.others, s)
-		if found || !other.keepsUp() || !s.mayAgree(other) {
+		if found || !s.mayAgree(other) {
 			continue
 		}
 		if common := other.unread.Intersect(ranges).Intersect(other.job.request.Ranges); len(common) > 0 {
@@ -148,23 +148,14 @@ func (s *scan) putBack(r *read) {
 	s.unread = s.job.request.Ranges.Outline(s.unread.Union(keys.NewSet(r.part)))
 }
 
-// rankAt returns the rank of a read from key on. If others are waiting for that page too, it is just ahead of the first of them all.
-// So the slots that a snapshot lacks the memory to fill still serve it, and no subscription reads for itself while it could share.
-func (s *scan) rankAt(key string) uint64 {
+// wantedByOthers reports whether a page from key on would probably serve another scan too.
+func (s *scan) wantedByOthers(key string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	own := s.job.request.Rank
-	rank := own
-	for _, other := range s.others {
-		if other.keepsUp() && other.unread.Contains(key) && s.mayAgree(other) {
-			rank = min(rank, max(min(own, other.job.request.Rank), 1)-1)
-		}
-	}
-	return rank
+	return slices.ContainsFunc(s.others, func(other *scan) bool {
+		return other.space.maxBytes > 0 && other.unread.Contains(key) && s.mayAgree(other)
+	})
 }
-
-// keepsUp reports whether the store bounds the speed of s, and not its receiver.
-func (s *scan) keepsUp() bool { return s.space.heldBytes < s.space.maxBytes/2 }
 
 // RaiseFloor makes a snapshot's job take no more pages as of before ts, or before its source's timestamp if that is lower.
 // It returns the timestamp that no page which is still to be sent is older than.

@@ -30,25 +30,28 @@ func (s *scan) begin(r *read) error {
 	return nil
 }
 
-// awaitsAnother reports whether other scans are reading each run of unread keys in t.
+// awaitsAnother reports whether the next keys of t are being read by another scan.
 func (s *scan) awaitsAnother(t *task) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.nextLocked(t).Empty()
 }
 
-// nextLocked returns the first run of unread keys in t that begins no read of another's whose page s expects to take. It ends at the next such read.
+// nextLocked returns the first run of unread keys in t, up to any read of another's whose page s expects to take.
 func (s *scan) nextLocked(t *task) keys.Range {
-	ranges := s.job.request.Ranges
-	for _, unread := range s.unread.Meeting(t.span) {
-		span := ranges.SpanIn(unread.Intersect(t.span))
-		for _, r := range s.reading[t.route.Shard] {
-			if start := r.wanted[0].Start; span.Contains(start) && slices.Contains(s.others, r.job.scan) && s.takesLocked(r, r.wanted).Contains(start) {
-				span.End = start
-			}
+	span := s.firstUnreadLocked(t.span)
+	for _, r := range s.reading[t.route.Shard] {
+		if start := r.wanted[0].Start; span.Contains(start) && slices.Contains(s.others, r.job.scan) && s.takesLocked(r, r.wanted).Contains(start) {
+			span.End = start
 		}
-		if span = ranges.SpanIn(span); !span.Empty() {
-			return span
+	}
+	return s.job.request.Ranges.SpanIn(span)
+}
+
+func (s *scan) firstUnreadLocked(span keys.Range) keys.Range {
+	for _, unread := range s.unread.Meeting(span) {
+		if first := s.job.request.Ranges.SpanIn(unread.Intersect(span)); !first.Empty() {
+			return first
 		}
 	}
 	return keys.Range{}
@@ -67,7 +70,7 @@ func (s *scan) chooseTSLocked(span keys.Range) uint64 {
 	usual, newest := s.source.TS(), s.ceiling(span)
 	var floors, ceilings []uint64
 	for _, other := range s.others {
-		if other.space.maxBytes == 0 || !other.job.request.Ranges.Overlaps(other.unread.SpanIn(span)) {
+		if other.space.maxBytes == 0 || other.firstUnreadLocked(span).Empty() {
 			continue
 		}
 		if floor, ceiling := max(s.floor, other.floor), min(newest, other.ceiling(span)); floor <= ceiling {
