@@ -95,6 +95,8 @@ type Job struct {
 	routes  router
 	outbox  outbox
 	status  status
+	// queuedBehind counts the other snapshots of its lane, if it is the first there.
+	queuedBehind int64
 	// scan is nil unless it reads a snapshot.
 	scan *scan
 	err  error
@@ -118,7 +120,7 @@ func (p *Pool) NewJob(request Request) *Job {
 		j.scan = newScan(j, snapshot)
 	}
 	j.routes = router{pool: p, request: &j.request, status: &j.status, scan: j.scan, fresh: request.Ranges}
-	j.outbox = outbox{pool: p, request: &j.request, routes: &j.routes, status: &j.status, pages: make(chan []Page), done: make(chan struct{}, 1)}
+	j.outbox = outbox{pool: p, share: j.share, request: &j.request, routes: &j.routes, status: &j.status, pages: make(chan []Page), done: make(chan struct{}, 1)}
 	j.status.mu.frontier = request.Ranges.Span().Start
 	j.status.mu.tasks, j.status.mu.reads = make(map[*task]string), make(map[*read]uint64)
 	return j
@@ -188,6 +190,7 @@ func (j *Job) run(ctx context.Context) error {
 		case <-poll.C:
 			j.followPriority()
 			j.noteLeft()
+			j.countQueuedBehind()
 			j.outbox.shrink()
 			j.routes.poll(ctx)
 		case <-hurry.C:
@@ -199,7 +202,7 @@ func (j *Job) run(ctx context.Context) error {
 // dispatch starts reads while the job is within its share of memory, which the last may pass.
 // A paused catch-up has its memory already. While one waits for the receiver, another would only make it wait longer.
 func (j *Job) dispatch(ctx context.Context) {
-	share := j.pool.share(&j.request)
+	share := j.share()
 	defer j.noteBounds(share)
 	for j.outbox.hasRoom() {
 		t := j.routes.nextPaused()

@@ -22,8 +22,10 @@ type outbox struct {
 	request *Request
 	routes  *router
 	status  *status
-	pages   chan []Page
-	done    chan struct{}
+	// share gives the job's memory.
+	share func() int64
+	pages chan []Page
+	done  chan struct{}
 
 	reads []*read
 	// batch is the pages for the receiver, which have been ready since readyAt. batched is the reads whose
@@ -40,7 +42,7 @@ func (o *outbox) empty() bool { return len(o.reads) == 0 && len(o.batch) == 0 }
 
 func (o *outbox) stalled() bool { return len(o.batch) > 0 && time.Since(o.readyAt) > stalledAfter }
 
-func (o *outbox) maxBytes() int64 { return min(o.pool.share(o.request)/4, maxUnsentBytes) }
+func (o *outbox) maxBytes() int64 { return min(o.share()/4, maxUnsentBytes) }
 
 func (o *outbox) hasRoom() bool { return o.bytes < o.maxBytes() && !o.stalled() }
 

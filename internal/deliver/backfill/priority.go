@@ -5,6 +5,9 @@ import "github.com/fairfeed/fairfeed/internal/schedule/queue"
 // An outranked job has one part in outrankedParts of a share. Its reads would otherwise hold most of the memory while they wait for slots.
 const outrankedParts = 4
 
+// The first snapshot of a lane has at most firstShares of memory, since its consumer may turn out slow.
+const firstShares = 3
+
 // share is the memory that the job of a request may hold. One more is kept for the next to come.
 // Jobs of a lower priority do not count: the slots that a job has no memory for would be theirs.
 func (p *Pool) share(r *Request) int64 {
@@ -17,6 +20,32 @@ func (p *Pool) share(r *Request) int64 {
 		return share / outrankedParts
 	}
 	return share
+}
+
+// share is the pool's, but larger for the first snapshot of a lane. The slots that it had no memory for would go to those behind it.
+func (j *Job) share() int64 {
+	share := j.pool.share(&j.request)
+	jobs := max(j.pool.jobs.Load(), j.queuedBehind+1) + 1
+	return min(share*jobs/(jobs-j.queuedBehind), share*firstShares)
+}
+
+func (j *Job) countQueuedBehind() {
+	if j.scan == nil {
+		return
+	}
+	j.scan.mu.Lock()
+	defer j.scan.mu.Unlock()
+	j.queuedBehind = 0
+	for _, other := range j.scan.all {
+		switch rank := other.job.request.Rank; {
+		case other.space.lane != j.request.Lane:
+		case rank > j.request.Rank:
+			j.queuedBehind++
+		case rank < j.request.Rank:
+			j.queuedBehind = 0
+			return
+		}
+	}
 }
 
 // outranked reports whether lane is a newcomer's, and the pool has another with a higher priority.

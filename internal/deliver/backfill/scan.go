@@ -52,11 +52,12 @@ type scan struct {
 	sharedWith map[string]time.Time
 }
 
-// space is how much of others' pages a job can take.
+// space is how much of others' pages a job can take, and the lane in which its own wait.
 type space struct {
 	// maxBytes is 0 while its receiver is stalled.
 	heldBytes, maxBytes int64
 	maxHoles            int
+	lane                queue.Lane
 }
 
 func newScan(job *Job, source *Snapshot) *scan {

@@ -20,7 +20,7 @@ func (j *Job) joinScans() {
 
 // collectShared puts the pages that others have read for a snapshot in its outbox.
 func (j *Job) collectShared() {
-	free := space{heldBytes: j.outbox.bytes, maxHoles: holesPerTask * j.routes.window()}
+	free := space{lane: j.request.Lane, heldBytes: j.outbox.bytes, maxHoles: holesPerTask * j.routes.window()}
 	if !j.outbox.stalled() {
 		free.maxBytes = j.pool.share(&j.request)
 	}

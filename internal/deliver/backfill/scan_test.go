@@ -270,3 +270,17 @@ func TestARollingSnapshotLeavesAnotherWhoseVersionsAreCollected(t *testing.T) {
 		}
 	})
 }
+
+// With an equal share it could fill two of the six slots.
+func TestTheFirstSnapshotOfALaneHasMemoryForItsSlots(t *testing.T) {
+	run(t, evenStore(1, 30, 8<<10), func(f *fixture) {
+		f.Gate = newGate(1 << 20)
+		var scanners []*scanner
+		for i := range uint64(8) {
+			scanners = append(scanners, &scanner{exactTS: snapshotTS + i})
+		}
+		if f.scan(scanners...); scanners[0].endedAt > 2*passTime {
+			t.Errorf("the first took %s", scanners[0].endedAt)
+		}
+	})
+}
