@@ -16,6 +16,7 @@ func (j *Job) joinScans() {
 		r.fresh, r.missed = r.fresh.After(origin), missed
 		j.status.beginAt(origin)
 	}
+	j.collectShared() // or it would have no space until it has found its shards
 }
 
 // collectShared puts the pages that others have read for a snapshot in its outbox.
@@ -23,6 +24,9 @@ func (j *Job) collectShared() {
 	free := space{lane: j.request.Lane, heldBytes: j.outbox.bytes, maxHoles: holesPerTask * j.routes.window()}
 	if !j.outbox.stalled() {
 		free.maxBytes = j.pool.share(&j.request)
+		if j.pool.outranked(j.request.Lane) { // That cut is for reads that wait in line. The urgent one's pages come as fast as any.
+			free.maxBytes *= outrankedParts
+		}
 	}
 	for _, r := range j.scan.collect(free) {
 		j.routes.adoptShared(r)

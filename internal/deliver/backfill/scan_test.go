@@ -65,12 +65,13 @@ type scanner struct {
 	quitsAfter        int
 	// held, if set, is the only keys that lag.
 	held keys.Set
+	// holes is how many its position has already.
+	holes int64
 	// forgetful raises its floor after each page.
 	forgetful bool
 
 	// The rest is the outcome.
 	endedAt    time.Duration
-	mostHoles  int
 	sharedWith []string
 }
 
@@ -99,6 +100,8 @@ func (s *scanner) run(f *fixture, number int, began time.Time) {
 		}
 		return snapshotTS + uint64(time.Since(began).Milliseconds())
 	}
+	source.Holes = new(atomic.Int64)
+	source.Holes.Store(s.holes)
 	if s.ranges == nil {
 		s.ranges = keys.Set{keys.Everything}
 	}
@@ -113,7 +116,6 @@ func (s *scanner) run(f *fixture, number int, began time.Time) {
 		}
 		page.Recycle()
 		unread = unread.Subtract(claimed)
-		s.mostHoles = max(s.mostHoles, len(s.ranges.Outline(unread)))
 		if names := job.SharedWith(); len(names) > len(s.sharedWith) {
 			s.sharedWith = names
 		}
@@ -214,7 +216,7 @@ func TestAnUrgentLatecomerJoinsAScanAndGoesRound(t *testing.T) {
 	}
 }
 
-func TestASlowReceiverOfSharedPagesKeepsASmallPositionAndItsShareOfMemory(t *testing.T) {
+func TestASlowReceiverOfSharedPagesKeepsToItsShareOfMemory(t *testing.T) {
 	const memory = 4 << 20
 	run(t, evenStore(1, keyCount, 30<<10), func(f *fixture) {
 		f.Gate = newGate(memory)
@@ -222,9 +224,29 @@ func TestASlowReceiverOfSharedPagesKeepsASmallPositionAndItsShareOfMemory(t *tes
 		for i := range 100 {
 			defer time.AfterFunc(time.Duration(i)*pageTime, func() { peak.Store(max(peak.Load(), f.Gate.Used().Memory)) }).Stop()
 		}
-		slow := &scanner{pause: pageTime / 3}
-		if passes := f.scan(new(scanner), slow); passes > 1.8 || slow.mostHoles > holesPerTask*minTasks+10 || peak.Load() > memory {
-			t.Errorf("after %.2f passes it has had %d holes, and both %d bytes", passes, slow.mostHoles, peak.Load())
+		if passes := f.scan(new(scanner), &scanner{pause: pageTime / 3}); passes > 1.8 || peak.Load() > memory {
+			t.Errorf("they read %.2f passes, and held %d bytes", passes, peak.Load())
+		}
+	})
+}
+
+func TestOthersPagesMakeNoMoreHolesInARaggedPosition(t *testing.T) {
+	for holes, shares := range map[int64]bool{0: true, holesPerTask * minTasks: false} {
+		run(t, evenStore(1, 30, 10), func(f *fixture) {
+			ragged, island := &scanner{holes: holes, rank: 10, quitsAfter: 30}, part(402, 418)
+			island.after, island.exactTS = pageTime/2, snapshotTS
+			if f.scan(ragged, island); f.SharedPages() > 0 != shares {
+				t.Errorf("with %d holes it took %d pages", holes, f.SharedPages())
+			}
+		})
+	}
+}
+
+func TestSnapshotsKeepUpWithAnUrgentOnesPages(t *testing.T) {
+	run(t, evenStore(1, 30, 8<<10), func(f *fixture) {
+		f.Gate = newGate(2 << 20)
+		if passes := f.scan(&scanner{priority: queue.High}, &scanner{pause: pageTime / 10}, &scanner{pause: pageTime / 10}); passes > 1.15 {
+			t.Errorf("they read %.2f passes", passes)
 		}
 	})
 }

@@ -22,19 +22,20 @@ func inOneLeg(behave conduct) conduct {
 
 // The first page is read ten seconds of changes after the exact snapshot's timestamp.
 func TestARollingSnapshotRemembersEnoughToTakeAnExactOnesPages(t *testing.T) {
-	runCrowd(t, 0, 1<<30, func(c *crowd) {
-		pool, start := c.service.config.Backfill, now()
-		time.Sleep(10 * time.Second)
-		pool.Store = lateStore{pool.Store, time.Now().Add(time.Second)}
-		exact := c.open("exact", &reader{ts: start, unscanned: subscribed}, healthy)
-		rolling := c.open("rolling", &reader{ts: start, unscanned: subscribed, rolling: true}, inOneLeg(healthy))
-		time.Sleep(time.Minute)
-		exact.wantLive(c.t)
-		rolling.wantLive(c.t)
-		if pool.SharedPages() != uint64(len(subscribedLetters)) {
-			c.t.Errorf("they shared %d pages", pool.SharedPages())
-		}
-	})
+	for seed := range uint64(10) {
+		runCrowd(t, seed, 1<<30, func(c *crowd) {
+			pool, start := c.service.config.Backfill, now()
+			pool.Store = lateStore{pool.Store, time.Now().Add(10 * time.Second)}
+			exact := c.open("exact", &reader{ts: start, unscanned: subscribed}, healthy)
+			rolling := c.open("rolling", &reader{ts: start, unscanned: subscribed, rolling: true}, inOneLeg(healthy))
+			time.Sleep(time.Minute)
+			exact.wantLive(c.t)
+			rolling.wantLive(c.t)
+			if pool.SharedPages() != uint64(len(subscribedLetters)) {
+				c.t.Errorf("seed %d: they shared %d pages", seed, pool.SharedPages())
+			}
+		})
+	}
 }
 
 // The streams start at different times and timestamps, and their consumers dawdle, so that their progress differs.
