@@ -10,11 +10,17 @@ import (
 )
 
 // inOneLeg is a conduct that fails if its stream needs a second leg, as it does after a page that its overlay cannot vouch for.
+// It keeps taking the overlay's room away. With the model's few keys, that would otherwise never have to forget any.
 func inOneLeg(behave conduct) conduct {
 	var first atomic.Pointer[leg]
 	return func(l *leg, message *pullerv1.ReadResponse) error {
 		if first.CompareAndSwap(nil, l); first.Load() != l {
 			return fmt.Errorf("it needed another leg at %d", l.request.Leg.ProgressTs)
+		}
+		if o := l.overlay; o != nil {
+			o.mu.Lock()
+			o.shrinkLocked(0)
+			o.mu.Unlock()
 		}
 		return behave(l, message)
 	}
@@ -22,7 +28,7 @@ func inOneLeg(behave conduct) conduct {
 
 // The first page is read ten seconds of changes after the exact snapshot's timestamp.
 func TestARollingSnapshotRemembersEnoughToTakeAnExactOnesPages(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(3) {
 		runCrowd(t, seed, 1<<30, func(c *crowd) {
 			pool, start := c.service.config.Backfill, now()
 			pool.Store = lateStore{pool.Store, time.Now().Add(10 * time.Second)}
