@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 // endless is an interval whose half no test outlasts, so a Tick returns only when its sockets are read.
@@ -137,5 +139,42 @@ func TestARestEndsShortlyBeforeATick(t *testing.T) {
 		if got := ticker.shortlyBeforeTick(now.Add(time.Duration(latest) * time.Millisecond)).Sub(now); got.Milliseconds() != want {
 			t.Errorf("a rest of up to %d ms ends after %v", latest, got)
 		}
+	}
+}
+
+func TestAPacedStreamRestsWithoutHoldingUpATick(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer(grpc.ForceServerCodec(rawCodec{}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return trickle(20)(stream) }))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var ticker Ticker
+	socket := ticker.Join(conn)
+	s, err := Open(t.Context(), socket, Call{Authority: "node", Method: "/test/Feed", MaxMessageBytes: testLimit, Pacer: restingPacer(endless), Socket: socket})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Hurry(false)
+	var messages atomic.Int64
+	go func() {
+		for _, err := s.Recv(); err == nil; _, err = s.Recv() {
+			messages.Add(1)
+		}
+	}()
+	for range 3 { // Only a Send ends so long a rest.
+		before := messages.Load()
+		eventually(t, "messages", func() bool { _ = s.Send(nil); ticker.Tick(endless); return messages.Load() > before })
+		eventually(t, "a rest", func() bool {
+			before := messages.Load()
+			time.Sleep(50 * time.Millisecond)
+			ticker.Tick(endless)
+			return messages.Load() == before && !socket.waits.Load()
+		})
 	}
 }
