@@ -12,9 +12,9 @@ The shares are of one puller's CPU, with 24 nodes, 150,000 shards and 120,000 ch
 
 | Design | Listing | Publishing | Minima | Benchmark, ns a shard |
 |---|---|---|---|---|
-| Before, three runs | 5.6 to 6.0% | 5.8 to 6.4% | 4.0 to 4.6% | 82 to 106 |
+| Before, five runs | 5.6 to 6.1% | 5.8 to 6.4% | 4.0 to 4.6% | 82 to 106 |
 | 1. A bit for each listed shard in place of the second look-up, and the roster read in order first (`a9833179`), three runs | 5.4 to 5.8% | 4.0 to 4.3% | 4.0 to 4.7% | 39 to 79 |
-| **2. One timestamp for each node,** one run | 4.9% | 0.9% | 2.1% | 27 |
+| **2. One timestamp for each node,** three runs | 4.9 to 5.2% | 0.9% | 2.1 to 2.3% | 27 |
 
 In the second, an entry of the table is either on its node's clock or has a timestamp of its own. A leaf keeps the set of its clocks and the lowest of the rest, which a round does not change.
 A minimum is then a union of bit sets. Each listed shard is still looked up, since the clock may move only past those that the round has named.
@@ -33,6 +33,11 @@ So a subscription can be up to 50 ms later for a brief lock in a shard that is n
 
 Rows are as bound by memory, and three small changes gave about 2% together: timestamps decoded eight bytes at a time (decoding fell from 5.8–6.7% to 5.3–6.0%),
 `tso.Sub` without `time.Time` (it was 0.6 to 1.5%), and no read of a shard's remembered commits for a prewrite (within the noise).
+
+## The second copy
+
+With the same load on three pullers, they took 0.83, 0.93 and 0.97 cores with one copy. With two they took 1.11, 1.31 and 1.51, the last while the standbys were still registering.
+So the default costs about a third more, since a standby reads, joins and sorts every row as its owner does.
 
 ## Registrations
 
