@@ -161,7 +161,8 @@ func BenchmarkCutAndDecodeColdRows(b *testing.B) {
 			for b.Loop() {
 				var c Change
 				value := make([]byte, valueBytes)
-				for head, rest := []byte(nil), encoded; len(rest) > 0; {
+				for rest := encoded; len(rest) > 0; {
+					var head []byte
 					for head, rest, _ = Cut(rest, rows, 256<<10); len(head) > 0; {
 						head = head[Next(head, &c):]
 						copy(value, c.Value)
