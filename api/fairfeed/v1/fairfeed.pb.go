@@ -1672,7 +1672,7 @@ type ScanStatus struct {
 	SecondsLeftEstimate float64 `protobuf:"fixed64,8,opt,name=seconds_left_estimate,json=secondsLeftEstimate,proto3" json:"seconds_left_estimate,omitempty"`
 	// Set when the store cannot start every shard within ten minutes.
 	Pacing *Pacing `protobuf:"bytes,9,opt,name=pacing,proto3" json:"pacing,omitempty"`
-	// The share of the snapshot's bytes that is done. It stays below 1.
+	// The share of the snapshot's rows that is done, or of its shards if the store counts no rows. It stays below 1.
 	ShareDone float64 `protobuf:"fixed64,10,opt,name=share_done,json=shareDone,proto3" json:"share_done,omitempty"`
 	Bytes     uint64  `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// What rows and bytes will come to. 0 while unknown.

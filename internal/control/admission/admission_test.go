@@ -110,7 +110,8 @@ func TestProgressNeverFallsBackOrEndsEarly(t *testing.T) {
 		var rows uint64
 		for owed, step := (keys.Set{{Start: key(0), End: key(shards)}}), 0; len(owed) > 0 && step < 20; step++ {
 			now := census.Progress(owed, rows)
-			if now.Share < last.Share-1e-9 || now.Share >= 1 || now.ShardsDone < last.ShardsDone || now.ShardsDone >= census.Shards {
+			if now.Share < last.Share-1e-9 || now.RowShare < last.RowShare-1e-9 || now.RowShare >= 1 ||
+				now.Share >= 1 || now.ShardsDone < last.ShardsDone || now.ShardsDone >= census.Shards {
 				t.Fatalf("with %v owed and %d rows, %+v became %+v", owed, rows, last, now)
 			}
 			last, rows = now, rows+rapid.Uint64Range(0, 1_000_000).Draw(t, "more rows")
@@ -132,6 +133,14 @@ func TestProgressFollowsBytes(t *testing.T) {
 	})
 	if got := emptyThenFull.Progress(keys.Set{{Start: key(320), End: key(640)}}, 0); got.Share > 0.03 || got.ShardsDone != 320 {
 		t.Errorf("with only the empty half done, the progress is %+v", got)
+	}
+}
+
+func TestTheShareOfRowsIsHighWhenOnlyEmptyShardsAreLeft(t *testing.T) {
+	census := count(1000, 3)
+	census.Sections = []Section{{Shards: 1, Rows: 2000}, {Shards: 999, Rows: 36}}
+	if got := census.Progress(keys.Set{{Start: key(1), End: key(1000)}}, 2000); got.Share > 0.01 || got.RowShare != 2000.0/2036 {
+		t.Errorf("the progress is %+v", got)
 	}
 }
 

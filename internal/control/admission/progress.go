@@ -76,8 +76,8 @@ func (c Census) amount(from, to uint64) Amount {
 
 // Progress is how far a snapshot has come.
 type Progress struct {
-	// Share is the part of the bytes that is done.
-	Share float64
+	// Share is the part of the work that is done, by bytes and shards. RowShare is that of the rows, or Share if the store counts none.
+	Share, RowShare float64
 	// ShardsDone counts those of which no key is owed.
 	ShardsDone uint64
 	Left       Amount
@@ -88,7 +88,7 @@ type Progress struct {
 
 // Progress places a snapshot that has delivered so many rows, and still owes some keys. The
 // keys bound it, between the shards that are finished and those that are begun, and the rows
-// place it within those bounds. All three only rise, so Share does too.
+// place it within those bounds. All three only rise, so the shares do too.
 func (c Census) Progress(owed keys.Set, rows uint64) Progress {
 	total := c.Total()
 	if total.Shards == 0 {
@@ -109,6 +109,10 @@ func (c Census) Progress(owed keys.Set, rows uint64) Progress {
 		p.Left = unfinished.plus((p.Share-least)/(most-least), unbegun.plus(-1, unfinished))
 	}
 	p.Share = min(max(p.Share, 0), unfinishedShare)
+	p.RowShare, p.Left.Rows = p.Share, min(max(total.Rows-float64(rows), unbegun.Rows), unfinished.Rows)
+	if total.Rows > 0 {
+		p.RowShare = min(float64(rows)/(float64(rows)+max(p.Left.Rows, 1)), unfinishedShare)
+	}
 	begunRows, inHand := total.Rows-unbegun.Rows, unfinished.Shards-unbegun.Shards
 	p.Underestimated = float64(rows) > estimateError*begunRows && inHand > unbegun.Shards
 	return p

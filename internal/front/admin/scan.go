@@ -89,7 +89,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 		consumerWait = elapsed
 	}
 	scan := &fairfeedv1.ScanStatus{
-		Rolling: o.isRolling(), ShareDone: progress.Share, Rows: acked.Rows, Bytes: acked.Bytes,
+		Rolling: o.isRolling(), ShareDone: progress.RowShare, Rows: acked.Rows, Bytes: acked.Bytes,
 		ShardsTotal: max(census.Shards, 1), ShardsDone: progress.ShardsDone, ShardsQueued: activity.queued, ShardsScanning: activity.scanning,
 		SecondsSinceAccepted: elapsed.Seconds(), SecondsWaitingForConsumer: consumerWait.Seconds(),
 	}
