@@ -16,6 +16,9 @@ const (
 	// slack is how much longer than its forecast a scan may take, with no promise broken. Registrations
 	// take slots too, as after a cold start, and a slot is idle between two pages.
 	slack = 1.25
+	// A snapshot may pass higher priorities from agedAfter on, so as to end after DueWithin.
+	// That leaves two of the promised ten minutes for what the forecast has missed.
+	agedAfter, DueWithin = 5 * time.Minute, 8 * time.Minute
 	// rollingFrom is the length from which an exact snapshot is the worse choice: about
 	// then a busy store's changes outgrow the log, and are read from the store again.
 	rollingFrom = time.Minute
@@ -46,6 +49,8 @@ type Forecast struct {
 	Left time.Duration
 	// Paced is whether some shard may start later than StartWithin.
 	Paced bool
+	// Aged is whether it must now pass higher priorities to start every shard in time.
+	Aged bool
 	// Behind is as in Rivals.
 	Behind []string
 
@@ -55,8 +60,28 @@ type Forecast struct {
 	slots              int
 }
 
-// Forecast finds the scan's busiest node. The shards that are left are taken to be spread like the whole.
+// Forecast allows for aging: higher priorities do not make a scan late that can be on time by passing them in its last minutes.
 func (s Scan) Forecast() Forecast {
+	inTurn := s.inTurn()
+	if s.Rivals.Above == 0 || s.Spent+inTurn.Left <= DueWithin {
+		return inTurn
+	}
+	s.Rivals.Above, s.Rivals.Shared = 0, 0
+	passing := s.inTurn().Left
+	end := max(max(s.Spent, agedAfter)+passing, DueWithin)
+	if passing == 0 || end > StartWithin || end >= s.Spent+inTurn.Left {
+		return inTurn
+	}
+	inTurn.Left, inTurn.Aged = end-s.Spent, end == s.Spent+passing
+	inTurn.Paced = inTurn.Paced && end+Seconds((slack-1)*passing.Seconds()) > StartWithin
+	if inTurn.Aged && s.Rivals.Ahead == 0 {
+		inTurn.Behind = nil
+	}
+	return inTurn
+}
+
+// inTurn finds the scan's busiest node. The shards that are left are taken to be spread like the whole.
+func (s Scan) inTurn() Forecast {
 	var worst Forecast
 	var mean float64
 	for _, cost := range s.Costs {

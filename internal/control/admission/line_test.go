@@ -51,3 +51,23 @@ func TestASnapshotThatWouldOnlyJustFitIsPacedOrRefused(t *testing.T) {
 		}
 	}
 }
+
+// A higher priority has an hour of work.
+func TestASnapshotPassesHigherPrioritiesOnlyToKeepItsTenMinutes(t *testing.T) {
+	for name, test := range map[string]struct {
+		spent, own, left int
+		aged, paced      bool
+	}{
+		"it has time":       {spent: 310, own: 100, left: 170},
+		"its time is up":    {spent: 390, own: 100, left: 100, aged: true},
+		"it is young":       {spent: 10, own: 220, left: 510},
+		"it is late anyway": {spent: 390, own: 300, left: 3900, paced: true},
+	} {
+		f := Scan{
+			Census: count(test.own, 1), Left: float64(test.own), Spent: Seconds(float64(test.spent)), Rivals: Rivals{Above: 3600}, Costs: Costs{1: 1}, Cap: 1,
+		}.Forecast()
+		if int(f.Left.Seconds()) != test.left || f.Aged != test.aged || f.Paced != test.paced {
+			t.Errorf("%s: %v left, aged %t, paced %t", name, f.Left, f.Aged, f.Paced)
+		}
+	}
+}

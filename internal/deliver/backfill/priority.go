@@ -50,7 +50,7 @@ func (j *Job) countQueuedBehind() {
 
 // outranked reports whether lane is a newcomer's, and the pool has another with a higher priority.
 func (p *Pool) outranked(lane queue.Lane) bool {
-	for higher := queue.High; higher < lane.Priority; higher++ {
+	for higher := queue.Aged; higher < lane.Priority; higher++ {
 		if p.newcomers[higher.Index()].Load() > 0 {
 			return lane.Class == queue.Page
 		}
@@ -92,7 +92,7 @@ func (j *Job) turn(t *task) queue.Turn {
 		turn.Rank-- // ahead of what only its own subscription lacks, at any puller
 	}
 	if t.aged() {
-		turn.Priority = queue.High
+		turn.Priority = queue.Aged
 	}
 	return turn
 }

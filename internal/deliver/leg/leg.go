@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
@@ -43,6 +44,9 @@ type leg struct {
 
 	sub                   atomic.Pointer[catalog.Subscription]
 	established, recalled atomic.Bool
+	// aged is the last forecast's, and aging paces the next.
+	aged  atomic.Bool
+	aging rate.Sometimes
 	// sent is what the stream has been told that it has. Only transmitLocked changes it.
 	sent      atomic.Pointer[keys.Progress]
 	heartbeat *time.Ticker
@@ -68,6 +72,7 @@ type leg struct {
 
 func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest, send sender) *leg {
 	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), scanPace: new(scanPace), guard: new(headroom.Guard)}
+	l.aging.Interval = time.Second
 	l.out.send, l.out.free = send, make(chan struct{}, 1)
 	l.heartbeat, l.claim = time.NewTicker(heartbeatInterval), budget.NewClaim(context.Background())
 	l.unlockOut()

@@ -20,8 +20,7 @@ import (
 
 const (
 	// scanWindow is how long after acceptance a snapshot's last shard falls due.
-	// It leaves two of the promised ten minutes for the wait that follows.
-	scanWindow = 8 * time.Minute
+	scanWindow = admission.DueWithin
 )
 
 // scanExact sends the leg's snapshot as of its progress.
@@ -50,7 +49,7 @@ func (l *leg) scan(ctx context.Context, unscanned keys.Set, ts func() uint64) er
 }
 
 func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64) error {
-	turn := snapshotTurn(l.sub.Load())
+	turn := l.newcomerTurn()
 	source := &backfill.Snapshot{Name: l.sub.Load().Name, TS: ts, Rolling: l.request.Rolling, KeysOnly: l.keysThatSuffice(), Holes: &l.holes}
 	if source.Rolling {
 		source.Ahead = func(set keys.Set) uint64 { return l.progress().Min(set) }
@@ -59,7 +58,7 @@ func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64
 	request.Left = l.shardsLeft
 	return l.fetch(ctx, request, &l.status.snapshot, func(ctx context.Context, bytes, _ int) error {
 		_, due := request.Clock(0)
-		if err := l.awaitTurn(ctx, snapshotTurn(l.sub.Load()), due, bytes, nil); err != nil {
+		if err := l.awaitTurn(ctx, l.newcomerTurn(), due, bytes, nil); err != nil {
 			return err
 		}
 		return l.awaitWindow(ctx)
@@ -118,7 +117,7 @@ func (l *leg) scanClock(unscanned keys.Set) func(n int) (since, due time.Time) {
 	forecasts := rate.Sometimes{Interval: time.Second}
 	return func(n int) (since, due time.Time) {
 		forecasts.Do(func() {
-			paced.Store(paced.Load() || l.service.paced(l.sub.Load(), time.Since(began)-l.status.excused()))
+			paced.Store(paced.Load() || l.forecast().Paced)
 		})
 		due = began.Add(time.Duration(before+uint64(n)) * perShard)
 		if paced.Load() {
@@ -136,9 +135,13 @@ func (s *Service) scanBegan(sub *catalog.Subscription) time.Time {
 	return time.Now().Add(sub.StartTime.Sub(tso.Time(s.config.Feed.Now())))
 }
 
-func (s *Service) paced(sub *catalog.Subscription, spent time.Duration) bool {
+func (l *leg) forecast() admission.Forecast {
+	s, sub := l.service, l.sub.Load()
+	var spent time.Duration
+	l.status.update(func() { spent = -l.status.consumerWaitLocked() })
+	spent += time.Since(s.scanBegan(sub))
 	pool, ticket := s.config.Backfill, s.config.Catalog.TicketLeft(sub)
 	return admission.Scan{
 		Census: sub.Census, Left: float64(ticket.Left), Spent: spent, Rivals: s.config.Catalog.Rivals(ticket), Costs: pool.Costs.ByNode(), Cap: pool.Slots.Cap(),
-	}.Forecast().Paced
+	}.Forecast()
 }

@@ -27,12 +27,26 @@ func snapshotTurn(sub *catalog.Subscription) turn {
 	return turn{ticket.Lane(), ticket.Rank()}
 }
 
-func (l *leg) priority() queue.Priority { return l.sub.Load().Ticket().Priority }
+// priority is the subscription's, unless the leg's snapshot has aged.
+func (l *leg) priority() queue.Priority {
+	sub := l.sub.Load()
+	l.aging.Do(func() { l.aged.Store(l.status.isScanning() && l.forecast().Aged) })
+	if l.aged.Load() {
+		return queue.Aged
+	}
+	return sub.Ticket().Priority
+}
+
+func (l *leg) newcomerTurn() turn {
+	t := snapshotTurn(l.sub.Load())
+	t.lane.Priority = l.priority()
+	return t
+}
 
 // changesTurn is for the changes that the leg owes in ranges. Repairs of about one size go one
 // after another: by turns they could all take longer than the log lasts, and none would rejoin it.
 func (l *leg) changesTurn(ranges keys.Set) turn {
-	established, newcomer := l.established.Load(), snapshotTurn(l.sub.Load())
+	established, newcomer := l.established.Load(), l.newcomerTurn()
 	if !established && l.sub.Load().Snapshot {
 		return newcomer
 	}

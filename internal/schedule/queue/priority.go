@@ -7,19 +7,21 @@ type Priority int8
 
 // The priorities. Normal is the zero value.
 const (
-	High Priority = iota - 1
+	// Aged is for work that has waited as long as it may.
+	Aged Priority = iota - 2
+	High
 	Normal
 	Low
 
 	// Priorities is their number, for sizing arrays.
-	Priorities = 3
+	Priorities = 4
 )
 
 // TurnsInARow is how many turns a priority takes before a lower one gets one. So none starves.
 const TurnsInARow = 31
 
 // Index numbers the priorities from 0, highest first.
-func (p Priority) Index() int { return int(p - High) }
+func (p Priority) Index() int { return int(p - Aged) }
 
 // streaks counts the turns that each priority has had since a lower one had any.
 type streaks [Priorities]uint8

@@ -19,7 +19,7 @@ func TestEachPriorityLeavesTheLowerOnesOneTurnOfARound(t *testing.T) {
 			for priority := range want {
 				order := queue.Order{Lane: queue.Lane{Class: queue.Page, Priority: priority}, Rank: uint64(queue.Priorities - priority.Index())}
 				for range round * round {
-					node.add(priority.Index(), &queue.Task[int]{Order: order})
+					node.add(int(priority-queue.High), &queue.Task[int]{Order: order})
 					gate.Add(&queue.Task[int]{Order: order})
 				}
 			}

@@ -78,7 +78,7 @@ func (s *session) validate(req *peerv1.BorrowRequest) error {
 			if d.Class >= uint32(queue.Classes) {
 				return fmt.Errorf("node %d has tasks of unknown class %d", usage.NodeId, d.Class)
 			}
-			if d.Priority < int32(queue.High) || d.Priority > int32(queue.Low) {
+			if d.Priority < int32(queue.Aged) || d.Priority > int32(queue.Low) {
 				return fmt.Errorf("node %d has tasks of unknown priority %d", usage.NodeId, d.Priority)
 			}
 		}

@@ -301,7 +301,7 @@ type SlotDemand struct {
 	Ranks uint32 `protobuf:"varint,7,opt,name=ranks,proto3" json:"ranks,omitempty"`
 	// How long the last page or read of history of this class spent at the node, or 0 if none has ended lately.
 	TookNanos int64 `protobuf:"varint,8,opt,name=took_nanos,json=tookNanos,proto3" json:"took_nanos,omitempty"`
-	// -1 high, 0 normal, 1 low.
+	// -2 aged, -1 high, 0 normal, 1 low.
 	Priority int32 `protobuf:"zigzag32,9,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The shards that the first rank has yet to read at the borrower, on all nodes. 0 if unknown.
 	Left          uint32 `protobuf:"varint,10,opt,name=left,proto3" json:"left,omitempty"`
