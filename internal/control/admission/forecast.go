@@ -16,9 +16,10 @@ const (
 	// slack is how much longer than its forecast a scan may take, with no promise broken. Registrations
 	// take slots too, as after a cold start, and a slot is idle between two pages.
 	slack = 1.25
-	// A snapshot may pass higher priorities from agedAfter on, so as to end after DueWithin.
-	// That leaves two of the promised ten minutes for what the forecast has missed.
-	agedAfter, DueWithin = 5 * time.Minute, 8 * time.Minute
+	// DueWithin is when a snapshot's last shard falls due. It leaves two of those ten minutes for the wait that follows.
+	DueWithin = 8 * time.Minute
+	// agedAfter is the age from which a snapshot may pass higher priorities in order to end by then.
+	agedAfter = 5 * time.Minute
 	// rollingFrom is the length from which an exact snapshot is the worse choice: about
 	// then a busy store's changes outgrow the log, and are read from the store again.
 	rollingFrom = time.Minute

@@ -1,8 +1,6 @@
 package backfill
 
 import (
-	"math"
-	"sync"
 	"sync/atomic"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -21,9 +19,6 @@ type demand struct {
 	extraPages int
 	// lacksMemory says that only its share keeps it from starting more reads, and unsent that its receiver does.
 	lacksMemory, unsent atomic.Bool
-	// left is the shards that it has yet to read, and rankLeft those of all the pool's jobs of its rank.
-	left     int64
-	rankLeft atomic.Uint32
 }
 
 // pageBytes returns the most for one page.
@@ -71,37 +66,4 @@ func (j *Job) Limit() fairfeedv1.ScanStatus_Limit {
 		return fairfeedv1.ScanStatus_PULLER_MEMORY
 	}
 	return fairfeedv1.ScanStatus_FEW_SHARDS
-}
-
-// workLeft sums, for each rank, the shards that a pool's jobs have yet to read. The zero value is empty.
-type workLeft struct {
-	mu     sync.Mutex
-	byRank map[uint64]int64
-}
-
-func (w *workLeft) add(rank uint64, shards int64) (sum int64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.byRank == nil {
-		w.byRank = make(map[uint64]int64)
-	}
-	sum = w.byRank[rank] + shards
-	if w.byRank[rank] = sum; sum == 0 {
-		delete(w.byRank, rank)
-	}
-	return sum
-}
-
-func (j *Job) noteLeft() {
-	var shards uint64 // A newcomer's read of history counts for nothing, and goes with its snapshot.
-	if j.request.Left != nil {
-		shards = j.request.Left()
-	}
-	j.setLeft(int64(shards))
-}
-
-func (j *Job) setLeft(shards int64) {
-	sum := j.pool.left.add(j.request.Rank, shards-j.demand.left)
-	j.demand.left = shards
-	j.demand.rankLeft.Store(uint32(min(sum, math.MaxUint32)))
 }

@@ -60,7 +60,6 @@ type Pool struct {
 	lastMeanBytes atomic.Int64
 	sharing       sharedReads
 	scans         scans
-	left          workLeft
 }
 
 // Jobs returns how many are running.
@@ -74,8 +73,6 @@ type Request struct {
 	Rank   uint64
 	// Priority, if set, gives that of Lane, which may change while the job runs.
 	Priority func() queue.Priority
-	// Left, if set, estimates how many shards the job has yet to read.
-	Left func() uint64
 	// Clock says since when the job's nth shard has waited, and when it is due.
 	Clock func(n int) (since, due time.Time)
 	// Recall, if set, is called again and again while others need the memory of a batch that the receiver is slow to finish.
@@ -162,8 +159,6 @@ func (j *Job) run(ctx context.Context) error {
 		shared = j.scan.arrived
 		j.joinScans()
 	}
-	j.noteLeft()
-	defer j.setLeft(0)
 	j.routes.lookAhead(ctx)
 	for {
 		if j.scan != nil {
@@ -189,7 +184,6 @@ func (j *Job) run(ctx context.Context) error {
 		case <-shared:
 		case <-poll.C:
 			j.followPriority()
-			j.noteLeft()
 			j.countQueuedBehind()
 			j.outbox.shrink()
 			j.routes.poll(ctx)

@@ -150,8 +150,7 @@ func (r *read) acquire() (*slots.Ticket, error) {
 		owner = slots.LongOwner
 	}
 	return j.pool.Slots.Acquire(r.inLine, slots.Task{
-		Node: t.route.Node, Class: r.turn.Class, Priority: r.turn.Priority, Owner: owner, Rank: r.turn.Rank,
-		Left: j.demand.rankLeft.Load(), Since: t.since, Due: t.due,
+		Node: t.route.Node, Class: r.turn.Class, Priority: r.turn.Priority, Owner: owner, Rank: r.turn.Rank, Since: t.since, Due: t.due,
 	})
 }
 

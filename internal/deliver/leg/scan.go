@@ -55,7 +55,6 @@ func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64
 		source.Ahead = func(set keys.Set) uint64 { return l.progress().Min(set) }
 	}
 	request := backfill.Request{Ranges: unscanned, Source: source, Lane: turn.lane, Rank: turn.rank, Clock: l.scanClock(unscanned)}
-	request.Left = l.shardsLeft
 	return l.fetch(ctx, request, &l.status.snapshot, func(ctx context.Context, bytes, _ int) error {
 		_, due := request.Clock(0)
 		if err := l.awaitTurn(ctx, l.newcomerTurn(), due, bytes, nil); err != nil {
@@ -68,10 +67,7 @@ func (l *leg) scanOnce(ctx context.Context, unscanned keys.Set, ts func() uint64
 // replaceUnsent replaces so many of its ranges, in place.
 func (l *leg) replaceUnsent(from, count int, with keys.Set) {
 	with = l.ranges.Outline(with)
-	l.status.update(func() {
-		l.unsent = slices.Replace(l.unsent, from, from+count, with...)
-		l.status.unsent = l.unsent
-	})
+	l.unsent = slices.Replace(l.unsent, from, from+count, with...)
 	l.holes.Store(int64(len(l.unsent)))
 }
 
@@ -87,12 +83,6 @@ func (l *leg) noteScannedLocked(pages []*pullerv1.Progress, rows uint32) {
 	l.replaceUnsent(len(l.unsent)-len(l.unsent.From(sent.Span().Start)), len(touched), touched.Subtract(sent))
 	l.service.snapshotRows.Add(float64(rows))
 	l.status.update(func() { l.status.snapshotRows += uint64(rows) })
-}
-
-func (l *leg) shardsLeft() uint64 {
-	var unsent keys.Set
-	l.status.update(func() { unsent = slices.Clone(l.status.unsent) })
-	return max(l.sub.Load().Census.Count(unsent), 1)
 }
 
 // endScan sends the last page of a snapshot, which covers the leg's whole span.

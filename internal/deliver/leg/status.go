@@ -40,7 +40,6 @@ type legStatus struct {
 	mu                  sync.Mutex
 	scanning, behindLog bool
 	snapshotRows        uint64
-	unsent              keys.Set
 	// hindrances counts the waits of each kind that are under way, and hindered sums those that are over.
 	hindrances [hindranceKinds]int
 	hindered   time.Duration

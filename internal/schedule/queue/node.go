@@ -49,9 +49,7 @@ func (h *Holder) Held() (slots int) {
 type Claim[T any] struct {
 	Order
 	// Ranks is how many ranks wait in the lane. Each brings it a turn, which goes to the lowest.
-	Ranks int
-	// Left is how much the first rank has yet to do at this puller, on all nodes, or 0 if that is unknown.
-	Left   uint32
+	Ranks  int
 	Holder *Holder
 	Value  T
 
@@ -60,17 +58,6 @@ type Claim[T any] struct {
 
 // Waiting reports whether the claim is in a queue.
 func (c *Claim[T]) Waiting() bool { return c.waiting }
-
-// load is the slots that its puller would hold with one more, for the work that it has left. Pullers that are kept
-// level in this finish together, where the last would otherwise have to fill the whole store's slots by itself.
-// One that holds none goes first, however little it has left.
-func (c *Claim[T]) load() float64 {
-	held := c.Holder.running[c.Class]
-	if held == 0 {
-		return 0
-	}
-	return float64(held+1) / float64(max(c.Left, 1))
-}
 
 // NewNode returns an empty queue with the given number of slots.
 func NewNode[T any](slots int) *Node[T] {
@@ -148,7 +135,7 @@ func (n *Node[T]) pick(now time.Duration) *Claim[T] {
 			cmp.Compare(a.Owner, b.Owner),
 			cmp.Compare(a.Rank, b.Rank),
 			// A puller that is slow, or cut off from the node, gives its slots back late. By turns it would soon have them all.
-			cmp.Compare(a.load(), b.load()),
+			cmp.Compare(a.Holder.running[a.Class], b.Holder.running[b.Class]),
 		)
 	})
 }

@@ -37,17 +37,3 @@ func TestEachPriorityLeavesTheLowerOnesOneTurnOfARound(t *testing.T) {
 		})
 	}
 }
-
-func TestPullersGetSlotsByTheWorkThatTheyHaveLeftButEachGetsOne(t *testing.T) {
-	node := queue.NewNode[int](9)
-	var holders [3]queue.Holder
-	for i, left := range []uint32{3000, 1000, 1} {
-		node.Add(&queue.Claim[int]{Order: queue.Order{Lane: queue.Lane{Class: queue.Page}}, Left: left, Holder: &holders[i]})
-	}
-	for claim := node.Next(0); claim != nil; claim = node.Next(0) {
-		node.Add(claim)
-	}
-	if got := [3]int{holders[0].Held(), holders[1].Held(), holders[2].Held()}; got != [3]int{6, 2, 1} {
-		t.Errorf("they hold %v slots", got)
-	}
-}

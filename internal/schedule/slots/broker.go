@@ -108,7 +108,7 @@ func (b *Broker) SetMembers(addrs []string) {
 // Submit queues a task. It never blocks and never calls Start itself, so it may
 // be called under the caller's mutex or from a Start.
 func (b *Broker) Submit(task Task) *Ticket {
-	t := &Ticket{start: task.Start, left: task.Left}
+	t := &Ticket{start: task.Start}
 	t.task = queue.Task[*Ticket]{
 		Order: queue.Order{Lane: queue.Lane{Class: task.Class, Priority: task.Priority, Owner: task.Owner}, Rank: task.Rank, Due: b.offset(task.Due)},
 		Since: b.offset(task.Since),

@@ -165,7 +165,7 @@ func (n *backlog) usage(now time.Duration) *peerv1.NodeUsage {
 		first, tasks, ranks := n.waiting.First(lane)
 		usage.Demands = append(usage.Demands, &peerv1.SlotDemand{
 			Class: uint32(lane.Class), Priority: int32(lane.Priority), Owner: lane.Owner, Waiting: uint64(tasks), Ranks: uint32(ranks),
-			Rank: first.Rank, Left: first.Value.left, DueInNanos: int64(first.Due - now), TookNanos: int64(n.took[lane.Class]),
+			Rank: first.Rank, DueInNanos: int64(first.Due - now), TookNanos: int64(n.took[lane.Class]),
 		})
 	}
 	return usage

@@ -154,7 +154,7 @@ func (a *account) update(usage *peerv1.NodeUsage, now time.Duration) {
 			c.queued.Lane, c.queued.Holder, c.queued.Value = lane, &a.holder, c
 			a.claims[lane] = c
 		}
-		c.waiting, c.took, c.queued.Left = d.Waiting, time.Duration(d.TookNanos), d.Left
+		c.waiting, c.took = d.Waiting, time.Duration(d.TookNanos)
 		c.queued.Rank, c.queued.Ranks, c.queued.Due = d.Rank, int(d.Ranks), now+time.Duration(d.DueInNanos)
 	}
 	a.requeue()

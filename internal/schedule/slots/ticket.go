@@ -29,8 +29,6 @@ type Task struct {
 	Priority queue.Priority
 	// Owner is whom the task takes turns for. An owner's tasks start in order of Rank, then of Due.
 	Owner, Rank uint64
-	// Left is as in queue.Claim.
-	Left uint32
 	// Since is when the wait began, and Due when the task becomes urgent. The zero time means now.
 	Since, Due time.Time
 	// Start is called once the task has a slot, from the broker's goroutine
@@ -52,7 +50,6 @@ type Ticket struct {
 	// inWindow says that it started without a slot, and crowded is as in Crowded.
 	inWindow, crowded bool
 	released          atomic.Bool
-	left              uint32
 }
 
 // Crowded reports whether the task may wait at its node among many: it started beside a wide window, or is a standby's, which may have none.

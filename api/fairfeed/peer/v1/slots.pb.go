@@ -302,9 +302,7 @@ type SlotDemand struct {
 	// How long the last page or read of history of this class spent at the node, or 0 if none has ended lately.
 	TookNanos int64 `protobuf:"varint,8,opt,name=took_nanos,json=tookNanos,proto3" json:"took_nanos,omitempty"`
 	// -2 aged, -1 high, 0 normal, 1 low.
-	Priority int32 `protobuf:"zigzag32,9,opt,name=priority,proto3" json:"priority,omitempty"`
-	// The shards that the first rank has yet to read at the borrower, on all nodes. 0 if unknown.
-	Left          uint32 `protobuf:"varint,10,opt,name=left,proto3" json:"left,omitempty"`
+	Priority      int32 `protobuf:"zigzag32,9,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,13 +389,6 @@ func (x *SlotDemand) GetTookNanos() int64 {
 func (x *SlotDemand) GetPriority() int32 {
 	if x != nil {
 		return x.Priority
-	}
-	return 0
-}
-
-func (x *SlotDemand) GetLeft() uint32 {
-	if x != nil {
-		return x.Left
 	}
 	return 0
 }
@@ -559,7 +550,7 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"unanswered\x18\x04 \x01(\bR\n" +
 	"unanswered\x12\x1f\n" +
 	"\vwide_window\x18\x05 \x01(\bR\n" +
-	"wideWindow\"\xf3\x01\n" +
+	"wideWindow\"\xdf\x01\n" +
 	"\n" +
 	"SlotDemand\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\rR\x05class\x12\x14\n" +
@@ -571,9 +562,7 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"\x05ranks\x18\a \x01(\rR\x05ranks\x12\x1d\n" +
 	"\n" +
 	"took_nanos\x18\b \x01(\x03R\ttookNanos\x12\x1a\n" +
-	"\bpriority\x18\t \x01(\x11R\bpriority\x12\x12\n" +
-	"\x04left\x18\n" +
-	" \x01(\rR\x04leftJ\x04\b\x04\x10\x05\"t\n" +
+	"\bpriority\x18\t \x01(\x11R\bpriorityJ\x04\b\x04\x10\x05\"t\n" +
 	"\x0eBorrowResponse\x123\n" +
 	"\x06grants\x18\x01 \x03(\v2\x1b.fairfeed.peer.v1.SlotGrantR\x06grants\x12-\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x17.fairfeed.peer.v1.StampR\x05stamp\"\x97\x01\n" +
