@@ -48,7 +48,8 @@ Each was switched off in the tests of `backfill`, whose store needs 11 s for a p
 | Ranking shared reads first | The same, 16.5 s, if the latecomer has two legs | Under 13.8 s |
 
 **The memory of the first.** Every job had an equal share, so each snapshot that queued up took memory from the one in turn, and then the slots that it could not fill. That was so before sharing too.
-With four exact snapshots of half that table, a pass of 22 s took the first 35 s. With up to three shares it took 27 s. That is one run each, on four busy cores, and the full scenario has not been run since.
+With four exact snapshots of half that table, a pass of 22 s took the first 35 s. With up to three shares it took 27 s. At a quarter of its size, the first team of `teams-backfill.yaml` is now live at 53.7 s, against 59.8 s before this and other changes.
+That is one run each, on four busy cores. The full scenario has not been run since.
 
 ## What lost
 
