@@ -29,6 +29,8 @@ var backoff = wait.Backoff{First: 100 * time.Millisecond, Max: time.Second}
 type shard struct {
 	tasks    int
 	slotTime time.Duration
+	// borrowed says that it stands for just one page, which another job has read.
+	borrowed bool
 }
 
 // task is an unread part of one shard.

@@ -37,7 +37,7 @@ func (j *Job) collectShared() {
 // adoptShared takes the task of another's page in hand, and lets the job's own task for that shard go on.
 func (r *router) adoptShared(page *read) {
 	t := page.task
-	t.number, t.shard = max(r.numbered, 1), new(shard)
+	t.number, t.shard = max(r.numbered, 1), &shard{borrowed: true}
 	r.request.Source.adopt(t)
 	r.add(t)
 	r.outdated = true

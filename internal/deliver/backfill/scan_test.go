@@ -306,3 +306,32 @@ func TestTheFirstSnapshotOfALaneHasMemoryForItsSlots(t *testing.T) {
 		}
 	})
 }
+
+func TestSharedPagesThatWaitToBeSentAreNoQueuedShards(t *testing.T) {
+	const shards = 3
+	run(t, evenStore(1, shards, 10), func(f *fixture) {
+		f.Store = &pagedStore{fakeStore: f.store}
+		var jobs [2]*Job
+		for i := range jobs {
+			source := &Snapshot{Name: strconv.Itoa(i), TS: func() uint64 { return snapshotTS }}
+			job, stop := f.start(order{Request: Request{Ranges: keys.Set{keys.Everything}, Source: source, Rank: uint64(2*i + 2)}})
+			defer stop()
+			jobs[i] = job
+		}
+		go func() {
+			for page := range pagesOf(jobs[0]) {
+				page.Recycle()
+			}
+		}()
+		slow, most, shared := jobs[1], 0, false
+		for page := range pagesOf(slow) {
+			page.Recycle()
+			time.Sleep(pageTime / 2)
+			progress := slow.Progress()
+			most, shared = max(most, progress.Queued+progress.Reading), shared || len(slow.SharedWith()) > 0
+		}
+		if !shared || most > shards {
+			t.Errorf("%d of %d shards were queued or being read; shared: %t", most, shards, shared)
+		}
+	})
+}

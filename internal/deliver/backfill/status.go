@@ -61,7 +61,7 @@ func (j *Job) Progress() Progress {
 	defer s.mu.Unlock()
 	begun := make(map[*shard]struct{})
 	for t, key := range s.mu.tasks {
-		if key < s.mu.frontier || s.mu.joined.Contains(key) {
+		if !t.shard.borrowed && (key < s.mu.frontier || s.mu.joined.Contains(key)) {
 			begun[t.shard] = struct{}{}
 		}
 	}
