@@ -32,7 +32,7 @@ func TestOnlyAStaleCopyThatNobodyReadsBeginsAfresh(t *testing.T) {
 	}{
 		"owned":                 {owned: all, away: time.Minute, class: queue.Recovery},
 		"read":                  {read: true, away: time.Minute, class: queue.Recovery},
-		"being handed back":     {awaited: all, away: time.Minute, afresh: true, class: queue.Standby},
+		"being handed back":     {awaited: all, away: time.Minute, afresh: true, class: queue.Start},
 		"another's by now":      {away: time.Minute, afresh: true, class: queue.Standby},
 		"away for an election":  {away: 20 * time.Second, class: queue.Standby},
 		"held by a transaction": {held: true, away: time.Minute, class: queue.Standby},

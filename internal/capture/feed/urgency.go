@@ -70,10 +70,12 @@ func (f *Feed) urgency(s *shard) (_ queue.Class, due time.Time) {
 		return queue.Standby, ranked.Add(standbyDelay)
 	case first:
 		return queue.Start, ranked
-	case standby || f.unread(s):
+	case standby || f.unread(s) && !f.duties.Load().awaited.Overlaps(s.Span()):
 		return queue.Standby, now.Add(lostStandbyDelay + time.Duration(rank)*standbyRankDelay)
 	case s.polls() || s.flapping: // these never end, so those of one rank would keep the next minutes behind
 		return queue.Recovery, now
+	case f.unread(s): // only a hand-over waits for it
+		return queue.Start, ranked
 	default:
 		return queue.Recovery, ranked
 	}
