@@ -65,6 +65,29 @@ We guessed wrong three times:
 With these changes, `pullers-fail.yaml` meets its three bounds on lag on three seeds, and [misses that on go-live](../docs/performance.md#pullers).
 A tenth of `larkspur-chaos.yaml` had a longest lag of **20.1 s** before the standby's window was narrowed, and 13.9 s in a shorter run after, on a busy machine.
 
+## The lag as the zone wakes
+
+Once the feed and the stand-in had become cheaper, we played [a copy of 103 s](scenarios/zone-lost-short.yaml) at full size, on 32 cores, and asked each second what the latest subscription waited for.
+Two builds took turns. In the second, a returning puller recovers its slices at a standby's pace, since no stream waits for it.
+
+| A returning puller registers | Host's wait | Longest lag in the 18 s after the waking | Fresh after the election | First slices go back after |
+|---|---|---|---|---|
+| As for a start: `5e677c88` | 201, 10 and 8 s | **5.3,** 2.3 and 2.7 s | **17, just over 15, and 18 s** | 14, 6 and 5 s |
+| As a standby: `56703d96`'s rule | 43, 8 and 7 s | 2.3, 2.4 and 3.6 s | 13, 14 and just under 15 s | Over 17, over 17 and 15 s |
+
+**The standby's pace lost.** On a quiet host it lowered no lag, and left four pullers with all the work for over twice as long. It never met a host as starved as the first run's.
+It was fresh sooner after the election in all three pairs, which we cannot explain: no puller is returning then.
+
+- **The 16.6 s did not come back.** All six runs have `46f4537f` and `61f6de4e`, so those do not cause it by themselves. These runs are shorter, and the zone is away for 70 s in place of 80.
+- **The waking fills the machine.** It goes from half busy to over 95% for a second. In the starved run it began at 70%, and stayed over 95% for five seconds. Pullers then missed probes, and pieces left them 44 times for a ready copy.
+- **We had blamed clients' transactions, and that was wrong here.** In the run of 5.3 s one shard was regrouped.
+- **A second rise, of 2 to 3.6 s, comes 10 to 16 s after the waking.** The latest subscription then has the clients' keys, and mostly says that it reads old changes. The survivors counted 10 to 20 gaps from ambiguous prewrites.
+
+[A tenth of the size](scenarios/zone-lost-tenth.yaml), on four cores of a busy machine, does show the chain of transactions. Its longest lag after the waking was 2.8 and **6.9 s** in two runs of one build and seed.
+With five and eight busy loops on those cores for 6 s from the waking, it was **9.3 and 10.5 s;** the lab judged the first of these invalid.
+In the three bad runs, transactions stayed open for 5 to 6 s, and the survivors regrouped 1,300 to 1,600 shards. Those waited up to 3 s to be registered again, so the subscriptions with the clients' keys lagged 2 to 3 s more than the others.
+In one we also logged the moves: after 1.5 s of silence some pieces left a starved puller for one that was not ready, and came back 2 to 5 s later.
+
 ## Not changed
 
 - **An heir with no second copy [waits for placement](bugs/heirs-wait-for-placement.md).** A GC hold is no proof that history is whole, since a collector may pass it. With second copies, which are the default, `metadata-outage.yaml` has a longest lag of 0.23 s.
