@@ -145,3 +145,31 @@ By a reading of `storeProgress`, that is taken for a copy that has gone back, wh
 
 Seeds 9201 to 9244 were then played once each on `541ea555`, with the same extras. 43 passed.
 **9230 broke `delivered`,** with two scan slots and 128 MiB. A subscription to tables was refilled although its state was current, and had not finished at the end. It was the same fault. The refill had no consumer, since the check's operator stops at its first failure.
+
+### While the feed, the legs and the scans were rewritten
+
+There were 99 runs on five cores, up to three at once, and often beside builds. Most had `etcd,tables,http,gateway`. Some added `sharing`, or had tables beside sinks and PostgreSQL, and 26 were the four seeds of `make test-faults`.
+None had a wrong row or a wrong copy.
+
+| Build | Passed | Failed | Stopped unfinished |
+|---|---|---|---|
+| `e179ac29` | 25 | 10004, 11001 | 3, 10000, 10002, 11002 |
+| Near `0372e253` | 2 | 11005 | |
+| Near `7c87c1e1`, and `d75698bc` | | 3, 9101, 11004 | |
+| `490a6121` | 12 | | |
+| Near `e71b8c01` | 11 | | |
+| `47d7332e`, `5e677c88` | 21 | | |
+| `0923aa92`, `7fe4051a` | 18 | | |
+
+| Seeds | Cause |
+|---|---|
+| 9101, in an earlier run | [A position was compared with a consumer that had long stopped](bugs/forgotten-departure-refuses-position.md) |
+| 10004 | [A restored catalog took a late acknowledgement](bugs/restored-catalog-takes-late-acks.md) |
+| 11005 | [An exact snapshot became a rolling one](bugs/change-of-parts-makes-snapshot-roll.md) |
+| 3, 9101, 11004 | Two panics, each only minutes old. A puller reads TiDB's definitions under a subscription that has no stored head or shape, and two calls of the catalog had come to need those |
+| 11001 | `delivered`, with all extras on shared cores. A restore refilled most subscriptions at once, and rows were still coming when the check gave up |
+| The unfinished | They had all or nearly all extras, on shared cores. Faults go on while the loss of etcd waits for each operator, so a slow run gets more of them. In 10002 seven creates had not returned after four minutes, which was not traced |
+
+**`--extras all` needs five cores to itself.** Seeds 11003 and 11002 then passed, in three and seven minutes.
+The second passed with seconds to spare. Its flapping consumer got no checkpoint for 140 s, since its rows came far out of time order and it crashed after each 4,550.
+Its pullers had 16 MiB of disk, so that looks like [a known issue](bugs/restarting-consumer-outgrows-the-disk.md).

@@ -44,7 +44,8 @@ None of the rejected ones was built.
 - **That `Clear` is enough once everything is lost.** [The model](editions-model.md) left a part's own copy with a key that had become another part's. A snapshot now begins with `Reassigned` too.
 - **That a rollback need not restore the list of running processes.** In the model a claim just after one waited for nobody, while the former owner still streamed.
 - **That the heartbeat shows every restore to a running puller.** After a backup younger than the last, the cache was ahead for good and `Ack` never returned. A read that is behind the cache now ends the puller.
-- **That the catalog would fall below 7,000 lines.** Nine files of 1,494 lines went, and much of five more. But the mirror, the verdicts, places, heartbeats and the upgrade take about 1,100. It has about 8,400, with other additions of the same time.
+- **That the catalog would fall below 7,000 lines.** Nine files of 1,494 lines went, and much of five more. But the mirror, the verdicts, places, heartbeats and the upgrade take about 1,100. It had about 8,400, with other additions of the same time.
+  Tables and forecasts took it to 8,977. Writing repeated logic once saved 305 lines, and joining 18 small files to others 171 lines of headers, for about 8,500. We found no larger piece to delete: the rest opens stored data or guards a copy.
 
 ## What it costs
 
