@@ -6,6 +6,8 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +24,8 @@ import (
 var (
 	rateRows  = flag.Int("rate-rows", 0, "measure the replicas' rates with so many rows, and as many changes")
 	rateParts = flag.Int("rate-parts", 1, "for -rate-rows")
+	rateRuns  = flag.Int("rate-runs", 3, "for -rate-rows")
+	rateCPUs  = flag.String("rate-cpus", "0-7", "the pullers' cores, as taskset lists them")
 )
 
 const (
@@ -70,16 +74,17 @@ func TestReplicaRates(t *testing.T) {
 	if *rateRows == 0 {
 		t.Skip("it runs only with -rate-rows")
 	}
+	pinned := filepath.Join(t.TempDir(), "fairfeed")
+	check(t, os.WriteFile(pinned, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %s %s/fairfeed \"$@\"\n", *rateCPUs, bin), 0o700))
 	for kind, settings := range durable {
 		t.Run(kind, func(t *testing.T) {
 			// The table lies in one shard, whose one scan would otherwise be the limit.
-			replicaRig{target: startDatabase(t, kind, settings...), front: startLab(t, "--set", "store.scan_mib_s_per_slot=1000").addFront(t)}.measure(t)
+			replicaRig{target: startDatabase(t, kind, settings...), front: startLab(t, "--set", "store.scan_mib_s_per_slot=1000", "--puller-bin", pinned).addFront(t)}.measure(t)
 		})
 	}
 }
 
 func (g replicaRig) measure(t *testing.T) {
-	const runs = 3
 	random := rand.New(rand.NewPCG(*seed, 0))
 	var loaded, changed []sysbenchRow
 	for i, id := range random.Perm(*rateRows) {
@@ -93,7 +98,7 @@ func (g replicaRig) measure(t *testing.T) {
 	report := func(what string, sink, bare float64) {
 		t.Logf("%s: %.0f rows/s, bare %.0f, %.0f%%", what, sink, bare, 100*sink/bare)
 	}
-	for run := range runs {
+	for run := range *rateRuns {
 		s, r := g.start(t, fmt.Sprint("rates", run), fmt.Sprintf(sysbenchTable, "t"))
 		write := g.storeWriter(s)
 		wholeAt := func(ts uint64) { await(t, "the replica is whole", func() bool { return r.watermark() >= ts }) }
