@@ -134,11 +134,11 @@ func (d dialect) Unpartition(t *replica.Table, partitions []*fairfeedv1.Partitio
 var counter = regexp.MustCompile(`(?m)^(\) ENGINE=\w+) AUTO_INCREMENT=\d+`)
 
 func (c *conn) Fingerprint(name replica.Name) (string, error) {
-	rows, err := c.Query("SELECT 1 FROM information_schema.tables WHERE " + name.Condition(c))
+	rows, err := replica.Query(c, "SELECT 1 FROM information_schema.tables WHERE "+name.Condition(c))
 	if err != nil || len(rows) == 0 {
 		return "", err
 	}
-	if rows, err = c.Query("SHOW CREATE TABLE " + name.SQL(c)); err != nil {
+	if rows, err = replica.Query(c, "SHOW CREATE TABLE "+name.SQL(c)); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(counter.ReplaceAllString(rows[0][1], "$1")))), nil
@@ -154,7 +154,7 @@ func (c *conn) Describe(name replica.Name) ([]string, error) {
 		"SELECT concat('the engine ', engine) FROM information_schema.tables WHERE %s",
 		"SELECT concat('" + replica.PartitionLine + "', partition_name) FROM information_schema.partitions WHERE %s AND partition_name IS NOT NULL",
 	} {
-		rows, err := c.Query(fmt.Sprintf(query, name.Condition(c)))
+		rows, err := replica.Query(c, fmt.Sprintf(query, name.Condition(c)))
 		if err != nil {
 			return nil, err
 		}

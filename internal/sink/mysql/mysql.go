@@ -143,34 +143,9 @@ func (c *conn) Exec(statement string) (matched int64, err error) {
 	return matched, err
 }
 
-func (c *conn) Query(query string) (all [][]string, err error) {
-	err = c.watch(len(query), func() error {
-		rows, err := c.QueryContext(c.ctx, query)
-		if err != nil {
-			return err
-		}
-		defer rows.Close()
-		names, err := rows.Columns()
-		cells, targets := make([]sql.RawBytes, len(names)), make([]any, len(names))
-		for i := range cells {
-			targets[i] = &cells[i]
-		}
-		for err == nil && rows.Next() {
-			err = rows.Scan(targets...)
-			texts := make([]string, len(cells))
-			for i, cell := range cells {
-				texts[i] = string(cell)
-			}
-			all = append(all, texts)
-		}
-		return cmp.Or(err, rows.Err())
-	})
-	return all, err
-}
-
 func (c *conn) Lock(name string, confirm func() error) error {
 	for {
-		rows, err := c.Query(fmt.Sprintf("SELECT get_lock(%[1]s, 0), is_used_lock(%[1]s)", c.Text(name)))
+		rows, err := replica.Query(c, fmt.Sprintf("SELECT get_lock(%[1]s, 0), is_used_lock(%[1]s)", c.Text(name)))
 		if err != nil || rows[0][0] == "1" {
 			return err
 		}
@@ -180,7 +155,7 @@ func (c *conn) Lock(name string, confirm func() error) error {
 		if _, err := c.Exec("KILL " + cmp.Or(rows[0][1], "0")); err != nil && number(err) != errNoSuchThread {
 			return err
 		}
-		if rows, err = c.Query(fmt.Sprintf("SELECT get_lock(%s, 10)", c.Text(name))); err != nil || rows[0][0] == "1" {
+		if rows, err = replica.Query(c, fmt.Sprintf("SELECT get_lock(%s, 10)", c.Text(name))); err != nil || rows[0][0] == "1" {
 			return err
 		}
 	}

@@ -74,22 +74,6 @@ func (c replicaConn) Exec(statement string) (matched int64, err error) {
 	return matched, err
 }
 
-func (c replicaConn) Query(query string) (rows [][]string, err error) {
-	err = c.watch(func() error {
-		result := c.conn.PgConn().ExecParams(c.ctx, query, nil, nil, nil, nil)
-		for result.NextRow() {
-			texts := make([]string, len(result.Values()))
-			for i, value := range result.Values() {
-				texts[i] = string(value)
-			}
-			rows = append(rows, texts)
-		}
-		_, err := result.Close()
-		return classify(err)
-	})
-	return rows, err
-}
-
 func (c replicaConn) Write(t *replica.Table, rows [][]byte, how replica.WriteMode) error {
 	target := t.SQL(c) + " (" + replica.Names(c, t.Written()) + ")"
 	return c.watch(func() error {
@@ -141,7 +125,7 @@ func (dialect) InsertNew(table, query string) string {
 
 func (c replicaConn) Lock(name string, confirm func() error) error {
 	key := "hashtextextended(" + c.Text(name) + ", 0)"
-	holders, err := c.Query(`SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND granted AND (classid::bigint << 32 | objid::bigint) = ` + key + `
+	holders, err := replica.Query(c, `SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND granted AND (classid::bigint << 32 | objid::bigint) = `+key+`
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`)
 	if err == nil && len(holders) > 0 {
 		if err = confirm(); err == nil {
@@ -158,7 +142,7 @@ func (c replicaConn) Lock(name string, confirm func() error) error {
 func (replicaConn) Fingerprint(replica.Name) (string, error) { return "", nil }
 
 func (c replicaConn) Describe(name replica.Name) ([]string, error) {
-	rows, err := c.Query(fmt.Sprintf(`
+	rows, err := replica.Query(c, fmt.Sprintf(`
 		SELECT 'the column ' || attname || ' of the type ' || CASE atttypid WHEN 'varchar'::regtype THEN 'text' ELSE format_type(atttypid, atttypmod) END
 			FROM pg_attribute WHERE attrelid = %[1]s AND attnum > 0 AND NOT attisdropped
 		UNION ALL SELECT 'a unique key on ' || (SELECT string_agg(attname, ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey))
@@ -169,9 +153,9 @@ func (c replicaConn) Describe(name replica.Name) ([]string, error) {
 
 // Adopt renames the indexes.
 func (c replicaConn) Adopt(t *replica.Table) (statements []string, _ error) {
-	found, err := c.Query(`SELECT indexrelid::regclass, concat_ws(' ', indisprimary::text, indisunique::text, string_agg(attname, ', ' ORDER BY place))
+	found, err := replica.Query(c, `SELECT indexrelid::regclass, concat_ws(' ', indisprimary::text, indisunique::text, string_agg(attname, ', ' ORDER BY place))
 		FROM pg_index, unnest(indkey) WITH ORDINALITY AS part (number, place), pg_attribute
-		WHERE attrelid = indrelid AND attnum = number AND indpred IS NULL AND indrelid = ` + c.regclass(t.Name) + " GROUP BY indexrelid, indisprimary, indisunique")
+		WHERE attrelid = indrelid AND attnum = number AND indpred IS NULL AND indrelid = `+c.regclass(t.Name)+" GROUP BY indexrelid, indisprimary, indisunique")
 	for _, index := range t.Indexes {
 		shape := fmt.Sprintf("%t %t %s", index.Primary, index.Unique, replica.Join(index.Parts, func(part replica.IndexPart) string { return t.Column(part.Column).Name }))
 		if i := slices.IndexFunc(found, func(r []string) bool { return r[1] == shape }); i >= 0 {
@@ -185,9 +169,9 @@ func (d dialect) regclass(name replica.Name) string { return d.Text(name.SQL(d))
 
 // CheckCascades can rely on the transaction's locks, which keep a foreign key from being added or dropped.
 func (c replicaConn) CheckCascades(written []replica.Name) error {
-	rows, err := c.Query(`SELECT conname, conrelid::regclass FROM pg_trigger JOIN pg_constraint AS c ON c.oid = tgconstraint
+	rows, err := replica.Query(c, `SELECT conname, conrelid::regclass FROM pg_trigger JOIN pg_constraint AS c ON c.oid = tgconstraint
 		WHERE current_setting('session_replication_role') <> 'replica' AND contype = 'f' AND confrelid = tgrelid
-		AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r')) AND tgrelid IN (` + replica.Join(written, c.regclass) + ") LIMIT 1")
+		AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r')) AND tgrelid IN (`+replica.Join(written, c.regclass)+") LIMIT 1")
 	if err != nil || len(rows) == 0 {
 		return err
 	}

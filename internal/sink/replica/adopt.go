@@ -23,9 +23,9 @@ type occupant struct {
 }
 
 func (w *writer) occupantOf(name Name) (o occupant, _ error) {
-	rows, err := w.conn.Query("SELECT 1 FROM information_schema.tables WHERE " + name.Condition(w.conn))
+	rows, err := Query(w.conn, "SELECT 1 FROM information_schema.tables WHERE "+name.Condition(w.conn))
 	if o.exists = len(rows) > 0; err == nil {
-		rows, err = w.conn.Query("SELECT subscription, subscription_id, definition FROM fairfeed.owned_tables WHERE " + name.Condition(w.conn))
+		rows, err = Query(w.conn, "SELECT subscription, subscription_id, definition FROM fairfeed.owned_tables WHERE "+name.Condition(w.conn))
 	}
 	if err != nil || len(rows) == 0 {
 		return o, err
@@ -107,7 +107,7 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 // adopt takes a table that no subscription has made. It must have the source's columns and unique keys.
 func (w *writer) adopt(source *fairfeedv1.Table) error {
 	t := translate(w.conn, source, newSerial())
-	rows, err := w.conn.Query("SELECT 1 FROM " + t.SQL(w.conn) + " LIMIT 1")
+	rows, err := Query(w.conn, "SELECT 1 FROM "+t.SQL(w.conn)+" LIMIT 1")
 	switch {
 	case err != nil:
 		return err

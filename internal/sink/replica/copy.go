@@ -63,12 +63,12 @@ func (f *frozen) begin(subscriptionID uint64, witness Conn) (err error) {
 		return cmp.Or(err, destination.ErrNotWhole)
 	}
 	query := fmt.Sprintf("SELECT definition FROM fairfeed.owned_tables WHERE subscription_id = %d ORDER BY table_schema, table_name", subscriptionID)
-	definitions, err := f.conn.Query(query)
+	definitions, err := Query(f.conn, query)
 	if err == nil {
 		err = f.lock(definitions)
 	}
 	later, progressErr := readProgress(witness, subscriptionID)
-	laterDefinitions, definitionsErr := witness.Query(query)
+	laterDefinitions, definitionsErr := Query(witness, query)
 	if failure := cmp.Or(progressErr, definitionsErr); failure != nil || later.Intent != nil || !slices.EqualFunc(definitions, laterDefinitions, slices.Equal) {
 		return cmp.Or(failure, destination.ErrNotWhole)
 	}
@@ -82,7 +82,7 @@ func (f *frozen) lock(definitions [][]string) (err error) {
 	for _, r := range definitions {
 		t, err := parseTable(r[0])
 		if err == nil && f.present[t.Name] {
-			_, err = f.conn.Query("SELECT 1 FROM " + t.SQL(f.conn) + " LIMIT 0")
+			_, err = Query(f.conn, "SELECT 1 FROM "+t.SQL(f.conn)+" LIMIT 0")
 		}
 		if err != nil {
 			return err

@@ -20,8 +20,6 @@ type Conn interface {
 	Reading
 	// Exec returns the number of rows that the statement matched.
 	Exec(statement string) (int64, error)
-	// Query returns each value as text, and NULL as "".
-	Query(query string) ([][]string, error)
 	// Write stores all of some rows from AppendRow, or else none. The transaction can go on after a Refusal.
 	Write(t *Table, rows [][]byte, how WriteMode) error
 	// Lock takes a lock for as long as the session lasts. It ends a session that has it, once confirm agrees.
@@ -94,6 +92,18 @@ type Dialect interface {
 
 // Move renames a table.
 type Move struct{ From, To Name }
+
+// Query returns each value as text, and NULL as "".
+func Query(conn Reading, query string) (rows [][]string, _ error) {
+	err := conn.Scan(query, func(cells [][]byte) {
+		texts := make([]string, len(cells))
+		for i, cell := range cells {
+			texts[i] = string(cell)
+		}
+		rows = append(rows, texts)
+	})
+	return rows, err
+}
 
 // execAll stops at the first error.
 func execAll(conn Conn, statements ...string) error {

@@ -51,7 +51,7 @@ func OwnTables(types OwnTypes) []string {
 }
 
 func listTables(conn Conn) (map[Name]bool, error) {
-	rows, err := conn.Query("SELECT table_schema, table_name FROM information_schema.tables")
+	rows, err := Query(conn, "SELECT table_schema, table_name FROM information_schema.tables")
 	present := make(map[Name]bool)
 	for _, r := range rows {
 		present[Name{r[0], r[1]}] = true
@@ -90,7 +90,7 @@ func (p progress) holdings() destination.Holdings {
 }
 
 func readProgress(conn Conn, subscriptionID uint64) (p progress, _ error) {
-	rows, err := conn.Query(fmt.Sprintf("SELECT format, resume_ts, progress FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
+	rows, err := Query(conn, fmt.Sprintf("SELECT format, resume_ts, progress FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
 	for _, r := range rows {
 		if r[0] != strconv.Itoa(format) {
 			return p, destination.Permanentf("fairfeed.parts has format %s, and this fairfeed reads format %d", r[0], format)

@@ -61,7 +61,7 @@ func (w *writer) markCleared() error {
 
 // unmark comes after the rows are written, since only the server can say which stored key equals a new one.
 func (p *part) unmark(t *Table, keyed string) error {
-	digests, err := p.conn.Query(fmt.Sprintf("SELECT %s FROM %s WHERE %s", p.conn.Digest(t), t.SQL(p.conn), keyed))
+	digests, err := Query(p.conn, fmt.Sprintf("SELECT %s FROM %s WHERE %s", p.conn.Digest(t), t.SQL(p.conn), keyed))
 	if err != nil || len(digests) == 0 {
 		return err
 	}
@@ -83,7 +83,7 @@ func (w *writer) sweep() error {
 	if len(w.progress.Stale) == 0 {
 		return nil
 	}
-	rows, err := w.conn.Query("SELECT DISTINCT _fairfeed_table FROM fairfeed.stale_rows")
+	rows, err := Query(w.conn, "SELECT DISTINCT _fairfeed_table FROM fairfeed.stale_rows")
 	marked := make(map[string]bool)
 	for _, r := range rows {
 		marked[r[0]] = true
