@@ -62,9 +62,8 @@ type gatherer struct {
 	inMemory int
 	spill    *spill
 	extents  int
-	// joined is memory for what goes to the disk, and spares that of the tails that went last.
-	joined []byte
-	spares [][]byte
+	// joined is memory for what goes to the disk, and spare that of the longest tail that has gone.
+	joined, spare []byte
 }
 
 // add finishes the id's pile once it has pileBytes.
@@ -76,10 +75,7 @@ func (g *gatherer) add(id int64, c *change.Change, pileBytes int) {
 	}
 	before := len(p.tail)
 	if before == 0 {
-		g.fresh = append(g.fresh, p)
-		if last := len(g.spares) - 1; last >= 0 {
-			p.tail, g.spares = g.spares[last], g.spares[:last]
-		}
+		g.fresh, p.tail, g.spare = append(g.fresh, p), g.spare, nil
 	}
 	p.tail = change.Append(p.tail, c)
 	p.bytes, g.inMemory = p.bytes+len(p.tail)-before, g.inMemory+len(p.tail)-before
@@ -115,15 +111,13 @@ func (g *gatherer) moveToDisk() error {
 	if err != nil {
 		return err
 	}
-	g.spares = nil
-	spareBytes := 0
 	for i, p := range moving {
 		if p.spill == nil {
 			p.spill = g.spill
 			p.spill.users.Add(1)
 		}
-		if spareBytes += cap(p.tail); spareBytes <= 3*gatheredInMemory {
-			g.spares = append(g.spares, p.tail[:0])
+		if cap(p.tail) > cap(g.spare) {
+			g.spare = p.tail[:0]
 		}
 		p.extents, p.tail = append(p.extents, extents[i]), nil
 	}
@@ -138,5 +132,5 @@ func (g *gatherer) finish() {
 	}
 	clear(g.piles)
 	g.spill.release()
-	g.fresh, g.inMemory, g.spill, g.extents, g.joined, g.spares = nil, 0, nil, 0, nil, nil
+	g.fresh, g.inMemory, g.spill, g.extents, g.joined, g.spare = nil, 0, nil, 0, nil, nil
 }

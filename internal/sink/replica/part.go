@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -19,8 +18,6 @@ const (
 	chunkBytes = 1 << 20
 	// queuedChunks keep the server busy while the next is decoded.
 	queuedChunks = 1
-	// A part gets runs of 256 integer keys. While a table loads, and its keys come in order, a run is about a chunk.
-	changedRunBits, loadedRunBits = 8, 12
 )
 
 // part is one session, and the changes on their way to it.
@@ -74,12 +71,8 @@ func (w *writer) partOf(e *encoder, key []byte) *part {
 	case e.constrained:
 		return w.parts[e.part]
 	}
-	// Neighbours share a part as they share a page, and the parts take runs of them in turn.
-	tail, runBits := len(key)-4, changedRunBits
-	if w.loading[e.ID] {
-		runBits = loadedRunBits
-	}
-	return w.parts[(crc32.ChecksumIEEE(key[:tail])+binary.BigEndian.Uint32(key[tail:])>>runBits)%uint32(len(w.parts))]
+	// Without its last byte, so that neighbours share a part as they share a page.
+	return w.parts[crc32.ChecksumIEEE(key[:len(key)-1])%uint32(len(w.parts))]
 }
 
 // add ends a chunk between two transactions if it can. Only there are a table's unique values sure to be unique.
