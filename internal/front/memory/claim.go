@@ -96,6 +96,7 @@ func (c *claim) giveBack() {
 	if c.granted != nil {
 		r.leaveLineLocked(slices.Index(r.line, c))
 	} else if c.bytes > 0 {
+		c.call.stalled = c.call.stalled * 3 / 4
 		c.call.turn = max(c.since.age(), c.call.turn*3/4, 1) // A socket's buffer makes some of a slow reader's turns seem quick.
 		r.addLocked(c, -c.bytes, -c.reserved)
 	}

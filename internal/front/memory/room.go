@@ -43,6 +43,8 @@ type account struct {
 	reserved int64
 	// turn is how long it has lately kept memory at a time, or 0 before the first.
 	turn time.Duration
+	// stalled is how long it had kept memory when its consumer's last call was ended.
+	stalled time.Duration
 }
 
 func (a *account) held() int64 { return a.claimed + a.queued }

@@ -32,7 +32,7 @@ func (c *call) awaitsConsumerLocked() bool { return c.queued > 0 || c.sending.Lo
 // A consumer that comes back is sent the same row again. If it were ended each time that it paused over that, it would
 // never get further. So it has twice as long as it last took, but no more than the waiter's own pace can bear.
 func (c *call) stalledLocked(usual time.Duration, waiter *call) bool {
-	earned := min(2*max(c.turn, waiter.turn), 16*waiter.turn, slowPatience)
+	earned := min(2*max(c.turn, c.stalled, waiter.turn), 16*max(waiter.turn, waiter.stalled), slowPatience)
 	if !c.awaitsConsumerLocked() {
 		inLineToSend := func(other *claim) bool { return other.made && other.call == c }
 		return c.movedAt.age() > max(maxPatience, earned) && !slices.ContainsFunc(c.room.line, inLineToSend)
@@ -69,7 +69,7 @@ func (r *room) stalls() (stalls []stall) {
 		if needed > 0 && !c.sweeping.Load() && c.stalledLocked(usual, waiter) {
 			// A leg sends its frames from a goroutine of their own, so it can end while one is blocked.
 			closes := c.queued > 0 || c.sending.Load() && (!c.isLeg() || c.ctx.Err() != nil)
-			needed, stalls = needed-c.held(), append(stalls, stall{c, max(c.turn, c.movedAt.age(), maxPatience), closes})
+			needed, stalls = needed-c.held(), append(stalls, stall{c, max(c.turn, c.stalled, c.movedAt.age(), maxPatience), closes})
 			c.moved() // It has as long again to let go.
 		}
 	}
@@ -125,7 +125,7 @@ func (c *call) recognize(request any) {
 	c.guard.mu.Unlock()
 	c.room.mu.Lock()
 	defer c.room.mu.Unlock()
-	c.turn = turn
+	c.stalled, c.turn = turn, turn/(maxPatience/quickTurn) // The shortest stall says no more of its pace than is assumed of a newcomer.
 }
 
 func (g *Guard) forgetEndings() {

@@ -90,14 +90,19 @@ func TestEarnedPatienceIsNotTakenFromAQuickReader(t *testing.T) {
 }
 
 func TestAReaderThatWasEndedOnceDoesNotWaitWithTheSlowOnes(t *testing.T) {
-	withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
-		guard.ended[seat{name: "once"}] = ending{time.Now(), maxPatience}
-		reader{rowBytes: messageBytes, takes: 10 * time.Second, unclaimed: true}.crowd(ctx, guard, 20)
-		time.Sleep(25 * time.Second)
-		if lag, err := (reader{name: "once", rowBytes: messageBytes, takes: time.Millisecond, unclaimed: true}).read(ctx, guard, 10); err != nil || lag > time.Second {
-			t.Errorf("it took %v: %v", lag, err)
+	for _, crowd := range []string{"", "known to be slow"} {
+		for _, after := range []time.Duration{5 * time.Second, 25 * time.Second} {
+			withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
+				guard.ended[seat{name: "once"}] = ending{time.Now(), maxPatience}
+				guard.ended[seat{name: "known to be slow"}] = ending{time.Now(), slowPatience}
+				reader{name: crowd, rowBytes: messageBytes, takes: 10 * time.Second, unclaimed: true}.crowd(ctx, guard, 20)
+				time.Sleep(after)
+				if lag, err := (reader{name: "once", rowBytes: messageBytes, takes: time.Millisecond, unclaimed: true}).read(ctx, guard, 10); err != nil || lag > time.Second {
+					t.Errorf("%v after the crowd %q, it took %v: %v", after, crowd, lag, err)
+				}
+			})
 		}
-	})
+	}
 }
 
 // blockedStream takes nothing until its caller goes away.
