@@ -62,5 +62,6 @@ That is one run each, on four busy cores. The full scenario has not been run sin
   The next two goals, 75 and 87 s, came out as 79 to 86 and 89 to 91. In `uneven.yaml`, 65 and 95 s came out as 83 and 102, and the urgent one took 1.5 times its floor and not 1.3. Both files now have looser goals.
   There a snapshot with 1% left waited 17 s behind an older one with 25% left: a lane goes by age.
 - A newcomer shares nothing for its first second or two. Its start is later than the others' progress until the store has resolved it. Having them read at its start would make them wait for that instead, so it was not built.
-- The campaign first got large snapshots to share with. But faults scatter legs over pullers, and a rolling leg that is opened again can no longer take an exact one's pages. Ten of 41 seeds then missed the 30 s, with nodes that owed 25 to 40 s of pages. They are now small.
+- The campaign first got large snapshots to share with. But faults scatter legs over pullers, and a rolling leg that is opened again can no longer take an exact one's pages. Ten of 41 seeds then missed the 30 s, with nodes that owed 25 to 40 s of pages.
+  They are now small, and 7 of 59 other seeds still missed it, by 2 to 14 s, played four at once on four cores. No row was wrong in any.
 - Three tests passed with their rule switched off, or never met it. The legs' model has seven keys, so its overlays never forgot one.
