@@ -267,3 +267,33 @@ All four have since been tightened:
 The first had hidden a fault of the product: [a restored catalog took acknowledgements](bugs/restored-catalog-takes-late-acks.md) while it waited for its new epoch. So the check had been right after all.
 
 The stand-in's search for a pessimistic commit's long value (`86005629`) excuses nothing. It still answers only for the exact start timestamp.
+
+## The cheaper lab, shared scans and frames
+
+An independent model read the changes to the lab, the scenarios and the existing tests from `e179ac29` to `7e181277`.
+
+**The stand-in and the checker are as strict.** The transcript's digests also hold on the store of `e179ac29`. The checker finds any flipped bit in raw values of up to 700 bytes, and a keys-only stream must have no value.
+The transcript has tables and moves, but no clients' writes, planted faults, full quota, gRPC or placement, and it frees each buffer at once.
+So a trial added the first three, and kept each feed's last 50 buffers. None was overwritten, and old and new agreed in 44 of 45 digests. In the other, two shards changed places within one message, which fits [the new order of ties](lab-cost.md#the-same-messages).
+
+The history check's four excuses are narrower, by reading. `teams-backfill.yaml` gained a goal. The following are kinder, and were not restored in this review.
+
+| Check | How it is kinder | What would restore it |
+|---|---|---|
+| `TestAReaderThatWasEndedOnceDoesNotWaitWithTheSlowOnes` | It starts after 25 s, not 5, and its crowd has no earned patience. **With either put back it fails:** the first row takes 5 s, against a bound of 1. Beside that crowd a reader that was never ended takes 1 ms | Both, and a fix for what is left of [the bug](bugs/one-pause-starves-fast-consumer.md) |
+| A reader that comes back is given time | The test now calls `recognize` itself. With the server's call removed the package passes, where the old test failed. No test there plays a Go consumer's return | The test over real gRPC, and the slow link's case of `TestAGoConsumerEarnsPatienceOnlyForItsLink` |
+| `TestSlowReadersHoldUpNoQuickOne` | Its bound is 2 s, and was 1. Only a new case needs more, with 1.005 s. Like the old test it lets the crowd settle: without that, a row of 2 MB can wait for one slow turn, here 10 s | 1 s for the other cases |
+| The campaign's `lake` and `risk` | They were new, and shrank twice after seeds missed the 30 s. The older load and bounds remain | The ranges of `390e857e`, with the misses counted under [the open bug](bugs/slow-recovery-after-random-faults.md) |
+| The new goals in `scenarios/sharing` | 62, 75 and 87 s became 96, and 65 and 95 s became 120. In `uneven.yaml` the urgent snapshot lost its ratio of 1.3, and is due no sooner than the others | The goals from before `2b254078`, reported as missed |
+| `TestAChangeCostsLittleBesideItsValue` | It excuses 50 bytes for each further frame. Without that, 1,000 snapshot rows take 4,060 bytes against 4,000 | Counting those bytes |
+
+Seconds until fresh in two of the campaign's hard seeds, one run each, two at a time on three cores:
+
+| Build | Campaign | Seed 31 | Seed 35 |
+|---|---|---|---|
+| `e179ac29` | Its own | **30.6** | 29.99 |
+| `7fe4051a` | That of `e179ac29` | 27.0 | **31.7** |
+| `7fe4051a` | With the middle sizes, of `63419df9` | **35.5** | **31.7** |
+| `7fe4051a` | Its own | 29.2 | 27.8 |
+
+[The wait for memory](bugs/stream-waited-for-memory.md) was closed because its code was replaced. Its cause was never found, so no test shows that it is gone.
