@@ -276,7 +276,7 @@ An independent model read the changes to the lab, the scenarios and the existing
 The transcript has tables and moves, but no clients' writes, planted faults, full quota, gRPC or placement, and it frees each buffer at once.
 So a trial added the first three, and kept each feed's last 50 buffers. None was overwritten, and old and new agreed in 44 of 45 digests. In the other, two shards changed places within one message, which fits [the new order of ties](lab-cost.md#the-same-messages).
 
-The history check's four excuses are narrower, by reading. `teams-backfill.yaml` gained a goal. The following are kinder, and were not restored in this review.
+The history check's four excuses are narrower, by reading. `teams-backfill.yaml` gained a goal. The following are kinder, and all but the last have since been restored. The first needed a fix, the second still lacks its Go consumer, and the third now allows the reader its own 5 ms.
 
 | Check | How it is kinder | What would restore it |
 |---|---|---|

@@ -59,7 +59,7 @@ That is one run each, on four busy cores. The full scenario has not been run sin
 ## What we got wrong
 
 - We guessed that an urgent latecomer would cost the first snapshot nothing. In `many-teams.yaml` the goal was 62 s, and it ends with the urgent one, at 72 s. Later arrivals want every page, so all of the urgent one's reads count as shared, and none is preferred.
-  The next two goals, 75 and 87 s, came out as 79 to 86 and 89 to 91. In `uneven.yaml`, 65 and 95 s came out as 83 and 102, and the urgent one took 1.5 times its floor and not 1.3. Both files now have looser goals.
+  The next two goals, 75 and 87 s, came out as 79 to 86 and 89 to 91. In `uneven.yaml`, 65 and 95 s came out as 83 and 102, and the urgent one took 1.5 times its floor and not 1.3. Those goals were loosened and then restored on review, so both files miss them.
   There a snapshot with 1% left waited 17 s behind an older one with 25% left: a lane goes by age.
 - A newcomer shares nothing for its first second or two. Its start is later than the others' progress until the store has resolved it. Having them read at its start would make them wait for that instead, so it was not built.
 - The campaign first got large snapshots to share with. But faults scatter legs over pullers, and a rolling leg that is opened again can no longer take an exact one's pages. Ten of 41 seeds then missed the 30 s, with nodes that owed 25 to 40 s of pages.

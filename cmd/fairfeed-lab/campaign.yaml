@@ -1,5 +1,5 @@
 # What `fairfeed-lab campaign` plays for each seed: overlapping faults of every
-# kind while exact and rolling snapshots are read. lake shares pages with mirror, and risk with index.
+# kind while exact and rolling snapshots are read. Those of lake, analyst, mirror and risk share pages.
 name: campaign
 duration_s: 32
 drain_s: 120 # one node may be left with 80 s of pages; fresh_after_faults sets each deadline
@@ -31,8 +31,8 @@ timeline:
   - {at_s: 14, do: create_subscription, id: auditor, range: [600, 1195.5], start: snapshot, via: gateway}
   - {at_s: 7, do: create_subscription, id: mirror, range: [900, 1200], start: rolling}
   - {at_s: 20, do: create_subscription, id: index, range: [0, 300.5], start: rolling, parts: 2, via: gateway}
-  - {at_s: 7.5, do: create_subscription, id: lake, range: [1130.5, 1180], start: rolling, parts: 3}
-  - {at_s: 21, do: create_subscription, id: risk, range: [220, 280], pieces: 7, cover: 0.8, start: rolling}
+  - {at_s: 1.5, do: create_subscription, id: lake, range: [150.5, 1100], start: rolling, parts: 3}
+  - {at_s: 9, do: create_subscription, id: risk, range: [850, 1200], pieces: 7, cover: 0.8, start: rolling}
   - {at_s: 5, do: transaction, range: [300, 700], rows: 200, open_s: 3, outcome: commit, delete_share: 0.3, every_s: 9, times: 3}
   - {at_s: 10, do: transaction, range: [800, 850], rows: 20, open_s: 2, outcome: abandon}
   - {at_s: 20, do: transaction, range: [0, 200], rows: 50, open_s: 2, outcome: rollback}

@@ -1,5 +1,5 @@
 # teams-backfill.yaml for eight uneven teams, who apart would read the table 7.1 times. It needs 16 cores.
-# The urgent one is due after 1.3 passes, and the others 1.5 after the last began. The slow one needs 96 s at its own speed.
+# Each is due 1.3 passes after it last began to read, but for the slow one, which needs 96 s at its own speed.
 name: sharing-many-teams
 seed: 5323
 duration_s: 120
@@ -46,6 +46,8 @@ pass:
   - {check: drained, subs: all, basis: derived}
   - {check: puller_limits, basis: derived}
   - {check: store_passes, subs: [lake], under: 2.5, basis: goal}
+  - {check: live, subs: [lake], by_s: 62, basis: goal}
+  - {check: live, subs: [scattered], by_s: 75, basis: goal}
   - {check: live, subs: [urgent], by_s: 79, basis: goal}
-  - {check: live, subs: [lake, crashing, pausing, scattered, patient, audit], by_s: 96, basis: goal}
+  - {check: live, subs: [crashing, pausing, patient, audit], by_s: 87, basis: goal}
   - {check: live, subs: [slow], by_s: 120, basis: goal}

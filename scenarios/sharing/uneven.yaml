@@ -51,4 +51,6 @@ pass:
   - {check: drained, subs: all, basis: derived}
   - {check: puller_limits, basis: derived}
   - {check: store_passes, subs: [lake], under: 2.6, basis: goal}
-  - {check: live, subs: [lake, crashing, pausing, scattered, urgent, patient, exact], by_s: 120, basis: goal}
+  - {check: go_live_ratio, subs: [urgent], under: 1.3, basis: goal}
+  - {check: live, subs: [lake], by_s: 65, basis: goal}
+  - {check: live, subs: [crashing, pausing, scattered, patient, exact], by_s: 95, basis: goal}

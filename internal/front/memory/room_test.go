@@ -134,7 +134,7 @@ func TestSlowReadersHoldUpNoQuickOne(t *testing.T) {
 				ended := c.slow.crowd(ctx, guard, c.count)
 				time.Sleep(21 * time.Second)
 				quick := reader{rowBytes: rowBytes, takes: 5 * time.Millisecond, each: time.Second / 2}
-				if lag, err := quick.read(ctx, guard, 60); err != nil || lag > 2*time.Second || ended.Load() > 0 {
+				if lag, err := quick.read(ctx, guard, 60); err != nil || lag > time.Second+quick.takes || ended.Load() > 0 {
 					t.Errorf("beside %s, a reader of %d bytes lagged by %v, and %d were ended: %v", name, rowBytes, lag, ended.Load(), err)
 				}
 			})

@@ -8,10 +8,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 func TestACallThatSitsOnItsClaimIsEndedOnlyWhenAnotherWaits(t *testing.T) {
@@ -90,17 +94,38 @@ func TestEarnedPatienceIsNotTakenFromAQuickReader(t *testing.T) {
 }
 
 func TestAReaderThatWasEndedOnceDoesNotWaitWithTheSlowOnes(t *testing.T) {
-	for _, crowd := range []string{"", "known to be slow"} {
+	for _, crowd := range []reader{{takes: 10 * time.Second}, {name: "known to be slow", takes: 10 * time.Second}, {name: "known to be slow", pause: 10 * time.Second}} {
+		crowd.rowBytes, crowd.unclaimed = messageBytes, true
 		for _, after := range []time.Duration{5 * time.Second, 25 * time.Second} {
 			withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
 				guard.ended[seat{name: "once"}] = ending{time.Now(), maxPatience}
 				guard.ended[seat{name: "known to be slow"}] = ending{time.Now(), slowPatience}
-				reader{name: crowd, rowBytes: messageBytes, takes: 10 * time.Second, unclaimed: true}.crowd(ctx, guard, 20)
+				crowd.crowd(ctx, guard, 20)
 				time.Sleep(after)
 				if lag, err := (reader{name: "once", rowBytes: messageBytes, takes: time.Millisecond, unclaimed: true}).read(ctx, guard, 10); err != nil || lag > time.Second {
-					t.Errorf("%v after the crowd %q, it took %v: %v", after, crowd, lag, err)
+					t.Errorf("%v after the crowd %+v, it took %v: %v", after, crowd, lag, err)
 				}
 			})
+		}
+	}
+}
+
+func TestASlowReaderThatComesBackIsGivenTimeForALargeRow(t *testing.T) {
+	t.Parallel()
+	guard, dial := start(t, heapBytes)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	reader{rowBytes: heapBytes, takes: quickTurn}.crowd(ctx, guard, 2) // Memory is always short.
+	for {
+		stream, err := dial().Subscribe(ctx, &fairfeedv1.SubscribeRequest{Name: "slow"})
+		if err == nil {
+			_, err = stream.Recv()
+			wait.Sleep(ctx, maxPatience*3/2)
+		}
+		if err = readAll(stream, err); err == nil {
+			return
+		} else if status.Code(err) != codes.Unavailable {
+			t.Fatalf("it never got past its pause: %v", err)
 		}
 	}
 }
