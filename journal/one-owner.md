@@ -13,7 +13,7 @@ Their pages argue that no rule can tell the cases apart. That is true of a rule 
    Every epoch is a stamp, and so are an acknowledgement that goes backward and a loss of the store's data.
 3. **Equal stamps prove a record current.** Any other is refilled. One that takes only changes goes back behind the replays and clears that the claim lists.
 4. **A restored catalog is another.** A heartbeat goes to the catalog and then to the ledger, so a catalog that is behind was restored. It takes a new id. What has equal stamps goes on by itself, unless the original still beats.
-   A ledger that is behind a data directory was restored too. The directory's claims are put back, and no earlier stamp proves anything.
+   A ledger that is behind a data directory was restored too. The directory's claims are put back, and no earlier stamp proves anything. Nor does one in a ledger that [lacks a catalog which has beaten](bugs/lost-ledger-passes-for-pending-create.md).
 5. **Whoever does not own, stops.** The new owner waits for the word of each of the former's processes, or for 75 s. A process serves for 68 s without the ledger.
 6. **One writer for each key at a topic or receiver.** The claim is stored under the place too, and a swap depends on every claim there.
 

@@ -208,6 +208,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A puller keeps a subscription waiting without end](subscription-waits-for-ever.md)
 - [A clone of etcd that is started within seconds stops the pullers of its original](fresh-clone-stops-its-original.md)
 - [After PD's etcd goes back, a puller can serve before the one that could tell has looked](puller-serves-before-its-witness.md)
+- [If PD's etcd is lost with every data directory, a subscription that was never changed goes on in its old epoch](lost-ledger-passes-for-pending-create.md)
 - [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md)
 - [A sink that takes only changes loses some to another cluster's that has stopped](changes-only-rival-loses-changes.md)
 - [A return goes unnoticed once the other cluster has served very many copies](many-consumers-hide-return.md)

@@ -126,6 +126,9 @@ func (c *Catalog) look(ctx context.Context, mustBeat bool) (restored []*Subscrip
 	began := time.Now()
 	err := c.withLedger(ctx, func(l *ledger) error {
 		found, err := c.sightUnrestored(ctx)
+		if err == nil {
+			err = c.register(ctx, found)
+		}
 		if err != nil {
 			return err
 		}

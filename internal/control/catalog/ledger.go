@@ -23,20 +23,22 @@ import (
 //	places/HASH/NAME    the same claim, as of that name's last delivery to a topic or a receiver
 //	markers/HASH        the highest number that a file sink's part has reserved
 //	catalogs/ID         a catalog's last heartbeat, and its GC holds
+//	registered/ID       written before a catalog's first heartbeat, under its first id, and never removed
 //	pullers/ADDRESS     a process's last heartbeat, and how much of the ledger it has heeded
 //	rollback            when the ledger was last found to have gone back
 //	checked             the term of etcd in which a roll call last ended
 //	latest              a random text; written with every other
 const (
 	// ledgerPrefix is apart from the catalog's keys, which may be in the same etcd and be deleted together.
-	ledgerPrefix = "/claimed-by-fairfeed/"
-	namesDir     = "names/"
-	markersDir   = "markers/"
-	catalogsDir  = "catalogs/"
-	pullersDir   = "pullers/"
-	rollbackKey  = "rollback"
-	checkedKey   = "checked"
-	latestKey    = "latest"
+	ledgerPrefix  = "/claimed-by-fairfeed/"
+	namesDir      = "names/"
+	markersDir    = "markers/"
+	catalogsDir   = "catalogs/"
+	registeredDir = "registered/"
+	pullersDir    = "pullers/"
+	rollbackKey   = "rollback"
+	checkedKey    = "checked"
+	latestKey     = "latest"
 
 	ledgerName = "the ledger in PD's etcd"
 )

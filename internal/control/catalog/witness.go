@@ -25,6 +25,8 @@ const (
 	witnessesPrefix = "/claimed-by-fairfeed-witnesses/"
 	// The claims are spread over several notes, so that news of one is a small write.
 	witnessNotes = 64
+
+	rollbackMessage = "PD's etcd was restored from a backup, or lost, so every copy gets its rows again"
 )
 
 // Witness keeps a few notes outside every etcd. Any may be lost, or be old.
@@ -153,7 +155,7 @@ func (c *Catalog) repairLedger(ctx context.Context) (err error) {
 		isNews = isNews || strings.HasPrefix(key, namesDir) && !proto.Equal(merged(l.get(key).Claim, claim), l.get(key).Claim)
 	}
 	if isNews {
-		c.logger.Warn("PD's etcd was restored from a backup, or lost, so every copy gets its rows again")
+		c.logger.Warn(rollbackMessage)
 		seen[rollbackKey] = &catalogv1.Claim{Stamp: l.now}
 		for key, claim := range seen { // Whoever was listed may have been so until now.
 			if last := merged(l.get(key).Claim, claim); strings.HasPrefix(key, pullersDir) && !last.Released {
@@ -169,6 +171,27 @@ func (c *Catalog) repairLedger(ctx context.Context) (err error) {
 		l.witness.unsaved[i] = note != nil
 	}
 	return c.tellWitness(ctx)
+}
+
+// register makes a catalog a witness too. It precedes the first heartbeat, so a ledger that lacks a catalog which has
+// beaten was lost, though no data directory may be left to say so. A rollback since that heartbeat has told of it already.
+func (c *Catalog) register(ctx context.Context, found sighting) error {
+	l, firstID := c.ledger, slices.Concat(found.meta.FormerIds, []uint64{found.meta.CatalogId})[0]
+	for key := registeredDir + sortable(firstID); l.get(key).revision == 0; {
+		own, rollback, now := l.get(key), l.get(rollbackKey), &catalogv1.Claim{Stamp: l.now}
+		ops := []clientv3.Op{own.put(now)}
+		if found.beat > sortable(max(firstID, rollback.GetStamp())) {
+			ops = append(ops, rollback.put(now))
+		}
+		// The mirror is older than found, so a peer may have just registered it and beaten.
+		if err := l.commit(ctx, conditions(own.unchanged(), rollback.unchanged()), ops...); err != nil {
+			return err
+		}
+		if len(ops) > 1 && l.rollbackTS() == l.now {
+			c.logger.Warn(rollbackMessage)
+		}
+	}
+	return nil
 }
 
 // merge adds what claims know to the ledger. The rollback sorts last, so that whoever acts on it has the rest.

@@ -108,6 +108,30 @@ func TestARunningPullerNoticesThatTheLedgerWasLost(t *testing.T) {
 	w.wantGoesOn("orders", sub.Epoch, true)
 }
 
+func TestACatalogNoticesThatTheLedgerWasLostWithEveryDataDirectory(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"it starts first":            func(*world) {},
+		"a new cluster starts first": func(w *world) { w.start(catalogtest.Etcd(w.t), Config{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newStillWorld(t)
+			first, second := w.start(catalogtest.Etcd(t), Config{}), w.start(catalogtest.Etcd(t), Config{})
+			first.consume("orders") // Its first stamp replaces none, which is what an empty ledger has.
+			second.importFrom(first)
+			elsewhere := second.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}})
+			must(w.pd.Delete(w.ctx, "/", clientv3.WithPrefix()))
+			meanwhile(w)
+
+			first = w.start(first.etcd, Config{})
+			first.wantGoesOn("orders", elsewhere.Epoch, true)
+			w.start(second.etcd, Config{}).wantWithheld("orders", "another cluster")
+			if w.start(first.etcd, Config{}).Cached("orders").Epoch != first.Cached("orders").Epoch {
+				t.Error("one loss has had it refilled twice")
+			}
+		})
+	}
+}
+
 func TestAFormerOwnerIsWaitedForThoughItsListingWasLost(t *testing.T) {
 	second := newStillWorld(t)
 	first := second.start(catalogtest.Etcd(t), Config{Self: "first"})
