@@ -243,6 +243,11 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 			return nil, b.err
 		}
 		batch.guard = &batchGuard{stream: b.stream, abandoned: ctx.Err}
+		if checkpoint.Position != nil {
+			if checkpoint.Position, b.err = position.OfBatch(checkpoint.Position); b.err != nil {
+				return nil, b.err
+			}
+		}
 	}
 	if b.loadFormer != nil {
 		if b.former, b.err = b.loadFormer(ctx); b.err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -221,5 +222,44 @@ func TestATryThatArrivesLateChangesNothing(t *testing.T) {
 		if err := try(); status.Code(err) != codes.Aborted {
 			t.Errorf("try %d of %d arrived late, and got %v", i, len(tries), err)
 		}
+	}
+}
+
+func TestAnOutdatedImportReplaysForAStoredPositionButNotForABatchs(t *testing.T) {
+	l, api := newLedger(t, "replayed-on-import"), connect(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	// readPast returns the first position after the changes up to a key's, and how many they were.
+	readPast := func(from []byte, key string) (_ []byte, changes int) {
+		stream, err := api.Subscribe(ctx, l.name, client.Options{Position: from})
+		check(t, err)
+		defer stream.Close()
+		for commitTS := uint64(math.MaxUint64); ; {
+			event, err := stream.Next(ctx)
+			check(t, err)
+			if event.Kind == client.Checkpoint && event.TS >= commitTS {
+				return event.Position, changes
+			}
+			for c := range event.Changes() {
+				if changes++; string(c.Key) == l.name+"/"+key {
+					commitTS = c.CommitTS
+				}
+			}
+		}
+	}
+	l.sh.ok(fmt.Sprintf(`put %s/1 x`, l.name))
+	stored, _ := readPast(nil, "1")
+	check(t, l.applyUntil(l.subscribe(client.Options{}), "1"))
+	export, err := api.ExportSubscriptions(ctx, new(fairfeedv1.ExportSubscriptionsRequest))
+	check(t, err)
+	own := slices.DeleteFunc(export.Subscriptions, func(sub *fairfeedv1.ExportedSubscription) bool { return sub.Spec.Name != l.name })
+	l.sh.ok(fmt.Sprintf(`fairfeed subscription seek %s --force --to %d; fairfeed subscription delete %[1]s --force`, l.name, own[0].StartTs))
+	_, err = api.ImportSubscriptions(ctx, &fairfeedv1.Export{FormatVersion: export.FormatVersion, ClusterId: export.ClusterId, Subscriptions: own})
+	check(t, err)
+
+	l.write(l.subscribe(client.Options{Position: l.stored()}), "2")
+	check(t, l.repeated())
+	if _, changes := readPast(stored, "2"); changes < 2 {
+		t.Error("the change that the seek replayed did not come again")
 	}
 }

@@ -291,6 +291,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 - [One etcd member that was cut off from its peers stopped every consumer and sink](one-etcd-member-cut-off.md)
 - [The import of an outdated export left a consumer's copy wrong](outdated-import-leaves-consumer-wrong.md)
+- [After an outdated import, a consumer's stored position skipped the replay](stored-position-skips-replay.md)
 - [A consumer that took over during the scan that a DDL or an import brings outdated every export and backup](takeover-in-a-ddls-scan-outdates-exports.md)
 - [A restored etcd took acknowledgements from consumers that it should have fenced](restored-catalog-takes-late-acks.md)
 

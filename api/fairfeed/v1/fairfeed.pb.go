@@ -3340,6 +3340,10 @@ type ExportedSubscription struct {
 	Stamp uint64 `protobuf:"varint,100,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Its sink's topic or receiver, unless sink_identity has that.
 	SinkPlace string `protobuf:"bytes,101,opt,name=sink_place,json=sinkPlace,proto3" json:"sink_place,omitempty"`
+	// Set if an import has cut replays short: the stamp of the last, and the lowest timestamp that one began at.
+	// A consumer's position of an epoch before that stamp goes back to that timestamp.
+	ReplayedStamp  uint64 `protobuf:"varint,102,opt,name=replayed_stamp,json=replayedStamp,proto3" json:"replayed_stamp,omitempty"`
+	ReplayedFromTs uint64 `protobuf:"varint,103,opt,name=replayed_from_ts,json=replayedFromTs,proto3" json:"replayed_from_ts,omitempty"`
 	// Set for a sink of files or PostgreSQL, once it has acknowledged.
 	SinkReceipts  *SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3584,6 +3588,20 @@ func (x *ExportedSubscription) GetSinkPlace() string {
 		return x.SinkPlace
 	}
 	return ""
+}
+
+func (x *ExportedSubscription) GetReplayedStamp() uint64 {
+	if x != nil {
+		return x.ReplayedStamp
+	}
+	return 0
+}
+
+func (x *ExportedSubscription) GetReplayedFromTs() uint64 {
+	if x != nil {
+		return x.ReplayedFromTs
+	}
+	return 0
 }
 
 func (x *ExportedSubscription) GetSinkReceipts() *SinkReceipts {
@@ -7474,8 +7492,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xde\n" +
-	"\n" +
+	"\x11_old_cluster_gone\"\xaf\v\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -7514,7 +7531,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0erestored_epoch\x18\x17 \x01(\x04R\rrestoredEpoch\x12\x14\n" +
 	"\x05stamp\x18d \x01(\x04R\x05stamp\x12\x1d\n" +
 	"\n" +
-	"sink_place\x18e \x01(\tR\tsinkPlace\x12>\n" +
+	"sink_place\x18e \x01(\tR\tsinkPlace\x12%\n" +
+	"\x0ereplayed_stamp\x18f \x01(\x04R\rreplayedStamp\x12(\n" +
+	"\x10replayed_from_ts\x18g \x01(\x04R\x0ereplayedFromTs\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
 	"\x11_created_priority\"o\n" +

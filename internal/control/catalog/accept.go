@@ -206,10 +206,16 @@ func (c *Catalog) stamp(ctx context.Context, a *acceptance, previous *Subscripti
 		return nil
 	}
 	keepsPositions := head.Generation == previous.Generation && a.shape.editions.division == previous.Division
-	if keepsPositions || !slices.ContainsFunc(a.replaces, func(p PartProgress) bool { return p.TS > from }) {
+	if keepsPositions {
 		from = 0
 	}
-	return c.restamp(ctx, head, previous, from)
+	replayFrom := from
+	if !slices.ContainsFunc(a.replaces, func(p PartProgress) bool { return p.TS > from }) {
+		replayFrom = 0
+	}
+	err := c.restamp(ctx, head, previous, replayFrom)
+	head.RestartFromTs = earlier(head.RestartFromTs, from)
+	return err
 }
 
 // abandon undoes stage. What it cannot undo is swept.

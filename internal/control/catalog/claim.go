@@ -115,8 +115,9 @@ func (c *Catalog) restamp(ctx context.Context, next *catalogv1.Head, previous *S
 	if err = cmp.Or(err, c.awaitOriginal(ctx)); err != nil {
 		return err
 	}
+	next.RestartFromTs = 0
 	if j.claimed != j.stamp { // The ledger has yet to hear of that one's replay.
-		replayFrom = earlier(replayFrom, previous.head.ReplayFromTs)
+		replayFrom, next.RestartFromTs = earlier(replayFrom, previous.head.ReplayFromTs), previous.head.RestartFromTs
 	}
 	next.Stamp, next.PriorStamp, next.RollbackTs, next.ReplayFromTs = next.AcceptTs, j.claimed, j.rollbackTS, replayFrom
 	if next.Stamp <= j.stamp {
@@ -265,7 +266,7 @@ func (c *Catalog) swap(sub *Subscription, prior record, batch *ledgerBatch) (ver
 	next := &catalogv1.Claim{
 		CatalogId: c.ID(), Stamp: sub.stamp(), SubscriptionId: sub.ID, RollbackTs: l.rollbackTS(), Place: sub.place(),
 		Keys: covering(touched).Proto(), Outlined: keyBytes(touched) > maxFormerBytes, EverFollowed: covering(touched.Union(sub.shape.editions.everCleared())).Proto(),
-		RowsStamp: prior.GetRowsStamp(), Replays: prior.GetReplays(),
+		RowsStamp: prior.GetRowsStamp(), Replays: prior.GetReplays(), Restarts: prior.GetRestarts(),
 	}
 	if sub.WantsRows() {
 		next.RowsStamp = next.Stamp
@@ -279,6 +280,9 @@ func (c *Catalog) swap(sub *Subscription, prior record, batch *ledgerBatch) (ver
 	}
 	if replay.FromTs != 0 || len(uncleared) > 0 {
 		next.Replays = fewReplays(append(slices.Clone(next.Replays), replay))
+	}
+	if from := sub.head.RestartFromTs; from != 0 {
+		next.Restarts = fewReplays(append(slices.Clone(next.Restarts), &catalogv1.Replay{Stamp: next.Stamp, FromTs: from}))
 	}
 	formers := l.mayStillServe(prior)
 	if next.Place != "" {

@@ -45,6 +45,8 @@ type hindsight struct {
 	isOutdated, hadRows bool
 	// replayFrom is the lowest position from which later streams began, or 0.
 	replayFrom uint64
+	// restartFrom also counts those that went behind no acknowledged position. replayStamp is that of the last of all, or of a clear.
+	restartFrom, replayStamp uint64
 	// cleared and followed cover those keys. delivered is only keys that the subscription had last.
 	cleared, followed, delivered keys.Set
 }
@@ -54,6 +56,12 @@ func (h *hindsight) learn(claim *catalogv1.Claim, after uint64) {
 	for _, replay := range claim.GetReplays() {
 		if replay.Stamp > after {
 			h.replayFrom, h.cleared = earlier(h.replayFrom, replay.FromTs), h.cleared.Union(keys.SetFromProto(replay.Cleared))
+			h.replayStamp = max(h.replayStamp, replay.Stamp)
+		}
+	}
+	for _, restart := range claim.GetRestarts() {
+		if restart.Stamp > after {
+			h.restartFrom, h.replayStamp = earlier(h.restartFrom, restart.FromTs), max(h.replayStamp, restart.Stamp)
 		}
 	}
 }
@@ -114,10 +122,14 @@ func (in *imported) rewind(safepoint uint64) {
 		from = earlier(from, in.head.StartTs)
 		in.since.hadRows = in.since.hadRows || in.head.Generation > 1 // Nobody knows where the earlier ones began.
 	}
-	if from == 0 || !slices.ContainsFunc(in.positions, func(p PartProgress) bool { return p.TS > from }) {
+	goesBack := from != 0 && slices.ContainsFunc(in.positions, func(p PartProgress) bool { return p.TS > from })
+	if in.since.hadRows = in.since.hadRows || goesBack && from < safepoint; in.needsRefill() {
 		return
 	}
-	if in.since.hadRows = in.since.hadRows || from < safepoint; in.needsRefill() {
+	// The positions that consumers have stored go back too, and they may be ahead of the export's.
+	in.head.ReplayedStamp = max(in.head.ReplayedStamp, in.since.replayStamp)
+	in.head.ReplayedFromTs = earlier(in.head.ReplayedFromTs, earlier(from, in.since.restartFrom))
+	if !goesBack {
 		return
 	}
 	in.head.StartTs = min(in.head.StartTs, from)

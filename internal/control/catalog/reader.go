@@ -34,9 +34,14 @@ func (s *Subscription) Resumes(token []byte) bool {
 
 // VouchedTS returns how far a position at ts is true of all s's keys, given its part's acknowledged one. A position from before an
 // import may be of a state that went on without the keys which the export had added. No scan makes up for those that take only changes.
-func (s *Subscription) VouchedTS(issued *pullerv1.Reader, ts, ackedTS uint64) uint64 {
+// And its copy may have had part of a replay since, unless it is of a batch or a sink, whose rows are never stored without a position.
+func (s *Subscription) VouchedTS(issued *pullerv1.Reader, ofBatch bool, ts, ackedTS uint64) uint64 {
 	if issued.SubscriptionId != s.ID || !s.ImportedAfter(issued.Epoch) {
 		return ts
+	}
+	mayBeStale := issued.Session != 0 && !ofBatch && s.head.Spec.Sink == ""
+	if mayBeStale && s.head.ReplayedFromTs != 0 && issued.Epoch < s.head.ReplayedStamp {
+		ts = min(ts, max(s.head.ReplayedFromTs, ackedTS))
 	}
 	for _, edit := range s.shape.editions.after(issued.Edition) {
 		if len(edit.unscannedAdds) > 0 {

@@ -178,6 +178,7 @@ func (s seek) positions(e entry, next *shape, heard uint64) Progress {
 // complete makes a copy of e's head that of the new generation.
 func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Progress) error {
 	head.Generation = max(head.Generation+1, head.ImportTs)
+	head.ReplayedStamp, head.ReplayedFromTs = 0, 0
 	// A consumer that reconnects without a position has only its session to be known by.
 	for part, session := range head.Sessions {
 		if session != 0 {

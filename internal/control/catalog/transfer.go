@@ -45,6 +45,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
 	out.UpdateUnixMs, out.Stamp = sub.head.UpdateUnixMs, sub.stamp()
+	out.ReplayedStamp, out.ReplayedFromTs = sub.head.ReplayedStamp, sub.head.ReplayedFromTs
 	if out.SinkIdentity == nil || sub.place() == anyReceiver {
 		out.SinkPlace = sub.place()
 	}
@@ -287,6 +288,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
 	in.epoch, in.head.HadSnapshot, in.head.PassedKeys = exported.Epoch, exported.HadSnapshot, exported.PassedKeys
 	in.head.UpdateUnixMs = exported.UpdateUnixMs
+	in.head.ReplayedStamp, in.head.ReplayedFromTs = exported.ReplayedStamp, exported.ReplayedFromTs
 	in.head.LeftTopics = exported.LeftTopics[max(len(exported.LeftTopics)-maxLeftTopics, 0):]
 	if exported.CreatedScanRowsPerSecond != nil {
 		in.head.Spec.ScanRowsPerSecond = *exported.CreatedScanRowsPerSecond
@@ -314,7 +316,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		for part, session := range in.head.Sessions {
 			in.head.Sessions[part] = nextSession(session, now)
 		}
-		if latest := max(in.stamp, in.shape.editions.current()); latest > now {
+		if latest := max(in.stamp, exported.ReplayedStamp, in.shape.editions.current()); latest > now {
 			return inFuture(latest, now)
 		}
 		in.head.SinkReceipts = in.receipts(exported.SinkReceipts, now)

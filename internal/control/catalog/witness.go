@@ -221,6 +221,7 @@ func merged(stored, seen *catalogv1.Claim) *catalogv1.Claim {
 		next = proto.CloneOf(stored)
 	}
 	next.RowsStamp, next.Replays = max(stored.GetRowsStamp(), seen.RowsStamp), fewReplays(slices.Concat(stored.GetReplays(), seen.Replays))
+	next.Restarts = fewReplays(slices.Concat(stored.GetRestarts(), seen.Restarts))
 	return next
 }
 

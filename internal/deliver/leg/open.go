@@ -167,7 +167,7 @@ func (s *Service) readPosition(ctx context.Context, request *fairfeedv1.Subscrib
 		err = s.config.Catalog.CheckPast(ctx, at.TS)
 	}
 	if acked := s.config.Catalog.Progress(sub); int(issued.Part) < len(acked) {
-		at.TS = sub.VouchedTS(issued, at.TS, acked[issued.Part].TS)
+		at.TS = sub.VouchedTS(issued, position.IsOfBatch(request.Position), at.TS, acked[issued.Part].TS)
 	}
 	return &at, err
 }

@@ -15,6 +15,22 @@ func WithAhead(token []byte, ahead keys.Timeline) ([]byte, error) {
 	return encodeBody(body)
 }
 
+// OfBatch returns token marked as one that is stored in one transaction with its rows. Its copy has then had nothing since.
+func OfBatch(token []byte) ([]byte, error) {
+	body, err := decodeBody(token)
+	if err != nil {
+		return nil, err
+	}
+	body.OfBatch = true
+	return encodeBody(body)
+}
+
+// IsOfBatch reports whether OfBatch has marked token.
+func IsOfBatch(token []byte) bool {
+	body, _ := decodeBody(token)
+	return body.GetOfBatch()
+}
+
 // Ahead returns how far a consumer that gave token has stored changes which plan's stream brings again.
 func Ahead(token []byte, plan *pullerv1.Plan) keys.Timeline {
 	body, _ := decodeBody(token)

@@ -97,3 +97,23 @@ func TestAPeekThatOutlivesAnOutdatedImportIsJudgedByItsRefill(t *testing.T) {
 		{"it is no peek", verify.Edits, func(p *play) { peek(p).Peek = false }},
 	})
 }
+
+func TestAStoredPositionMustGoBackBehindAReplay(t *testing.T) {
+	reader := func(p *play) *record.Stream { return p.Generations[2].Streams[0] }
+	imported := func() *play {
+		p := newPlay()
+		p.Initial, p.Final, p.Accounts, p.Transactions = nil, nil, nil, nil
+		p.first.Events, p.first.Code = []record.Event{{Kind: record.Opened, TS: 10}, watermark(28)}, codes.OK
+		p.g.Snapshot, p.g.Streams, p.g.Acks = false, p.g.Streams[:1], nil
+		p.follow(20, record.Event{Kind: record.Opened, TS: 20}).Deleted = true
+		g := p.follow(10, record.Event{Kind: record.Opened, TS: 20}, watermark(50))
+		g.Number, g.Restores = 1, &record.Export{Period: record.Period{Began: 170, Ended: 180}}
+		reader(p).From, reader(p).Inherited = &record.Place{Event: 1}, true
+		return p
+	}
+	checkVariations(t, imported, []variation{
+		{"it does", "", func(*play) {}},
+		{"it stays", verify.Resume, func(p *play) { reader(p).Events[0].TS = 28 }},
+		{"it goes behind the start", verify.Resume, func(p *play) { reader(p).Events[0].TS = 9 }},
+	})
+}

@@ -22,8 +22,8 @@ func (s *stream) checkResume(e *record.Event) {
 		s.whole = s.place.whole
 		s.scanned.certain.Set(&s.place.certain)
 		s.scanned.settled.Set(&s.place.covered)
-		if want := s.place.ts; e.TS != want {
-			s.fail(Resume, "it opened at %d from a position at %d", e.TS, want)
+		if lowest, highest := s.vouched(e); e.TS < lowest || e.TS > highest {
+			s.fail(Resume, "it opened at %d from a position at %d, and not in [%d, %d]", e.TS, s.place.ts, lowest, highest)
 		}
 		return
 	}
@@ -35,6 +35,16 @@ func (s *stream) checkResume(e *record.Event) {
 	if e.TS < lowest || e.TS > highest {
 		s.fail(Resume, "it opened at %d, but the acknowledged position is in [%d, %d]", e.TS, lowest, highest)
 	}
+}
+
+// vouched bounds where a stream may open from its position. One from before an import must go back behind a replay, as the acknowledged one does.
+func (s *stream) vouched(opened *record.Event) (lowest, highest uint64) {
+	g, ts := s.g, s.place.ts
+	if !s.Inherited || s.Via == record.Batched || s.place != g.exported().checkpoint(*s.From) || !g.mayReplay() || g.refills() {
+		return ts, ts
+	}
+	lowest, highest = g.acknowledged(s.Part, record.Period{Began: s.Began, Ended: opened.At}, func(*checkpoint) {})
+	return min(ts, lowest), min(ts, max(highest, g.replayedFrom()))
 }
 
 // acknowledged bounds where a call may resume from a part's acknowledged position, and visits each checkpoint that may be in it.

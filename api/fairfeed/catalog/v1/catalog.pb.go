@@ -155,7 +155,9 @@ type Claim struct {
 	// For a process, when it last asked the others to look at the ledger.
 	RollCallTs uint64 `protobuf:"varint,16,opt,name=roll_call_ts,json=rollCallTs,proto3" json:"roll_call_ts,omitempty"`
 	// For the record of the last roll call, the term of the leader of PD's etcd.
-	Term          uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
+	// Every recent seek and change of parts. One that went behind no acknowledged position may still have gone behind a stored one.
+	Restarts      []*Replay `protobuf:"bytes,18,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *Claim) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Claim) GetRestarts() []*Replay {
+	if x != nil {
+		return x.Restarts
+	}
+	return nil
 }
 
 // What a stamp undid in its copy, which an earlier record that takes only changes must make good.
@@ -812,6 +821,11 @@ type Head struct {
 	Held string `protobuf:"bytes,106,opt,name=held,proto3" json:"held,omitempty"`
 	// Whether its import had the last acknowledgement that its sink had made.
 	KnowsLastAck bool `protobuf:"varint,107,opt,name=knows_last_ack,json=knowsLastAck,proto3" json:"knows_last_ack,omitempty"`
+	// As in an ExportedSubscription.
+	ReplayedStamp  uint64 `protobuf:"varint,108,opt,name=replayed_stamp,json=replayedStamp,proto3" json:"replayed_stamp,omitempty"`
+	ReplayedFromTs uint64 `protobuf:"varint,109,opt,name=replayed_from_ts,json=replayedFromTs,proto3" json:"replayed_from_ts,omitempty"`
+	// Like replay_from_ts, for a Claim's restarts.
+	RestartFromTs uint64 `protobuf:"varint,110,opt,name=restart_from_ts,json=restartFromTs,proto3" json:"restart_from_ts,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
 	SinkIdentity *v1.SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
@@ -1128,6 +1142,27 @@ func (x *Head) GetKnowsLastAck() bool {
 		return x.KnowsLastAck
 	}
 	return false
+}
+
+func (x *Head) GetReplayedStamp() uint64 {
+	if x != nil {
+		return x.ReplayedStamp
+	}
+	return 0
+}
+
+func (x *Head) GetReplayedFromTs() uint64 {
+	if x != nil {
+		return x.ReplayedFromTs
+	}
+	return 0
+}
+
+func (x *Head) GetRestartFromTs() uint64 {
+	if x != nil {
+		return x.RestartFromTs
+	}
+	return 0
 }
 
 func (x *Head) GetSinkIdentity() *v1.SinkIdentity {
@@ -1823,7 +1858,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xbf\x04\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xf8\x04\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
@@ -1847,7 +1882,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x06heeded\x18\x0e \x01(\x03R\x06heeded\x12 \n" +
 	"\froll_call_ts\x18\x10 \x01(\x04R\n" +
 	"rollCallTs\x12\x12\n" +
-	"\x04term\x18\x11 \x01(\x04R\x04term\"h\n" +
+	"\x04term\x18\x11 \x01(\x04R\x04term\x127\n" +
+	"\brestarts\x18\x12 \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\brestarts\"h\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x17\n" +
 	"\afrom_ts\x18\x02 \x01(\x04R\x06fromTs\x12/\n" +
@@ -1887,7 +1923,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xc3\x0e\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xbc\x0f\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1934,7 +1970,10 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"sink_place\x18h \x01(\tR\tsinkPlace\x12'\n" +
 	"\x0fledger_revision\x18i \x01(\x03R\x0eledgerRevision\x12\x12\n" +
 	"\x04held\x18j \x01(\tR\x04held\x12$\n" +
-	"\x0eknows_last_ack\x18k \x01(\bR\fknowsLastAck\x12>\n" +
+	"\x0eknows_last_ack\x18k \x01(\bR\fknowsLastAck\x12%\n" +
+	"\x0ereplayed_stamp\x18l \x01(\x04R\rreplayedStamp\x12(\n" +
+	"\x10replayed_from_ts\x18m \x01(\x04R\x0ereplayedFromTs\x12&\n" +
+	"\x0frestart_from_ts\x18n \x01(\x04R\rrestartFromTs\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
@@ -2053,44 +2092,45 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	22, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
 	22, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
 	2,  // 2: fairfeed.catalog.v1.Claim.replays:type_name -> fairfeed.catalog.v1.Replay
-	22, // 3: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
-	4,  // 4: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
-	0,  // 5: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
-	7,  // 6: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
-	5,  // 7: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
-	15, // 8: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
-	6,  // 9: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
-	16, // 10: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	23, // 11: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	24, // 12: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	17, // 13: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	25, // 14: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	25, // 15: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
-	26, // 16: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	27, // 17: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	28, // 18: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	26, // 19: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	22, // 20: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	11, // 21: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	18, // 22: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	29, // 23: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	22, // 24: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	22, // 25: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	20, // 26: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	19, // 27: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	21, // 28: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	22, // 29: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	30, // 30: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	22, // 31: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	22, // 32: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	25, // 33: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	1,  // 34: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
-	22, // 35: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	2,  // 3: fairfeed.catalog.v1.Claim.restarts:type_name -> fairfeed.catalog.v1.Replay
+	22, // 4: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
+	4,  // 5: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
+	0,  // 6: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
+	7,  // 7: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
+	5,  // 8: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
+	15, // 9: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
+	6,  // 10: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
+	16, // 11: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	23, // 12: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	24, // 13: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	17, // 14: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	25, // 15: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	25, // 16: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
+	26, // 17: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	27, // 18: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	28, // 19: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	26, // 20: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	22, // 21: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	11, // 22: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	18, // 23: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	29, // 24: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	22, // 25: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	22, // 26: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	20, // 27: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	19, // 28: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	21, // 29: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	22, // 30: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	30, // 31: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	22, // 32: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	22, // 33: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	25, // 34: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	1,  // 35: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
+	22, // 36: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }

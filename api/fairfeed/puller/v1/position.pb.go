@@ -40,7 +40,9 @@ type Token struct {
 	// For the unscanned keys that a DDL, an import or new rules brought, the timestamp or the edition of that.
 	OwedSince *Timeline `protobuf:"bytes,7,opt,name=owed_since,json=owedSince,proto3" json:"owed_since,omitempty"`
 	// Added by a sink that stores the position with its rows.
-	Receipt       *v1.SinkReceipt `protobuf:"bytes,15,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt *v1.SinkReceipt `protobuf:"bytes,15,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Set by the client in a batch's position, which is stored in one transaction with its rows.
+	OfBatch       bool `protobuf:"varint,23,opt,name=of_batch,json=ofBatch,proto3" json:"of_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Token) GetReceipt() *v1.SinkReceipt {
 	return nil
 }
 
+func (x *Token) GetOfBatch() bool {
+	if x != nil {
+		return x.OfBatch
+	}
+	return false
+}
+
 // An earlier position, which says what a widened one has yet to clear.
 type Origin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -217,7 +226,7 @@ var File_fairfeed_puller_v1_position_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xd9\x03\n" +
+	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xf4\x03\n" +
 	"\x05Token\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
@@ -230,7 +239,8 @@ const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\x06origin\x18\x16 \x01(\v2\x1a.fairfeed.puller.v1.OriginR\x06origin\x12;\n" +
 	"\n" +
 	"owed_since\x18\a \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\towedSince\x122\n" +
-	"\areceipt\x18\x0f \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"g\n" +
+	"\areceipt\x18\x0f \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\x12\x19\n" +
+	"\bof_batch\x18\x17 \x01(\bR\aofBatch\"g\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
