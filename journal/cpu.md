@@ -140,3 +140,21 @@ A profile of the scan in [third.yaml](scenarios/third.yaml), on 8 cores, still h
 | 6% | Go's scheduler and collector, outside the above |
 
 Reaching 600 s needs a third off each of them.
+
+## After ticks, frames and direct pages
+
+Those took Larkspur's pullers from about 1,150 s to 860, both with second copies, where the prototypes had promised a third or more. These are 15 s of one puller of `897beeff`, at full size and in mid-scan.
+
+| Share of its CPU | `larkspur.yaml` | `terabyte.yaml` |
+|---|---|---|
+| Feeds: reading and decoding | 16% | 5% |
+| Feeds: joining rows, and rounds | 20% | 3% |
+| Sorting the log's blocks | 5% | |
+| Pages: reading and decoding | About 10% | 19% |
+| Pages: leaving out other parts' keys, and rows that have changed | | 15% |
+| Packing | 6% | 10% |
+| gRPC's writes | 11% | 23% |
+| Within all of those, system calls | 22% | 30% |
+
+The prototypes had one copy. Two fifths of Larkspur's CPU is now work that a standby repeats, so a standby that kept the store's messages undecoded would save up to a fifth.
+The terabyte's pullers moved 0.33 GB for each second of CPU. Its snapshot is rolling, so each row is also looked up among the keys that have changed, which `snapshot-speed.yaml` does not measure.

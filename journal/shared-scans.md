@@ -49,7 +49,7 @@ Each was switched off in the tests of `backfill`, whose store needs 11 s for a p
 
 **The memory of the first.** Every job had an equal share, so each snapshot that queued up took memory from the one in turn, and then the slots that it could not fill. That was so before sharing too.
 With four exact snapshots of half that table, a pass of 22 s took the first 35 s. With up to three shares it took 27 s. At a quarter of its size, the first team of `teams-backfill.yaml` is now live at 53.7 s, against 59.8 s before this and other changes.
-That is one run each, on four busy cores. The full scenario has not been run since.
+That is one run each, on four busy cores. In one later run of the full scenario, the first was live at 54.5 s.
 
 ## What lost
 
@@ -63,5 +63,5 @@ That is one run each, on four busy cores. The full scenario has not been run sin
   There a snapshot with 1% left waited 17 s behind an older one with 25% left: a lane goes by age.
 - A newcomer shares nothing for its first second or two. Its start is later than the others' progress until the store has resolved it. Having them read at its start would make them wait for that instead, so it was not built.
 - The campaign first got large snapshots to share with. But faults scatter legs over pullers, and a rolling leg that is opened again can no longer take an exact one's pages. Ten of 41 seeds then missed the 30 s, with nodes that owed 25 to 40 s of pages.
-  They are now small, and 7 of 59 other seeds still missed it, by 2 to 14 s, played four at once on four cores. No row was wrong in any.
+  With smaller ones 7 of 59 other seeds still missed it, by 2 to 14 s, played four at once on four cores. No row was wrong in any. The first sizes were restored on review, since a fault test must not be eased.
 - Three tests passed with their rule switched off, or never met it. The legs' model has seven keys, so its overlays never forgot one.
