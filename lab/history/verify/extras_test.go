@@ -55,6 +55,14 @@ func TestTakeovers(t *testing.T) {
 		{"a row before the successor's first", "", func(p *play) { p.handLate(200, 201) }},
 		{"a freeze with a row in hand", "", func(p *play) { overwrite(p, 201) }},
 		{"a row that plain gRPC had buffered", "", func(p *play) { p.first.Via = record.GRPC; p.handLate(210, 211) }},
+		{"a row after the successor was only told its part's keys", "", func(p *play) {
+			p.second.Events[0].Keys, p.second.Events[1].At, p.second.Events[2].At = &p.g.Parts[0], 220, 221
+			p.handLate(210, 211)
+		}},
+		{"a row after the successor was told to clear", verify.Takeover, func(p *play) {
+			p.second.Events[1] = record.Event{Kind: record.Clear, Keys: &p.g.Parts[0]}
+			p.handLate(210, 211)
+		}},
 		{"a row after the successor's first", verify.Takeover, func(p *play) { p.handLate(210, 211) }},
 		{"an old row over a newer one", verify.Replica, func(p *play) { overwrite(p, 309) }},
 		{"a row after the consumer of a new subscription of that name has one", verify.Takeover, func(p *play) {

@@ -34,9 +34,10 @@ func (s *stream) successorsFirstRow() record.Time {
 	return first
 }
 
+// firstRow returns when the stream first got an event that changes a copy. Opened comes before its turn, and may name its keys.
 func firstRow(s *record.Stream) record.Time {
 	if i := slices.IndexFunc(s.Events, func(e record.Event) bool {
-		return len(e.Rows)+len(e.TypedRows) > 0 || e.Keys != nil || e.Kind == record.Tables
+		return len(e.Rows)+len(e.TypedRows) > 0 || e.Keys != nil && e.Kind != record.Opened || e.Kind == record.Tables
 	}); i >= 0 {
 		return s.Events[i].At
 	}
