@@ -173,3 +173,14 @@ None had a wrong row or a wrong copy.
 **`--extras all` needs five cores to itself.** Seeds 11003 and 11002 then passed, in three and seven minutes.
 The second passed with seconds to spare. Its flapping consumer got no checkpoint for 140 s, since its rows came far out of time order and it crashed after each 4,550.
 Its pullers had 16 MiB of disk, so that looks like [a known issue](bugs/restarting-consumer-outgrows-the-disk.md).
+
+## With shared scans and frames
+
+Seeds from 31001 ran on `897beeff` with `--extras etcd,tables,http,gateway,sharing`, nine at once on 16 cores. Four of 56 failed.
+
+| Seed | Cause |
+|---|---|
+| 31042 | A wrong copy: [a stored position skipped a replay](bugs/stored-position-skips-replay.md) |
+| 31010 | [A lost ledger went unnoticed](bugs/lost-ledger-passes-for-pending-create.md) |
+| 31047 | The check took `Opened` for a successor's first row |
+| 31004 | After a restore, a subscription whose history is gone can show as failed just before it is held. The check's operator then misses the hold. **Not fixed** |

@@ -13,7 +13,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [Pullers that fail during a scan take lag past 5 s](pullers-fail-in-scan.md)
 - [After a zone is lost in a large scan, streams recover slowly and the scan is late](slow-recovery-from-lost-zone.md)
-- [A large new subscription to tables can stop short of going live, if DDL comes during its scan](snapshot-of-tables-stalls-at-full-size.md)
 - [After random faults, streams can take over 30 s to be fresh](slow-recovery-after-random-faults.md)
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
@@ -209,6 +208,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A clone of etcd that is started within seconds stops the pullers of its original](fresh-clone-stops-its-original.md)
 - [After PD's etcd goes back, a puller can serve before the one that could tell has looked](puller-serves-before-its-witness.md)
 - [If PD's etcd is lost with every data directory, a subscription that was never changed goes on in its old epoch](lost-ledger-passes-for-pending-create.md)
+- [A large new subscription to tables can stop short of going live, if DDL comes during its scan](snapshot-of-tables-stalls-at-full-size.md)
 - [A copy that two clusters serve at once can freeze](two-clusters-serve-one-copy.md)
 - [A sink that takes only changes loses some to another cluster's that has stopped](changes-only-rival-loses-changes.md)
 - [A return goes unnoticed once the other cluster has served very many copies](many-consumers-hide-return.md)
