@@ -54,6 +54,7 @@ func TestKeysOnlyGivesThePrimaryKeyAndReadsOnlyTheValuesThatHoldIt(t *testing.T)
 	store := must(control.Dial(f.pd))
 	defer store.Close()
 	pageBytes := func() int64 { return must(store.Record(t.Context())).PageBytes }
+	var changes []func() // They read values, so they come after every count.
 	for i, c := range []struct {
 		columns, key, flags, where string
 		readsValues                bool
@@ -75,15 +76,24 @@ func TestKeysOnlyGivesThePrimaryKeyAndReadsOnlyTheValuesThatHoldIt(t *testing.T)
 		f.expect(t, "fairfeed subscription create "+name+" --table '"+name+".*' --keys-only "+c.flags)
 		copied, query := f.openCopy(t, name, client.Options{}), "SELECT "+c.key+" FROM t "+c.where
 		copied.mustEqualQuery(s, query)
+		await(t, "the nodes to report the snapshot's pages", func() bool {
+			read := pageBytes() - before
+			return read >= rows*valueBytes || !c.readsValues && read > 0
+		})
 		if read := pageBytes() - before; read >= rows*valueBytes != c.readsValues {
 			t.Errorf("(%s) %s: the snapshot read %d bytes", c.columns, c.flags, read)
 		}
 		s.run("UPDATE t SET id = 77 WHERE n = 7; UPDATE t SET body = '' WHERE n = 8; DELETE FROM t WHERE n = 9; ALTER TABLE t ADD extra INT DEFAULT 1")
 		copied.mustEqualQuery(s, query)
 
-		f.expect(t, "fairfeed subscription change "+name+" --force --where 'n < 12'")
-		copied.readToEdition(must(f.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})).Edition)
-		copied.mustEqualQuery(s, "SELECT "+c.key+" FROM t WHERE n < 12")
+		changes = append(changes, func() {
+			f.expect(t, "fairfeed subscription change "+name+" --force --where 'n < 12'")
+			copied.readToEdition(must(f.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})).Edition)
+			copied.mustEqualQuery(s, "SELECT "+c.key+" FROM t WHERE n < 12")
+		})
+	}
+	for _, change := range changes {
+		change()
 	}
 }
 
