@@ -56,7 +56,7 @@ generate:
 dist:
 	rm -rf $(DIST)/$(RELEASE)
 	CGO_ENABLED=0 go build -trimpath -o $(DIST)/$(RELEASE)/bin/ -ldflags '-s -w $(STAMP)' ./cmd/...
-	cp -R LICENSE README.md CHANGELOG.md api deploy docs examples journal scenarios $(DIST)/$(RELEASE)/
+	cp -R LICENSE README.md CHANGELOG.md CONTRIBUTING.md api deploy docs examples journal scenarios $(DIST)/$(RELEASE)/
 	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)
 	rm -rf $(DIST)/$(RELEASE)
 

@@ -253,7 +253,7 @@ Each followed [failed seeds](history-runs.md#with-tables-and-a-loss-of-etcd). An
 | A part may resume at a late acknowledgement that a restored etcd took (`9e5a40d7`) | Yes. A stream starts at the acknowledged position, and the consumer had made that one durable | For copies it is: the bound rises only to a position that the part's consumer tried to acknowledge. **For fencing it is not.** It admits any session that began before the backup, even one that was already replaced. The record cannot tell a refused acknowledgement from an unanswered one. And the excuse holds for a blank etcd too |
 | After a restore, the operator claims a subscription whose seek asks for that (`a9202f81`) | **No.** The manual said that a seek with a snapshot would do. It was the manual that changed (`9ff0abdc`). That is fair: no release had that promise, and the refusal loses nothing and names the remedy | Nearly. The manual asks for a claim only if the subscription is held. The check accepts the refusal from any recovered one in a run whose holds lapse, even one that had gone on. Seed 9159 was not played again |
 | A new copy of tables that inherits a position may lack older rows (`31100296`) | Yes. The check gave an empty copy another's position, and a stream owes only what follows that | Nearly. All parts' copies share the highest bound, but each stream must still bring every change after its own start. As before, such a copy may also lack older rows that a refill owed it |
-| Go clients and the gateway are restarted if etcd was lost while any puller's disk was empty (`f959029e`) | Yes. [The manual](../docs/cluster.md#who-is-who) asks for that if the first puller's was | Nearly. If a puller with its disk came first, the lineage stays and clients must go on by themselves, which those runs no longer show. Comparing the lineage before and after would be exact |
+| Go clients and the gateway are restarted if etcd was lost while any puller's disk was empty (`f959029e`) | Yes. [The manual](../docs/internals/cluster.md#who-is-who) asks for that if the first puller's was | Nearly. If a puller with its disk came first, the lineage stays and clients must go on by themselves, which those runs no longer show. Comparing the lineage before and after would be exact |
 
 All four have since been tightened:
 

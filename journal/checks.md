@@ -119,7 +119,7 @@ A puller that woke also used the grants that had waited in its socket.
 | A lease that grows with the delays seen | The first stall still breaks the cap, and one pause slows the next failover. Not built |
 | Keep the short lease, but lend only the share of the pullers that are heard | Failover is as quick, and the shares of all homes add up to the cap. Chosen |
 
-The price is a third of the slots, with three pullers, while one is frozen. [scheduler.md](../docs/scheduler.md#slots-across-pullers) has the rules.
+The price is a third of the slots, with three pullers, while one is frozen. [scheduler.md](../docs/internals/scheduler.md#slots-across-pullers) has the rules.
 
 `small.yaml` with a longer scan, where 4 pages and 7 tasks are allowed on a node. The lab was not told of the stalls, so it excused nothing:
 

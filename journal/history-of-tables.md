@@ -1,6 +1,6 @@
 # Tables in the history check
 
-Subscriptions by name had been compared with MySQL, and with random DDL, but never while processes failed and operators sought, changed and restored them. [The check](../docs/history-check.md#tidbs-tables) now does that.
+Subscriptions by name had been compared with MySQL, and with random DDL, but never while processes failed and operators sought, changed and restored them. [The check](../docs/internals/history-check.md#tidbs-tables) now does that.
 The options below were weighed on paper.
 
 | Choice | Rejected | Why |

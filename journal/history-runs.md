@@ -1,6 +1,6 @@
 # The history check's runs
 
-[The check](../docs/history-check.md) passed every seed of `9d9df55` while that release dropped scans at a seek and went on over a restore. It never played those: its sinks were sought and moved only with a snapshot, and no destination was restored.
+[The check](../docs/internals/history-check.md) passed every seed of `9d9df55` while that release dropped scans at a seek and went on over a restore. It never played those: its sinks were sought and moved only with a snapshot, and no destination was restored.
 
 ## Skips and restores
 
@@ -136,7 +136,7 @@ They ran on `8111bd2e`, `883375d4`, `029d2300` and `9dc2bb8d`, about a quarter o
 | 9136, 9141, 9145 | The check's. A Go client repeated an acknowledgement, and the restored etcd took it before the new epoch | Allowed, if its session and edition are in the backup. The same records pass |
 | 9163 | The check's. A new copy inherited a position, and was asked for a change from before it | The same record passes |
 | 9159 | A seek of a subscription that had lost its history was refused until it was claimed. The manual had left that step out | The manual has it, and the operator follows the refusal. Not played again |
-| 9181, 9196 | A puller with an empty disk was the first to start on the lost etcd, and so began a new lineage. Go clients and the gateway then wait until they are restarted, as [the manual](../docs/cluster.md) says | The operator restarts them. Played again, 9181 passes, though the race need not have recurred |
+| 9181, 9196 | A puller with an empty disk was the first to start on the lost etcd, and so began a new lineage. Go clients and the gateway then wait until they are restarted, as [the manual](../docs/internals/cluster.md) says | The operator restarts them. Played again, 9181 passes, though the race need not have recurred |
 
 Before those, 9001 to 9003 all broke `genuine`, by [updates that arrived as inserts](history-of-tables.md#what-it-found).
 

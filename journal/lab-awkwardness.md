@@ -34,7 +34,7 @@ A tenth of Larkspur (6 nodes, 50,000 shards, 40,000 changes a second, one standi
 
 ## A store under load
 
-TiKV's source showed three more ways in which the stand-in was kind to a puller that had fallen behind. Each is now [a field](../docs/lab-store.md#as-tikv-does-under-load).
+TiKV's source showed three more ways in which the stand-in was kind to a puller that had fallen behind. Each is now [a field](../docs/internals/lab-store.md#as-tikv-does-under-load).
 
 - **A catch-up waits behind its stream's backlog.** As in TiKV, a barrier goes into the stream's queue, and the scan starts when the sender reaches it. Our first test proved nothing, because a blocked sender holds the slot even without the field. It now checks the order of what arrives, and fails with the field off.
 - **The slots share one speed.** TiKV would let a lone scan use all 128 MiB/s. That would have made the store faster than before, so each slot keeps its own limit too.

@@ -10,7 +10,7 @@ With a live second copy, a puller's fault still cost seconds, and all of them we
 
 ## The choice
 
-Ask, instead of waiting for a round. [delivery.md](../docs/delivery.md#choosing-a-puller) has the rules.
+Ask, instead of waiting for a round. [delivery.md](../docs/internals/delivery.md#choosing-a-puller) has the rules.
 
 | Option | Why not |
 |---|---|

@@ -13,7 +13,7 @@ and still start every page within ten minutes when errors never stop.
 | First in, first out | `1350f29` | The task submitted first |
 | Strict priority | `13f1b50` | The most urgent class |
 | Plain aging | `69d42fe` | The task due first; a recovery is due at once, and every page 60 s after acceptance |
-| **Chosen** | `28156c0` | The longest overdue, with pages' due times spread over eight minutes, and one slot on demand for recoveries ([details](../docs/scheduler.md)) |
+| **Chosen** | `28156c0` | The longest overdue, with pages' due times spread over eight minutes, and one slot on demand for recoveries ([details](../docs/internals/scheduler.md)) |
 
 The product also creates a scan's tasks lazily, and gives each puller a spare slot for registrations. Either hides part of
 what a bad rule does, so the three plain rules have neither: every page is queued at acceptance. The comparison is

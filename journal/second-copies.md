@@ -4,7 +4,7 @@
 
 A takeover is slot time: shards, times the cost of a catch-up, over the store's slots. With one copy, `pullers-fail.yaml` had a lag p99 of 7.8 s, and with catch-ups of 100 ms a crash cost 45 s.
 But [standbys had collapsed on full links](standby.md#one-copy-by-default), where they were shed and registered again under pressure. So each puller now gives its second copies up at once, and takes them up again only after minutes of room.
-[cluster.md](../docs/cluster.md#second-copies) has the rules.
+[cluster.md](../docs/internals/cluster.md#second-copies) has the rules.
 
 Runs at Larkspur's size had 32 cores to themselves. The others had six cores of a busy machine, often two or three at a time. Each figure is one run.
 

@@ -1,7 +1,7 @@
 # A SQL front for the stand-in
 
 No TiDB could be had. Tables were tested only against rows and DDL that the tests made up, with integer columns, and by the decoder's own author.
-A real SQL engine gives two things that such a test cannot: any client's workload, and a `SELECT` to compare with. [The manual](../docs/lab-sql.md) describes the result.
+A real SQL engine gives two things that such a test cannot: any client's workload, and a `SELECT` to compare with. [The manual](../docs/internals/lab-sql.md) describes the result.
 
 The encoder, `lab/tidbenc`, was written from the format's description by a model that had not yet seen the decoder. The two agreed on every type and both formats at the first run.
 That shows that the description has one meaning, and not that it is TiDB's.

@@ -1,7 +1,7 @@
 # What broke
 
 The data path was written first and attacked afterwards, in five ways: reading it, simulating each package against a model,
-the scenarios, the [history check](../docs/history-check.md), and the [fault campaign](../docs/lab.md#fault-campaigns).
+the scenarios, the [history check](../docs/internals/history-check.md), and the [fault campaign](../docs/internals/lab.md#fault-campaigns).
 Reading and simulation found every lost or misordered change. The rest took real processes, and some took hundreds of seeds.
 
 ## Wrong answers

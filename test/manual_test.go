@@ -98,7 +98,7 @@ func TestManualGoCodeCompiles(t *testing.T) {
 }
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	for _, page := range strings.Fields(shell{t: t, dir: repository}.ok(`ls *.md docs/*.md journal/*.md journal/bugs/*.md`)) {
+	for _, page := range strings.Fields(shell{t: t, dir: repository}.ok(`ls *.md docs/*.md docs/internals/*.md journal/*.md journal/bugs/*.md`)) {
 		for _, link := range localLink.FindAllStringSubmatch(readPage(t, page), -1) {
 			if _, err := os.Stat(filepath.Join(repository, filepath.Dir(page), link[1])); err != nil {
 				t.Errorf("%s links to %s, which does not exist", page, link[1])

@@ -1,6 +1,6 @@
 # If PD's etcd is lost with every data directory, a subscription that was never changed goes on in its old epoch
 
-**Found by** the [history check](../../docs/history-check.md), seed 31010 with `--extras etcd,tables,http,gateway,sharing`.
+**Found by** the [history check](../../docs/internals/history-check.md), seed 31010 with `--extras etcd,tables,http,gateway,sharing`.
 
 **How it showed.** The pullers had an etcd of their own, which was spared. PD's was emptied, and so was every puller's disk. Ten subscriptions then got no new epoch, and their consumers were not cut off.
 If such a one had gone on in another cluster, its epoch would fall and its copy would get no rows.

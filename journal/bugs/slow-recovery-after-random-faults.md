@@ -26,7 +26,7 @@ The scan's floor was 101 s. The 17.1 s were two nodes isolated 8 s apart, and th
 In seed 2893 a node died, and placement a second later, for 6 s. Then one puller froze and was cut off, until 17 s after the first fault.
 
 In the worst run, recoveries then went at 100 to 250 a second for 25 s, where other bursts went at up to 4,000. The store had only five or six catch-ups at a time, and lost second copies took about two fifths of the turns.
-The likely cause is that a wait for CPU counts as a slow node: once answers take over 30 ms, [the window](../../docs/scheduler.md#registrations) shrinks to one. That is not proven.
+The likely cause is that a wait for CPU counts as a slow node: once answers take over 30 ms, [the window](../../docs/internals/scheduler.md#registrations) shrinks to one. That is not proven.
 The same four faults alone gave 14.1 s, and 25.0 s beside six busy loops, but there the windows stayed wide and recoveries went at 900 a second.
 
 At full size on 32 cores, with the faults ending at 225 s, `5017cfbb` had a longest lag of under 7 s on seed 1, and 17 s on seed 2.

@@ -1,7 +1,7 @@
 // Package history checks fairfeed against its documented promises, as a user
 // could: it records what writers and consumers send and get back while
 // processes fail, and judges that record. It shares nothing with the lab's own
-// checker, and learns the truth through the store's official client. See docs/history-check.md.
+// checker, and learns the truth through the store's official client. See docs/internals/history-check.md.
 package history
 
 import (

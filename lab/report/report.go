@@ -14,7 +14,7 @@ import (
 	"text/tabwriter"
 )
 
-// Report is the outcome of a run. Its JSON form is documented in docs/lab.md.
+// Report is the outcome of a run. Its JSON form is documented in docs/internals/lab.md.
 type Report struct {
 	Scenario string `json:"scenario"`
 	Seed     uint64 `json:"seed"`

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Quirks are the store's fields beyond FORMAT.md. docs/lab-store.md describes
+// Quirks are the store's fields beyond FORMAT.md. docs/internals/lab-store.md describes
 // them. Those that change timing are off by default, so that figures stay comparable.
 type Quirks struct {
 	// RKeys holds the rows whose keys begin with r.

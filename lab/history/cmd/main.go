@@ -1,4 +1,4 @@
-// Command cmd runs the history check for one seed or a range of them. See docs/history-check.md.
+// Command cmd runs the history check for one seed or a range of them. See docs/internals/history-check.md.
 package main
 
 import (

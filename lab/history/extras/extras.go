@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// Name is one extra workload. docs/history-check.md describes each.
+// Name is one extra workload. docs/internals/history-check.md describes each.
 type Name string
 
 // The extras.

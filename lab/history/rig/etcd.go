@@ -135,7 +135,7 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 	return loss, ctx.Err()
 }
 
-// lineage reads the cluster's, as docs/cluster.md has it.
+// lineage reads the cluster's, as docs/internals/cluster.md has it.
 func (r *Rig) lineage(ctx context.Context) string {
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{cmp.Or(r.etcdAddress, r.Placement)}, Logger: zap.NewNop()})
 	if r.mishap(err); err != nil {

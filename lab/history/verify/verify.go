@@ -10,7 +10,7 @@ import (
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
-// Promise names something that must hold. docs/history-check.md describes each.
+// Promise names something that must hold. docs/internals/history-check.md describes each.
 type Promise string
 
 // The promises.
