@@ -149,6 +149,14 @@ What ran out at five times:
   With 18 store machines those were 92% busy, but 26 did not help. Where a page spends that time was not traced.
 - **A takeover** took 4.3 s with 32 pullers: about 1 s to notice, and 3 s in which each heir registered 20,000 shards beside the scan's pages. With 20 pullers it took 9 s, and `cluster status` had asked for 29.
 
+### With second copies, ticks and lent slots
+
+**The question.** Does [five times Larkspur](scenarios/fivefold.yaml) now pass with default flags, while one puller's machine loses power during the scan? If so, does `tenfold.yaml`, on 256 puller cores?
+Since the runs above, pullers read [once a tick](ticks.md), keep a slot for several pages, and hold [second copies](second-copies.md) again. The first two should shorten a page's time in its slot. The last shortens a takeover, and doubles the feeds.
+
+One machine cannot answer it. The cost in doubt is that of 300 nodes times 24 pullers, which is paid in packets and round trips that loopback lacks, and the stand-in alone needs several times 32 cores at this size.
+The smallest cluster that can is about that of the last run: 24 pullers, with enough machines for the store and the consumers that neither is the limit.
+
 ## From 2 pullers to 16
 
 Each puller had a 2-core machine, tunnel included. This is `scale-out.yaml`, with lag p99 from 30 to 60 s, bound 1 s.
