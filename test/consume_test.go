@@ -127,7 +127,8 @@ func TestSeekReplaysAndEndsOpenStreams(t *testing.T) {
 	sh.awaitAcknowledgement("sought", consumer)
 
 	const replay = `fairfeed consume sought --until now | cut -f3,5`
-	sh.prints(fmt.Sprint(`fairfeed subscription seek sought --force --to `, between), "generation 2")
+	sh.prints(fmt.Sprint(`fairfeed subscription seek sought --force --to `, between), "starts again at", fmt.Sprint(between))
+	sh.prints(`fairfeed subscription describe sought --json | tr -d " "`, `"generation":"2"`)
 	consumer.fails("seek")
 	sh.equals(replay, "put\t2")
 	sh.ok(fmt.Sprint(`fairfeed subscription seek sought --force --snapshot --to `, between))

@@ -143,7 +143,7 @@ func (p page) pullers(cluster *fairfeedv1.ClusterStatus) {
 		}
 	}
 	p.row()
-	p.row("PULLER", "STATE", "SLICES", "LAG", "LIVE SHARDS", "CHANGES/S", "LIVE IN", "LIVE OUT", "LIVE CPU", "LOG")
+	p.row("PULLER", "STATE", "RANGES", "LAG", "LIVE SHARDS", "CHANGES/S", "LIVE IN", "LIVE OUT", "LIVE CPU", "LOG")
 	for _, puller := range cluster.GetPullers() {
 		address, state := puller.GetAddress(), monitor.PullerState(puller)
 		if puller.GetError() != "" {

@@ -95,7 +95,7 @@ func (p page) settings(sub *fairfeedv1.Subscription) {
 	}
 	p.priority(spec)
 	p.row("Created:", sub.GetCreateTime().AsTime().Format(notation.TimeLayout))
-	p.row("Start:", fmt.Sprintf("%s, generation %d", notation.Timestamp(sub.GetStartTs()), sub.GetGeneration()))
+	p.row("Start:", notation.Timestamp(sub.GetStartTs()))
 }
 
 func (p page) priority(spec *fairfeedv1.SubscriptionSpec) {

@@ -84,7 +84,7 @@ func newImportCommand() *cobra.Command {
 		Short: "Restore subscriptions and their positions from an export",
 		Long: `Restore subscriptions and their positions from an export. FILE may be - for standard input.
 
-One that was changed or sought after the export sends its rows again. One that another cluster has is held there.`,
+One that had a change or a seek after the export sends its rows again. One that another cluster has is held there.`,
 		Example: "  fairfeed subscription import backup.json",
 		Args:    takes(0, "the FILE to import"),
 	}

@@ -117,7 +117,7 @@ func newSeekCommand() *cobra.Command {
 			return err
 		}
 		return in.show(sub, func(p page) {
-			p.linef("Subscription %s starts generation %d at %s.", args[0], sub.GetGeneration(), notation.Timestamp(sub.GetStartTs()))
+			p.linef("Subscription %s starts again at %s.", args[0], notation.Timestamp(sub.GetStartTs()))
 			p.forecast(sub)
 		})
 	})

@@ -37,7 +37,7 @@ func newVerifyCommand() *cobra.Command {
 		case *repair || outcome.MoreDifferences:
 			return fmt.Errorf("the copy differs from the store; `fairfeed subscription seek %s --to now --snapshot=rolling` sends every row again", args[0])
 		}
-		return errors.New("the copy differs from the store; --repair mends those rows")
+		return errors.New("the copy differs from the store; --repair fixes those rows")
 	})
 }
 

@@ -25,7 +25,7 @@ const (
 	deadAfter, maxDeadAfter = 3 * time.Second, 10 * time.Minute
 )
 
-var errSilent = errors.New("the leg has gone silent")
+var errSilent = errors.New("the puller has gone silent")
 
 // betterPuller ends a leg in order to continue at another puller.
 type betterPuller struct{ address string }

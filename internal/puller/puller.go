@@ -309,7 +309,7 @@ func (p *Puller) Ready() error {
 	case p.draining.Load():
 		return errors.New("the puller is leaving the cluster")
 	case p.member.View().Provisional:
-		return errors.New("the key space is not cut into slices yet")
+		return errors.New("the keys are not divided among the pullers yet")
 	}
 	return p.sinks.Ready()
 }

@@ -53,7 +53,7 @@ var errNothingCame = errors.New("nothing came in time")
 func explainSplit(cause error) error {
 	trouble, remedy := "have filled --disk-limit", "raise --disk-limit"
 	if !errors.Is(cause, scratch.ErrFull) {
-		trouble, remedy = fmt.Sprintf("cannot be kept in --data-dir (%v)", cause), "mend that disk"
+		trouble, remedy = fmt.Sprintf("cannot be kept in --data-dir (%v)", cause), "fix that disk"
 	}
 	return fmt.Errorf("the changes that wait for their watermark %s, so they go ahead "+
 		"to the destination, where they count once the watermark has passed them; if this goes on, %s", trouble, remedy)

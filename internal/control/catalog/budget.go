@@ -174,7 +174,7 @@ func (c *Catalog) admitTakeover(sub *Subscription) error {
 func (c *Catalog) AdmitConsumerSeek(sub *Subscription) error {
 	share := c.shareOf(sub.Name)
 	if debt := share.seeks.debt(); debt > 0 {
-		return exhausted("subscription %q has been sought too often for a consumer's token; try again in %s, or with an administrator's",
+		return exhausted("subscription %q has had too many seeks for a consumer's token; try again in %s, or with an administrator's",
 			sub.Name, share.seeks.timeToEarn(debt).Truncate(time.Second)+time.Second)
 	}
 	share.seeks.charge(seekBytes)

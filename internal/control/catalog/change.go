@@ -124,7 +124,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	}
 	fits := func(current entry) error {
 		if !current.sub.sameAcceptance(e.sub) || current.sub.Failure != "" {
-			return aborted("subscription %q was changed, sought or failed meanwhile; look at it and try again", change.Name)
+			return aborted("subscription %q was changed, repositioned or failed meanwhile; look at it and try again", change.Name)
 		}
 		return nil
 	}

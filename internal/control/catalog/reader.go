@@ -68,9 +68,9 @@ func (s *Subscription) checkReader(reader *pullerv1.Reader) error {
 	case len(s.head.Ended) > 0 && position.WasTakenOverEarlier(reader, s.Fence()):
 		return position.Ended(reader, pullerv1.Ending_ENDING_TAKEN_OVER)
 	case s.Generation != reader.Generation:
-		return aborted("a seek or an import has moved subscription %q from generation %d to %d; subscribe again without a position, "+
+		return aborted("a seek or an import has moved subscription %q; subscribe again without a position, "+
 			"but if your copy was restored from a backup, first seek with a snapshot",
-			s.Name, reader.Generation, s.Generation)
+			s.Name)
 	case reader.Division > s.Division:
 		return aborted("an import has moved subscription %q back to other parts; subscribe again without a position", s.Name)
 	case reader.Division < s.Division && reader.Session == 0: // Only a takeover carries a position over to other parts.

@@ -78,7 +78,7 @@ func (in *inspection) unsettled() string {
 		case m.err != nil:
 			return fmt.Sprintf("puller %s to answer", m.Address)
 		case m.Draining:
-			return fmt.Sprintf("puller %s to hand its slices over", m.Address)
+			return fmt.Sprintf("puller %s to hand its keys over", m.Address)
 		case puller.GetEtcdError() != "":
 			return fmt.Sprintf("puller %s to be able to use etcd (%s)", m.Address, puller.EtcdError)
 		case len(lost) > 0:
@@ -88,7 +88,7 @@ func (in *inspection) unsettled() string {
 		}
 	}
 	if !in.view.AsPlanned() {
-		return "slices to reach their owners"
+		return "keys to be handed over between pullers"
 	}
 	for _, m := range in.members {
 		// A puller of an earlier release names no layout, and a rolling upgrade must not wait for it.

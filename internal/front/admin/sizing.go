@@ -69,7 +69,7 @@ func forecastLoss(pullers []*fairfeedv1.PullerStatus, bequests []cluster.Bequest
 	case silent >= 0:
 		return &fairfeedv1.LossForecast{
 			Reason: fmt.Sprintf("Puller %s does not answer, so its load is not known.", pullers[silent].Address),
-			Advice: "Restart it, or mend the network between the pullers.",
+			Advice: "Restart it, or fix the network between the pullers.",
 		}
 	case unmeasured.need > 0:
 		return &fairfeedv1.LossForecast{

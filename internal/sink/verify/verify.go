@@ -23,7 +23,7 @@ import (
 )
 
 // ErrChanged ends a comparison whose two sides may no longer be of the same keys.
-var ErrChanged = errors.New("the subscription has been changed, sought or imported meanwhile; verify it again")
+var ErrChanged = errors.New("the subscription has been changed, repositioned or imported meanwhile; verify it again")
 
 var freezing = wait.Backoff{First: 50 * time.Millisecond, Max: time.Second}
 
