@@ -96,7 +96,7 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 	if !s.initialized {
 		a := s.attempt
 		a.quietTicks = 0
-		if !a.long && a.catchUpBytes > longCatchUpBytes && a.slot.Crowded() {
+		if reasonToEnd(growingCatchUp{bytes: a.catchUpBytes, knownLong: a.long, crowded: a.slot != nil && a.slot.Crowded()}) == endLongCatchUp {
 			a.long, n.effects.provedLong = true, append(n.effects.provedLong, s)
 		}
 	}

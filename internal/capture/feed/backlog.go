@@ -43,7 +43,7 @@ func (b *backlog) reached(ts, now uint64) (queuedBytes float64) {
 // limitBacklogLocked ends a stream that has reached only ts, if that is so far behind as to endanger the node's
 // other clients. The node then drops what it had queued, and its catch-ups bring that at this puller's own pace.
 func (n *node) limitBacklogLocked(ts uint64) {
-	if n.backlog.reached(ts, n.feed.Now()) > maxBacklogBytes {
+	if reasonToEnd(queuedAtNode{n.backlog.reached(ts, n.feed.Now())}) == endBacklog {
 		n.cancel(errBacklog)
 	}
 }

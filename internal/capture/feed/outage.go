@@ -32,13 +32,12 @@ func (n *node) refuses(a *attempt) bool {
 // The caller holds both mutexes.
 func (n *node) judgeSilenceLocked() {
 	p := &n.pulse
-	unresolved := p.unresolvedTicks > p.patience()
-	switch {
-	case p.unresolvedTicks > max(unresolvedTicks, p.patience()):
+	switch reason := reasonToEnd(nodeSilence{p.unresolvedTicks, p.patience(), n.state == nodeUp}); {
+	case reason == endUnresolved:
 		n.cancel(errNodeUnresolved)
-	case unresolved && n.state == nodeUp:
+	case reason == endToTestNode:
 		n.doubtLocked()
-	case !unresolved && n.state == nodeDoubted:
+	case n.state == nodeDoubted && p.unresolvedTicks <= p.patience():
 		n.state = nodeUp
 		n.unparkLocked(len(n.parked))
 	}
@@ -103,11 +102,10 @@ func (n *node) noteDepartureLocked() {
 		n.deserted.Store(true)
 	}
 	switch {
-	case n.departuresNeeded != 0:
-	case n.state == nodeDown:
-		n.unparkLocked(len(n.parked))
-	default:
+	case reasonToEnd(departure{n.departuresNeeded, n.state == nodeDown}) == endFailedOver:
 		n.cancel(errFailedOver)
+	case n.departuresNeeded == 0:
+		n.unparkLocked(len(n.parked))
 	}
 }
 

@@ -46,12 +46,12 @@ func (n *node) recoverRoundsLocked() {
 		if !n.shards.has(s) || s.State() != live || n.shards.find(s.route.Name()).resolved != 0 {
 			return true
 		}
-		// A shard that could not advance by it is left alone, or it would be registered again before every round.
-		if s.unverified != nil || s.rows.Shedding() || min(n.pulse.highTS, s.rows.OldestLock()) <= u.worthTS {
+		if s.unverified != nil || s.rows.Shedding() {
 			return false
 		}
-		if !n.feed.mayRegisterAgain(s) {
-			return true
+		passed := passedShard{gainTS: min(n.pulse.highTS, s.rows.OldestLock()), worthTS: u.worthTS, barred: !n.feed.mayRegisterAgain(s)}
+		if reasonToEnd(passed) != endMissedRound {
+			return passed.gainTS > passed.worthTS // it has had its chance
 		}
 		n.feed.metrics.retries.WithLabelValues("missed_round").Inc()
 		n.feed.interruptLocked(s)

@@ -74,36 +74,30 @@ func (n *node) commitsSlowlyLocked(s *shard) bool {
 // examineLocksLocked looks at a shard that is behind, and registers it again if it is in the wrong group.
 func (n *node) examineLocksLocked(s *shard) {
 	f := n.feed
-	lockAge, registeredFor := n.reportLocksLocked(s), tso.Sub(f.Now(), s.liveAt)
-	mayRegister := f.mayRegisterAgain(s)
-	if lockAge >= regroupAfter {
-		s.heldUpSweeps = 0
-		switch {
-		case s.groupFitsItsLocks():
-		case mayRegister:
-			n.regroupLocked(s, heldByTransaction, 0)
-		case s.group == sharedGroup && registeredFor >= leaveAfter && lockAge > locks.Lifetime+regroupAfter/2:
-			n.regroupLocked(s, heldByTransaction, f.barredFor(s))
-		}
-		return
+	held := heldShard{
+		lockAge: n.reportLocksLocked(s), registeredFor: tso.Sub(f.Now(), s.liveAt), roundTicks: n.pulse.roundTicks + n.pulse.lateTicks,
+		shared: s.group == sharedGroup, groupFits: s.groupFitsItsLocks(), slowCommits: n.heldBySlowCommitsLocked(s), barred: !f.mayRegisterAgain(s),
 	}
-	behind := n.heldForLocked(s.checkpoint())
-	switch {
-	case s.group == sharedGroup && n.heldBySlowCommitsLocked(s):
-		n.regroupLocked(s, heldByTransaction, f.barredFor(s))
-	case s.group != sharedGroup && n.commitsSlowlyLocked(s):
+	switch behind := n.heldForLocked(s.checkpoint()); {
+	case held.lockAge >= regroupAfter, !held.shared && n.commitsSlowlyLocked(s):
 		s.heldUpSweeps = 0
-	case s.group != sharedGroup && behind >= regroupAfter:
+	case held.shared && held.slowCommits:
+	case !held.shared && behind >= regroupAfter:
 		// Its own locks have gone, or went to the other half of a split. If the whole transaction is over, the next round will say so.
+		held.heldUpTicks = int(s.heldUpSweeps) * ticksPerSweep
 		s.heldUpSweeps++
-		if mayRegister && int(s.heldUpSweeps-1)*ticksPerSweep > n.pulse.roundTicks+n.pulse.lateTicks {
-			n.regroupLocked(s, heldByGroup, 0)
-			s.group = sharedGroup // after the deregistration, which must name the old one
-		}
 	case s.rows.OldestLock() == never && behind >= hiddenLockAfter && n.heldForLocked(s.liveAt) >= locks.Lifetime:
 		// The store sends no prewrites for imports and some DDL, but their locks hold the shard all the same.
 		// A shard that has only just gone live is left out: after a slow start, millions are that far behind.
 		f.resolver.Report(s.route, s.checkpoint())
+	}
+	switch reasonToEnd(held) {
+	case endHeldByTransaction:
+		n.regroupLocked(s, heldByTransaction, f.barredFor(s))
+	case endHeldByGroup:
+		n.regroupLocked(s, heldByGroup, 0)
+		s.group = sharedGroup // after the deregistration, which must name the old one
+	default:
 	}
 }
 

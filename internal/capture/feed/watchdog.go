@@ -166,7 +166,8 @@ func (n *node) sweepLocked() {
 		switch s := m.wake(); {
 		case !s.initialized:
 			s.attempt.quietTicks += ticksPerSweep
-			if time.Duration(s.attempt.quietTicks)*tickInterval > n.catchUpPatienceLocked(s.attempt.stalls) {
+			quiet := time.Duration(s.attempt.quietTicks) * tickInterval
+			if reasonToEnd(quietCatchUpFor{quiet, n.catchUpPatienceLocked(s.attempt.stalls)}) == endStalledCatchUp {
 				stalled = append(stalled, s)
 			}
 		case s.checkpoint() >= behind:
@@ -175,7 +176,7 @@ func (n *node) sweepLocked() {
 		case n.pulse.highTS <= s.liveAt:
 			// The stream is behind, and its rounds so far were made before this shard went live.
 			m.round = n.pulse.round - 1
-		case n.feed.mayRegisterAgain(s):
+		case reasonToEnd(unheardShard{barred: !n.feed.mayRegisterAgain(s)}) == endSilent:
 			silent = append(silent, s)
 		}
 	}
