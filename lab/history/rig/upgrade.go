@@ -16,7 +16,7 @@ import (
 // longestStep is the most that an operator needs to get to the next machine. The two releases run side by side meanwhile.
 const longestStep = 6 * time.Second
 
-// Upgrade takes the first two steps of CHANGELOG.md. It exports the subscriptions, and restarts each process on its own disk with the new program.
+// Upgrade follows CHANGELOG.md. It exports the subscriptions, and restarts each process on its own disk with the new program.
 // One seed in four restarts all at once. The others take one after another, in an order of their choosing.
 func (r *Rig) Upgrade(ctx context.Context, note func(kind string, args ...any)) error {
 	random := chance.New(r.config.Seed, "upgrade")
