@@ -3,7 +3,9 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"regexp"
 	"strings"
@@ -66,6 +68,9 @@ func TestEveryQueryOfTheDashboardFindsItsSeries(t *testing.T) {
 	cluster, address := newLab(t, "store.data.0.rows_per_shard=20000"), proc.NewAddress()
 	sh := cluster.shell(t)
 	sh.ok("fairfeed subscription create slow --range .. --scan-rate 1000; fairfeed subscription create live --prefix order/")
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	t.Cleanup(receiver.Close)
+	sh.ok("fairfeed subscription create hook --prefix order/ --snapshot=no --sink " + receiver.URL)
 	sh.start("fairfeed consume live --ack")
 	sh.start("fairfeed consume slow --ack")
 	prometheus := sh.start(fmt.Sprintf(`
@@ -76,7 +81,7 @@ func TestEveryQueryOfTheDashboardFindsItsSeries(t *testing.T) {
 	if len(queries) < 20 {
 		t.Fatalf("the dashboard has only %d queries", len(queries))
 	}
-	variables := strings.NewReplacer("$job", "fairfeed", "$subscription", "(slow|live)", "$__rate_interval", "5m")
+	variables := strings.NewReplacer("$job", "fairfeed", "$subscription", "(slow|live|hook)", "$__rate_interval", "5m")
 	for query, labels := range queries {
 		query = variables.Replace(query)
 		prometheus.until(fmt.Sprint("found ", labels, " in ", query), func() bool { return hasSeries(address, query, labels) })

@@ -57,6 +57,7 @@ func newDelivery(ctx context.Context, host *Host, t task) *delivery {
 
 func (d *delivery) run() {
 	d.logger.Info("running a sink")
+	defer d.host.written.Open(d.Name).Close()
 	for {
 		err := d.attempt(d.ctx)
 		switch code := status.Code(err); {
@@ -185,7 +186,7 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 			d.failures = 0
 			d.pace.Settled()
 		}
-		d.host.written.Add(float64(changes))
+		d.host.written.Of(d.Name).Add(changes)
 		// Positions alone come even while a snapshot is stuck, so they are no sign of health.
 		if changes > 0 || checkpoint.Watermark != 0 {
 			d.record(fairfeedv1.SinkStatus_DELIVERING, nil)

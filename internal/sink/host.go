@@ -18,6 +18,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/throughput"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -107,8 +108,9 @@ type Config struct {
 // Host runs this process's share of the sinks' parts, and knows how all of them fare.
 type Host struct {
 	Config
-	roster           *roster.Roster
-	written, refused prometheus.Counter
+	roster  *roster.Roster
+	written *throughput.Counter
+	refused prometheus.Counter
 	// changed is raised when a part has something new to report.
 	changed wait.Signal
 	// capacity is how many parts it may run.
@@ -122,9 +124,7 @@ func New(config Config) *Host {
 	return &Host{
 		Config: config, roster: roster.New(config.Etcd, config.Self, capacity, config.Logger), changed: wait.NewSignal(),
 		capacity: capacity, comparisons: comparisons{room: capacity},
-		written: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
-			Name: "fairfeed_sink_changes_total", Help: "Changes and snapshot rows that this process's sinks have made durable.",
-		}),
+		written: throughput.NewCounter(config.Metrics, "sink_changes_total", "Changes and snapshot rows that this process's sinks have made durable."),
 		refused: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "fairfeed_sink_refused_rows_total", Help: "Refused rows that this process's sinks have left out, as dead letters or on request.",
 		}),

@@ -10,6 +10,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/throughput"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -33,7 +34,9 @@ type leg struct {
 	watch   watch
 	// scanPace is shared with the subscription's other legs here.
 	scanPace *scanPace
-	booking  booking
+
+	sentBytes, snapshotRows *throughput.Share
+	booking                 booking
 	// unsent outlines the keys whose rows the snapshot has yet to send. It changes in place, and only during a send.
 	unsent keys.Set
 	// holes counts its ranges.
@@ -72,6 +75,7 @@ type leg struct {
 
 func newLeg(s *Service, sub *catalog.Subscription, request *pullerv1.ReadRequest, send sender) *leg {
 	l := &leg{service: s, request: request, ranges: legRanges(sub, request.Leg), scanPace: new(scanPace), guard: new(headroom.Guard)}
+	l.sentBytes, l.snapshotRows = s.sentBytes.Of(sub.Name), s.snapshotRows.Of(sub.Name)
 	l.aging.Interval = time.Second
 	l.out.send, l.out.free = send, make(chan struct{}, 1)
 	l.heartbeat, l.claim = time.NewTicker(heartbeatInterval), budget.NewClaim(context.Background())

@@ -81,7 +81,7 @@ func (l *leg) noteScannedLocked(pages []*pullerv1.Progress, rows uint32) {
 	sent := keys.NewSet(done...)
 	touched := l.unsent.Meeting(sent.Span())
 	l.replaceUnsent(len(l.unsent)-len(l.unsent.From(sent.Span().Start)), len(touched), touched.Subtract(sent))
-	l.service.snapshotRows.Add(float64(rows))
+	l.snapshotRows.Add(int(rows))
 	l.status.update(func() { l.status.snapshotRows += uint64(rows) })
 }
 

@@ -23,6 +23,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/throughput"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
@@ -99,7 +100,7 @@ type Config struct {
 type Service struct {
 	pullerv1.UnimplementedPullerServer
 	config                  Config
-	sentBytes, snapshotRows prometheus.Counter
+	sentBytes, snapshotRows *throughput.Counter
 	recheckTimeout          time.Duration
 	legCount                atomic.Int64
 	overlays                overlayMemory
@@ -132,12 +133,8 @@ func NewService(config Config) *Service {
 	}, func() float64 { return float64(config.Backfill.SharedBytes()) })
 	return &Service{
 		config: config, recheckTimeout: 500 * time.Millisecond, open: make(map[string]*openStreams), smallMessages: newSmallMessageLimit(),
-		sentBytes: with.NewCounter(prometheus.CounterOpts{
-			Name: "fairfeed_delivered_bytes_total", Help: "Encoded changes and snapshot rows sent to consumers and gateways.",
-		}),
-		snapshotRows: with.NewCounter(prometheus.CounterOpts{
-			Name: "fairfeed_snapshot_rows_total", Help: "Snapshot rows sent.",
-		}),
+		sentBytes:    throughput.NewCounter(config.Metrics, "delivered_bytes_total", "Encoded changes and snapshot rows sent to consumers and gateways."),
+		snapshotRows: throughput.NewCounter(config.Metrics, "snapshot_rows_total", "Snapshot rows sent."),
 	}
 }
 
@@ -185,6 +182,8 @@ func (s *Service) serve(ctx context.Context, request *pullerv1.ReadRequest, send
 	if sub.Rules().Narrow() && !request.FromPuller {
 		return status.Errorf(codes.PermissionDenied, "subscription %q leaves out some columns or rows, so only a puller may read its legs; call Subscribe", sub.Name)
 	}
+	defer s.sentBytes.Open(sub.Name).Close()
+	defer s.snapshotRows.Open(sub.Name).Close()
 	l := newLeg(s, sub, request, send)
 	if l.ranges, err = s.selected(ctx, sub, request.Leg, l.ranges); err != nil {
 		return err

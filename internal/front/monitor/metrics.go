@@ -8,12 +8,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/throughput"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // MaxLabelledSubscriptions bounds the values of the subscription label in one scrape.
-const MaxLabelledSubscriptions = 500
+const MaxLabelledSubscriptions = throughput.MaxLabelled
 
 var (
 	buildInfo     = describe("build_info", "Always 1.", "version", "go_version")
