@@ -4,6 +4,8 @@ PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 STAMP = -X github.com/fairfeed/fairfeed/internal/base/version.release=$(VERSION)
 RELEASE = fairfeed-$(VERSION)-$(PLATFORM)
 GO_TEST = GOGC=400 go test -exec 'env -u GOGC' -count=1 -timeout 20m -vet=off
+# Whole scenarios, long seeds and memory peaks.
+LONG = ^Test(QuickScenarios|PromisesHoldThroughFaults|SmallPullersHaveToShed|MemoryLimitHolds|ARowOfAThirdOfTheMemoryLimit|.*Random(SQL|DDL))
 
 # Debug information is an eighth of a first build, and only debuggers use it. Tests and the demo share what they compile.
 build test test-faults: export GOFLAGS := $(shell go env GOFLAGS) -gcflags=all=-dwarf=false -ldflags=-s
@@ -20,21 +22,27 @@ demo: build
 	FAIRFEED_SINK_DIR=bin/files bin/fairfeed-lab up
 
 # Half of a first run is compiling, which a lazier garbage collector speeds up; vetting is left to lint.
-# The tests mostly wait, so more run than there are cores. The long ones go first.
+# The tests mostly wait, so more run than there are cores. The slow packages go first.
 # Those of tables run alone: beside the rest, their databases and JVMs starve etcd and outlast locks.
 # They are uncached, since Go cannot see what their child processes depend on.
-test:
+define test_all
 	GOGC=400 go list -export ./... >/dev/null
-	$(GO_TEST) -p $$(($$(nproc) / 4 + 4)) -parallel $$(($$(nproc) + 2)) \
+	$(GO_TEST) $(1) -p $$(($$(nproc) / 4 + 4)) -parallel $$(($$(nproc) + 2)) \
 		./cmd/... ./test/sinks ./lab/... ./test $$(go list ./... | grep -v '/test/tables$$')
-	$(GO_TEST) -parallel $$(($$(nproc) / 2 + 2)) ./test/tables
+	$(GO_TEST) $(1) -parallel $$(($$(nproc) / 2 + 2)) ./test/tables
+endef
+
+# Every test but the long ones.
+test:
+	$(call test_all,-skip '$(LONG)')
 
 # Builds the archive and installs from git, then runs the demo from each.
 test-release:
 	go test -count=1 -tags release -run RunsTheDemo ./test
 
-# A few seeds of the fault campaign and of the history check, and many of the models, judged on what holds at any speed.
+# The long tests, a few seeds of the fault campaign and of the history check, and many of the models, judged on what holds at any speed.
 test-faults: build
+	$(call test_all,-run '$(LONG)')
 	bin/fairfeed-lab campaign --seeds 1-3 --set drain_s=120 --set wall_limit_s=240 \
 		--set 'pass=[{check: safety, basis: promise}, {check: drained, basis: derived}, {check: puller_limits, basis: derived}]'
 	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-tables

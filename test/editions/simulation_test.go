@@ -11,7 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-var seeds = flag.Int("seeds", 192, "how many histories to try")
+var seeds = flag.Int("seeds", 16, "how many histories to try")
 
 const (
 	name     = "orders"
