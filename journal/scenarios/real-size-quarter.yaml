@@ -33,7 +33,7 @@ timeline:
   - {at_s: 50, do: kill_consumer, subs: [analyst], for_s: 5, every_s: 50, times: 3}
   - {at_s: 75, do: kill_puller, pullers: [0]}
   - {at_s: 95, do: restart_puller, pullers: [0], disk: empty}
-  - {at_s: 112, do: create_subscription, id: urgent, range: [900, 902], start: snapshot}
+  - {at_s: 112, do: create_subscription, id: urgent, range: [225, 227], start: snapshot}
   - {at_s: 165, do: kill_node, nodes: [3, 4]}
   - {at_s: 195, do: restart_node, nodes: [3, 4]}
 pass:
