@@ -4,7 +4,7 @@ A model's reading of the manual of `9d9df55` listed twenty pairs of statements t
 
 | The two statements | Settled by |
 |---|---|
-| A non-null watermark means the store's rows, but not after a skip | The product: such a table has [only a partial watermark](../docs/postgres.md#a-table-that-lacks-rows) |
+| A non-null watermark means the store's rows, but not after a skip | The product: such a table has [only a partial watermark](../docs/internals/sinks.md#progress) |
 | A puller stays within its limit, but accepts 64 MiB and passes it | The product: a limit that cannot be kept is refused |
 | An import is all or nothing, but a large one is several requests | Words. etcd bounds a transaction, and an import can be repeated |
 | Lag is the watermark's age, or the acknowledged position's | Words: the concepts name both, and the promises bound the first |

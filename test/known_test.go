@@ -21,7 +21,7 @@ func TestKnownIssuesAreThoseThatTestsExpectToFail(t *testing.T) {
 		return slices.Compact(found)
 	}
 	// No test asserts a speed.
-	untimed, _, _ := strings.Cut(readPage(t, "docs/known-issues.md"), "### Timing")
+	untimed, _, _ := strings.Cut(readPage(t, "docs/known-issues.md"), "## Timing")
 	listed := names(listedBug, untimed)
 	tested := names(expectedFailure, shell{t: t, dir: repository}.ok(`grep -rh --include='*_test.go' KnownIssue .`))
 	if !slices.Equal(listed, tested) {

@@ -1,10 +1,12 @@
 package test
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,7 +21,10 @@ var (
 	// A comment just above a block says why it is not run here. An output block just below has lines that it must print, in order.
 	shellBlock = regexp.MustCompile("(?s)(<!-- not run: [^\n]*-->\n)?```sh\n(.*?)```(?:\n\n```output\n(.*?)```)?")
 	goBlock    = regexp.MustCompile("(?s)```go\n(.*?)```")
-	localLink  = regexp.MustCompile(`\]\(([^):#]+)[)#]`)
+	localLink  = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
+	heading    = regexp.MustCompile(`(?m)^#+ (.*)`)
+	// What a heading loses when it becomes an anchor.
+	punctuation = regexp.MustCompile(`[^\w -]`)
 )
 
 func readPage(t *testing.T, page string) string {
@@ -60,7 +65,7 @@ func playPage(t *testing.T, page string, addresses ...string) {
 
 // It runs alone, because the manual changes the whole cluster's settings.
 func TestManualCommandsWork(t *testing.T) {
-	for _, page := range []string{"README.md", "docs/quick-start.md", "docs/consuming.md", "docs/tables.md", "docs/sinks.md", "docs/reference.md", "docs/operating.md", "docs/http.md", "docs/monitoring.md"} {
+	for _, page := range []string{"README.md", "docs/quick-start.md", "docs/consuming.md", "docs/changing.md", "docs/tables.md", "docs/sinks.md", "docs/reference.md", "docs/operating.md", "docs/backups.md", "docs/troubleshooting.md", "docs/http.md", "docs/monitoring.md"} {
 		playPage(t, page)
 	}
 }
@@ -100,9 +105,18 @@ func TestManualGoCodeCompiles(t *testing.T) {
 func TestLinksLeadSomewhere(t *testing.T) {
 	for _, page := range strings.Fields(shell{t: t, dir: repository}.ok(`ls *.md docs/*.md docs/internals/*.md journal/*.md journal/bugs/*.md`)) {
 		for _, link := range localLink.FindAllStringSubmatch(readPage(t, page), -1) {
-			if _, err := os.Stat(filepath.Join(repository, filepath.Dir(page), link[1])); err != nil {
+			target := filepath.Join(filepath.Dir(page), cmp.Or(link[1], filepath.Base(page)))
+			if _, err := os.Stat(filepath.Join(repository, target)); err != nil {
 				t.Errorf("%s links to %s, which does not exist", page, link[1])
+			} else if link[2] != "" && !hasAnchor(readPage(t, target), link[2]) {
+				t.Errorf("%s links to %s#%s, which is no heading", page, link[1], link[2])
 			}
 		}
 	}
+}
+
+func hasAnchor(text, anchor string) bool {
+	return slices.ContainsFunc(heading.FindAllStringSubmatch(text, -1), func(title []string) bool {
+		return strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(title[1]), ""), " ", "-") == anchor
+	})
 }

@@ -6,7 +6,7 @@
 
 **Cause** It took whichever markers it found. And the markers could not show three other holes: a subscription that had skipped rows, the lost chain of a part that a change had ended, and whether deleted markers still mattered.
 
-**Fix** Markers have three more fields for those: `partial`, `ended_parts` and `clears_all`. The view `rows` fails unless the [checks](../../docs/sinks.md#reading-the-current-rows) hold.
+**Fix** Markers have three more fields for those: `partial`, `ended_parts` and `clears_all`. The view `rows` fails unless the [checks](../../docs/files.md#reading-the-current-rows) hold.
 
 | Other way | Why not |
 |---|---|

@@ -34,7 +34,7 @@ var (
 	markerName = regexp.MustCompile(`^\d{12}\.json$`)
 )
 
-// marker is a stored format, which docs/sinks.md describes.
+// marker is a stored format, which docs/file-format.md describes.
 type marker struct {
 	Version  int    `json:"version"`
 	Sequence uint64 `json:"sequence"`

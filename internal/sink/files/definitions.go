@@ -23,7 +23,7 @@ type markerSchema struct {
 	Files []listed `json:"files"`
 }
 
-// definition is a stored format, which docs/table-sinks.md describes.
+// definition is a stored format, which docs/file-format.md describes.
 type definition struct {
 	ID          int64           `json:"id,string"`
 	Dropped     bool            `json:"dropped,omitempty"`

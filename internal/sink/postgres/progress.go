@@ -12,7 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// progressFormat is the version of the progress table, a stored format that docs/postgres.md describes.
+// progressFormat is the version of the progress table, a stored format that docs/internals/sinks.md describes.
 const progressFormat = 2
 
 // A regclass names one table and not its name, so it does not pass to a table that replaces

@@ -10,7 +10,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// format is the version of the sink's own tables, a stored format that docs/replicas.md describes.
+// format is the version of the sink's own tables, a stored format that docs/internals/sinks.md describes.
 const format = 1
 
 // ownDatabase holds those tables, for all the replicas at a server.
