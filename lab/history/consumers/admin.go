@@ -155,11 +155,6 @@ func (s *subscription) seek(ctx context.Context, from start) error {
 	old := s.supersede()
 	g := &record.Generation{Subscription: s.name, Keys: s.keys(), PreviousValues: old.PreviousValues, KeepsCopies: from.snapshot && s.fleet.Extras.Has(extras.Edits)}
 	err := s.sendSeek(ctx, g, from)
-	if asksForClaim(err) && s.lacksEpoch && s.fleet.HoldsLapse {
-		if err = s.claim(ctx); err == nil {
-			err = s.sendSeek(ctx, g, from)
-		}
-	}
 	if hasPast := len(s.generations) > 1 || len(old.Edits) > 0; err != nil && record.AsksForCopy(err.Error()) && s.copyUnsaid && len(old.Parts) > 1 && hasPast {
 		if err = s.sayCopy(ctx); err == nil {
 			err = s.sendSeek(ctx, g, from)
@@ -168,7 +163,7 @@ func (s *subscription) seek(ctx context.Context, from start) error {
 	if err != nil {
 		return err
 	}
-	old.Replaced, s.lacksEpoch = record.Now(), false
+	old.Replaced = record.Now()
 	s.begin(ctx, g)
 	return nil
 }

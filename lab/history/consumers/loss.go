@@ -215,7 +215,7 @@ func (s *subscription) claim(ctx context.Context) error {
 	return err
 }
 
-// awaitNewEpoch returns once the subscription has one, or has failed. It must then be the one that was saved.
+// awaitNewEpoch returns once the subscription has one. It must then be the one that was saved.
 func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, imported bool, lostTS uint64) error {
 	for held := false; ; {
 		export, err := s.export(ctx)
@@ -234,7 +234,7 @@ func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, imported
 			continue
 		}
 		got, want := export.Subscriptions[0], state.export.Subscriptions[0]
-		if got.Epoch < lostTS && described.State != fairfeedv1.Subscription_FAILED {
+		if got.Epoch < lostTS { // One that shows as failed meanwhile is about to be held.
 			if !chance.Sleep(ctx, 500*time.Millisecond) {
 				return fmt.Errorf("it got no new epoch, and is %s: %s", described.State, described.StateReason)
 			}
@@ -246,9 +246,8 @@ func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, imported
 			return errors.New("it has not come back with the id, keys and parts that were saved")
 		}
 		outdated, refilled := want.Epoch != s.lastSaved.export.Subscriptions[0].Epoch, described.Edition > lostTS
-		s.lacksEpoch = got.Epoch < lostTS
 		s.fleet.count(wentBack, outdated)
-		s.fleet.count(wentOn, !refilled && got.Epoch > lostTS)
+		s.fleet.count(wentOn, !refilled)
 		switch {
 		case !s.fleet.LedgerKept() || s.fleet.HoldsLapse:
 		case outdated && !imported && !held:

@@ -45,8 +45,6 @@ type subscription struct {
 	gaveUp atomic.Bool
 	// backedUp is its state in the backup of etcd, and lastSaved that just before the loss. Each is nil if it did not exist.
 	backedUp, lastSaved *saved
-	// lacksEpoch says that it was found failed after that loss, before it had gone on or been held. It lasts until the next seek.
-	lacksEpoch bool
 	// unrecovered ends its operator.
 	unrecovered error
 
