@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/fairfeed/fairfeed/internal/base/logging"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/front/security"
 	"github.com/fairfeed/fairfeed/internal/front/server"
 )
@@ -35,9 +37,11 @@ func (o *portOptions) addFlags(flags *pflag.FlagSet, kind, listen string) {
 	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
 }
 
+type starter func(ctx context.Context, advertise string) (server.Puller, error)
+
 // serve takes the port, and only then calls start, so that a process that could not serve never joins the cluster.
 // By then o.server is complete. It returns when cmd is told to stop.
-func (o *portOptions) serve(cmd *cobra.Command, start func(ctx context.Context, advertise string) (server.Puller, error)) (err error) {
+func (o *portOptions) serve(cmd *cobra.Command, start starter) (err error) {
 	if o.server.Logger, err = logging.New(cmd.ErrOrStderr(), o.logFormat, o.logLevel); err != nil {
 		return usageError{err}
 	}
@@ -45,6 +49,19 @@ func (o *portOptions) serve(cmd *cobra.Command, start func(ctx context.Context, 
 	if o.server.Guard, err = security.Load(o.credentials); err != nil {
 		return err
 	}
+	return o.keepServing(cmd.Context(), start)
+}
+
+func (o *portOptions) keepServing(ctx context.Context, start starter) error {
+	for {
+		if err := o.serveOnce(ctx, start); !errors.Is(err, catalog.ErrReopen) {
+			return err
+		}
+		o.server.Logger.Warn("another puller has shown that etcd was restored; starting again")
+	}
+}
+
+func (o *portOptions) serveOnce(ctx context.Context, start starter) error {
 	o.server.Metrics = prometheus.NewRegistry()
 	port, err := server.Listen(o.server)
 	if err != nil {
@@ -52,7 +69,6 @@ func (o *portOptions) serve(cmd *cobra.Command, start func(ctx context.Context, 
 	}
 	defer port.Close()
 
-	ctx := cmd.Context()
 	process, err := start(ctx, port.Advertise())
 	switch {
 	case err == nil:

@@ -292,6 +292,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [One etcd member that was cut off from its peers stopped every consumer and sink](one-etcd-member-cut-off.md)
 - [The import of an outdated export left a consumer's copy wrong](outdated-import-leaves-consumer-wrong.md)
 - [After an outdated import, a consumer's stored position skipped the replay](stored-position-skips-replay.md)
+- [After a restore, a puller that had just started exited and asked to be restarted](waiting-puller-exits-at-its-witness.md)
 - [A consumer that took over during the scan that a DDL or an import brings outdated every export and backup](takeover-in-a-ddls-scan-outdates-exports.md)
 - [A restored etcd took acknowledgements from consumers that it should have fenced](restored-catalog-takes-late-acks.md)
 

@@ -54,9 +54,20 @@ func (c *Catalog) sightUnrestored(ctx context.Context) (sighting, error) {
 	return found, err
 }
 
+// ErrReopen ends Run in a process that has just started, and learns from its roll call that etcd was restored. It should open the catalog again.
+var ErrReopen = refused("a roll call has shown that " + restoredMessage)
+
+// errRestored asks nobody to restart a process that was only waiting for a peer to tell.
+func (c *Catalog) errRestored() error {
+	if roll := c.roll.Load(); roll.isOpen && roll.wasAway {
+		return ErrReopen
+	}
+	return refused(restoredMessage)
+}
+
 // stopForRestore ends Run. The cache is ahead of etcd, so none of its conditional writes could succeed again.
 func (c *Catalog) stopForRestore() error {
-	c.unreadable(refused(restoredMessage))
+	c.unreadable(c.errRestored())
 	return unavailable(restoredMessage)
 }
 
@@ -144,7 +155,7 @@ func (c *Catalog) parseMeta(value []byte) (*catalogv1.Meta, error) {
 func (c *Catalog) recheckMeta(value []byte) error {
 	meta, err := c.parseMeta(value)
 	if err == nil && (meta.RestoredTs != c.meta.RestoredTs || meta.CatalogId != c.meta.CatalogId) {
-		err = refused(restoredMessage)
+		err = c.errRestored()
 	}
 	if err == nil {
 		return nil

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -57,6 +58,25 @@ func TestAfterPDIsRestoredNoPullerServesBeforeItsListedPeersHaveLooked(t *testin
 	_, err := empty.Identify(w.ctx, reader(sub, 0))
 	wantError(t, err, codes.Unavailable, "until puller peer has confirmed")
 	w.restorePD(backup, w.config.Witness).wantWithheld("orders", "")
+}
+
+func TestAPullerThatWaitedForItsWitnessOpensTheCatalogAgain(t *testing.T) {
+	w := newListedWorld(t, catalogtest.Etcd(t))
+	w.consume("orders")
+	backup, elect := electing(t, w.backUpEtcd())
+	w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "z")}})
+	w.beat()
+	elect()
+
+	empty := w.restorePD(backup, nil)
+	witness := w.restorePD(backup, w.config.Witness)
+	wantError(t, empty.Heartbeat(w.ctx), codes.Unavailable, "restored")
+	if err := empty.Err(); !errors.Is(err, ErrReopen) {
+		t.Fatalf("it stopped with %v", err)
+	}
+	if again := w.restorePD(backup, nil); again.ID() != witness.ID() {
+		t.Errorf("it opened catalog %d, and its witness %d", again.ID(), witness.ID())
+	}
 }
 
 func TestAPullerThatMissedTheLastClaimLetsItsPeersLookAfterAnElection(t *testing.T) {
