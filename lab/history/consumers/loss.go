@@ -217,7 +217,7 @@ func (s *subscription) claim(ctx context.Context) error {
 
 // awaitNewEpoch returns once the subscription has one. It must then be the one that was saved.
 func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, imported bool, lostTS uint64) error {
-	for held := false; ; {
+	for held, began := false, time.Now(); ; {
 		export, err := s.export(ctx)
 		if err != nil {
 			return err
@@ -236,7 +236,8 @@ func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, imported
 		got, want := export.Subscriptions[0], state.export.Subscriptions[0]
 		if got.Epoch < lostTS { // One that shows as failed meanwhile is about to be held.
 			if !chance.Sleep(ctx, 500*time.Millisecond) {
-				return fmt.Errorf("it got no new epoch, and is %s: %s", described.State, described.StateReason)
+				return fmt.Errorf("it had no new epoch after %s, when the recovery ended (%w), and was %s: %s",
+					time.Since(began).Round(time.Second), ctx.Err(), described.State, described.StateReason)
 			}
 			continue
 		}

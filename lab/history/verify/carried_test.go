@@ -114,6 +114,7 @@ func TestAStoredPositionMustGoBackBehindAReplay(t *testing.T) {
 	checkVariations(t, imported, []variation{
 		{"it does", "", func(*play) {}},
 		{"it stays", verify.Resume, func(p *play) { reader(p).Events[0].TS = 28 }},
+		{"it goes further back than the replay", verify.Resume, func(p *play) { reader(p).Events[0].TS = 15 }},
 		{"it goes behind the start", verify.Resume, func(p *play) { reader(p).Events[0].TS = 9 }},
 	})
 }

@@ -44,7 +44,23 @@ func (s *stream) vouched(opened *record.Event) (lowest, highest uint64) {
 		return ts, ts
 	}
 	lowest, highest = g.acknowledged(s.Part, record.Period{Began: s.Began, Ended: opened.At}, func(*checkpoint) {})
-	return min(ts, lowest), min(ts, max(highest, g.replayedFrom()))
+	return min(ts, max(lowest, g.earliestReplay())), min(ts, max(highest, g.replayedFrom()))
+}
+
+// earliestReplay returns the lowest start of any seek, behind which no position need go. It returns 0 if something else may have begun
+// a replay: a clear, a change of parts, another import, a restore, or a call that may have taken effect twice.
+func (g *generation) earliestReplay() uint64 {
+	earliest := uint64(math.MaxUint64)
+	for i, e := range g.earlier {
+		wentBack := slices.ContainsFunc(e.Streams, func(s *record.Stream) bool { return s.Restored })
+		if i > 0 && !e.isSought() || len(e.Edits)+len(e.Tables) > 0 || e.LostEtcd || e.Retried || g.Retried || wentBack {
+			return 0
+		}
+		if i > 0 {
+			earliest = min(earliest, e.StartTS)
+		}
+	}
+	return earliest
 }
 
 // acknowledged bounds where a call may resume from a part's acknowledged position, and visits each checkpoint that may be in it.
