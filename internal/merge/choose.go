@@ -117,7 +117,10 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 	latest.movedForRoom, latest.wary = p.movedForRoom, time.Since(p.left[0]) < waryFor
 	best, mustLast := pick(answers, current, latest)
 	if mustLast {
-		p.cutOffSince = cmp.Or(p.cutOffSince, time.Now())
+		// Unless the piece is watched, no probe sees a stall end. The next one must not inherit its wait.
+		if p.cutOffSince.IsZero() || !latest.watched() && p.cutOffSince.Before(latest.lastProgress) {
+			p.cutOffSince = time.Now()
+		}
 		patience := cutOffFor
 		if answers[best].frees(answers[current]) {
 			patience = freedFor

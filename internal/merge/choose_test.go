@@ -52,6 +52,23 @@ func TestALegLeavesACutOffPullerSoonerForOneThatHearsItsNode(t *testing.T) {
 	}
 }
 
+func TestBriefCutOffsDoNotAddUpToAMove(t *testing.T) {
+	script(t, plenty, writeFor, func(t *testing.T, c *fakeCluster) {
+		c.set("b", condition{cold: true})
+		for range 12 {
+			time.Sleep(stallAfter)
+			c.set("a", condition{cutOff: true})
+			time.Sleep(stallAfter + cutOffFor/4)
+			c.set("a", condition{})
+		}
+		c.locked(func() {
+			if c.reads != 1 {
+				t.Errorf("it opened %d legs", c.reads)
+			}
+		})
+	})
+}
+
 // runAMinute streams a snapshot with the callbacks that change sets, and returns the bytes that reached the consumer.
 func (c *fakeCluster) runAMinute(t *testing.T, change func(context.Context, *Config)) (bytes int) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -44,6 +44,7 @@ type place struct {
 	stalled, suspected, wary bool
 	// silent is how long nothing has arrived for its leg, which is lost after lostAfter.
 	silent, lostAfter time.Duration
+	lastProgress      time.Time
 }
 
 // watched reports whether the piece probes its pullers even while it makes progress.
@@ -180,7 +181,7 @@ func (h *legHealth) read() place {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	at := h.place
-	at.stalled = time.Since(h.lastProgress) >= h.patienceLocked()
+	at.lastProgress, at.stalled = h.lastProgress, time.Since(h.lastProgress) >= h.patienceLocked()
 	if !h.delivering {
 		at.silent, at.suspected = h.watch.Silence(h.lastHeard, at.lostAfter), h.watch.Suspected()
 	}
