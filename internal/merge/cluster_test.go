@@ -330,7 +330,7 @@ func (l *fakeLeg) tail() {
 		if skipped != "" {
 			l.replay(keys.Range{Start: skipped, End: keys.Next(skipped)})
 		} else if len(l.owed) > 0 && message.ResolvedTs >= l.minPageTS {
-			l.snapshot(message.ResolvedTs)
+			l.snapshot(l.progress.TS)
 		}
 	}
 }
