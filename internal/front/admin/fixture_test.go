@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/control/census/censustest"
@@ -54,6 +56,8 @@ type world struct {
 	etcd    *clientv3.Client
 	reports map[string]*peerv1.InspectResponse
 	frozen  string
+	// protocolOfB is this release's if 0.
+	protocolOfB int
 }
 
 func newWorld(t testing.TB) *world {
@@ -79,7 +83,7 @@ func (w *world) Nodes(context.Context) ([]tikv.Node, error) {
 func (w *world) View() *cluster.View {
 	cut := key(boundary) + "/mid-shard"
 	return &cluster.View{
-		Members: []cluster.Info{{Address: "a"}, {Address: "b"}},
+		Members: []cluster.Info{{Address: "a", Protocol: version.Protocol}, {Address: "b", Protocol: cmp.Or(w.protocolOfB, version.Protocol)}},
 		Layout: &pullerv1.Layout{Slices: []*fairfeedv1.Slice{
 			{Range: keys.Range{End: cut}.Proto(), Pullers: []string{"a", "b"}},
 			{Range: keys.Range{Start: cut, End: keys.Infinity}.Proto(), Pullers: []string{"b", "a"}},

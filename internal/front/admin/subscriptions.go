@@ -34,6 +34,9 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if sub != nil {
 		return s.describe(ctx, sub, defaultSlowest), nil
 	}
+	if err := s.checkUpgraded(spec.Options); err != nil {
+		return nil, s.refuse(err)
+	}
 	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {
 		return nil, s.refuse(err)
 	}
@@ -161,6 +164,11 @@ func (s *Service) ExportSubscriptions(ctx context.Context, req *fairfeedv1.Expor
 // ImportSubscriptions lists the export's subscriptions. They were admitted once
 // already, so a long snapshot is paced and never refused.
 func (s *Service) ImportSubscriptions(ctx context.Context, export *fairfeedv1.Export) (*fairfeedv1.ListSubscriptionsResponse, error) {
+	for _, sub := range export.GetSubscriptions() {
+		if err := s.checkUpgraded(sub.GetSpec()); err != nil {
+			return nil, s.refuse(err)
+		}
+	}
 	if err := s.validateSinks(export); err != nil {
 		return nil, s.refuse(err)
 	}
