@@ -95,6 +95,9 @@ func (p page) summary(cluster *fairfeedv1.ClusterStatus) {
 	if holder := cluster.GetGcHolder(); holder != "" {
 		p.row("GC held by:", holder+", "+notation.Lag(cluster.GetNowTs(), cluster.GetGcHoldTs())+" back")
 	}
+	for _, holder := range cluster.GetOtherGcHolders() {
+		p.row("GC may be held by:", notation.Message(holder))
+	}
 	p.row("Storage nodes:", len(cluster.GetNodes()))
 	p.row("Scan cap:", fmt.Sprint(cluster.GetScanCap(), " per storage node"))
 	p.row("Pullers:", tally(cluster.GetPullers(), monitor.PullerState))

@@ -6345,10 +6345,12 @@ type ClusterStatus struct {
 	Settled         bool   `protobuf:"varint,20,opt,name=settled,proto3" json:"settled,omitempty"`
 	UnsettledReason string `protobuf:"bytes,21,opt,name=unsettled_reason,json=unsettledReason,proto3" json:"unsettled_reason,omitempty"`
 	// The subscription whose history is held furthest back, and its position. The store collects nothing above that.
-	GcHolder      string `protobuf:"bytes,22,opt,name=gc_holder,json=gcHolder,proto3" json:"gc_holder,omitempty"`
-	GcHoldTs      uint64 `protobuf:"varint,23,opt,name=gc_hold_ts,json=gcHoldTs,proto3" json:"gc_hold_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GcHolder string `protobuf:"bytes,22,opt,name=gc_holder,json=gcHolder,proto3" json:"gc_holder,omitempty"`
+	GcHoldTs uint64 `protobuf:"varint,23,opt,name=gc_hold_ts,json=gcHoldTs,proto3" json:"gc_hold_ts,omitempty"`
+	// What else of fairfeed's may hold history further back, in words: other clusters, running or not, and restores of etcd.
+	OtherGcHolders []string `protobuf:"bytes,60,rep,name=other_gc_holders,json=otherGcHolders,proto3" json:"other_gc_holders,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -6470,6 +6472,13 @@ func (x *ClusterStatus) GetGcHoldTs() uint64 {
 		return x.GcHoldTs
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetOtherGcHolders() []string {
+	if x != nil {
+		return x.OtherGcHolders
+	}
+	return nil
 }
 
 // The sizing rule: after the loss of any one puller, live changes must fit 70% of each link and CPU.
@@ -7842,7 +7851,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x11without_node_load\x18\x01 \x01(\bR\x0fwithoutNodeLoad\"C\n" +
 	"\x14UpdateClusterRequest\x12\x1e\n" +
 	"\bscan_cap\x18\x01 \x01(\rH\x00R\ascanCap\x88\x01\x01B\v\n" +
-	"\t_scan_cap\"\x85\x04\n" +
+	"\t_scan_cap\"\xaf\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x15\n" +
@@ -7858,7 +7867,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10unsettled_reason\x18\x15 \x01(\tR\x0funsettledReason\x12\x1b\n" +
 	"\tgc_holder\x18\x16 \x01(\tR\bgcHolder\x12\x1c\n" +
 	"\n" +
-	"gc_hold_ts\x18\x17 \x01(\x04R\bgcHoldTs\"\xaf\x01\n" +
+	"gc_hold_ts\x18\x17 \x01(\x04R\bgcHoldTs\x12(\n" +
+	"\x10other_gc_holders\x18< \x03(\tR\x0eotherGcHolders\"\xaf\x01\n" +
 	"\fLossForecast\x12;\n" +
 	"\averdict\x18\x01 \x01(\x0e2!.fairfeed.v1.LossForecast.VerdictR\averdict\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +

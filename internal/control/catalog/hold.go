@@ -28,6 +28,33 @@ func (c *Catalog) Hold(sub *Subscription, now uint64) (until time.Time, kept boo
 	return tso.Time(expiry), expiry > now && sub.Failure == ""
 }
 
+// OtherHolders describes who may hold history beside this catalog. Holds cannot be read back, so
+// a stopped cluster's counts until the safepoint has passed it, or for this cluster's --hold-ttl.
+func (c *Catalog) OtherHolders(ctx context.Context, safepoint uint64) (holders []string, _ error) {
+	err := c.withLedger(ctx, func(l *ledger) error {
+		for _, other := range l.dirs[catalogsDir] {
+			if !other.isLive() || other.CatalogId == c.ID() {
+				continue
+			}
+			holder, renewed := "a cluster that is not running", other.Stamp
+			if puller := l.running(everyRevision, other.CatalogId); puller != "" {
+				holder, renewed = "the cluster of "+puller, l.now
+			} else if slices.Contains(c.meta.FormerIds, other.CatalogId) {
+				holder, renewed = "this cluster as it was before etcd was restored", c.meta.RestoredTs
+			}
+			if names := l.namesOf(other.CatalogId); len(names) > 0 && safepoint <= renewed && tso.Sub(l.now, renewed) < c.holds.TTL() {
+				if holder += ", for " + slices.Min(names); len(names) > 1 {
+					holder += fmt.Sprintf(" and %d more", len(names)-1)
+				}
+				holders = append(holders, holder)
+			}
+		}
+		return nil
+	})
+	slices.Sort(holders)
+	return holders, err
+}
+
 // CollectorLifetime returns for about how long the store keeps history if its collector ignores holds, or else 0.
 func (c *Catalog) CollectorLifetime() time.Duration {
 	return gchold.CollectorLifetime(holdLedger{c}.Placed())

@@ -35,7 +35,12 @@ func (s *Service) GetClusterStatus(ctx context.Context, req *fairfeedv1.GetClust
 		group sync.WaitGroup
 		nodes []tikv.Node
 	)
-	group.Go(func() { out.GcSafepoint, _ = s.cfg.Store.Safepoint(asking) })
+	group.Go(func() {
+		if safepoint, err := s.cfg.Store.Safepoint(asking); err == nil {
+			out.GcSafepoint = safepoint
+			out.OtherGcHolders, _ = s.cfg.Catalog.OtherHolders(asking, safepoint)
+		}
+	})
 	group.Go(func() { nodes, _ = s.cfg.Store.Nodes(asking) })
 	in := s.inspect(ctx, &peerv1.InspectRequest{Nodes: !req.GetWithoutNodeLoad()})
 	group.Wait()
