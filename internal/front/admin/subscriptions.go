@@ -34,7 +34,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if sub != nil {
 		return s.describe(ctx, sub, defaultSlowest), nil
 	}
-	if err := s.checkUpgraded(spec.Options); err != nil {
+	if err := s.checkUpgraded(req.Spec); err != nil {
 		return nil, s.refuse(err)
 	}
 	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {

@@ -21,7 +21,7 @@ func TestASubscriptionThatWouldStopAnEarlierPullerWaitsForItsUpgrade(t *testing.
 
 	refused := func(_ any, err error) {
 		t.Helper()
-		if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "would stop puller b") {
+		if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "would stop puller b") || strings.Contains(err.Error(), `""`) {
 			t.Fatalf("the error is %v", err)
 		}
 	}
