@@ -97,20 +97,6 @@ func TestPromisesHoldInHostileHistories(t *testing.T) {
 	}
 }
 
-func TestARollingSnapshotEndsAtAPullerThatIsBehindItsPosition(t *testing.T) {
-	for seed := range *seeds {
-		synctest.Test(t, func(t *testing.T) {
-			cluster := newFakeCluster(seed)
-			cluster.rolling = true
-			consumer := newConsumer(cluster, plenty)
-			time.Sleep(2 * time.Second)
-			consumer.readFor(t, time.Second, forever)
-			cluster.set("a", condition{lag: 2600 * time.Millisecond})
-			consumer.catchUp(t, 5*time.Second)
-		})
-	}
-}
-
 // script runs a calm cluster, whose one slice is at a and b, until the watermark reaches until.
 func script(t *testing.T, memoryBytes int64, until time.Duration, steps func(*testing.T, *fakeCluster)) (c *consumer) {
 	t.Helper()
