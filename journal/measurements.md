@@ -317,3 +317,18 @@ Those on separate machines and on 8 cores are from builds between `215a141` and 
 
 One copy made a puller's faults dearer. In `larkspur-faults.yaml` a kill cost 0.64 to 1.4 s with standbys and now 4.7 s, and a freeze or partition 1.2 to 2.5 s and now 18.6 s.
 The second was more than registering the shards explains, and [was traced later](frozen-pullers.md). The worst of three runs was then 4.0 s for a kill, and 5.2 s for a freeze or partition.
+
+## Full links, thin paths and large shards
+
+Each of these runs on one machine, of 8 cores unless it says otherwise.
+
+| Scenario | What is short | Result |
+|---|---|---|
+| `cases/faults-on-full-links.yaml` | Links, while machines fail | In its first 105 s on twelve cores, the longest lag is 7.9 and 8.1 s, and **43 s** on a starved host, where the goal is 15 s. **On five crowded cores, streams do not catch up** |
+| `cases/contended-clients.yaml` | Locks | The longest lag is 4.0 to 4.1 s in three runs |
+| `cases/tight-links.yaml` | Links, which are mostly full before a newcomer | In its first 105 s on ten cores, standing lag p99 is 0.45 and 0.55 s, and the newcomer is live at 85 s. On a starved host the p99 is **1.06 s**. [The journal](packing.md) has every run |
+| `paths/consumer-link.yaml` | A consumer machine's link | Lag p99 is **2.0 to 2.7 s** in four runs, where the goal is 1 s |
+| The other four in `paths/` | A storage machine's link or CPU, or single flows | Lag p99 is 0.24 to 0.49 s |
+| `overload/skewed-writes.yaml` | One puller's link | On five cores the newcomer is live at 103 and **121 s,** where 120 s is allowed |
+| `real-size.yaml` | Scan slots, for 173 GB in shards of 96 MiB | Live in **1.21 times** the floor. No task waits over 200 s. In twelve cold starts, at most 86 ms of work waited at a node, where the scan cap allows 100 |
+| `soak.yaml` | Memory | It grows 1.08 and 1.13 times in two runs, on machines of 4 cores, where 1.2 is allowed |
