@@ -37,7 +37,7 @@ func (d *ddl) alter(t *table, c clauses) error {
 	images := d.replica.rows(t.name(), visible(a.want.Columns), partitionsOf(&want))
 	a.want.ID, a.want.Partition, a.want.UpdateTS = t.ID, t.Partition, t.UpdateTS
 
-	if a.keepsKeys() && a.convertRows(images) {
+	if a.keepsKeys() && a.convertRows(images, c.partitionVerb == "DROP" || c.partitionVerb == "TRUNCATE") {
 		a.run()
 		if c.partitionVerb != "" {
 			d.finishDDL()
@@ -177,7 +177,7 @@ func (a *alteration) keepsKeys() bool {
 
 // convertRows pairs each old row with the replica's by the columns that they share, and reports whether it could.
 // Rows that agree in all of those may swap their new values, which leaves the same table.
-func (a *alteration) convertRows(images []binlog.Image) bool {
+func (a *alteration) convertRows(images []binlog.Image, dropsRows bool) bool {
 	old := newBag(a.kept, false)
 	for _, r := range slices.Backward(a.table.rows.all()) {
 		old.add(r)
@@ -201,7 +201,7 @@ func (a *alteration) convertRows(images []binlog.Image) bool {
 		r.Row = row
 		a.records = append(a.records, r)
 	}
-	return len(old.records) == 0
+	return dropsRows || len(old.records) == 0
 }
 
 func (a *alteration) kind() int {
