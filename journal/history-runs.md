@@ -183,4 +183,19 @@ Seeds from 31001 ran on `897beeff` with `--extras etcd,tables,http,gateway,shari
 | 31042 | A wrong copy: [a stored position skipped a replay](bugs/stored-position-skips-replay.md) |
 | 31010 | [A lost ledger went unnoticed](bugs/lost-ledger-passes-for-pending-create.md) |
 | 31047 | The check took `Opened` for a successor's first row |
-| 31004 | After a restore, a subscription whose history is gone can show as failed just before it is held. The check's operator then misses the hold. **Not fixed** |
+| 31004 | After a restore, a subscription whose history is gone can show as failed just before it is held. The check's operator missed the hold, and now waits for it |
+
+Seeds 41001 to 41132 had the same extras, six at once on ten cores and at times beside builds, with a load average of 94 to 193. Of the 126 that finished, 117 passed, and at most 46 in a row. None had a wrong row or a wrong copy.
+
+| Build | Seeds | Passed | Failed |
+|---|---|---|---|
+| Near `b075f32f` | 41001 to 41076 | 71 | 41006, 41025, 41072, 41074, 41076 |
+| Near `c409c62e` | 41077 to 41085 | 9 | |
+| `c409c62e` | 41086 to 41125, and 41127 | 37 | 41088, 41093, 41096, 41104 |
+
+| Seeds | Cause |
+|---|---|
+| 41006, 41025 | [A puller that had just started exited](bugs/waiting-puller-exits-at-its-witness.md) |
+| 41072, 41074, 41088, 41096, 41104 | `delivered`, with two scan slots and 128 MiB: the snapshots after the loss of etcd had not ended. In the first two, rows were still coming. That looks like [a known issue](bugs/small-pullers-slow-snapshots.md) on starved cores, but none was run on quiet ones. 41074 also broke `fenced`, for seeks in the run's last second |
+| 41076 | No verdict. With the same small pullers, the time for the loss of etcd ran out before it was lost. **Not traced,** and like 10002 |
+| 41093 | `edits`, in a run that restored PD's etcd: three streams opened in an edition that the record does not have. **Not traced** |
