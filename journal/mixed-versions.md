@@ -32,5 +32,5 @@ In both, the earlier Go client ended with the reason, and the new one went on fr
 The layout was refused to other protocols too. In a run in which the slices moved to other pullers, the old client could not learn where they were, and waited on a dead address for as long as it was watched. So the layout is served to anyone.
 
 A new puller still sent legs to an old one, and looked at the header of the answer. But an error has no header. The old puller did not know the request's new fields, took it to start at 0, and its `OUT_OF_RANGE` ended 30 streams
-(history seed 31001). The fault then hid, because `Read` became two-way and the old puller waited for the end of the request. Now a reader asks a puller for its protocol before its first leg, unless some answer has named it,
-and believes no leg's error that comes without one. That costs a round trip for each puller, and not for each leg.
+(history seed 31001). The fault then hid, because `Read` became two-way and the old puller waited for the end of the request. So a reader of `9638e84` asked a puller for its protocol before its first leg.
+That code is gone, since pullers from that release on check each leg themselves. A rolling upgrade from an earlier one must go through `9638e84`.

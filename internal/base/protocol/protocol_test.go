@@ -92,7 +92,7 @@ func TestEachPairOfReleasesWorksOrSaysWhyNot(t *testing.T) {
 		{unnamed, 3, true, wait, wait, ok},
 		{3, 4, false, refused, refused, ok},
 		{3, 4, true, wait, wait, ok},
-		{3, unnamed, false, refused, wait, refused},
+		{3, unnamed, false, refused, ok, refused}, // No leg follows a refused open.
 		{4, 3, false, refused, refused, refused},
 		{4, 3, true, wait, wait, refused},
 	} {
@@ -115,55 +115,6 @@ func TestEachPairOfReleasesWorksOrSaysWhyNot(t *testing.T) {
 		want("a create", err, c.changes)
 		if done := puller.calls.Load() == 1; done != (c.changes == ok) {
 			t.Errorf("%+v: the create was done: %t", c, done)
-		}
-	}
-}
-
-// misreader answers a leg as a puller of protocol unnamed does, which takes it to start at 0.
-type misreader struct{ fakePuller }
-
-func (p *misreader) Read(pullerv1.Puller_ReadServer) error {
-	p.calls.Add(1)
-	return status.Error(codes.OutOfRange, "the history at 0 is gone")
-}
-
-func TestAnEarlierPullerIsNotAskedForALegAndCannotEndAStream(t *testing.T) {
-	var upgraded atomic.Bool
-	current := server{own: 3}
-	s := grpc.NewServer(
-		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			if upgraded.Load() {
-				return current.unary(ctx, request, info, handle)
-			}
-			return handle(ctx, request)
-		}),
-		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			if upgraded.Load() {
-				return current.stream(service, stream, info, handle)
-			}
-			return handle(service, stream)
-		}))
-	puller := new(misreader)
-	pullerv1.RegisterPullerServer(s, puller)
-	conn := serve(t, s, 3)
-	for _, step := range []struct {
-		name     string
-		upgraded bool
-		code     codes.Code
-		calls    int32
-	}{
-		{"before the upgrade", false, codes.Unavailable, 0},
-		{"after it", true, codes.OutOfRange, 1},
-		{"just after a rollback", false, codes.Unavailable, 2},
-		{"from then on", false, codes.Unavailable, 2},
-	} {
-		upgraded.Store(step.upgraded)
-		leg, err := pullerv1.NewPullerClient(conn).Read(t.Context())
-		if err == nil {
-			_, err = leg.Recv()
-		}
-		if status.Code(err) != step.code || IsTooOld(err) == step.upgraded || puller.calls.Load() != step.calls {
-			t.Errorf("%s, a leg gave %v, and the puller has been asked for %d", step.name, err, puller.calls.Load())
 		}
 	}
 }
