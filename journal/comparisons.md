@@ -36,3 +36,21 @@ Two margins are thin: 2 s on go-live, and 0.3 s on the longest lag, which is alw
 | Consumers' CPU | 593, 583, 629 s | 473, 497, 488 s |
 | The store's CPU | 1,182, 1,159, 1,260 s | 649, 696, 696 s |
 | Peak memory | 3.70, 3.24, 3.56 GiB | 2.29, 2.29, 2.56 GiB |
+
+## One copy
+
+`larkspur.yaml` on three pullers, with seeds 1, 8831 and 8832. The newer build has `--hot-standby=no`, which was the older one's default. All six runs pass every check.
+
+| | `9638e84` | `b1adc077` |
+|---|---|---|
+| Pullers' CPU; the goal is 470 s | 1,030, 958, 930 s | **697, 677, 654 s** |
+| Consumers' CPU; the goal is 450 s | 910, 820, 794 s | **577, 554, 549 s** |
+| The store's CPU | 1,231, 1,149, 1,103 s | 768, 735, 725 s |
+| Lag p99 | 0.51, 0.51, 0.51 s | 0.51, 0.51, 0.52 s |
+| Longest lag | 1.41, 0.62, 0.56 s | 0.63, 0.65, 0.73 s |
+| Row latency p99 | 32, 24, 23 ms | 33, 33, 33 ms |
+| Go-live | 109.1, 107.7, 107.3 s | 107.5, 107.3, 107.2 s |
+| Core-seconds that the host withheld | 300, 98, 27 | 20, 4, 2 |
+
+The host was harder on the older build, so the gain of 29% by the medians may be a little high.
+The manual's figures with second copies, 845 to 869 s, are from earlier runs on another machine, which `379a78d8` recorded.
