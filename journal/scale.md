@@ -157,6 +157,50 @@ Since the runs above, pullers read [once a tick](ticks.md), keep a slot for seve
 One machine cannot answer it. The cost in doubt is that of 300 nodes times 24 pullers, which is paid in packets and round trips that loopback lacks, and the stand-in alone needs several times 32 cores at this size.
 The smallest cluster that can is about that of the last run: 24 pullers, with enough machines for the store and the consumers that neither is the limit.
 
+**It does not pass, so tenfold was not run.** In all five runs every row was right, and the scan cap and the pullers' limits held.
+Pullers had 24 machines of 8 cores, and consumers 30 of 4. The store had 24 of 8 in set A, and 34 of 6 in B and C. All were taken as they came. The power went at 61 s, and was back 5 s later.
+Each row is one run. From the second on, the build also printed each move of a leg. Lag is the standing p99 from 10 to 130 s, bound 5 s, and the analyst must be live by 170 s.
+
+| Run | Set | Build | Cold start | Lag | Analyst |
+|---|---|---|---|---|---|
+| 1 | A | `013e85b7` | 54 s | **10.7 s** | **59% scanned at 190 s** |
+| 2 | B | An early form of [the fix below](#a-wait-that-outlived-its-stall) | 11 s | **46 s** | Scanned at 175 s; **not live at 190** |
+| 3 | B | Trial: newcomers heed neither echoes nor late nodes | 17 s | 2.9 s | **Live at 186 s** |
+| 4 | C | `794c3346`, which has that fix | 26 s | **11.1 s** | **91% scanned at 190 s** |
+| 5 | C | Trial: slots are lent for 1 s, late nodes are not heeded, and a snapshot that gets under 1 MiB/s for 5 s moves to a ready heir, idle or not | 104 s | **17.6 s** | **Not live at 190 s** |
+
+With default flags that is worse than the 3.0 s and 187 s of the build with one copy. That build was not run on these machines, so the difference may be theirs.
+Neither trial was committed. The first takes away what protects established streams on a full link, and the second did not pass either. Its three changes were not measured apart.
+
+#### What ran out
+
+**The packet handling of the slowest machine.** The median puller used about 2 of its 8 cores. Its profile is flat: feeds are 25%, Go's scheduler 11%, live legs 10%, gRPC's writes 8% and statuses 6%.
+It sent 85 to 105 MB/s in 14,000 to 20,000 packets a second, which took its machine's tunnel 0.55 to 0.7 of a core. So a machine that loses a third of its speed has nothing to spare.
+In every run the host withheld 2 to 3 cores from some puller, which used 2.5 to 4.3. That machine sent 160 to 390 segments again each second, where the median sent under 35.
+With one or two such machines in 24, about one draw in three to eight has none. With tenfold's 32 pullers each would carry 1.5 times the bytes from twice the nodes, so even the median tunnel would be near a whole core.
+
+One slow machine then sets everyone's pace, in four ways:
+
+| How | Evidence |
+|---|---|
+| A gateway's stream has one path, and nothing moves it | The worst lag of runs 2 and 4 is a gateway stream's. The median consumer machine's worst stream was mostly under 1 s behind. Which hop was short was not traced |
+| A throttled puller keeps its snapshot until its heir has nothing left to read | In run 2, 98% of the rows were read by about 150 s, and the rest took until 175 s. At 160 s, 82 of 1,800 slots were in use |
+| A snapshot that has moved, or whose puller has restarted, may lack its log | Reading two minutes of one slice's changes from the store took 36 to 91 s, and can begin only after the slice's last page |
+| One late node stops all newcomers of each puller that hears it late | In run 1 three store machines lost 3 cores or more. The scan stood at 3% from 25 to 45 s, and 17 pullers gave up their second copies within 4 s |
+
+Even without them the margin is thin. 2.25 million pages of 81.6 ms in 1,800 slots take 102 s, of the 160 allowed. A slot is also held for a round trip, which under load was 18 ms at the one puller that was looked at, where its shortest was 1.3.
+Every third or fourth page it makes another trip, to its home. That is about 105 ms a page, or 131 s. The best stretches scanned 0.75 to 0.85% a second, which agrees. So 29 s are left for the power cut, the slowest puller and the last slices' changes.
+
+The design that would reach it was not built. Any puller would read any slice's pages while the owner keeps its changes, so a snapshot would go at the mean speed and need no history. Only reads that share a late node's path would give way to it.
+Gateway consumers would need [a gateway beside them](gateway.md).
+
+#### A wait that outlived its stall
+
+In run 1, up to 390,000 first registrations were queued again and again, mostly with no change of layout and no puller lost. We first blamed recuts, but the log had only one. That leaves legs which moved to heirs with no copy.
+Such a move must wait 0.4 or 1 s, to be sure that the owner is cut off. But a stall ends without a probe, so the start of that wait was kept, and the leg's next stall could move it at once. Among 300 nodes one often stalls.
+
+The wait now begins anew after any progress, and `TestBriefCutOffsDoNotAddUpToAMove` holds that. After time 0, no later run had over 10,000 queued at a sample. They had other machines too, so the fix's own gain is not known.
+
 ## From 2 pullers to 16
 
 Each puller had a 2-core machine, tunnel included. This is `scale-out.yaml`, with lag p99 from 30 to 60 s, bound 1 s.
@@ -209,3 +253,7 @@ This is `1766e22` with the same uneven traffic, on another set of sixteen machin
 
 Both ends gained: a pair from 225,000 to 375,000, and sixteen from 1.3 to 2 million. That is **5.3 times**, where the goal is 6.8. A pair may bear up to 475,000, which would make it less.
 At 2.2 million the pullers' machines were 70 to 96% busy, and the store's and the consumers' at most 54%. The pullers' own processes used about 0.55 of a core each: the rest is the machines' handling of the network, and the busiest machine sets the pace.
+
+### With ticks and second copies
+
+**The question.** Do sixteen pullers now carry seven times what two do? The limit was each machine's own handling of the network, which processes on one machine do not have. The machines and the method are those of the last section.
