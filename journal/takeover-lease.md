@@ -49,6 +49,7 @@ Each puller that may grant has an entry in etcd, on a lease of a minute, and gra
   [Two later rules](zones.md#a-new-consumer-waited-a-minute) extend that to the loss of a zone.
 - The entry also has the revision whose takeovers the puller has known of for 5 s. Without it, a consumer that only reconnects after a restart would wait for a dead puller.
 - A puller that finds another's entry at its address has crashed. It counts its former leases as in use for 5 s.
+  That [does not hold up a successor](bugs/restarts-prolong-takeover.md) of which the former process had heard.
 
 The price is time: rows stop after a minute without etcd, and a takeover can wait a minute when a lone puller has crashed and its successor has another address.
 On real processes, one run each, `consume --take-over` took 0.2 s with every puller up, 5.3 s after one of two was killed, 5.0 s after a lone one was killed and restarted, and 60.1 s if that came back at another address.

@@ -326,6 +326,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A reset connection freed a live consumer's lease](reset-frees-go-clients-lease.md)
 - [After a change of parts, a restart brought watermarks before the copy was exact](restart-after-change-of-parts-gives-false-watermark.md)
 - [A message that took over 3 s to cross a link was sent again for ever](slow-link-stops-stream-for-good.md)
+- [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md)
 - [A puller that got SIGTERM forgot its plain consumers' leases](stopped-puller-frees-plain-lease.md)
 - [`Subscribe` never returned if the list of keys took over 3 s to arrive](subscribe-never-opens-on-slow-link.md)
 - [A successor asked only a dead puller for its turn, and waited a minute](successor-asks-dead-puller-for-its-turn.md)

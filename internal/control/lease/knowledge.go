@@ -108,7 +108,7 @@ func (s *Service) withdraw(ctx context.Context) error {
 	defer cancel()
 	grantors, _ := s.grantorsSince(time.Time{})
 	brief := newRegistry(s.config.Etcd, s.config.Self, s.config.term)
-	return brief.write(ctx, grantor{Settled: grantors[s.config.Self].Settled})
+	return brief.write(ctx, grantor{Settled: grantors[s.config.Self].Settled, Stopped: true})
 }
 
 func (s *Service) askEtcd(ctx context.Context) {

@@ -5,7 +5,7 @@
 // Every puller that may grant leases is listed in etcd, and a successor asks them all. Its turn comes:
 //
 //  1. at once, if each says that the predecessors have let go;
-//  2. after Term, if each that is silent cannot go on without the witnesses that have answered;
+//  2. after Term, if each has answered once, has stopped, or cannot go on without the witnesses that have answered;
 //  3. after Grace otherwise.
 //
 // journal/takeover-lease.md has the reasons.
@@ -66,6 +66,7 @@ type Service struct {
 		sync.Mutex
 		leases     map[string]map[*lease]struct{} // by subscription
 		departures map[seat]*departure
+		handovers  map[successor]*handover
 		// unvouched is the silent pullers that a part's successor has lately had to wait for.
 		unvouched map[seat]*[]string
 		// peers is the other members when it last looked, and peerLeftAt when it last missed one.
@@ -95,6 +96,7 @@ func New(config Config) *Service {
 	s.mu.formerLeasesLapse = time.Now().Add(config.term)
 	s.mu.leases = map[string]map[*lease]struct{}{}
 	s.mu.departures = map[seat]*departure{}
+	s.mu.handovers = map[successor]*handover{}
 	s.mu.unvouched = map[seat]*[]string{}
 	s.mu.knowledge = newKnowledge()
 	return s
@@ -310,6 +312,9 @@ func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease, _ *
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.hear(request.Fence)
+	for address, left := range request.FreeInNs {
+		s.handoverLocked(request).freeIn(address, time.Duration(left))
+	}
 	if !request.Current && time.Now().Before(s.mu.formerLeasesLapse) {
 		leases = append(leases, lease{lapses: s.mu.formerLeasesLapse})
 	}

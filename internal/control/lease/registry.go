@@ -22,6 +22,8 @@ type grantor struct {
 	Witnesses map[string]clientv3.LeaseID `json:"witnesses"`
 	// Nor does it while more than Spares of them are silent. 0 promises nothing.
 	Spares int `json:"spares,omitempty"`
+	// Stopped says that it grants no more leases.
+	Stopped bool `json:"stopped,omitempty"`
 
 	// id is the etcd lease that the entry is on.
 	id clientv3.LeaseID

@@ -78,7 +78,7 @@ func (s *Service) AwaitTurn(ctx context.Context, reader *pullerv1.Reader) (*pull
 	return response, status.FromContextError(ctx.Err()).Err()
 }
 
-// vacated asks the grantors once, and reports whether the leases that a part's last takeover displaced are over.
+// vacated asks the grantors, and reports whether the leases that a part's last takeover displaced are over.
 func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part uint32) (map[string]*pullerv1.VacateResponse, bool) {
 	takeover := sub.TakeoverOf(part)
 	grantors, known := s.grantorsSince(takeover.Learned)
@@ -92,12 +92,31 @@ func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part u
 		}
 	}
 	lapsed := takeover.Learned.Add(s.config.term)
-	answers := s.vacateAll(ctx, slices.Collect(maps.Keys(grantors)), &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part}, max(time.Until(lapsed), 0))
+	request := &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part}
+	s.mu.Lock()
+	h, asked, patience := s.handoverLocked(request), time.Now(), max(time.Until(lapsed), 0)
+	first := h.began.IsZero()
+	if first { // A puller that waited with its answer might stop before it gave one.
+		h.grantors, h.began, patience = grantors, asked, 0
+	}
+	request.FreeInNs = h.freeInNs()
+	s.mu.Unlock()
+
+	answers := s.vacateAll(ctx, slices.Collect(maps.Keys(grantors)), request, patience)
+
+	s.mu.Lock()
+	h.learn(grantors, asked, answers, s.config.term)
+	awaited := slices.DeleteFunc(unsettled(grantors, takeover.Revision), h.isFree)
+	s.mu.Unlock()
+	if first && len(awaited) > 0 {
+		return s.vacated(ctx, sub, part)
+	}
 	var silent []string
 	occupied := false
-	for _, address := range unsettled(grantors, takeover.Revision) {
+	for _, address := range awaited {
 		occupied = occupied || answers[address].GetOccupied()
-		if answers[address] == nil && (time.Now().Before(lapsed) || !witnessed(address, grantors[address], answers, s.config.term)) {
+		replaced := grantors[address].id != h.grantors[address].id // Its witnesses cannot speak for a former process.
+		if answers[address] == nil && (time.Now().Before(lapsed) || replaced || !witnessed(address, grantors[address], answers, s.config.term)) {
 			silent = append(silent, address)
 		}
 	}

@@ -522,7 +522,9 @@ type VacateRequest struct {
 	Current bool   `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"`
 	WaitMs  uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// With current: one that is still connected does not count once it has stopped renewing its lease.
-	Renewing      bool `protobuf:"varint,5,opt,name=renewing,proto3" json:"renewing,omitempty"`
+	Renewing bool `protobuf:"varint,5,opt,name=renewing,proto3" json:"renewing,omitempty"`
+	// By address: how soon the leases that the part's consumer displaced are over, as far as the caller knows.
+	FreeInNs      map[string]int64 `protobuf:"bytes,6,rep,name=free_in_ns,json=freeInNs,proto3" json:"free_in_ns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +592,13 @@ func (x *VacateRequest) GetRenewing() bool {
 		return x.Renewing
 	}
 	return false
+}
+
+func (x *VacateRequest) GetFreeInNs() map[string]int64 {
+	if x != nil {
+		return x.FreeInNs
+	}
+	return nil
 }
 
 type VacateResponse struct {
@@ -960,13 +969,18 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\adivided\x18\x02 \x01(\x04R\adivided\x12)\n" +
 	"\x10imported_session\x18\x03 \x01(\x04R\x0fimportedSession\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\x04R\x04base\x12\x18\n" +
-	"\aoffsets\x18\x05 \x03(\x04R\aoffsets\"\xa3\x01\n" +
+	"\aoffsets\x18\x05 \x03(\x04R\aoffsets\"\xaf\x02\n" +
 	"\rVacateRequest\x12/\n" +
 	"\x05fence\x18\x01 \x01(\v2\x19.fairfeed.puller.v1.FenceR\x05fence\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1a\n" +
-	"\brenewing\x18\x05 \x01(\bR\brenewing\"\xdf\x01\n" +
+	"\brenewing\x18\x05 \x01(\bR\brenewing\x12M\n" +
+	"\n" +
+	"free_in_ns\x18\x06 \x03(\v2/.fairfeed.puller.v1.VacateRequest.FreeInNsEntryR\bfreeInNs\x1a;\n" +
+	"\rFreeInNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdf\x01\n" +
 	"\x0eVacateResponse\x12\x1a\n" +
 	"\boccupied\x18\x01 \x01(\bR\boccupied\x125\n" +
 	"\aexcuses\x18\x06 \x01(\v2\x1b.fairfeed.puller.v1.ExcusesR\aexcuses\x12!\n" +
@@ -1016,7 +1030,7 @@ func file_fairfeed_puller_v1_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_puller_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fairfeed_puller_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairfeed.puller.v1.Ending
 	(*HoldRequest)(nil),       // 1: fairfeed.puller.v1.HoldRequest
@@ -1035,9 +1049,10 @@ var file_fairfeed_puller_v1_lease_proto_goTypes = []any{
 	nil,                       // 14: fairfeed.puller.v1.HoldRequest.TakeEntry
 	nil,                       // 15: fairfeed.puller.v1.HoldRequest.HandedEntry
 	nil,                       // 16: fairfeed.puller.v1.HoldResponse.EndingsEntry
-	nil,                       // 17: fairfeed.puller.v1.Excuses.IdAgeNsEntry
-	nil,                       // 18: fairfeed.puller.v1.Excuses.ExcuseAgeNsEntry
-	(*Reader)(nil),            // 19: fairfeed.puller.v1.Reader
+	nil,                       // 17: fairfeed.puller.v1.VacateRequest.FreeInNsEntry
+	nil,                       // 18: fairfeed.puller.v1.Excuses.IdAgeNsEntry
+	nil,                       // 19: fairfeed.puller.v1.Excuses.ExcuseAgeNsEntry
+	(*Reader)(nil),            // 20: fairfeed.puller.v1.Reader
 }
 var file_fairfeed_puller_v1_lease_proto_depIdxs = []int32{
 	14, // 0: fairfeed.puller.v1.HoldRequest.take:type_name -> fairfeed.puller.v1.HoldRequest.TakeEntry
@@ -1046,29 +1061,30 @@ var file_fairfeed_puller_v1_lease_proto_depIdxs = []int32{
 	2,  // 3: fairfeed.puller.v1.AwaitTurnResponse.handed:type_name -> fairfeed.puller.v1.Handed
 	6,  // 4: fairfeed.puller.v1.Fence.ended:type_name -> fairfeed.puller.v1.EndedSessions
 	5,  // 5: fairfeed.puller.v1.VacateRequest.fence:type_name -> fairfeed.puller.v1.Fence
-	9,  // 6: fairfeed.puller.v1.VacateResponse.excuses:type_name -> fairfeed.puller.v1.Excuses
-	2,  // 7: fairfeed.puller.v1.VacateResponse.handed:type_name -> fairfeed.puller.v1.Handed
-	17, // 8: fairfeed.puller.v1.Excuses.id_age_ns:type_name -> fairfeed.puller.v1.Excuses.IdAgeNsEntry
-	18, // 9: fairfeed.puller.v1.Excuses.excuse_age_ns:type_name -> fairfeed.puller.v1.Excuses.ExcuseAgeNsEntry
-	5,  // 10: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
-	19, // 11: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
-	2,  // 12: fairfeed.puller.v1.HoldRequest.HandedEntry.value:type_name -> fairfeed.puller.v1.Handed
-	0,  // 13: fairfeed.puller.v1.HoldResponse.EndingsEntry.value:type_name -> fairfeed.puller.v1.Ending
-	1,  // 14: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
-	19, // 15: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
-	7,  // 16: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
-	10, // 17: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
-	12, // 18: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
-	3,  // 19: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
-	4,  // 20: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
-	8,  // 21: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
-	11, // 22: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
-	13, // 23: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 6: fairfeed.puller.v1.VacateRequest.free_in_ns:type_name -> fairfeed.puller.v1.VacateRequest.FreeInNsEntry
+	9,  // 7: fairfeed.puller.v1.VacateResponse.excuses:type_name -> fairfeed.puller.v1.Excuses
+	2,  // 8: fairfeed.puller.v1.VacateResponse.handed:type_name -> fairfeed.puller.v1.Handed
+	18, // 9: fairfeed.puller.v1.Excuses.id_age_ns:type_name -> fairfeed.puller.v1.Excuses.IdAgeNsEntry
+	19, // 10: fairfeed.puller.v1.Excuses.excuse_age_ns:type_name -> fairfeed.puller.v1.Excuses.ExcuseAgeNsEntry
+	5,  // 11: fairfeed.puller.v1.WitnessResponse.fences:type_name -> fairfeed.puller.v1.Fence
+	20, // 12: fairfeed.puller.v1.HoldRequest.TakeEntry.value:type_name -> fairfeed.puller.v1.Reader
+	2,  // 13: fairfeed.puller.v1.HoldRequest.HandedEntry.value:type_name -> fairfeed.puller.v1.Handed
+	0,  // 14: fairfeed.puller.v1.HoldResponse.EndingsEntry.value:type_name -> fairfeed.puller.v1.Ending
+	1,  // 15: fairfeed.puller.v1.Leases.Hold:input_type -> fairfeed.puller.v1.HoldRequest
+	20, // 16: fairfeed.puller.v1.Leases.AwaitTurn:input_type -> fairfeed.puller.v1.Reader
+	7,  // 17: fairfeed.puller.v1.Leases.Vacate:input_type -> fairfeed.puller.v1.VacateRequest
+	10, // 18: fairfeed.puller.v1.Leases.Witness:input_type -> fairfeed.puller.v1.WitnessRequest
+	12, // 19: fairfeed.puller.v1.Leases.Hear:input_type -> fairfeed.puller.v1.HearRequest
+	3,  // 20: fairfeed.puller.v1.Leases.Hold:output_type -> fairfeed.puller.v1.HoldResponse
+	4,  // 21: fairfeed.puller.v1.Leases.AwaitTurn:output_type -> fairfeed.puller.v1.AwaitTurnResponse
+	8,  // 22: fairfeed.puller.v1.Leases.Vacate:output_type -> fairfeed.puller.v1.VacateResponse
+	11, // 23: fairfeed.puller.v1.Leases.Witness:output_type -> fairfeed.puller.v1.WitnessResponse
+	13, // 24: fairfeed.puller.v1.Leases.Hear:output_type -> fairfeed.puller.v1.HearResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_lease_proto_init() }
@@ -1083,7 +1099,7 @@ func file_fairfeed_puller_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_lease_proto_rawDesc), len(file_fairfeed_puller_v1_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
