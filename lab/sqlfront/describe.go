@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/fairfeed/fairfeed/lab/sqlfront/binlog"
 	"github.com/fairfeed/fairfeed/lab/tidbenc"
@@ -114,8 +117,15 @@ func describeColumn(about result) (c tidbenc.Column, err error) {
 
 const currentTimestamp = "CURRENT_TIMESTAMP"
 
-// unescape undoes what information_schema does to an expression.
-var unescape = strings.NewReplacer(`\'`, `'`, `\\`, `\`).Replace
+var unescapeQuotes = strings.NewReplacer(`\'`, `'`, `\\`, `\`).Replace
+
+// unescape undoes what information_schema does to an expression. It also shows each byte as a character of Latin-1.
+func unescape(expression string) string {
+	if bytes, err := charmap.ISO8859_1.NewEncoder().String(expression); err == nil && utf8.ValidString(bytes) {
+		expression = bytes
+	}
+	return unescapeQuotes(expression)
+}
 
 func describeType(about result) (tidbenc.FieldType, error) {
 	known, ok := types[about["DATA_TYPE"]]

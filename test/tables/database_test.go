@@ -215,7 +215,8 @@ func (s *session) definition(kind, replicasKind, table string) (lines []string) 
 	queries := []string{"SELECT column_name, rank() OVER (ORDER BY ordinal_position) FROM information_schema.columns" + its, indexes}
 	switch {
 	case replicasKind == mySQL:
-		queries = append(queries, "SELECT column_name, column_type, is_nullable, collation_name, generation_expression <> '', column_comment FROM information_schema.columns"+its)
+		queries = append(queries, "SELECT column_name, column_type, is_nullable, collation_name, column_comment FROM information_schema.columns"+its,
+			"SELECT column_name, extra FROM information_schema.columns"+its+" AND (extra LIKE '%VIRTUAL%' OR generation_expression REGEXP '^[(](`[a-z_]+`|[-+*(). 0-9])+$')")
 	case kind == postgreSQL:
 		queries = []string{"SELECT column_name, is_nullable FROM information_schema.columns" + its, fmt.Sprintf(
 			"SELECT count(*) FROM pg_indexes WHERE schemaname = '%s' AND tablename = '%s' AND indexname NOT LIKE '%%fairfeed%%'", s.database, table)}

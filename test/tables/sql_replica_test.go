@@ -53,7 +53,9 @@ func TestReplicas(t *testing.T) {
 			play("columns and rows are left out", rig.narrow)
 			play("TiCDC's replica is adopted", rig.adopt)
 			play("a snapshot replaces adopted rows", rig.adoptWithASnapshot)
+			play("an adopted table is converted before the sink catches up", rig.adoptBeforeAConversion)
 			if kind == postgreSQL {
+				play("names and added columns that only seem not to fit", rig.meetWhatPostgreSQLCanHold)
 				play("values and names that do not fit", rig.meetWhatPostgreSQLCannotHold)
 				play("nothing cascades for an ordinary user", rig.cascadeAsAnOrdinaryUser)
 			}

@@ -159,3 +159,27 @@ func (g replicaRig) adoptWithASnapshot(t *testing.T) {
 	r.command("seek", "--to now --snapshot --force")
 	r.mustEqual()
 }
+
+func (g replicaRig) adoptBeforeAConversion(t *testing.T) {
+	table := "CREATE TABLE converted.t (id INT PRIMARY KEY, n INT); INSERT INTO converted.t VALUES (-1, 2);"
+	if g.target.kind != postgreSQL {
+		table += "CREATE TABLE converted.g (id INT PRIMARY KEY, size INT AS (ABS(id)) STORED); INSERT converted.g (id) VALUES (-1);"
+	}
+	s, r := g.start(t, "converted", table+"CREATE TABLE blank (id INT PRIMARY KEY, n INT)")
+	checkpoint := s.landed()
+	r.run("CREATE SCHEMA converted;" + table + "CREATE TABLE converted.blank (id INT PRIMARY KEY, n INT)")
+	s.run("ALTER TABLE blank MODIFY n TEXT; ALTER TABLE t MODIFY n TEXT")
+	r.create(g.uri("adopt=true"), fmt.Sprint("--start-ts ", checkpoint)).mustEqual()
+}
+
+func (g replicaRig) meetWhatPostgreSQLCanHold(t *testing.T) {
+	s, r := g.start(t, "fitting", "CREATE TABLE excluded (id INT PRIMARY KEY)")
+	r.create(g.uri(""), "").mustEqual()
+	s.run("ALTER TABLE excluded ADD day DATE NOT NULL; INSERT excluded VALUES (1, '2024-01-01'); UPDATE excluded SET day = '2024-01-02'")
+	r.mustEqual()
+	s.run("ALTER TABLE excluded ADD xmin INT DEFAULT 1, ADD xmin_ INT DEFAULT 2")
+	r.reach("watermark")
+	if rows := fmt.Sprint(r.query("SELECT xmin_, xmin__ FROM fitting.excluded")); rows != "[[1 2]]" {
+		t.Errorf("the replica has %s", rows)
+	}
+}

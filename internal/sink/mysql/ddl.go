@@ -147,8 +147,8 @@ func (c *conn) Fingerprint(name replica.Name) (string, error) {
 func (c *conn) Describe(name replica.Name) ([]string, error) {
 	var lines []string
 	for _, query := range []string{
-		`SELECT concat('the column ', lower(column_name), ' of the type ', convert(column_type USING utf8mb4), IF(generation_expression <> '', ', generated', ''))
-			FROM information_schema.columns WHERE %s`,
+		`SELECT concat('the column ', lower(column_name), ' of the type ', convert(column_type USING utf8mb4)) FROM information_schema.columns WHERE %s`,
+		"SELECT concat('" + replica.GeneratedLine + "', lower(column_name)) FROM information_schema.columns WHERE %s AND generation_expression <> ''",
 		`SELECT concat('the unique key ', index_name, ' (', group_concat(lower(column_name) ORDER BY seq_in_index), ')')
 			FROM information_schema.statistics WHERE %s AND non_unique = 0 GROUP BY index_name`,
 		"SELECT concat('the engine ', engine) FROM information_schema.tables WHERE %s",

@@ -52,6 +52,9 @@ var inRow = map[uint16]string{
 	4025:         "a broken check constraint",
 }
 
+// fullMessage begins the form of an error that may quote a row.
+const fullMessage = "MySQL says: "
+
 // culprit matches the end of a message, which follows any value.
 var culprit = regexp.MustCompile(`for ((?:key|column) '[^']*')(?: at row \d+)?$`)
 
@@ -79,7 +82,7 @@ func classify(err error) error {
 		if code == errDuplicate || code == errOverflow {
 			fault = replica.InRival
 		}
-		quoting := destination.Quoting{Summary: fmt.Sprintf("MySQL reports %s (%s)", inRow[code], facts), Full: "MySQL says: " + err.Error()}
+		quoting := destination.Quoting{Summary: fmt.Sprintf("MySQL reports %s (%s)", inRow[code], facts), Full: fullMessage + err.Error()}
 		return &replica.Refusal{Err: quoting, Fault: fault}
 	}
 }

@@ -89,8 +89,9 @@ func (c *conn) Write(t *replica.Table, rows [][]byte, how replica.WriteMode) err
 	}
 	statement.WriteString(tail)
 	if !lenient {
-		_, err := c.Exec(statement.String())
-		return err
+		if _, err := c.Exec(statement.String()); len(rows) > 1 || !failsInExpression(t, err) {
+			return err
+		}
 	}
 	if _, err := c.Exec("SET sql_mode = '" + lenientMode + "'"); err != nil {
 		return err

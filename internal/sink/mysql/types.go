@@ -64,9 +64,9 @@ func (d dialect) Column(source *fairfeedv1.Table, from *fairfeedv1.Column, virtu
 	}
 	switch {
 	case virtual:
-		c.Generated = "(" + from.GeneratedExpression + ") VIRTUAL"
-	case from.GeneratedExpression != "" && (!d.mariaDB || !slices.ContainsFunc(source.Indexes, inPrimary)):
-		c.Generated = "(" + from.GeneratedExpression + ") STORED"
+		c.Generated = d.expression(from.GeneratedExpression) + " VIRTUAL"
+	case from.GeneratedExpression != "" && d.isExactArithmetic(source, from.GeneratedExpression) && (!d.mariaDB || !slices.ContainsFunc(source.Indexes, inPrimary)):
+		c.Generated = d.expression(from.GeneratedExpression) + " STORED"
 	}
 	if d.mariaDB && c.Generated != "" {
 		c.NotNull = false

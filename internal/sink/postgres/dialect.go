@@ -68,7 +68,7 @@ func (dialect) Text(text string) string { return "'" + strings.ReplaceAll(text, 
 
 func (d dialect) Column(_ *fairfeedv1.Table, from *fairfeedv1.Column, virtual bool) (replica.Column, bool) {
 	c := replica.Column{Name: d.Fit(from.Name), Type: typeOf(from), NotNull: !from.Nullable}
-	if slices.Contains(systemColumns, c.Name) {
+	if slices.Contains(systemColumns, strings.TrimRight(c.Name, "_")) {
 		c.Name += "_"
 	}
 	if c.Type == "text" && strings.HasSuffix(from.Collation, "_bin") {

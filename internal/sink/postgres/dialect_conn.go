@@ -75,14 +75,14 @@ func (c replicaConn) Exec(statement string) (matched int64, err error) {
 }
 
 func (c replicaConn) Write(t *replica.Table, rows [][]byte, how replica.WriteMode) error {
-	target := t.SQL(c) + " (" + replica.Names(c, t.Written()) + ")"
+	columns := " (" + replica.Names(c, t.Written()) + ")"
 	return c.watch(func() error {
 		var failure error
 		if _, err := c.attempt(func() error {
 			if how == replica.Load {
-				_, failure = c.conn.PgConn().CopyFrom(c.ctx, bytes.NewReader(slices.Concat(rows...)), "COPY "+target+" FROM STDIN")
+				_, failure = c.conn.PgConn().CopyFrom(c.ctx, bytes.NewReader(slices.Concat(rows...)), "COPY "+t.SQL(c)+columns+" FROM STDIN")
 			} else {
-				_, failure = c.conn.Exec(c.ctx, c.upsert(t, target, rows))
+				_, failure = c.conn.Exec(c.ctx, c.upsert(t, t.SQL(c)+" AS present"+columns, rows)) // Its own name may be "excluded".
 			}
 			return failure
 		}); err != nil {

@@ -10,8 +10,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// PartitionLine begins each line of Conn.Describe that names a partition.
-const PartitionLine = "the partition "
+// These begin the lines of Conn.Describe that name a partition, and in lower case a generated column.
+const (
+	PartitionLine = "the partition "
+	GeneratedLine = "an expression for the column "
+)
 
 // occupant is what a server has under a name that the sink needs.
 type occupant struct {
@@ -143,6 +146,15 @@ func (w *writer) adopt(source *fairfeedv1.Table) error {
 		if !slices.Contains(found, line) {
 			return destination.Permanentf("%s cannot be adopted, because it lacks %s; alter it and `resume`, or drop it and %s", t.Name, line, w.reloadRemedy())
 		}
+	}
+	for i, c := range t.Columns {
+		if c.Generated != "" || !slices.Contains(found, GeneratedLine+strings.ToLower(c.Name)) {
+			continue
+		}
+		if !slices.ContainsFunc(source.Columns, func(from *fairfeedv1.Column) bool { return from.Id == c.ID && from.GeneratedExpression != "" }) {
+			return destination.Permanentf("%s cannot be adopted, because its column %s is generated and the source's is not; alter it and `resume`, or drop it and %s", t.Name, c.Name, w.reloadRemedy())
+		}
+		t.Columns[i].Generated = "as adopted" // so that alter makes it an ordinary one
 	}
 	t.Partitioned = slices.ContainsFunc(found, func(line string) bool { return strings.HasPrefix(line, PartitionLine) })
 	w.owned[source.Id] = t

@@ -52,7 +52,7 @@ func (w *writer) Define(s destination.Schema) error {
 			want(change.After)
 		}
 		for _, id := range schema.Scanned(change) {
-			w.cleared[id] = true
+			w.cleared[id], w.rowsFollow = true, true
 		}
 	}
 	clear(w.encoders)
@@ -91,6 +91,7 @@ func (w *writer) settle() error {
 	}
 	clear(w.due)
 	clear(w.listed)
+	w.rowsFollow = false
 	return w.markCleared()
 }
 
@@ -252,10 +253,13 @@ func (w *writer) withAddedValues(old, next *Table, source *fairfeedv1.Table, emp
 		if err == nil && !added.IsNull() {
 			literal, err = w.conn.AppendValue(nil, from, added)
 		}
-		if err != nil {
+		if err == nil {
+			filled.Columns[i].Default = string(literal)
+		} else if rows, queryErr := Query(w.conn, "SELECT 1 FROM "+old.SQL(w.conn)+" LIMIT 1"); queryErr != nil {
+			return nil, queryErr
+		} else if len(rows) > 0 {
 			return nil, &Refusal{fmt.Errorf("the new column %q cannot be filled: %w", from.Name, err), InStatement}
 		}
-		filled.Columns[i].Default = string(literal)
 	}
 	return &filled, nil
 }

@@ -25,7 +25,7 @@ func compare(before, after *Table, empty bool) Diff {
 	for _, old := range before.Columns {
 		i := slices.IndexFunc(after.Columns, func(c Column) bool {
 			if empty {
-				return c.Name == old.Name && c.Generated == old.Generated
+				return c.Name == old.Name && c.virtual() == old.virtual()
 			}
 			return c.ID == old.ID
 		})
@@ -65,7 +65,7 @@ func (d *Diff) matchIndexes(renamed bool) {
 // needsRows reports whether after has values that cannot be made from the rows of before.
 func needsRows(before, after *Table) bool {
 	return slices.ContainsFunc(after.Columns, func(c Column) bool {
-		converted := func(old Column) bool { return strings.EqualFold(old.Name, c.Name) && !after.has(old.ID) }
-		return !before.has(c.ID) && (c.ID == rowIDColumnID || slices.ContainsFunc(before.Columns, converted))
+		converted := func(old Column) bool { return !old.virtual() && strings.EqualFold(old.Name, c.Name) && !after.has(old.ID) }
+		return !before.has(c.ID) && !c.virtual() && (c.ID == rowIDColumnID || slices.ContainsFunc(before.Columns, converted))
 	})
 }

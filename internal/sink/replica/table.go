@@ -58,6 +58,8 @@ type Column struct {
 	Default, Generated, Extra string `json:",omitempty"`
 }
 
+func (c Column) virtual() bool { return strings.HasSuffix(c.Generated, " VIRTUAL") }
+
 // Index has the source's name.
 type Index struct {
 	Name            string

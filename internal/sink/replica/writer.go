@@ -47,6 +47,8 @@ type writer struct {
 	// Until the next settle, due has the ids at which those two may differ, and listed the ones that are older than the stream.
 	// cleared has the physical ids whose rows all come again.
 	due, listed, cleared map[int64]bool
+	// rowsFollow says that a schema change has cleared some. Its table must take the new definition while that is known.
+	rowsFollow bool
 	// loading has the ids of the tables that were created for a snapshot, until its end.
 	loading map[int64]bool
 	// encoders is by physical id.
@@ -165,7 +167,7 @@ func (w *writer) learnScope() error {
 // Flush stores the position last. If the other parts commit and it does not, the next owner writes their rows again.
 func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	settle := w.settle
-	if checkpoint.ResumeTS < w.progress.AheadTS && w.progress.Position != nil { // The tables may be ahead too.
+	if checkpoint.ResumeTS < w.progress.AheadTS && w.progress.Position != nil && !w.rowsFollow { // The tables may be ahead too.
 		settle = w.markCleared
 	}
 	if !w.hasRows {
