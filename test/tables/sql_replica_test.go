@@ -53,6 +53,7 @@ func TestReplicas(t *testing.T) {
 			play("columns and rows are left out", rig.narrow)
 			play("TiCDC's replica is adopted", rig.adopt)
 			play("a snapshot replaces adopted rows", rig.adoptWithASnapshot)
+			play("an empty member and an invalid one are two keys", rig.deleteAnInvalidMember)
 			play("an adopted table is converted before the sink catches up", rig.adoptBeforeAConversion)
 			if kind == postgreSQL {
 				play("names and added columns that only seem not to fit", rig.meetWhatPostgreSQLCanHold)

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func (g replicaRig) meetAnAddedUniqueIndex(t *testing.T) {
@@ -182,4 +184,16 @@ func (g replicaRig) meetWhatPostgreSQLCanHold(t *testing.T) {
 	if rows := fmt.Sprint(r.query("SELECT xmin_, xmin__ FROM fitting.excluded")); rows != "[[1 2]]" {
 		t.Errorf("the replica has %s", rows)
 	}
+}
+
+func (g replicaRig) deleteAnInvalidMember(t *testing.T) {
+	s, r := g.start(t, "members", "CREATE TABLE t (e ENUM('', 'a') PRIMARY KEY, n INT); INSERT IGNORE t VALUES ('', 1), ('unknown', 2)")
+	r.create(g.uri(""), "").reach("watermark")
+	s.run("DELETE FROM t WHERE n = 2")
+	r.reach("watermark")
+	var wrong error
+	if rows := fmt.Sprint(r.query("SELECT n FROM members.t")); rows != "[[1]]" {
+		wrong = fmt.Errorf("the replica has %s", rows)
+	}
+	testtool.KnownIssue(t, "empty-enum-keys-collide", wrong)
 }

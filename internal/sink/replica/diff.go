@@ -65,7 +65,9 @@ func (d *Diff) matchIndexes(renamed bool) {
 // needsRows reports whether after has values that cannot be made from the rows of before.
 func needsRows(before, after *Table) bool {
 	return slices.ContainsFunc(after.Columns, func(c Column) bool {
-		converted := func(old Column) bool { return !old.virtual() && strings.EqualFold(old.Name, c.Name) && !after.has(old.ID) }
+		converted := func(old Column) bool {
+			return !old.virtual() && strings.EqualFold(old.Name, c.Name) && !after.has(old.ID)
+		}
 		return !before.has(c.ID) && !c.virtual() && (c.ID == rowIDColumnID || slices.ContainsFunc(before.Columns, converted))
 	})
 }
