@@ -54,3 +54,21 @@ Two margins are thin: 2 s on go-live, and 0.3 s on the longest lag, which is alw
 
 The host was harder on the older build, so the gain of 29% by the medians may be a little high.
 The manual's figures with second copies, 845 to 869 s, are from earlier runs on another machine, which `379a78d8` recorded.
+
+## Recoveries that never end
+
+`starvation.yaml` ran whole, on two shared cores of a busy machine. All six runs pass every judged check.
+
+| | `9638e84` | `6ea108f8` |
+|---|---|---|
+| The snapshot is live at | 195, 195, 196 s | 198, 190, 188 s |
+| The bystander's lag p99 | 0.53, 0.37, 0.32 s | 0.21, 0.18, 0.17 s |
+| That of the subscription whose leaders change, which is not judged | 26.1, 25.2, 27.5 s | **29.7, 28.5, 28.3 s** |
+| The puller's CPU | 326, 356, 310 s | 262, 289, 196 s |
+
+`real-size.yaml` was not compared, since three pairs take an hour and a half.
+
+## Three times Larkspur on one machine
+
+**`threefold.yaml` never got past its cold start,** on `b075f32f` or `1eb92020`, with `--set wall_limit_s=265`. In the first pair, the slowest subscription was 211 and 130 s behind when the lab's own process was killed.
+Their directories stayed behind, so the other four runs filled the disk within 90 s, and show nothing.
