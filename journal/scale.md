@@ -177,16 +177,16 @@ Neither trial was committed. The first takes away what protects established stre
 **The packet handling of the slowest machine.** The median puller used about 2 of its 8 cores. Its profile is flat: feeds are 25%, Go's scheduler 11%, live legs 10%, gRPC's writes 8% and statuses 6%.
 It sent 85 to 105 MB/s in 14,000 to 20,000 packets a second, which took its machine's tunnel 0.55 to 0.7 of a core. So a machine that loses a third of its speed has nothing to spare.
 In every run the host withheld 2 to 3 cores from some puller, which used 2.5 to 4.3. That machine sent 160 to 390 segments again each second, where the median sent under 35.
-With one or two such machines in 24, about one draw in three to eight has none. With tenfold's 32 pullers each would carry 1.5 times the bytes from twice the nodes, so even the median tunnel would be near a whole core.
+With tenfold's 32 pullers each would carry 1.5 times the bytes from twice the nodes, so even the median tunnel would be near a whole core.
 
 One slow machine then sets everyone's pace, in four ways:
 
 | How | Evidence |
 |---|---|
-| A gateway's stream has one path, and nothing moves it | The worst lag of runs 2 and 4 is a gateway stream's. The median consumer machine's worst stream was mostly under 1 s behind. Which hop was short was not traced |
+| A gateway's stream has one path, and nothing moves it | The worst lag of runs 2, 4 and 5 is a gateway stream's. The median consumer machine's worst stream was mostly under 1 s behind. Which hop was short was not traced |
 | A throttled puller keeps its snapshot until its heir has nothing left to read | In run 2, 98% of the rows were read by about 150 s, and the rest took until 175 s. At 160 s, 82 of 1,800 slots were in use |
 | A snapshot that has moved, or whose puller has restarted, may lack its log | Reading two minutes of one slice's changes from the store took 36 to 91 s, and can begin only after the slice's last page |
-| One late node stops all newcomers of each puller that hears it late | In run 1 three store machines lost 3 cores or more. The scan stood at 3% from 25 to 45 s, and 17 pullers gave up their second copies within 4 s |
+| One late node stops all newcomers of each puller that hears it late | In run 1 three store machines lost 3 cores or more. The scan stood at 3% from 25 to 45 s. In the cold start, 17 pullers had given up their second copies within 4 s |
 
 Even without them the margin is thin. 2.25 million pages of 81.6 ms in 1,800 slots take 102 s, of the 160 allowed. A slot is also held for a round trip, which under load was 18 ms at the one puller that was looked at, where its shortest was 1.3.
 Every third or fourth page it makes another trip, to its home. That is about 105 ms a page, or 131 s. The best stretches scanned 0.75 to 0.85% a second, which agrees. So 29 s are left for the power cut, the slowest puller and the last slices' changes.
@@ -200,6 +200,7 @@ In run 1, up to 390,000 first registrations were queued again and again, mostly 
 Such a move must wait 0.4 or 1 s, to be sure that the owner is cut off. But a stall ends without a probe, so the start of that wait was kept, and the leg's next stall could move it at once. Among 300 nodes one often stalls.
 
 The wait now begins anew after any progress, and `TestBriefCutOffsDoNotAddUpToAMove` holds that. After time 0, no later run had over 10,000 queued at a sample. They had other machines too, so the fix's own gain is not known.
+In runs 4 and 5, 68 and 79 legs still left a puller that had lost a node for an heir that was not ready.
 
 ## From 2 pullers to 16
 
@@ -257,3 +258,22 @@ At 2.2 million the pullers' machines were 70 to 96% busy, and the store's and th
 ### With ticks and second copies
 
 **The question.** Do sixteen pullers now carry seven times what two do? The limit was each machine's own handling of the network, which processes on one machine do not have. The machines and the method are those of the last section.
+
+**They do not.** This is `794c3346` with default flags, printing each move of a leg. Each figure is one run, or one of each pair. Every row was right.
+
+| Pullers | Changes a second | Lag p99 in the first 30 s; the bound is 5 | From 30 to 60 s; the bound is 1 | Times that second copies were given up |
+|---|---|---|---|---|
+| 2, four pairs | 300,000 | 2.5 to **5.3 s** | 0.36 to **1.4 s**. One pair passed both | 9 |
+| | 375,000 | **8.1 to 16 s** | 0.38 s, and **16 to 21 s** | 9 |
+| | 450,000 | **9.2 to 16 s** | **15 to 32 s** | 8 |
+| 16 | 1,600,000 | 1.4 s | 0.76 s | 0 |
+| | 2,000,000 | 3.0 s | **2.0 s** | 4 |
+| | 2,400,000 | **8.5 s** | **1.01 s** | 15 |
+| | 2,800,000 | **27 s** | **56 s** | 16 |
+
+That is again **5.3 times** the best pair, at rates a fifth lower on both ends. The steps are a quarter apart and the machines are others, so neither figure is exact.
+At the rates that passed, a puller used 0.5 of a core, and its machine 1.3 to 1.45 of its two. The host withheld up to 0.35.
+
+Second copies are the likely cost. They double what comes in, and a puller gives them up only once it is behind: sixteen were fresher at 2.4 million, where nearly all had, than at 2 million. `--hot-standby=no` was not run.
+
+These runs and those of five times Larkspur took 260 core-hours.
