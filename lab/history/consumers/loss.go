@@ -73,6 +73,9 @@ func (f *Fleet) Survive(ctx, faults context.Context, loseEtcd func() (rig.Loss, 
 		}
 	}
 	f.forEach(func(s *subscription, sink *sink) error {
+		if s.lastSaved == nil {
+			return nil // Its export has failed, and with it the run.
+		}
 		if sink != nil {
 			return sink.survive(ctx, loss, lostTS)
 		}
