@@ -16,6 +16,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After random faults, streams can take over 30 s to be fresh](slow-recovery-after-random-faults.md)
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
+- [Five times Larkspur lags 11 s with a puller lost](lag-at-five-times-larkspur.md)
+- [A brief lag on nearly full links](brief-lag-on-tight-links.md)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
 - [Behind a huge transaction, a shard's history is read again at once](history-read-again-behind-huge-transaction.md)

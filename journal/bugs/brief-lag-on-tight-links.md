@@ -1,0 +1,5 @@
+# A brief lag on nearly full links
+
+**How it shows.** In one run of `cases/tight-links.yaml` on `aaa9af95`, lag stayed near 0.4 s through the snapshot, and then rose to 2.3 s at 125 s. Its p99 was 2.1 s, where the goal is 0.6 s and `9638e84` had 0.53 s.
+
+**Open.** It is not traced. The time fits a puller that takes up its second copy again, after two minutes of rest.
