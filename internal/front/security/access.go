@@ -79,34 +79,55 @@ func parseGrants(contents [][]byte) (*accessList, error) {
 	return list, nil
 }
 
-// salvageGrants applies the good lines of a wrong file, so that a typo does not keep revoked tokens alive. A token on
-// a bad line keeps what it had, so that a typo ends no streams either. A file with no good line is taken for no edit.
+// salvageGrants applies the good lines of a wrong file, so that a typo does not keep revoked tokens alive. A token on a
+// wrong line keeps only what that line still asks for. A file with no good line and no known token is taken for a failed copy.
 func salvageGrants(contents [][]byte, previous *accessList) *accessList {
 	list := &accessList{grants: map[[sha256.Size]byte]grant{}}
-	var doubtful []string
+	wrongLines := map[[sha256.Size]byte][][]string{}
 	for line, words := range accessLines(contents[0]) {
-		if list.add(words, line) != nil {
-			doubtful = append(doubtful, tokenLike.FindAllString(strings.Join(words, " "), -1)...)
+		if list.add(words, line) == nil {
+			continue
 		}
-	}
-	if len(list.grants) == 0 {
-		return previous
-	}
-	for _, word := range doubtful {
-		digest := sha256.Sum256([]byte(word))
-		if had, known := previous.grants[digest]; known && list.grants[digest].role == 0 {
-			list.grants[digest] = had
-		}
-	}
-	if list.peerToken == "" { // That cannot be meant: the pullers would refuse each other.
-		list.peerToken = previous.peerToken
-		for digest, had := range previous.grants {
-			if had.role == Peer {
-				list.grants[digest] = had
+		for _, word := range tokenLike.FindAllString(strings.Join(words, " "), -1) {
+			if digest := sha256.Sum256([]byte(word)); previous.grants[digest].role|list.grants[digest].role != 0 {
+				wrongLines[digest] = append(wrongLines[digest], words)
 			}
 		}
 	}
+	if len(list.grants)+len(wrongLines) == 0 {
+		return previous
+	}
+	if list.peerToken == "" { // That cannot be meant: the pullers would refuse each other.
+		list.peerToken = previous.peerToken
+		if digest := sha256.Sum256([]byte(list.peerToken)); list.grants[digest].role == 0 && previous.grants[digest].role == Peer {
+			list.grants[digest] = previous.grants[digest]
+		}
+	}
+	for digest, lines := range wrongLines {
+		kept := previous.grants[digest]
+		if good, listed := list.grants[digest]; listed {
+			kept = good
+		}
+		for _, words := range lines {
+			kept = kept.stillAskedBy(words)
+		}
+		if list.grants[digest] = kept; kept.role == 0 {
+			delete(list.grants, digest)
+		}
+	}
 	return list
+}
+
+// stillAskedBy returns as much of g as a wrong line repeats. Words after another role's token are an attempt to limit it.
+func (g grant) stillAskedBy(words []string) grant {
+	if len(words) < 2 || !strings.EqualFold(words[0], g.roleName) || g.role != Consumer && len(words) > 2 {
+		return grant{}
+	}
+	listed := strings.FieldsFunc(strings.Join(words[2:], " "), func(r rune) bool { return strings.ContainsRune(` ,;"'`, r) })
+	// A word that is no name, such as !eu-secret, may have been meant to take something out of a prefix.
+	allNames := !slices.ContainsFunc(listed, func(word string) bool { return !patternSyntax.MatchString(word) })
+	g.patterns = slices.DeleteFunc(slices.Clone(g.patterns), func(pattern string) bool { return !allNames || !slices.Contains(listed, pattern) })
+	return g
 }
 
 // accessLines yields the number and the words of each line that has any outside its comment.
