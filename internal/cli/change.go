@@ -36,9 +36,14 @@ A change of parts ends their streams.`,
 	request := &fairfeedv1.ChangeSubscriptionRequest{
 		Add: keyFlags(flags, "add-", "follow"), Remove: keyFlags(flags, "remove-", "stop following"), Rescan: keyFlags(flags, "rescan-", "scan again"),
 	}
-	var removed []string
+	// The last rule to match decides, so additions and removals stay in the order typed.
+	removes := false
 	tableFlag(flags, "add-table", "follow", &request.AddTables)
-	tableFlag(flags, "remove-table", "stop following", &removed)
+	tableFlagFunc(flags, "remove-table", "stop following", func(rule string) {
+		if rule = strings.TrimSpace(rule); rule != "" && rule[0] != '#' {
+			request.AddTables, removes = append(request.AddTables, "!"+rule), true
+		}
+	})
 	tableFlag(flags, "rescan-table", "scan again", &request.RescanTables)
 	columns, where := flags.StringArray("columns", nil, replacesHelp+columnsHelp), flags.StringArray("where", nil, replacesHelp+whereHelp)
 	flags.Uint32Var(&request.Parts, "parts", 0, "divide the keys anew among `N` consumers")
@@ -47,13 +52,8 @@ A change of parts ends their streams.`,
 	addForceFlag(cmd)
 	return remote(cmd, func(in *invocation, args []string) error {
 		request.Name, request.Columns, request.Where = args[0], replacing(*columns), replacing(*where)
-		for _, rule := range removed {
-			if rule = strings.TrimSpace(rule); rule != "" && rule[0] != '#' {
-				request.AddTables = append(request.AddTables, "!"+rule)
-			}
-		}
 		clears := request.Columns != nil || request.Where != nil ||
-			len(removed) > 0 || hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || len(request.GetRescanTables()) > 0 || request.GetParts() > 0 && !request.GetChangesOnly()
+			removes || hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || len(request.GetRescanTables()) > 0 || request.GetParts() > 0 && !request.GetChangesOnly()
 		switch {
 		case flags.Changed("parts") && request.GetParts() == 0:
 			return usagef("--parts must be at least 1")

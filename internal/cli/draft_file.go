@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -46,8 +47,9 @@ func (d *draft) load(cmd *cobra.Command, path string) error {
 		return err
 	}
 	fields, err := parseFields(text)
+	lines := linesWithTags(text)
 	for i := 0; err == nil && i < len(fields); i += 2 {
-		err = cmp.Or(checkEscapes(fields[i+1], text), d.setField(cmd.Flags(), fields[i], fields[i+1]))
+		err = cmp.Or(checkTags(fields[i+1], lines), checkEscapes(fields[i+1], text), d.setField(cmd.Flags(), fields[i], fields[i+1]))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -83,6 +85,36 @@ func parseFields(text []byte) (fields []*yaml.Node, _ error) {
 	}
 }
 
+// lineBreak matches all that YAML counts as one.
+var lineBreak = regexp.MustCompile(`\r\n|[\r\n\x{85}\x{2028}\x{2029}]`)
+
+// linesWithTags returns the lines that have a !, by their numbers.
+func linesWithTags(source []byte) map[int][]rune {
+	lines := make(map[int][]rune)
+	for i, line := range lineBreak.Split(string(source), -1) {
+		if strings.Contains(line, "!") {
+			lines[i+1] = []rune(line)
+		}
+	}
+	return lines
+}
+
+// leadingTag allows for an anchor before it.
+var leadingTag = regexp.MustCompile(`^(?:&\S+\s+)?(!\S*)`)
+
+// checkTags refuses a value that begins with a !, which YAML takes away. A bare one leaves no trace in the node, so this looks at the source.
+func checkTags(value *yaml.Node, lines map[int][]rune) error {
+	const longestTag = 100
+	for _, item := range append([]*yaml.Node{value}, value.Content...) {
+		line := lines[item.Line]
+		start := min(item.Column-1, len(line))
+		if tag := leadingTag.FindStringSubmatch(string(line[start:min(start+longestTag, len(line))])); tag != nil && tag[1] != "!!str" && tag[1] != "!!binary" {
+			return fmt.Errorf("line %d: YAML reads a leading ! as a tag; put the rule in single quotes", item.Line)
+		}
+	}
+	return nil
+}
+
 // checkEscapes refuses "\x80" and above in double quotes, where YAML makes it a character of two bytes.
 func checkEscapes(value *yaml.Node, source []byte) error {
 	for _, item := range append([]*yaml.Node{value}, value.Content...) {
@@ -115,9 +147,6 @@ func (d *draft) setField(flags *pflag.FlagSet, name, value *yaml.Node) error {
 		var text string
 		if field.spaced && item.Kind == yaml.MappingNode {
 			return fmt.Errorf("line %d: YAML reads a colon as the end of a field's name; put the whole rule in quotes", item.Line)
-		}
-		if (field.flag == "table" || field.spaced) && item.Style&yaml.TaggedStyle != 0 {
-			return fmt.Errorf("line %d: YAML reads a leading ! as a tag; put the rule in single quotes", item.Line)
 		}
 		if item.Decode(&text) != nil || item.ShortTag() == "!!null" {
 			return fmt.Errorf("line %d: %s: expected one value, such as order/, a..m or 10m", item.Line, name.Value)

@@ -39,14 +39,20 @@ func keyFlags(flags *pflag.FlagSet, stem, verb string) *fairfeedv1.Keys {
 
 // tableFlag adds a flag that gathers rules for tables.
 func tableFlag(flags *pflag.FlagSet, name, verb string, rules *[]string) {
+	tableFlagFunc(flags, name, verb, func(rule string) { *rules = append(*rules, rule) })
+}
+
+func tableFlagFunc(flags *pflag.FlagSet, name, verb string, add func(rule string)) {
 	flags.Func(name, verb+" the tables that `RULE` picks, such as 'shop.*'; !RULE excludes, and @FILE has a rule on each line; may be repeated", func(text string) error {
 		path, isFile := strings.CutPrefix(text, "@")
 		if !isFile {
-			*rules = append(*rules, text)
+			add(text)
 			return nil
 		}
 		lines, err := textfile.Read(path)
-		*rules = append(*rules, strings.FieldsFunc(string(lines), func(r rune) bool { return r == '\n' || r == '\r' })...)
+		for line := range strings.FieldsFuncSeq(string(lines), func(r rune) bool { return r == '\n' || r == '\r' }) {
+			add(line)
+		}
 		return err
 	})
 }
