@@ -18,8 +18,15 @@ const (
 	MaxRuleBytes = 4096
 )
 
-// systemDatabases are TiDB's own. Among their tables are its accounts and their passwords' hashes.
-var systemDatabases = []string{"information_schema", "inspection_schema", "metrics_schema", "mysql", "performance_schema", "sys", "workload_schema"}
+// systemDatabases are TiDB's own and its tools'. Among their tables are its accounts and their passwords' hashes, and
+// the rows of any table that an import has rejected.
+var systemDatabases = []string{
+	"information_schema", "inspection_schema", "metrics_schema", "mysql", "performance_schema", "sys", "workload_schema",
+	"lightning_metadata", "lightning_task_info", "tidb_lightning_checkpoint", "tidb_binlog", "tidb_cdc",
+}
+
+// restoresPrefix begins the databases in which BR keeps its checkpoints, and its copies of those above while it restores them.
+const restoresPrefix = "__tidb_br_temporary_"
 
 // Filter is a list of rules, of which the last to match a table decides. Case is ignored.
 type Filter struct {
@@ -112,7 +119,7 @@ func Append(rules, more []string) []string {
 // Matches reports whether the filter accepts a table. It accepts none of TiDB's own.
 func (f *Filter) Matches(database, table string) bool {
 	names := [2]string{fold(database), fold(table)}
-	if slices.Contains(systemDatabases, names[0]) {
+	if slices.Contains(systemDatabases, names[0]) || strings.HasPrefix(names[0], restoresPrefix) {
 		return false
 	}
 	plain := f.plain[names]

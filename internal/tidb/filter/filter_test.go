@@ -50,3 +50,11 @@ func TestBadRulesAreRefused(t *testing.T) {
 		t.Errorf("too many patterns gave %v", err)
 	}
 }
+
+func TestTheDatabasesOfTiDBsToolsAreNeverFollowed(t *testing.T) {
+	for _, database := range []string{"__TiDB_BR_Temporary_mysql", "__TiDB_BR_Temporary_Snapshot_Restore_Checkpoint_7", "lightning_task_info", "tidb_cdc"} {
+		if f, err := Parse([]string{"*.*", database + ".user"}); err != nil || f.Matches(database, "user") {
+			t.Errorf("%s is followed, or else: %v", database, err)
+		}
+	}
+}
