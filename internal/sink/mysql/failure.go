@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -40,6 +41,8 @@ var inRow = map[uint16]string{
 	1300:         "bytes that are not valid text",
 	1366:         "text that its character set cannot hold",
 	1406:         "a value that is too long for its column",
+	1411:         "a value that a function cannot read",
+	1441:         "a date that is out of range",
 	1644:         "an error in a trigger",
 	3140:         "invalid JSON",
 	3157:         "JSON that is nested too deeply",
@@ -52,11 +55,26 @@ var inRow = map[uint16]string{
 	4025:         "a broken check constraint",
 }
 
+// ofDefinitions has the errors whose messages have only names, types and limits.
+var ofDefinitions = slices.Concat(
+	[]uint16{1007, 1008, 1049, 1050, 1051, 1054, 1060, 1061, 1072, 1091, 1094, 1146, 1176, 1305, 1347, 1364, 1449}, // what is there, or is not
+	[]uint16{1059, 1102, 1103, 1115, 1166, 1193, 1253, 1273, 1280, 1286, 1298},                                     // names and settings
+	[]uint16{1063, 1067, 1074, 1090, 1101, 1117, 1136, 1138, 1235, 1425, 1426, 1427, 1439, 1845, 1846},             // columns
+	[]uint16{1068, 1069, 1070, 1071, 1075, 1089, 1167, 1170, 1171, 1173, 1709, 3152, 3522, 3750},                   // indexes
+	[]uint16{1901, 1903, 1906, 3102, 3105, 3106, 3107, 3108, 3109, 3753, 3757, 3758, 3763, 3837, 3959},             // expressions
+	[]uint16{1217, 1451, 1452, 1553, 1701, 1828, 1829, 1832, 1833, 3730, 3780},                                     // foreign keys
+	[]uint16{1481, 1486, 1491, 1493, 1499, 1503, 1505, 1506, 1507, 1508, 1512, 1517, 1564, 1659, 1735},             // partitions
+	[]uint16{1005, 1006, 1010, 1016, 1025, 1153, 3680},                                                             // files and packets
+)
+
 // fullMessage begins the form of an error that may quote a row.
 const fullMessage = "MySQL says: "
 
 // culprit matches the end of a message, which follows any value.
 var culprit = regexp.MustCompile(`for ((?:key|column) '[^']*')(?: at row \d+)?$`)
+
+// namesCulprit has the errors whose messages end so. Another's may end with a value that only looks like that.
+var namesCulprit = []uint16{errDuplicate, 1264, 1265, 1366, 1406}
 
 // number returns 0 unless the error is the server's.
 func number(err error) uint16 {
@@ -71,18 +89,30 @@ func classify(err error) error {
 	case errors.Is(err, driver.ErrPktTooLarge):
 		return &replica.Refusal{Err: errors.New("it is larger than the server's max_allowed_packet; raise that, and `resume`"), Fault: replica.InRow}
 	case code == 0 || slices.Contains(passing, code):
-		return err
-	case inRow[code] == "":
-		return &replica.Refusal{Err: err, Fault: replica.InStatement}
-	default:
-		facts, fault := fmt.Sprint("error ", code), replica.InRow
-		if match := culprit.FindStringSubmatch(err.Error()); match != nil {
-			facts += ", " + match[1]
-		}
-		if code == errDuplicate || code == errOverflow {
-			fault = replica.InRival
-		}
-		quoting := destination.Quoting{Summary: fmt.Sprintf("MySQL reports %s (%s)", inRow[code], facts), Full: fullMessage + err.Error()}
-		return &replica.Refusal{Err: quoting, Fault: fault}
+		return withholdValues(err)
+	case code == errDuplicate || code == errOverflow:
+		return &replica.Refusal{Err: withholdValues(err), Fault: replica.InRival}
+	case inRow[code] != "":
+		return &replica.Refusal{Err: withholdValues(err), Fault: replica.InRow}
 	}
+	return &replica.Refusal{Err: withholdValues(err), Fault: replica.InStatement}
+}
+
+// withholdValues makes an error fit for a log or a status. It passes on only the messages that are known to quote no row.
+func withholdValues(err error) error {
+	failure, fromServer := errors.AsType[*driver.MySQLError](err)
+	if !fromServer {
+		return err
+	}
+	// A trigger may say anything, under any number.
+	code, signalled := failure.Number, string(failure.SQLState[:2]) == "45"
+	if !signalled && (slices.Contains(passing, code) || slices.Contains(ofDefinitions, code)) {
+		return err
+	}
+	facts := fmt.Sprint("error ", code)
+	if match := culprit.FindStringSubmatch(failure.Message); match != nil && !signalled && slices.Contains(namesCulprit, code) {
+		facts += ", " + match[1]
+	}
+	meaning := cmp.Or(inRow[code], "an error whose message is withheld, since it may quote a row")
+	return destination.Quoting{Summary: fmt.Sprintf("MySQL reports %s (%s)", meaning, facts), Full: fullMessage + err.Error()}
 }

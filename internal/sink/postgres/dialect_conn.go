@@ -53,11 +53,10 @@ func (s replicaServer) Connect(ctx context.Context, env destination.Environment,
 func classify(err error) error {
 	switch failure, fromServer := errors.AsType[*pgconn.PgError](err); {
 	case !fromServer || failure.Code == codeNoPrivilege || failure.SchemaName == "pg_catalog":
-		return err
 	case faultOf(err) != replica.Passing:
 		return &replica.Refusal{Err: withholdValues(err), Fault: faultOf(err)}
 	case hasCode(failure, "0A", "2B", "3F", "42"):
-		return &replica.Refusal{Err: err, Fault: replica.InStatement}
+		return &replica.Refusal{Err: withholdValues(err), Fault: replica.InStatement}
 	}
 	return withholdValues(err)
 }

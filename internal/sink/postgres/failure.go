@@ -22,6 +22,8 @@ var (
 	serverLimits = []string{"varsup.c", "multixact.c", "xact.c", "md.c", "bufmgr.c"}
 	// plainCodes are those whose messages name a constraint, a limit, a privilege or the server's state, and never quote data.
 	plainCodes = []string{"08", "21", "23", "25", "27", "40", codeNoPrivilege, "53", "54", "55", "57", "58"}
+	// definitionCodes are those whose messages name what a statement lacks or may not do. A syntax error quotes the statement, and so its rows.
+	definitionCodes = []string{"0A", "2B", "3F", "42"}
 )
 
 const (
@@ -31,6 +33,7 @@ const (
 	codeExclusion         = "23P01"
 	codeDeadlock          = "40P01"
 	codeNoPrivilege       = "42501"
+	codeSyntax            = "42601"
 	codeLockTimeout       = "55P03"
 )
 
@@ -105,6 +108,9 @@ func isRaised(failure *pgconn.PgError) bool {
 func quotesNoData(failure *pgconn.PgError) bool {
 	if isRaised(failure) {
 		return strings.HasPrefix(failure.Message, guardMessage)
+	}
+	if hasCode(failure, definitionCodes...) && failure.Code != codeSyntax && failure.Where == "" { // In a function or a COPY, a value may be taken for a name.
+		return true
 	}
 	return slices.Contains(serverLimits, failure.File) || hasCode(failure, plainCodes...) && failure.InternalQuery == ""
 }

@@ -132,7 +132,7 @@ func (c *column) setInteger(v *Value, n uint64, b *Buffer) error {
 		}
 	}
 	if !valid {
-		return fmt.Errorf("the integer %d is no value of this %s", n, c.definition.Type)
+		return fmt.Errorf("its integer is no value of this %s", c.definition.Type)
 	}
 	return nil
 }
