@@ -5592,7 +5592,9 @@ type TableChange struct {
 	Emptied           bool    `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	EmptiedPartitions []int64 `protobuf:"varint,4,rep,packed,name=emptied_partitions,json=emptiedPartitions,proto3" json:"emptied_partitions,omitempty"`
 	// It has rows that no change brings, and they follow as a snapshot.
-	Snapshot      bool `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot bool `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Only for a Kafka sink: each row that is emptied comes again with the same key, and so needs no delete.
+	Overwritten   bool `protobuf:"varint,6,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5658,6 +5660,13 @@ func (x *TableChange) GetEmptiedPartitions() []int64 {
 func (x *TableChange) GetSnapshot() bool {
 	if x != nil {
 		return x.Snapshot
+	}
+	return false
+}
+
+func (x *TableChange) GetOverwritten() bool {
+	if x != nil {
+		return x.Overwritten
 	}
 	return false
 }
@@ -6005,12 +6014,13 @@ func (x *Column) GetAddedValue() *Value {
 }
 
 type Index struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Primary       bool                   `protobuf:"varint,2,opt,name=primary,proto3" json:"primary,omitempty"`
-	Unique        bool                   `protobuf:"varint,3,opt,name=unique,proto3" json:"unique,omitempty"`
-	Parts         []*Index_Part          `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
-	Invisible     bool                   `protobuf:"varint,5,opt,name=invisible,proto3" json:"invisible,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Primary bool                   `protobuf:"varint,2,opt,name=primary,proto3" json:"primary,omitempty"`
+	// False for a partial index, since the rows outside its condition may repeat values.
+	Unique        bool          `protobuf:"varint,3,opt,name=unique,proto3" json:"unique,omitempty"`
+	Parts         []*Index_Part `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	Invisible     bool          `protobuf:"varint,5,opt,name=invisible,proto3" json:"invisible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7718,13 +7728,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSchemaChange\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x06R\x02ts\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.fairfeed.v1.TableChangeR\x06tables\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xc8\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xea\x01\n" +
 	"\vTableChange\x12*\n" +
 	"\x06before\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x06before\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.fairfeed.v1.TableR\x05after\x12\x18\n" +
 	"\aemptied\x18\x03 \x01(\bR\aemptied\x12-\n" +
 	"\x12emptied_partitions\x18\x04 \x03(\x03R\x11emptiedPartitions\x12\x1a\n" +
-	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\"\xd5\x03\n" +
+	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\x12 \n" +
+	"\voverwritten\x18\x06 \x01(\bR\voverwritten\"\xd5\x03\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +

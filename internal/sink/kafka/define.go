@@ -73,10 +73,12 @@ func (w *tableWriter) takeDefinitions(s destination.Schema) (emptied, defined []
 	addresses := map[int64]string{}
 	for _, change := range changes {
 		for _, id := range schema.PhysicalIDs(change.Before) {
-			addresses[id] = w.tables[id].address
+			if t := w.tables[id]; t != nil {
+				addresses[id] = t.address
+			}
 			delete(w.tables, id)
 		}
-		if schema.Overwrites(change) {
+		if change.Overwritten {
 			continue
 		}
 		if emptied = append(append(emptied, change.EmptiedPartitions...), schema.Scanned(change)...); change.Emptied {

@@ -47,20 +47,66 @@ func Address(table *fairfeedv1.Table) string {
 	return string(address)
 }
 
-// SpellOut suits an effect to a copy that takes only rows. They come again if their Address changes, and
-// if they would read differently, unless the copy has never asked for existing rows.
+// SpellOut suits an effect to a copy that takes only rows. It needs the definitions that this copy sees.
+// The rows come again if their Address changes, or the form of their values. They also do if they would
+// have other columns, unless the copy has never asked for existing rows.
 func SpellOut(effect *fairfeedv1.TableChange, wantsRows bool) {
 	before, after := effect.Before, effect.After
-	if before != nil && after != nil && (Address(before) != Address(after) || wantsRows && reshaped(before, after)) {
-		effect.Emptied, effect.EmptiedPartitions, effect.Snapshot = true, nil, true
+	if before == nil || after == nil {
+		return
 	}
+	key, changed := KeyColumns(after), recoded(before, after)
+	moved := Address(before) != Address(after) || slices.ContainsFunc(key, func(place int) bool { return slices.Contains(changed, place) })
+	if !moved && changed == nil && (!wantsRows || !reshaped(before, after)) {
+		return
+	}
+	sameRows := !effect.Emptied && !effect.Snapshot && len(effect.EmptiedPartitions) == 0
+	effect.Overwritten = sameRows && !moved && key != nil
+	effect.Emptied, effect.EmptiedPartitions, effect.Snapshot = true, nil, true
 }
 
-// Overwrites reports whether each row that an effect empties comes again with the same values of its key, so that it needs no delete.
-func Overwrites(effect *fairfeedv1.TableChange) bool {
-	before, after := effect.Before, effect.After
-	return before != nil && after != nil && reshaped(before, after) && !rewritten(before, after) &&
-		KeyColumns(after) != nil && Address(before) == Address(after) && slices.Equal(PhysicalIDs(before), PhysicalIDs(after))
+// recoded returns the places of the columns that stay, and have their values written in another form.
+func recoded(before, after *fairfeedv1.Table) (places []int) {
+	earlier := make(map[int64]*fairfeedv1.Column)
+	for _, c := range before.Columns {
+		earlier[c.Id] = c
+	}
+	// Debezium may be told to write only this integer as a string.
+	isWidest := func(c *fairfeedv1.Column) bool { return c.Type == fairfeedv1.Column_BIGINT && c.Unsigned }
+	for place, c := range after.Columns {
+		if was := earlier[c.Id]; was != nil && (!WrittenAlike(was, c) || isWidest(was) != isWidest(c)) {
+			places = append(places, place)
+		}
+	}
+	return places
+}
+
+// WrittenAlike reports whether the values of one column would have the same digits or text in another.
+func WrittenAlike(from, to *fairfeedv1.Column) bool {
+	kept := len(from.Members)
+	return formOf(from) == formOf(to) && kept <= len(to.Members) && slices.Equal(from.Members, to.Members[:kept])
+}
+
+// form is what decides how a value is written. Types that differ only in their range have one family.
+type form struct {
+	family fairfeedv1.Column_Type
+	size   uint32
+}
+
+func formOf(c *fairfeedv1.Column) form {
+	switch c.Type {
+	case fairfeedv1.Column_TINYINT, fairfeedv1.Column_SMALLINT, fairfeedv1.Column_MEDIUMINT, fairfeedv1.Column_INT:
+		return form{family: fairfeedv1.Column_BIGINT}
+	case fairfeedv1.Column_CHAR, fairfeedv1.Column_VARCHAR, fairfeedv1.Column_TINYTEXT, fairfeedv1.Column_TEXT, fairfeedv1.Column_MEDIUMTEXT:
+		return form{family: fairfeedv1.Column_LONGTEXT}
+	case fairfeedv1.Column_VARBINARY, fairfeedv1.Column_TINYBLOB, fairfeedv1.Column_BLOB, fairfeedv1.Column_MEDIUMBLOB:
+		return form{family: fairfeedv1.Column_LONGBLOB}
+	case fairfeedv1.Column_BIT, fairfeedv1.Column_BINARY:
+		return form{c.Type, c.GetLength()}
+	case fairfeedv1.Column_DECIMAL, fairfeedv1.Column_DATETIME, fairfeedv1.Column_TIMESTAMP, fairfeedv1.Column_TIME:
+		return form{c.Type, c.GetScale()}
+	}
+	return form{family: c.Type}
 }
 
 // reshaped reports whether a column is dropped, renamed, or added with another value than NULL.

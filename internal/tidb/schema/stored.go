@@ -81,7 +81,13 @@ type storedIndex struct {
 	Primary   bool `json:"is_primary"`
 	Unique    bool `json:"is_unique"`
 	Invisible bool `json:"is_invisible"`
+	// A partial index has its WHERE in one of these. No published definition shows which.
+	Condition        string `json:"condition_expr_string"`
+	PartialCondition string `json:"partial_condition_expr_string"`
 }
+
+// isUnique reports whether no two of the table's rows can have the same values.
+func (i storedIndex) isUnique() bool { return i.Unique && i.Condition+i.PartialCondition == "" }
 
 type storedPartition struct {
 	Type        int32        `json:"type"`

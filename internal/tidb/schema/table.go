@@ -152,7 +152,7 @@ func (t *storedTable) indexes() (indexes []*fairfeedv1.Index, _ error) {
 		if stored.State != public {
 			continue
 		}
-		index := &fairfeedv1.Index{Name: stored.Name.O, Primary: stored.Primary, Unique: stored.Unique, Invisible: stored.Invisible}
+		index := &fairfeedv1.Index{Name: stored.Name.O, Primary: stored.Primary, Unique: stored.isUnique(), Invisible: stored.Invisible}
 		for _, part := range stored.Columns {
 			i, found := slices.BinarySearchFunc(t.Columns, part.Offset, func(c storedColumn, offset int) int { return cmp.Compare(c.Offset, offset) })
 			switch {
