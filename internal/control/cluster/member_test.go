@@ -183,6 +183,17 @@ func TestAnEtcdOutageMovesNothing(t *testing.T) {
 	}
 }
 
+func TestAPullerWhoseRecordIsAbsentDescribesItselfAsBefore(t *testing.T) {
+	cfg := newFixture(t).config("127.0.0.1:1")
+	cfg.MemoryLimit, cfg.Zone, cfg.timing.lease = 1<<30, "east", time.Hour
+	member := must(Join(t.Context(), cfg))
+	registered := member.View().Members
+	member.publish(nil)
+	if got := member.View().Members; len(got) != 1 || !slices.Equal(got, registered) {
+		t.Errorf("it was %+v, and with no record is %+v", registered, got)
+	}
+}
+
 func TestAWatchSurvivesCompaction(t *testing.T) {
 	f := newFixture(t)
 	f.timing.lease = time.Hour

@@ -33,6 +33,10 @@ type memberRecord struct {
 	Evicts  string `json:"evicts,omitempty"`
 }
 
+func (r memberRecord) info(address string) Info {
+	return Info{Address: address, Version: r.Version, Draining: r.Draining, Protocol: r.Protocol, MemoryLimit: r.MemoryLimit, Zone: r.Zone}
+}
+
 // state is what one coordinator leaves to the next.
 type state struct {
 	// seats are the pullers that plan was made for, present or not. There are

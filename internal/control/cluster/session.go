@@ -85,18 +85,15 @@ func (m *Member) register(ctx context.Context) error {
 	return m.announce(ctx)
 }
 
-func (m *Member) announce(ctx context.Context) error {
+func (m *Member) announce(ctx context.Context) error { return m.list.Put(ctx, m.lease, m.record()) }
+
+func (m *Member) record() memberRecord {
 	m.mu.Lock()
-	record := memberRecord{
+	defer m.mu.Unlock()
+	return memberRecord{
 		Format: format, Version: m.cfg.Version, Draining: m.draining.Load(), Protocol: version.Protocol, Process: m.process, Evicts: m.mu.evicts,
 		MemoryLimit: m.cfg.MemoryLimit, Zone: m.cfg.Zone,
 	}
-	m.mu.Unlock()
-	return m.list.Put(ctx, m.lease, record)
-}
-
-func (m *Member) info() Info {
-	return Info{Address: m.cfg.Self, Version: m.cfg.Version, Draining: m.draining.Load()}
 }
 
 func (m *Member) leave(ctx context.Context) {
@@ -122,7 +119,7 @@ func (m *Member) publish(stored membership.Stored) {
 	if self := stored[m.list.Key]; self != nil {
 		next.selfRevision = self.ModRevision
 	} else {
-		next.view.Members = append(next.view.Members, m.info())
+		next.view.Members = append(next.view.Members, m.record().info(m.cfg.Self))
 	}
 	if kv := stored[layoutKey]; kv != nil {
 		next.layoutRevision = kv.ModRevision
@@ -150,11 +147,8 @@ func membersOf(stored membership.Stored) (members []Info) {
 	entries := membership.Entries[memberRecord](stored, memberPrefix)
 	slices.SortFunc(entries, func(a, b membership.Entry[memberRecord]) int { return cmp.Compare(a.Joined, b.Joined) })
 	for _, entry := range entries {
-		if record := entry.Record; entry.Readable {
-			members = append(members, Info{
-				Address: entry.Address, Version: record.Version, Draining: record.Draining, Protocol: record.Protocol, MemoryLimit: record.MemoryLimit,
-				Zone: record.Zone,
-			})
+		if entry.Readable {
+			members = append(members, entry.Record.info(entry.Address))
 		}
 	}
 	return members
