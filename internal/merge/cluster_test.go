@@ -202,7 +202,7 @@ func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1
 	l := &fakeLeg{fakeCluster: c, ctx: ctx, puller: puller, deliver: deliver, span: keys.FromProto(request.Leg.Span), own: c.ranges.OfLeg(request.Leg)}
 	c.locked(func() { c.joins += min(len(request.Leg.Spans), 1) })
 	c.locked(func() { l.number, c.reads = c.reads, c.reads+1 })
-	l.progress = keys.ProgressOf(request.Leg)
+	l.progress, l.latest = keys.ProgressOf(request.Leg), make(map[string]uint64)
 	l.sent = l.progress.Within(l.span)
 	l.owed, l.minPageTS = l.pages(keys.SetFromProto(request.Unscanned).Intersect(c.ranges)), request.MinPageTs
 	for !request.Rolling && len(l.owed) > 0 {
@@ -233,6 +233,8 @@ type fakeLeg struct {
 	// owed is the pages of its snapshot, of which none may be read below minPageTS.
 	owed      []keys.Range
 	minPageTS uint64
+	// latest is each key's last change that has gone. Unlike sent, and like a real leg's overlay, it outlasts a replay.
+	latest map[string]uint64
 }
 
 func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
@@ -280,7 +282,7 @@ func (l *fakeLeg) snapshot(ts uint64) {
 	for _, page := range l.owed[:n] {
 		done := &pullerv1.Progress{Range: page.Proto(), Ts: ts}
 		commits := l.commits[page.Start]
-		if sent, _ := slices.BinarySearch(commits, l.sent.At([]byte(page.Start))+1); sent > 0 && commits[sent-1] > ts {
+		if sent, _ := slices.BinarySearch(commits, max(l.sent.At([]byte(page.Start)), l.latest[page.Start])+1); sent > 0 && commits[sent-1] > ts {
 			done.Ts = commits[sent-1]
 		} else {
 			message.Changes = change.Append(message.Changes, &change.Change{Key: []byte(page.Start), CommitTS: ts, Op: fairfeedv1.Change_SNAPSHOT})
@@ -349,6 +351,7 @@ func (l *fakeLeg) take(k string, ts uint64) []uint64 {
 		return nil
 	}
 	l.sent.Raise(keys.Range{Start: k, End: keys.Next(k)}, ts)
+	l.latest[k] = max(l.latest[k], l.commits[k][to-1])
 	return l.commits[k][from:to]
 }
 
