@@ -11,7 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/condition"
 )
 
-const words = `''|'a'|'A'|'a '|'á'|'Ä'|'ab'|'a b'|'b'|'ß'|'ss'|'s'|'it''s'|'it\'s'|'a\\'|'Ж'|'ж'|'й'|'и'|'日本'|'10'|'9'|'a-b'|'a_b'`
+const words = `''|'a'|'A'|'a '|'á'|'Ä'|'ab'|'a b'|'b'|'ß'|'ss'|'s'|'it''s'|'it\'s'|'a\\'|'Ж'|'ж'|'й'|'и'|'日本'|'10'|'9'|'a-b'|'a_b'|'Ł'|'l'|'ø'|'o'|'ї'|'і'|'😀'|'😁'|'й'`
 
 // families has types whose columns can be compared, the values that they hold, and further constants.
 var families = []struct{ types, values, constants string }{
@@ -89,7 +89,7 @@ func TestConditionsPickTheRowsThatMySQLDoes(t *testing.T) {
 			var matches func([]client.Value) bool
 			for row, err := range event.Rows() {
 				if check(t, err); matches == nil {
-					matches = must(must(condition.Parse(text)).Bind(row.Table.Columns))
+					matches = must(new(condition.Binder).Bind(must(condition.Parse(text)), row.Table.Columns))
 				}
 				if matches(row.Values) {
 					got[row.Values[0].String()] = true

@@ -3,8 +3,6 @@ package condition
 import (
 	"bytes"
 	"fmt"
-	"slices"
-	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -23,12 +21,7 @@ var comparisons = map[string][3]truth{
 
 type test func(values []row.Value) truth
 
-// Bind returns a test for rows that have these columns. It belongs to one goroutine.
-func (c *Condition) Bind(columns []*fairfeedv1.Column) (matches func(values []row.Value) bool, _ error) {
-	bound, err := c.bind(columns)
-	return func(values []row.Value) bool { return bound(values) == yes }, err
-}
-
+// bind needs all the columns that c names.
 func (c *Condition) bind(columns []*fairfeedv1.Column) (_ test, err error) {
 	terms := make([]test, len(c.terms))
 	for i, term := range c.terms {
@@ -128,10 +121,7 @@ func bindOperands(tokens []token, columns []*fairfeedv1.Column) ([]*operand, err
 		if t.kind != name {
 			continue
 		}
-		index := slices.IndexFunc(columns, func(c *fairfeedv1.Column) bool { return strings.EqualFold(c.Name, t.value) })
-		if index < 0 {
-			return nil, fmt.Errorf("it has no stored column %q", t.value)
-		}
+		index := indexOf(columns, t.value)
 		named, operands[i] = append(named, columns[index]), &operand{column: index, appendKey: func(key []byte, _ row.Value) []byte { return key }}
 	}
 	if compared == 1 { // A column of any type can be tested for NULL.

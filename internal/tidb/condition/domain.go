@@ -99,7 +99,7 @@ func domainOf(column *fairfeedv1.Column) (*domain, error) {
 		if d := collations[column.Collation]; d != nil {
 			return d, nil
 		}
-		return nil, fmt.Errorf("its column %q has the collation %q, in which fairfeed cannot compare", column.Name, column.Collation)
+		return nil, fmt.Errorf("its column %q has the collation %q, in which fairfeed cannot compare; only IS NULL is exact there", column.Name, column.Collation)
 	}
 	return nil, fmt.Errorf("its column %q is of type %s, and can only be tested for NULL", column.Name, column.Type)
 }

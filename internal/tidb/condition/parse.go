@@ -18,37 +18,34 @@ type Condition struct {
 	operator string
 	terms    []*Condition
 	operands []token
+	// columns is set only at the top.
+	columns []string
 }
 
-// Parse reads comparisons, IN, IS NULL, AND, OR and NOT.
+// Parse reads comparisons, IN, IS NULL, AND, OR and NOT, or just TRUE.
 func Parse(source string) (*Condition, error) {
+	if strings.EqualFold(strings.TrimSpace(source), "TRUE") {
+		return &Condition{operator: "AND"}, nil
+	}
 	p := &parser{rest: source}
 	p.advance()
 	c := p.either(0)
 	if p.next.kind != end {
 		p.fail("AND, OR or the end")
 	}
+	c.columns = slices.Compact(slices.Sorted(slices.Values(p.columns)))
 	return c, p.err
 }
 
-// Columns returns the names that it uses, perhaps with repeats.
-func (c *Condition) Columns() (names []string) {
-	for _, term := range c.terms {
-		names = append(names, term.Columns()...)
-	}
-	for _, operand := range c.operands {
-		if operand.kind == name {
-			names = append(names, operand.value)
-		}
-	}
-	return names
-}
+// Columns returns the names that it uses.
+func (c *Condition) Columns() []string { return c.columns }
 
 // parser finds no further token after its first error.
 type parser struct {
 	next token
 	// at is the source from next on, and rest what follows that.
 	at, rest string
+	columns  []string
 	err      error
 }
 
@@ -159,6 +156,8 @@ func (p *parser) operand() token {
 	case operand.kind < name || operand.kind > hexadecimal:
 		p.fail("a column or a constant")
 	}
-	p.advance()
+	if p.advance(); operand.kind == name {
+		p.columns = append(p.columns, operand.value)
+	}
 	return operand
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/condition"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -28,7 +29,7 @@ func (v view) bind() (tests []func([]row.Value) bool, _ error) {
 		if r.where == nil {
 			continue
 		}
-		test, err := r.where.Bind(tested)
+		test, err := new(condition.Binder).Bind(r.where, tested)
 		if err != nil {
 			return nil, v.errorf("%w, so it does not suit --where %.100q", err, r.text)
 		}
