@@ -72,6 +72,8 @@ type Batches struct {
 	// former is filled in by loadFormer, which is nil once that is done, or if there is no need.
 	former     formerParts
 	loadFormer func(context.Context) (formerParts, error)
+	// undone says from when on the copy has lost what those stored.
+	undone keys.Timeline
 	// handed is the batch that Next returned last. Its changes are dropped at the next call.
 	handed *Batch
 	// preface collects the Clear, ClearOwn and Reassigned events that belong to the next batch.
@@ -118,9 +120,9 @@ type Batch struct {
 	held          *sorter.Sorter
 	inCommitOrder bool
 	guard         *batchGuard
-	// ahead and former are the changes that consumers had stored before the stream opened.
-	ahead  keys.Timeline
-	former formerParts
+	// ahead and former are the changes that consumers had stored before the stream opened. undone is as in Batches.
+	ahead, undone keys.Timeline
+	former        formerParts
 }
 
 // Batches takes over the reading of s, whose Next must not be called again. Close the result.
@@ -130,6 +132,7 @@ func (s *Stream) Batches(options BatchOptions) *Batches {
 	if s.lease != nil {
 		b.stream = s
 		if len(s.formerParts) > 0 {
+			b.undone = position.Undone(s.given, s.lease.reader.Division)
 			b.loadFormer = func(ctx context.Context) (formerParts, error) {
 				return loadFormerParts(ctx, options, s.lease.reader, s.formerParts)
 			}
@@ -176,7 +179,9 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 			b.preface.Tables = append([]*fairfeedv1.Table{}, event.Tables...)
 		case SchemaChange:
 			b.preface.TableChanges = event.TableChanges
+			b.repeat(event)
 		case Clear:
+			b.undo(event.Keys.Bounds(), max(event.TS, 1))
 			if b.split.endTS != 0 {
 				return b.handBefore(ctx, event)
 			}
@@ -260,12 +265,17 @@ func (b *Batches) hand(ctx context.Context, checkpoint Event) (*Batch, error) {
 			return nil, b.err
 		}
 	}
+	if checkpoint.Position != nil && len(b.undone) > 0 && b.leavesOutFormer(checkpoint.TS+1) {
+		if checkpoint.Position, b.err = position.WithUndone(checkpoint.Position, b.undone); b.err != nil {
+			return nil, b.err
+		}
+	}
 	batch.After, batch.Keys, batch.tables = b.position, b.keys, checkpoint.tables
 	if checkpoint.Position != nil {
 		b.position = checkpoint.Position
 	}
 	batch.Position, batch.TS, batch.Watermark, batch.Epoch = checkpoint.Position, checkpoint.TS, checkpoint.Watermark, checkpoint.Epoch
-	batch.held, batch.inCommitOrder, batch.ahead, batch.former = b.held, b.inCommitOrder, b.ahead, b.former
+	batch.held, batch.inCommitOrder, batch.ahead, batch.former, batch.undone = b.held, b.inCommitOrder, b.ahead, b.former, b.undone
 	b.handed, b.preface = &batch, Batch{}
 	return b.handed, nil
 }
@@ -322,5 +332,5 @@ func (b *Batch) changes(inCommitOrder bool) iter.Seq2[Change, error] {
 }
 
 func (b *Batch) wasStored(c *Change) bool {
-	return c.Op != fairfeedv1.Change_SNAPSHOT && (len(b.ahead) > 0 && c.CommitTS <= b.ahead.At(c.Key) || b.former.stored(c))
+	return c.Op != fairfeedv1.Change_SNAPSHOT && (len(b.ahead) > 0 && c.CommitTS <= b.ahead.At(c.Key) || b.former.stored(c) && !isUndone(c, b.undone))
 }

@@ -56,6 +56,7 @@ func (m *merger) affordsCheckpoint() bool {
 // checkpoint reports the position. It is the same for every piece, however far
 // ahead some are, so that it promises a consumer no more than its watermark does.
 func (m *merger) checkpoint() error {
+	awaitedTables := m.awaitsTables()
 	m.at.TS = m.reached()
 	counted := m.countedAt(m.at.TS)
 	var scanned []keys.Range
@@ -63,9 +64,8 @@ func (m *merger) checkpoint() error {
 		scanned, m.at.Rows, m.at.Bytes = append(scanned, pages.ranges...), m.at.Rows+pages.rows, m.at.Bytes+pages.bytes
 	}
 	m.scanned = m.scanned[counted:]
-	if len(scanned) > 0 && len(m.at.Unscanned) > 0 {
-		// An outline keeps the position small, however many ranges the subscription has.
-		m.at.Unscanned = m.ranges.Outline(m.at.Unscanned.Subtract(keys.NewSet(scanned...)))
+	if (len(scanned) > 0 || awaitedTables != m.awaitsTables()) && len(m.at.Unscanned) > 0 {
+		m.at.Unscanned = m.outline(m.at.Unscanned.Subtract(keys.NewSet(scanned...)))
 		m.at.OwedSince = m.at.OwedSince.Only(m.at.Unscanned)
 	}
 	if m.inSnapshot && len(m.at.Unscanned) == 0 {

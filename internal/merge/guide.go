@@ -61,8 +61,10 @@ func (m *merger) take(ctx context.Context, course Course) {
 	m.limit, m.limitedBy, m.Selection = course.Limit, course.WaitingFor, course.Selection
 	if course.Ranges != nil {
 		m.ranges = course.Ranges
-		m.at.Unscanned = m.at.Unscanned.Subtract(course.Added.Reached(1))
-		outline := m.ranges.Outline(m.at.Unscanned.Union(course.Scan))
+		if !m.awaitsTables() {
+			m.at.Unscanned = m.at.Unscanned.Subtract(course.Added.Reached(1))
+		}
+		outline := m.outline(m.at.Unscanned.Union(course.Scan))
 		m.at = m.at.Owing(outline.Subtract(m.at.Unscanned).Union(course.Scan), m.at.TS+1)
 		m.at.Unscanned = outline
 	}
@@ -75,6 +77,19 @@ func (m *merger) take(ctx context.Context, course Course) {
 	for i := 0; reselected && i < len(m.pieces); i++ {
 		m.pieces[i].selection.Store(m.Selection)
 	}
+}
+
+// awaitsTables reports whether the position may owe tables that the stream has yet to come to. A request names those of its own time.
+func (m *merger) awaitsTables() bool {
+	return m.Plan.Tables && m.Plan.Rolling && m.at.TS < m.Plan.Reader.GetEdition()
+}
+
+// outline keeps the position small, however many ranges the subscription has.
+func (m *merger) outline(unscanned keys.Set) keys.Set {
+	if m.awaitsTables() {
+		return m.ranges.Outline(unscanned).Union(unscanned)
+	}
+	return m.ranges.Outline(unscanned)
 }
 
 func (m *merger) restart(ctx context.Context, course Course) {

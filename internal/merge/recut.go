@@ -63,6 +63,9 @@ func (m *merger) succeed(ranges keys.Set, parents []*piece, added keys.Timeline)
 		parent.stop()
 		from.absorb(&parent.progress, parent.span.Intersect(ranges.Span()))
 	}
+	if owed := added.Reached(1).Intersect(m.at.Unscanned); len(owed) > 0 {
+		from.unscanned, from.highTS = from.unscanned.Union(owed), max(from.highTS, m.Plan.MinPageTs)
+	}
 	from.unscanned = from.unscanned.Intersect(ranges)
 	if len(added) > 0 {
 		from.Ahead = from.Ahead.Only(keys.Set{keys.Everything}.Subtract(added.Reached(1))).Join(added)

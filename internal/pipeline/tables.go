@@ -190,6 +190,7 @@ func (t *tableStream) listTables(first *schemaChange) error {
 	}
 	var tables []*fairfeedv1.Table
 	for _, table := range created {
+		row.SetOriginalValues(table.After) // After a seek, the copy may never have had the schema change that added a column.
 		tables = append(tables, table.After)
 	}
 	return inEvents(tables, func(some []*fairfeedv1.Table, more bool) error {

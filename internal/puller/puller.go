@@ -186,6 +186,7 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	p.catalog, err = catalog.Open(ctx, catalog.Config{
 		Etcd: p.etcd, EtcdTLS: etcdTLS, CompactEtcd: len(config.Etcd) > 0, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger,
 		Smallest: p.smallestMember, Ledger: p.pdEtcd, Witness: scratch.NewNotebook(config.DataDir), Self: config.Advertise + " on " + host, LeaseTerm: lease.Term,
+		Definitions: func() catalog.Definitions { return p.tables },
 	})
 	if err != nil {
 		return err

@@ -435,6 +435,62 @@ func (Difference_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15, 0}
 }
 
+// Whose rows the new rules bring, besides those that a topic's readers find under another key.
+type Edit_Brings int32
+
+const (
+	// BRINGS_ALL if the subscription has had a snapshot, and otherwise BRINGS_NONE.
+	Edit_BRINGS_UNSPECIFIED Edit_Brings = 0
+	Edit_BRINGS_NONE        Edit_Brings = 1
+	// The tables that stay, and get other columns or conditions.
+	Edit_BRINGS_CHANGED Edit_Brings = 2
+	// Also those that are added.
+	Edit_BRINGS_ALL Edit_Brings = 3
+)
+
+// Enum value maps for Edit_Brings.
+var (
+	Edit_Brings_name = map[int32]string{
+		0: "BRINGS_UNSPECIFIED",
+		1: "BRINGS_NONE",
+		2: "BRINGS_CHANGED",
+		3: "BRINGS_ALL",
+	}
+	Edit_Brings_value = map[string]int32{
+		"BRINGS_UNSPECIFIED": 0,
+		"BRINGS_NONE":        1,
+		"BRINGS_CHANGED":     2,
+		"BRINGS_ALL":         3,
+	}
+)
+
+func (x Edit_Brings) Enum() *Edit_Brings {
+	p := new(Edit_Brings)
+	*p = x
+	return p
+}
+
+func (x Edit_Brings) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Edit_Brings) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
+}
+
+func (Edit_Brings) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
+}
+
+func (x Edit_Brings) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Edit_Brings.Descriptor instead.
+func (Edit_Brings) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33, 0}
+}
+
 type Change_Op int32
 
 const (
@@ -472,11 +528,11 @@ func (x Change_Op) String() string {
 }
 
 func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
 }
 
 func (Change_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
 }
 
 func (x Change_Op) Number() protoreflect.EnumNumber {
@@ -528,11 +584,11 @@ func (x Row_Op) String() string {
 }
 
 func (Row_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
 }
 
 func (Row_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
 }
 
 func (x Row_Op) Number() protoreflect.EnumNumber {
@@ -581,11 +637,11 @@ func (x Table_Handle) String() string {
 }
 
 func (Table_Handle) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
 }
 
 func (Table_Handle) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
 }
 
 func (x Table_Handle) Number() protoreflect.EnumNumber {
@@ -715,11 +771,11 @@ func (x Column_Type) String() string {
 }
 
 func (Column_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[11].Descriptor()
 }
 
 func (Column_Type) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[11]
 }
 
 func (x Column_Type) Number() protoreflect.EnumNumber {
@@ -770,11 +826,11 @@ func (x Partitioning_Method) String() string {
 }
 
 func (Partitioning_Method) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[11].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[12].Descriptor()
 }
 
 func (Partitioning_Method) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[11]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[12]
 }
 
 func (x Partitioning_Method) Number() protoreflect.EnumNumber {
@@ -820,11 +876,11 @@ func (x LossForecast_Verdict) String() string {
 }
 
 func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[12].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[13].Descriptor()
 }
 
 func (LossForecast_Verdict) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[12]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[13]
 }
 
 func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
@@ -2772,15 +2828,15 @@ type ChangeSubscriptionRequest struct {
 	RescanTables []string `protobuf:"bytes,20,rep,name=rescan_tables,json=rescanTables,proto3" json:"rescan_tables,omitempty"`
 	// Rules to put after its own, so that they decide. The rows of the tables that they add come, and no other table's.
 	AddTables []string `protobuf:"bytes,21,rep,name=add_tables,json=addTables,proto3" json:"add_tables,omitempty"`
-	// If set, these replace the spec's. The tables for which that makes a difference count as added.
+	// If set, these replace the spec's. The tables for which that makes a difference are cleared, and their rows come again.
 	Columns *Rules `protobuf:"bytes,22,opt,name=columns,proto3" json:"columns,omitempty"`
 	Where   *Rules `protobuf:"bytes,23,opt,name=where,proto3" json:"where,omitempty"`
 	// If not 0, divides the keys anew among this many parts. Those that change parts are scanned again.
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
-	// Scans neither the keys that are added nor those that change parts. Once the call has
+	// Scans neither what is added, nor what changes parts, columns or conditions. Once the call has
 	// succeeded, every later change to the added keys is delivered. Repeat it after UNAVAILABLE.
 	ChangesOnly bool `protobuf:"varint,6,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
-	// Scans the keys that are added or change parts, although the subscription began with no snapshot.
+	// Scans the keys or tables that are added or change parts, although the subscription began with no snapshot.
 	Snapshot bool `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// As in a seek.
 	IfEpoch       *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
@@ -3861,6 +3917,7 @@ type Edit struct {
 	FormerTables  []string    `protobuf:"bytes,30,rep,name=former_tables,json=formerTables,proto3" json:"former_tables,omitempty"`
 	FormerColumns []string    `protobuf:"bytes,31,rep,name=former_columns,json=formerColumns,proto3" json:"former_columns,omitempty"`
 	FormerWhere   []string    `protobuf:"bytes,32,rep,name=former_where,json=formerWhere,proto3" json:"former_where,omitempty"`
+	Brings        Edit_Brings `protobuf:"varint,40,opt,name=brings,proto3,enum=fairfeed.v1.Edit_Brings" json:"brings,omitempty"`
 	Scan          []*KeyRange `protobuf:"bytes,2,rep,name=scan,proto3" json:"scan,omitempty"`
 	Clear         []*KeyRange `protobuf:"bytes,3,rep,name=clear,proto3" json:"clear,omitempty"`
 	// Whether the keys were divided anew.
@@ -3941,6 +3998,13 @@ func (x *Edit) GetFormerWhere() []string {
 	return nil
 }
 
+func (x *Edit) GetBrings() Edit_Brings {
+	if x != nil {
+		return x.Brings
+	}
+	return Edit_BRINGS_UNSPECIFIED
+}
+
 func (x *Edit) GetScan() []*KeyRange {
 	if x != nil {
 		return x.Scan
@@ -4019,7 +4083,8 @@ type FormerDivision struct {
 	// The ranges that each part had whole. Other keys went by hash. Empty if that is forgotten.
 	Parts []*Keys `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Whether some keys left their part with no scan.
-	Unscanned     bool `protobuf:"varint,3,opt,name=unscanned,proto3" json:"unscanned,omitempty"`
+	Unscanned     bool                           `protobuf:"varint,3,opt,name=unscanned,proto3" json:"unscanned,omitempty"`
+	Acknowledged  []*FormerDivision_Acknowledged `protobuf:"bytes,4,rep,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4073,6 +4138,13 @@ func (x *FormerDivision) GetUnscanned() bool {
 		return x.Unscanned
 	}
 	return false
+}
+
+func (x *FormerDivision) GetAcknowledged() []*FormerDivision_Acknowledged {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
 }
 
 // Its ranges stand for the subscription's keys within them.
@@ -5830,7 +5902,7 @@ type Column struct {
 	OnUpdateCurrentTimestamp bool   `protobuf:"varint,18,opt,name=on_update_current_timestamp,json=onUpdateCurrentTimestamp,proto3" json:"on_update_current_timestamp,omitempty"`
 	Zerofill                 bool   `protobuf:"varint,19,opt,name=zerofill,proto3" json:"zerofill,omitempty"`
 	Comment                  string `protobuf:"bytes,20,opt,name=comment,proto3" json:"comment,omitempty"`
-	// Set only by the TableChange that adds it to rows which stay: the value that those now have.
+	// Set by the TableChange that adds it to rows which stay: the value that those now have. Tables sets it too, if there is an original_default.
 	AddedValue    *Value `protobuf:"bytes,21,opt,name=added_value,json=addedValue,proto3" json:"added_value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6992,6 +7064,59 @@ func (x *QueueStatus) GetOldestWaitSeconds() float64 {
 	return 0
 }
 
+// Each part's last acknowledgement. It is empty if the part made none under this division.
+type FormerDivision_Acknowledged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	SnapshotRows  uint64                 `protobuf:"varint,2,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerDivision_Acknowledged) Reset() {
+	*x = FormerDivision_Acknowledged{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerDivision_Acknowledged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerDivision_Acknowledged) ProtoMessage() {}
+
+func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerDivision_Acknowledged.ProtoReflect.Descriptor instead.
+func (*FormerDivision_Acknowledged) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34, 0}
+}
+
+func (x *FormerDivision_Acknowledged) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *FormerDivision_Acknowledged) GetSnapshotRows() uint64 {
+	if x != nil {
+		return x.SnapshotRows
+	}
+	return 0
+}
+
 type Index_Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of these two is set.
@@ -7005,7 +7130,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7017,7 +7142,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7066,7 +7191,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7078,7 +7203,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7139,7 +7264,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7151,7 +7276,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7579,12 +7704,13 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\tR\x04mark\x12&\n" +
 	"\x0fkey_schema_name\x18\v \x01(\tR\rkeySchemaName\x12\x1f\n" +
 	"\vspaced_keys\x18\f \x01(\bR\n" +
-	"spacedKeys\"\xba\x04\n" +
+	"spacedKeys\"\xc3\x05\n" +
 	"\x04Edit\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12#\n" +
 	"\rformer_tables\x18\x1e \x03(\tR\fformerTables\x12%\n" +
 	"\x0eformer_columns\x18\x1f \x03(\tR\rformerColumns\x12!\n" +
-	"\fformer_where\x18  \x03(\tR\vformerWhere\x12)\n" +
+	"\fformer_where\x18  \x03(\tR\vformerWhere\x120\n" +
+	"\x06brings\x18( \x01(\x0e2\x18.fairfeed.v1.Edit.BringsR\x06brings\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +
 	"\x05clear\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05clear\x12\x18\n" +
 	"\adivided\x18\x04 \x01(\bR\adivided\x12-\n" +
@@ -7596,11 +7722,21 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\vscans_moved\x18\n" +
 	" \x01(\bR\n" +
 	"scansMoved\x12D\n" +
-	"\x0fformer_division\x18\v \x01(\v2\x1b.fairfeed.v1.FormerDivisionR\x0eformerDivision\"s\n" +
+	"\x0fformer_division\x18\v \x01(\v2\x1b.fairfeed.v1.FormerDivisionR\x0eformerDivision\"U\n" +
+	"\x06Brings\x12\x16\n" +
+	"\x12BRINGS_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vBRINGS_NONE\x10\x01\x12\x12\n" +
+	"\x0eBRINGS_CHANGED\x10\x02\x12\x0e\n" +
+	"\n" +
+	"BRINGS_ALL\x10\x03\"\x86\x02\n" +
 	"\x0eFormerDivision\x12\x1a\n" +
 	"\bdivision\x18\x01 \x01(\x04R\bdivision\x12'\n" +
 	"\x05parts\x18\x02 \x03(\v2\x11.fairfeed.v1.KeysR\x05parts\x12\x1c\n" +
-	"\tunscanned\x18\x03 \x01(\bR\tunscanned\"\x97\x02\n" +
+	"\tunscanned\x18\x03 \x01(\bR\tunscanned\x12L\n" +
+	"\facknowledged\x18\x04 \x03(\v2(.fairfeed.v1.FormerDivision.AcknowledgedR\facknowledged\x1aC\n" +
+	"\fAcknowledged\x12\x0e\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12#\n" +
+	"\rsnapshot_rows\x18\x02 \x01(\x04R\fsnapshotRows\"\x97\x02\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +
@@ -7972,8 +8108,8 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(SubscriptionSpec_Priority)(0),      // 1: fairfeed.v1.SubscriptionSpec.Priority
@@ -7982,231 +8118,235 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SinkStatus_State)(0),               // 4: fairfeed.v1.SinkStatus.State
 	(ScanStatus_Limit)(0),               // 5: fairfeed.v1.ScanStatus.Limit
 	(Difference_Kind)(0),                // 6: fairfeed.v1.Difference.Kind
-	(Change_Op)(0),                      // 7: fairfeed.v1.Change.Op
-	(Row_Op)(0),                         // 8: fairfeed.v1.Row.Op
-	(Table_Handle)(0),                   // 9: fairfeed.v1.Table.Handle
-	(Column_Type)(0),                    // 10: fairfeed.v1.Column.Type
-	(Partitioning_Method)(0),            // 11: fairfeed.v1.Partitioning.Method
-	(LossForecast_Verdict)(0),           // 12: fairfeed.v1.LossForecast.Verdict
-	(*KeyRange)(nil),                    // 13: fairfeed.v1.KeyRange
-	(*Keys)(nil),                        // 14: fairfeed.v1.Keys
-	(*PartKeys)(nil),                    // 15: fairfeed.v1.PartKeys
-	(*SubscriptionSpec)(nil),            // 16: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 17: fairfeed.v1.Subscription
-	(*Part)(nil),                        // 18: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 19: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 20: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 21: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 22: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 23: fairfeed.v1.ShardCounts
-	(*Protection)(nil),                  // 24: fairfeed.v1.Protection
-	(*ShardStatus)(nil),                 // 25: fairfeed.v1.ShardStatus
-	(*VerifySubscriptionRequest)(nil),   // 26: fairfeed.v1.VerifySubscriptionRequest
-	(*Verification)(nil),                // 27: fairfeed.v1.Verification
-	(*Difference)(nil),                  // 28: fairfeed.v1.Difference
-	(*ClaimSubscriptionsRequest)(nil),   // 29: fairfeed.v1.ClaimSubscriptionsRequest
-	(*CreateSubscriptionRequest)(nil),   // 30: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 31: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 32: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 33: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 34: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 35: fairfeed.v1.ChangeSubscriptionRequest
-	(*Rules)(nil),                       // 36: fairfeed.v1.Rules
-	(*SeekSubscriptionRequest)(nil),     // 37: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 38: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 39: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 40: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 41: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 42: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 43: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 44: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 45: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 46: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 47: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 48: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 49: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 50: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 51: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 52: fairfeed.v1.Changes
-	(*Change)(nil),                      // 53: fairfeed.v1.Change
-	(*Transactions)(nil),                // 54: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 55: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 56: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 57: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 58: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 59: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 60: fairfeed.v1.Rows
-	(*Row)(nil),                         // 61: fairfeed.v1.Row
-	(*Value)(nil),                       // 62: fairfeed.v1.Value
-	(*Tables)(nil),                      // 63: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 64: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 65: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 66: fairfeed.v1.Table
-	(*Column)(nil),                      // 67: fairfeed.v1.Column
-	(*Index)(nil),                       // 68: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 69: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 70: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 71: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 72: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 73: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 74: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 75: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 76: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 77: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 78: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 79: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 80: fairfeed.v1.QueueStatus
-	(*Index_Part)(nil),                  // 81: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 82: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 83: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 84: google.protobuf.Timestamp
+	(Edit_Brings)(0),                    // 7: fairfeed.v1.Edit.Brings
+	(Change_Op)(0),                      // 8: fairfeed.v1.Change.Op
+	(Row_Op)(0),                         // 9: fairfeed.v1.Row.Op
+	(Table_Handle)(0),                   // 10: fairfeed.v1.Table.Handle
+	(Column_Type)(0),                    // 11: fairfeed.v1.Column.Type
+	(Partitioning_Method)(0),            // 12: fairfeed.v1.Partitioning.Method
+	(LossForecast_Verdict)(0),           // 13: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 14: fairfeed.v1.KeyRange
+	(*Keys)(nil),                        // 15: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 16: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 17: fairfeed.v1.SubscriptionSpec
+	(*Subscription)(nil),                // 18: fairfeed.v1.Subscription
+	(*Part)(nil),                        // 19: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 20: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 21: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 22: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 23: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 24: fairfeed.v1.ShardCounts
+	(*Protection)(nil),                  // 25: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 26: fairfeed.v1.ShardStatus
+	(*VerifySubscriptionRequest)(nil),   // 27: fairfeed.v1.VerifySubscriptionRequest
+	(*Verification)(nil),                // 28: fairfeed.v1.Verification
+	(*Difference)(nil),                  // 29: fairfeed.v1.Difference
+	(*ClaimSubscriptionsRequest)(nil),   // 30: fairfeed.v1.ClaimSubscriptionsRequest
+	(*CreateSubscriptionRequest)(nil),   // 31: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 32: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 33: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 34: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 35: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 36: fairfeed.v1.ChangeSubscriptionRequest
+	(*Rules)(nil),                       // 37: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 38: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 39: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 40: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 41: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 42: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 43: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 44: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 45: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 46: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 47: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 48: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 49: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 50: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 51: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 52: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 53: fairfeed.v1.Changes
+	(*Change)(nil),                      // 54: fairfeed.v1.Change
+	(*Transactions)(nil),                // 55: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 56: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 57: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 58: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 59: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 60: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 61: fairfeed.v1.Rows
+	(*Row)(nil),                         // 62: fairfeed.v1.Row
+	(*Value)(nil),                       // 63: fairfeed.v1.Value
+	(*Tables)(nil),                      // 64: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 65: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 66: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 67: fairfeed.v1.Table
+	(*Column)(nil),                      // 68: fairfeed.v1.Column
+	(*Index)(nil),                       // 69: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 70: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 71: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 72: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 73: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 74: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 75: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 76: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 77: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 78: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 79: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 80: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 81: fairfeed.v1.QueueStatus
+	(*FormerDivision_Acknowledged)(nil), // 82: fairfeed.v1.FormerDivision.Acknowledged
+	(*Index_Part)(nil),                  // 83: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 84: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 85: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 86: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	13,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
-	13,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
-	13,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	13,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
 	0,   // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
 	2,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	1,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	16,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	84,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	17,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	86,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	3,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	18,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	21,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	23,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	25,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	84,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	20,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	24,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
-	13,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	13,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	19,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	19,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	22,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	24,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	26,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	86,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	21,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	25,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	14,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	20,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	4,   // 20: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	84,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	22,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	86,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	23,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
 	5,   // 23: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	13,  // 24: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	13,  // 25: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	28,  // 26: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
-	28,  // 27: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
+	14,  // 24: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	14,  // 25: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	29,  // 26: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
+	29,  // 27: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
 	6,   // 28: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
-	16,  // 29: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	17,  // 30: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	17,  // 29: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	18,  // 30: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
 	2,   // 31: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	1,   // 32: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	14,  // 33: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	14,  // 34: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	14,  // 35: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	36,  // 36: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	36,  // 37: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	42,  // 38: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	16,  // 39: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	84,  // 40: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	48,  // 41: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	46,  // 42: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	45,  // 43: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	20,  // 44: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	45,  // 45: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	13,  // 46: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	13,  // 47: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	15,  // 33: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	15,  // 34: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	15,  // 35: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	37,  // 36: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	37,  // 37: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	43,  // 38: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	17,  // 39: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	86,  // 40: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	49,  // 41: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	47,  // 42: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	46,  // 43: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	21,  // 44: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	46,  // 45: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	14,  // 46: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	14,  // 47: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
 	1,   // 48: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	43,  // 49: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	44,  // 50: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	13,  // 51: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	13,  // 52: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	13,  // 53: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	13,  // 54: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	13,  // 55: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	47,  // 56: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	14,  // 57: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	13,  // 58: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	13,  // 59: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	51,  // 60: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	52,  // 61: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	56,  // 62: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	57,  // 63: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	58,  // 64: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	59,  // 65: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	15,  // 66: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	15,  // 67: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	15,  // 68: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	60,  // 69: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	63,  // 70: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	64,  // 71: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	54,  // 72: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	15,  // 73: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	53,  // 74: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	7,   // 75: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	55,  // 76: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	53,  // 77: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	61,  // 78: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	13,  // 79: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	61,  // 80: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	8,   // 81: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	62,  // 82: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	62,  // 83: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	66,  // 84: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	65,  // 85: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	66,  // 86: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	66,  // 87: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	67,  // 88: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	67,  // 89: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	68,  // 90: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	9,   // 91: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	69,  // 92: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	10,  // 93: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	62,  // 94: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	81,  // 95: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	11,  // 96: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	82,  // 97: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	76,  // 98: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	78,  // 99: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	79,  // 100: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	80,  // 101: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	75,  // 102: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	12,  // 103: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	23,  // 104: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	77,  // 105: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	24,  // 106: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	23,  // 107: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	83,  // 108: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	13,  // 109: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	30,  // 110: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	31,  // 111: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	33,  // 112: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	34,  // 113: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	35,  // 114: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	37,  // 115: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	26,  // 116: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	38,  // 117: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	40,  // 118: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	41,  // 119: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	29,  // 120: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	49,  // 121: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	70,  // 122: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	72,  // 123: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	73,  // 124: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	17,  // 125: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	32,  // 126: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	17,  // 127: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	17,  // 128: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	17,  // 129: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	17,  // 130: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	27,  // 131: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	39,  // 132: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	41,  // 133: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	32,  // 134: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	32,  // 135: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	50,  // 136: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	71,  // 137: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	74,  // 138: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	74,  // 139: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	125, // [125:140] is the sub-list for method output_type
-	110, // [110:125] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	44,  // 49: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	45,  // 50: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	7,   // 51: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	14,  // 52: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	14,  // 53: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	14,  // 54: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	14,  // 55: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	14,  // 56: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	48,  // 57: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	15,  // 58: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	82,  // 59: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	14,  // 60: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 61: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	52,  // 62: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	53,  // 63: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	57,  // 64: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	58,  // 65: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	59,  // 66: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	60,  // 67: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	16,  // 68: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	16,  // 69: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	16,  // 70: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	61,  // 71: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	64,  // 72: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	65,  // 73: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	55,  // 74: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	16,  // 75: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	54,  // 76: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	8,   // 77: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	56,  // 78: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	54,  // 79: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	62,  // 80: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	14,  // 81: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	62,  // 82: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	9,   // 83: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	63,  // 84: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	63,  // 85: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	67,  // 86: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	66,  // 87: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	67,  // 88: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	67,  // 89: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	68,  // 90: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	68,  // 91: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	69,  // 92: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	10,  // 93: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	70,  // 94: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	11,  // 95: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	63,  // 96: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	83,  // 97: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	12,  // 98: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	84,  // 99: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	77,  // 100: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	79,  // 101: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	80,  // 102: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	81,  // 103: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	76,  // 104: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	13,  // 105: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	24,  // 106: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	78,  // 107: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	25,  // 108: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	24,  // 109: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	85,  // 110: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	14,  // 111: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	31,  // 112: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	32,  // 113: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	34,  // 114: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	35,  // 115: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	36,  // 116: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	38,  // 117: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	27,  // 118: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	39,  // 119: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	41,  // 120: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	42,  // 121: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	30,  // 122: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	50,  // 123: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	71,  // 124: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	73,  // 125: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	74,  // 126: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	18,  // 127: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	33,  // 128: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	18,  // 129: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 130: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 131: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 132: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	28,  // 133: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	40,  // 134: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	42,  // 135: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	33,  // 136: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	33,  // 137: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	51,  // 138: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	72,  // 139: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	75,  // 140: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	75,  // 141: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	127, // [127:142] is the sub-list for method output_type
+	112, // [112:127] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -8253,8 +8393,8 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      13,
-			NumMessages:   71,
+			NumEnums:      14,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

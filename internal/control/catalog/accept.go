@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -28,6 +29,8 @@ type acceptance struct {
 	shape *shape
 	// positions is set for every part, unless it is a create. replaces is what a change or a seek made them from.
 	positions, replaces Progress
+	// owedByDefinitions is what a seek owes for the DDLs and the changes of rules that no stream will meet now.
+	owedByDefinitions keys.Set
 	// previous is an earlier state of an import that the catalog has, or nil.
 	previous *Subscription
 	// prepare, if set, completes the head or the shape once the acceptance has its timestamp.
@@ -116,7 +119,7 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 // It returns nil if the name has changed meanwhile. After an error a may have
 // been published, so it must not be abandoned.
 func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
-	err := cmp.Or(conditionOf(ctx).check(previous), c.stamp(ctx, a, previous))
+	err := cmp.Or(conditionOf(ctx).check(previous), a.checkOwed(previous), c.stamp(ctx, a, previous))
 	if err == nil {
 		err = c.raiseFormat(ctx, a.head.Spec)
 	}

@@ -79,7 +79,7 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	}
 	write := progressWrite(sub, part, next)
 	// A destination that stores its position may be behind when it was only idle, and resumes from there after an import too.
-	isBehind := next.TS < last.TS && !KeepsPositions(sub.head.Spec.Sink) || next.edition < last.edition
+	isBehind := next.TS < last.TS && !sub.SinkKind().KeepsPositions || next.edition < last.edition
 	owesAgain := next.session != last.session && slices.ContainsFunc(sub.owedAgain(acked, last), sub.Parts[part].Ranges.Overlaps)
 	if !isBehind && !owesAgain {
 		return c.groupCommit(ctx, write)

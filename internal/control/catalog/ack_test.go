@@ -303,7 +303,7 @@ func TestAScansCountsLeaveOutEarlierScans(t *testing.T) {
 	if start.At.Rows != 7 || start.At.Bytes != 70 {
 		t.Errorf("the second scan is at %+v", start.At)
 	}
-	if start.ChangeTables(sub, 0, keys.Set{span("b", "c")}, nil); start.At.Rows+start.At.Bytes != 0 {
+	if start.At = start.At.Owing(keys.Set{span("b", "c")}, sub.Epoch); start.At.Rows+start.At.Bytes != 0 {
 		t.Errorf("the scan of an added table begins at %+v", start.At)
 	}
 }

@@ -61,7 +61,9 @@ type Config struct {
 	HoldTTL time.Duration
 	// Smallest, if set, returns the puller with the least memory for subscriptions, and how much that is.
 	Smallest func() (puller string, room int64)
-	Logger   *slog.Logger
+	// Definitions is nil in a process that neither changes subscriptions nor opens streams. They need the catalog, so they come later.
+	Definitions func() Definitions
+	Logger      *slog.Logger
 }
 
 // Catalog is safe for concurrent use. Its cached reads (All, Cached, Progress,

@@ -30,7 +30,7 @@ type Change struct {
 	Columns, Where *fairfeedv1.Rules
 	// Parts is 0 unless the keys are to be divided anew.
 	Parts int
-	// ChangesOnly scans no key for being added or changing parts. Failing that, Snapshot scans them all.
+	// ChangesOnly scans no key for being added, or changing parts or rules. Failing that, Snapshot scans them all.
 	// With neither, only Subscription.ChangesOnlyKeys go without a scan.
 	ChangesOnly, Snapshot bool
 	// CheckClear, unless nil, may refuse a change that clears keys. It is given the sink's URI, if there is one.
@@ -58,8 +58,8 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 		return Change{}, invalid("a change takes either changes_only or snapshot")
 	case len(both) > 0:
 		return Change{}, invalid("the keys from %.80q are both added and removed", both[0].Start)
-	case change.OfRules() && (others > 0 || change.ChangesOnly || change.Snapshot):
-		return Change{}, invalid("add or remove tables, or set columns or where, in a change of its own; the rows come if the subscription has had a snapshot")
+	case change.OfRules() && others > 0:
+		return Change{}, invalid("add or remove tables, or set columns or where, in a change of its own")
 	case others == 0 && !change.OfRules():
 		return Change{}, invalid("a change needs keys to add, remove or scan again, or a number of parts")
 	}
@@ -90,7 +90,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		}
 		return c.Change(ctx, change, count)
 	}
-	if change.CheckClear != nil && len(edit.scan)+len(edit.clear) > 0 {
+	if change.CheckClear != nil && (len(edit.scan)+len(edit.clear) > 0 || edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED) {
 		if err := change.CheckClear(e.sub.head.Spec.Sink); err != nil {
 			return nil, err
 		}
@@ -220,7 +220,7 @@ func (change Change) edit(e entry, next *shape, mayBeInCopy keys.Set) (edit, err
 	edit.passed = edit.clear.Intersect(added).Subtract(unscanned) // or fromStore would take them for keys that only changed parts
 	edit.scansMoved = len(moved.Intersect(unscanned)) == 0
 	if e.sub.hasConsumers() {
-		edit.former = formerDivision{edition: old.editions.division, parts: old.division, unscanned: !edit.scansMoved}
+		edit.former = formerDivision{edition: old.editions.division, parts: old.division, unscanned: !edit.scansMoved, acked: e.acknowledgements()}
 	}
 	// A part may resume from a position that has heard of clears which the keys' former part had not.
 	edit.clear = edit.clear.Union(e.owedClears().clear)
@@ -311,10 +311,10 @@ func (s *Subscription) partsMeeting(set keys.Set) (meeting []int) {
 func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit edit) *catalogv1.Head {
 	head := e.sub.reaccept(staged)
 	head.HasStrays, head.SinkReceipts = e.hasStrays(), e.receipts(head.AcceptTs)
-	if edit.divided || !slices.Equal(shape.ranges, e.sub.Ranges) {
-		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // These keys and parts are the latest word.
+	if edit.divided || change.OfRules() || !slices.Equal(shape.ranges, e.sub.Ranges) {
+		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // These keys, rules and parts are the latest word.
 	}
-	head.SkippedRows = new(e.sub.SkippedRows() || len(edit.unscannedAdds) > 0)
+	head.SkippedRows = new(e.sub.SkippedRows() || len(edit.unscannedAdds) > 0 || change.OfRules() && change.ChangesOnly)
 	if len(head.CreatedDigest) == 0 {
 		head.CreatedDigest = digest(e.sub.Ranges, e.sub.Rules(), len(e.sub.Parts))
 	}
@@ -324,7 +324,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 		head.Spec.Parts = uint32(len(shape.parts))
 		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.sub.ID)}, len(shape.parts))
 	}
-	if len(edit.scan) > 0 {
+	if len(edit.scan) > 0 && (e.sub.WantsRows() || change.Snapshot || len(edit.rescan) > 0) {
 		// An exact snapshot that is under way can take more keys.
 		head.Snapshot, head.Rolling = true, head.Rolling || !e.progress.owesRows()
 	}

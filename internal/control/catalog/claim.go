@@ -268,8 +268,12 @@ func (c *Catalog) swap(sub *Subscription, prior record, batch *ledgerBatch) (ver
 		Keys: covering(touched).Proto(), Outlined: keyBytes(touched) > maxFormerBytes, EverFollowed: covering(touched.Union(sub.shape.editions.everCleared())).Proto(),
 		RowsStamp: prior.GetRowsStamp(), Replays: prior.GetReplays(), Restarts: prior.GetRestarts(),
 	}
-	if sub.WantsRows() {
+	rulesTook, rulesBrought := sub.rulesSince(prior.GetStamp())
+	if sub.WantsRows() || rulesBrought {
 		next.RowsStamp = next.Stamp
+	}
+	if rulesTook {
+		uncleared = touched
 	}
 	if prior.GetSubscriptionId() != sub.ID || sub.ImportTS() > prior.GetStamp() { // Keys that it has dropped may go as strays.
 		uncleared = uncleared.Union(keys.SetFromProto(prior.GetKeys()).Subtract(covering(touched)))

@@ -5,9 +5,7 @@ import (
 	"sort"
 	"strings"
 
-	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -36,8 +34,9 @@ type edit struct {
 	reassigns bool
 	// merged says that it stands for all the changes since the edit before it.
 	merged bool
-	// formerRules is the rules that it replaced, if that is what it did. The catalog cannot tell which keys that concerns, so clear has them all.
+	// formerRules is the rules that it replaced, if that is what it did. brings is whose rows the new ones bring.
 	formerRules Rules
+	brings      fairfeedv1.Edit_Brings
 }
 
 // fromStore returns the keys whose changes from before e must not come from a puller's log. That may have rows which a
@@ -172,7 +171,7 @@ func (e editions) proto() (edits []*fairfeedv1.Edit) {
 			Edition: edit.edition, Scan: edit.scan.Proto(), Clear: edit.clear.Proto(), Divided: edit.divided,
 			Rescan: edit.rescan.Proto(), UnscannedAdds: edit.unscannedAdds.Proto(), Passed: edit.passed.Proto(),
 			Reassigns: edit.reassigns, Merged: edit.merged, ScansMoved: edit.scansMoved, FormerDivision: edit.former.proto(),
-			FormerTables: edit.formerRules.Tables, FormerColumns: edit.formerRules.Columns, FormerWhere: edit.formerRules.Where,
+			FormerTables: edit.formerRules.Tables, FormerColumns: edit.formerRules.Columns, FormerWhere: edit.formerRules.Where, Brings: edit.brings,
 		})
 	}
 	return edits
@@ -204,55 +203,9 @@ func editionsFromProto(stored storedEditions) editions {
 			scan: keys.SetFromProto(wire.GetScan()), clear: keys.SetFromProto(wire.GetClear()), rescan: keys.SetFromProto(wire.GetRescan()),
 			passed: keys.SetFromProto(wire.GetPassed()), reassigns: wire.GetReassigns(), merged: wire.GetMerged(),
 			formerRules: Rules{Tables: wire.GetFormerTables(), Columns: wire.GetFormerColumns(), Where: wire.GetFormerWhere()},
-			scansMoved:  wire.GetScansMoved(),
-			former:      formerDivisionFromProto(wire.GetFormerDivision()),
+			scansMoved:  wire.GetScansMoved(), brings: bringsOf(wire),
+			former: formerDivisionFromProto(wire.GetFormerDivision()),
 		})
 	}
 	return e
-}
-
-// formerDivision says which part had which keys before a change of parts. A key that moves with no scan resumes
-// from an acknowledgement, and only the position that its former part stored tells which changes then come twice.
-type formerDivision struct {
-	// edition is the one that had divided the keys so.
-	edition uint64
-	// parts is empty if that is forgotten.
-	parts admission.Division
-	// unscanned says that some keys left their part with no scan.
-	unscanned bool
-}
-
-// FormerParts returns the parts that a change after ts has ended, if some keys left theirs with no scan.
-// Each lists the keys that it had, but for those which have been cleared or scanned since.
-func (s *Subscription) FormerParts(ts uint64) (former []*pullerv1.FormerPart) {
-	edits := s.shape.editions.after(ts)
-	if !slices.ContainsFunc(edits, func(e edit) bool { return e.former.unscanned }) {
-		return nil
-	}
-	kept := keys.Set{keys.Everything}
-	for _, edit := range slices.Backward(edits) {
-		kept = kept.Subtract(edit.scan).Subtract(edit.clear)
-		parts, hashed := edit.former.parts, edit.former.parts.Hashed()
-		if edit.former.unscanned && len(parts) == 0 {
-			former = append(former, new(pullerv1.FormerPart))
-		}
-		for i, spans := range parts {
-			territory := keys.Share{Ranges: spans, HashedRanges: hashed, Part: uint32(i), Parts: uint32(len(parts))}
-			former = append(former, &pullerv1.FormerPart{Division: edit.former.edition, Keys: territory.Intersect(kept).Proto()})
-		}
-	}
-	return former
-}
-
-func (d formerDivision) proto() *fairfeedv1.FormerDivision {
-	if len(d.parts) == 0 && !d.unscanned {
-		return nil
-	}
-	parts := each(d.parts, func(spans keys.Set) *fairfeedv1.Keys { return &fairfeedv1.Keys{Ranges: spans.Proto()} })
-	return &fairfeedv1.FormerDivision{Division: d.edition, Unscanned: d.unscanned, Parts: parts}
-}
-
-func formerDivisionFromProto(wire *fairfeedv1.FormerDivision) formerDivision {
-	parts := each(wire.GetParts(), func(part *fairfeedv1.Keys) keys.Set { return keys.SetFromProto(part.GetRanges()) })
-	return formerDivision{edition: wire.GetDivision(), unscanned: wire.GetUnscanned(), parts: parts}
 }

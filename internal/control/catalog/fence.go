@@ -8,7 +8,6 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -212,23 +211,4 @@ func (s *Subscription) inheritTakeovers(earlier *Subscription) {
 		takeovers[i] = source.TakeoverOf(uint32(i))
 	}
 	s.takeovers = takeovers
-}
-
-// OutlastsDivision reports whether a part had better resume from its position of an earlier division than from the acknowledged
-// one. The position is exact for the keys that stayed. It says nothing of the others, so those must all be scanned again.
-func (s *Subscription) OutlastsDivision(part uint32, edition uint64) bool {
-	editions := s.shape.editions
-	if int(part) >= len(s.Parts) || !editions.knows(edition) {
-		return false
-	}
-	var moved keys.Set
-	for _, edit := range editions.after(edition) {
-		switch {
-		case edit.scansMoved:
-			moved = moved.Union(edit.clear)
-		case edit.divided || edit.reassigns: // A merged edit may stand for a division.
-			return false
-		}
-	}
-	return len(s.Parts[part].Ranges.Subtract(moved)) > 0
 }

@@ -3,8 +3,10 @@ package catalog
 import (
 	"slices"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // Edits are bounded in number and in size. This file says how they shrink, without a copy losing what it is owed.
@@ -99,7 +101,8 @@ func (e edit) mergedWith(next edit) edit {
 	// Clearing keys for a second time would lose the changes that came in between, so their rows come too.
 	added := e.unscannedAdds.Union(next.unscannedAdds)
 	merged.scan = e.scan.Union(next.scan).Union(added.Intersect(merged.clear))
-	if len(e.formerRules.Tables)+len(next.formerRules.Tables) > 0 { // Nobody can tell any more which tables were added.
+	if max(e.brings, next.brings) >= fairfeedv1.Edit_BRINGS_CHANGED { // Nobody can tell any more which tables those were.
+		merged.clear = merged.clear.Union(keys.Set{row.AllTables})
 		merged.scan = merged.scan.Union(merged.clear)
 	}
 	merged.unscannedAdds = added.Subtract(merged.scan)

@@ -143,7 +143,7 @@ func (in *imported) rewind(safepoint uint64) {
 
 // needsRefill reports whether every key is to be scanned again.
 func (in *imported) needsRefill() bool {
-	return in.since.isOutdated && (wantsRows(in.head) || in.since.hadRows)
+	return in.since.isOutdated && (wantsRows(in.head) || in.since.hadRows || sinkKindOf(in.head).Mirrors)
 }
 
 // makeGood adds an edit that clears the keys that only a later state followed, and scans every key again if the copy wants rows.
@@ -169,6 +169,9 @@ func (in *imported) makeGood(now uint64) {
 		owing := shape.positionOwing(part, acked.position(shape.parts[part].Ranges), acked.edition)
 		p := &in.positions[part]
 		p.Owed, p.Rows, p.Bytes = owing.Owed, owing.Rows, owing.Bytes
+		if refills && sinkKindOf(head).Mirrors { // A replay would only have it undo DDLs, which its present rows may not allow.
+			p.TS = now
+		}
 	}
 	shape.noteScansIn(head, in.positions)
 }

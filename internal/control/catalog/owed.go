@@ -4,10 +4,14 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // What a copy is owed belongs to the copy, which outlives generations, divisions and even its subscription.
@@ -19,6 +23,7 @@ import (
 //   - Keys that have left a part are in editions.everCleared, since a restored copy, or that of a
 //     part that comes back, may still have them. They are cleared when they are followed again.
 //   - A copy that has had a snapshot is owed another whenever it must be rebuilt (wantsRows).
+//   - What DDLs and changes of rules ask for is found as a stream opens, or as a seek passes them (definitions.go).
 
 // positionOwing returns a part's position at some edition of s, owing at's rows and whatever the edits add to them.
 func (s *shape) positionOwing(part int, at position.Position, edition uint64) PartProgress {
@@ -60,7 +65,7 @@ func (e entry) clearedUnscanned() keys.Set {
 
 // noteScansIn makes head say that positions owe rows, if they do. A rescan must roll, to see what was imported after the generation began.
 func (s *shape) noteScansIn(head *catalogv1.Head, positions Progress) {
-	if positions.owesRows() {
+	if positions.owesSnapshot(head) {
 		head.Rolling = head.Rolling || !head.Snapshot || len(s.editions.rescannedAfter(head.StartTs).Intersect(s.ranges)) > 0
 		head.Snapshot = true
 	}
@@ -79,6 +84,58 @@ func (s *shape) mayHoldOtherKeys(head *catalogv1.Head) bool {
 // owesRows reports whether some part has rows to come.
 func (p Progress) owesRows() bool {
 	return slices.ContainsFunc(p, func(part PartProgress) bool { return len(part.Owed) > 0 })
+}
+
+// owesSnapshot is owesRows, but for the rows that DDLs and rules bring a copy which takes only changes. Those are no request for all.
+func (p Progress) owesSnapshot(head *catalogv1.Head) bool {
+	return wantsRows(head) && p.owesRows() || slices.ContainsFunc(p, func(part PartProgress) bool {
+		return len(part.Owed.Subtract(keys.Set{schema.TableKeys})) > 0
+	})
+}
+
+// checkOwed fails if a seek or a change would leave the copy owed less than before. A request waives the rows of the keys that
+// it removes, and a seek the changes that it passes. So a rule that is forgotten elsewhere costs a request, and no rows.
+func (a *acceptance) checkOwed(previous *Subscription) error {
+	if a.replaces == nil {
+		return nil
+	}
+	before, after := entry{sub: previous, progress: a.replaces}, entry{sub: newSubscription(a.name, a.head, a.shape, 0), progress: a.positions}
+	_, rulesBefore := previous.shape.editions.splitTables(before.progress.oldestEdition())
+	_, rulesAfter := a.shape.editions.splitTables(after.progress.oldestEdition())
+	isSeek, dropped := after.sub.Generation != previous.Generation, ""
+	switch {
+	case len(before.allOwedRows().Union(a.owedByDefinitions).Intersect(after.sub.Ranges).Subtract(after.allOwedRows())) > 0:
+		dropped = "rows"
+	case len(before.owedClears().clear.Subtract(after.sub.Ranges).Subtract(after.owedClears().clear)) > 0:
+		dropped = "a clear"
+	case !isSeek && len(rulesAfter) < len(rulesBefore):
+		dropped = "a change of rules"
+	case !isSeek && after.passesChangesOf(before):
+		dropped = "changes"
+	default:
+		return nil
+	}
+	return status.Errorf(codes.Internal, "that would drop %s which subscription %q still owes, so nothing was done; this is a bug in fairfeed", dropped, a.name)
+}
+
+func (e entry) allOwedRows() (owed keys.Set) {
+	for part, share := range e.sub.Parts {
+		owed = owed.Union(e.owedRows(part).Intersect(share.Territory.Bounds()))
+	}
+	return owed
+}
+
+// passesChangesOf reports whether some part is further on than one of earlier's that had its keys.
+func (e entry) passesChangesOf(earlier entry) bool {
+	if e.sub.Division == earlier.sub.Division {
+		return !slices.EqualFunc(e.progress, earlier.progress, func(now, then PartProgress) bool { return now.TS <= then.TS })
+	}
+	for part, share := range e.sub.Parts {
+		if slices.ContainsFunc(earlier.sub.partsMeeting(share.Ranges), func(source int) bool { return e.progress[part].TS > earlier.progress[source].TS }) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasDestination reports whether a subscription has a sink, or has had one that may come back.

@@ -15,6 +15,7 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 // Sinks may share a topic or a receiver, but each key there has one writer: readers go by the key alone, and the later epoch
@@ -22,7 +23,7 @@ import (
 
 // placeFor returns the topic or the receiver at which a new sink claims its keys, or "". found is what its destination is called.
 func placeFor(uri, found string) string {
-	if uri == "" || KeepsPositions(uri) {
+	if uri == "" || sinkkind.Of(uri).KeepsPositions {
 		return ""
 	}
 	return cmp.Or(receiverOf(uri), found)
@@ -210,8 +211,7 @@ func mayBeOne(a, b string) bool {
 
 // receiverOf returns the place of a new webhook, or "" for any other URI.
 func receiverOf(uri string) string {
-	scheme, _, _ := strings.Cut(uri, ":")
-	if !strings.HasPrefix(strings.TrimPrefix(strings.ToLower(scheme), "webhook-"), "http") {
+	if !sinkkind.Of(uri).Nameless {
 		return ""
 	}
 	_, query, _ := strings.Cut(uri, "?")

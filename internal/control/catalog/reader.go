@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -44,7 +45,7 @@ func (s *Subscription) VouchedTS(issued *pullerv1.Reader, ofBatch bool, ts, acke
 		ts = min(ts, max(s.head.ReplayedFromTs, ackedTS))
 	}
 	for _, edit := range s.shape.editions.after(issued.Edition) {
-		if len(edit.unscannedAdds) > 0 {
+		if len(edit.unscannedAdds) > 0 || len(edit.formerRules.Tables) > 0 && edit.brings != fairfeedv1.Edit_BRINGS_ALL {
 			return min(ts, max(edit.edition, ackedTS))
 		}
 	}

@@ -4,22 +4,26 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 // A stream that begins at the acknowledged position is right only for a destination that has had all that came before.
 // So each acknowledgement records its receipt, and each seek, change and export carries the receipts on in the head, by
 // part number. They are dropped only when the destination is to be filled afresh. Package sink compares them.
 
-// KeepsPositions reports whether a sink's destination stores positions with its rows, and so can show what it holds.
-func KeepsPositions(uri string) bool {
-	scheme, _, _ := strings.Cut(uri, ":")
-	return slices.Contains([]string{"file", "s3", "postgres", "postgresql"}, strings.ToLower(scheme))
+// SinkKind returns what the copy that s's sink fills can do.
+func (s *Subscription) SinkKind() sinkkind.Kind { return sinkKindOf(s.head) }
+
+func sinkKindOf(head *catalogv1.Head) sinkkind.Kind {
+	kind, ofTables := sinkkind.Of(head.GetSpec().GetSink()), len(head.GetSpec().GetTables()) > 0
+	kind.Mirrors, kind.ByAddress = kind.Mirrors && ofTables, kind.ByAddress && ofTables
+	return kind
 }
 
 // carried returns the receipts from before s's acceptance. They are nil if an earlier release made that, and left the field as it was.
@@ -36,7 +40,7 @@ func (s *Subscription) MovedAt() uint64 { return s.head.SinkReceipts.GetMovedAt(
 // needsReceipts reports whether a destination that stores positions is s's, or may be again.
 func (s *Subscription) needsReceipts() bool {
 	if uri, version := s.Sink(); uri != "" || version == 0 && s.head.SinkReceipts == nil && s.head.SinkIdentity == nil {
-		return KeepsPositions(uri)
+		return s.SinkKind().KeepsPositions
 	}
 	return true
 }

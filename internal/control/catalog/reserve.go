@@ -55,7 +55,7 @@ func (c *Catalog) ReserveMarkers(ctx context.Context, name string, part int, thr
 
 // addReservations sets aside the numbers that the parts' former owners may have used.
 func (c *Catalog) addReservations(ctx context.Context, sub *Subscription, dues []position.Due) error {
-	if !KeepsPositions(sub.head.Spec.Sink) {
+	if !sub.SinkKind().KeepsPositions {
 		return nil
 	}
 	prefix := sub.reservationsPrefix()
@@ -77,7 +77,7 @@ func (c *Catalog) addReservations(ctx context.Context, sub *Subscription, dues [
 // A part that has acknowledged a marker since is past them.
 func (c *Catalog) addCeilings(ctx context.Context, e entry, dues []position.Due) error {
 	isUnsure := func(acked PartProgress) bool { return acked.receipt.Sequence == 0 }
-	if e.sub.ImportTS() == 0 || !KeepsPositions(e.sub.head.Spec.Sink) || e.sub.SinkIdentity().GetPlace() == "" || !slices.ContainsFunc(e.progress, isUnsure) {
+	if e.sub.ImportTS() == 0 || !e.sub.SinkKind().KeepsPositions || e.sub.SinkIdentity().GetPlace() == "" || !slices.ContainsFunc(e.progress, isUnsure) {
 		return nil
 	}
 	return c.withLedger(ctx, func(l *ledger) error {

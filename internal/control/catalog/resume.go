@@ -39,12 +39,10 @@ type Resumption struct {
 	MinPageTS uint64
 	// ReplanTS, unless 0, says that the stream reads no page, and must resume again once it has reached this.
 	ReplanTS uint64
-	// FormerRules is the rules that streams may have had since Edition. The caller must add what ChangeTables says.
-	FormerRules []Rules
 }
 
 // Resume returns how a stream of sub begins at a position of some edition, which must be of sub's division. If from is nil
-// it begins at the cached acknowledgement, so call Refresh first.
+// it begins at the cached acknowledgement, so call Refresh first. ApplyRules must follow.
 func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position, edition uint64) (Resumption, error) {
 	editions, share := sub.shape.editions, sub.Parts[part]
 	if from != nil && !editions.knows(edition) {
@@ -66,12 +64,11 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 		}
 	}
 	start := Resumption{From: *from, Edition: edition, At: editions.advance(*from, edition), MinPageTS: sub.Edition}
-	// A position that is past the start can owe rows only after a change in place.
-	start.Rolling = sub.Rolling || from.TS > sub.StartTS
+	// Only a snapshot with which the generation began can be exact.
+	start.Rolling = sub.Rolling || !sub.Snapshot || from.TS > sub.StartTS
 
-	ofKeys, formerRules := editions.splitTables(edition)
+	ofKeys, _ := editions.splitTables(edition)
 	cleared, reassigned := ofKeys.since(edition)
-	start.FormerRules = formerRules
 	owed := start.surelyOwed(editions, acked).Intersect(share.Ranges)
 	cleared = cleared.Union(sub.unbegun(owed, *from, edition))
 	stale, staleUntil := sub.staleKeys(owed)

@@ -23,6 +23,8 @@ type seek struct {
 	move func(*catalogv1.Head) error
 	// place is that sink's topic or receiver.
 	place string
+	// owed is acceptance.owedByDefinitions, once ts is known.
+	owed keys.Set
 }
 
 // Seek starts a new generation of sub at ts, or now if ts is 0. The census is
@@ -37,11 +39,9 @@ func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64,
 }
 
 // OwedAt returns the keys that a generation of sub which begins at ts, or now if ts is 0, scans although it asks for no snapshot.
-func (c *Catalog) OwedAt(sub *Subscription, ts uint64) (owed keys.Set) {
-	e := entry{sub: sub, progress: c.Progress(sub)}
-	for part := range sub.Parts {
-		owed = owed.Union(e.owedRows(part))
-	}
+// It lacks those that only the definitions of tables show.
+func (c *Catalog) OwedAt(sub *Subscription, ts uint64) keys.Set {
+	owed := entry{sub: sub, progress: c.Progress(sub)}.allOwedRows()
 	if ts != 0 {
 		owed = owed.Union(sub.shape.editions.rescannedAfter(ts).Intersect(sub.Ranges))
 	}
@@ -84,8 +84,13 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	shape := newShape(sub.Ranges, division, request.census)
 	a.shape, staged.StartTs = shape, request.ts
 	var heard uint64
-	a.prepare = func(now uint64) error {
-		request.ts = staged.StartTs
+	a.prepare = func(now uint64) (err error) {
+		if request.ts = staged.StartTs; request.ts <= now && (!request.snapshot || len(request.unscannedKeys(sub)) > 0) {
+			if request.owed, err = c.owedByDefinitions(ctx, e, request.ts, safepoint); err != nil {
+				return err
+			}
+			a.owedByDefinitions = request.owed
+		}
 		shape.editions = sub.shape.editions.forReplay(request.ts, c.horizonAt(now, safepoint))
 		shape.editions.changesOnly = shape.editions.changesOnly.Intersect(request.unscannedKeys(sub))
 		heard = shape.editions.current()
@@ -165,11 +170,13 @@ func (s seek) mustRoll(sub *Subscription, kept editions) bool {
 // positions returns where the parts of next begin, having heard of its editions up to heard.
 func (s seek) positions(e entry, next *shape, heard uint64) Progress {
 	positions := make(Progress, len(next.parts))
-	for part := range positions {
-		owed := next.parts[part].Ranges.Subtract(s.unscannedKeys(e.sub))
+	unscanned := s.unscannedKeys(e.sub).Subtract(e.allOwedRows())
+	for part, share := range next.parts {
+		owed := share.Ranges.Subtract(unscanned)
 		if !s.snapshot {
 			owed = e.owedRows(part)
 		}
+		owed = owed.Union(share.Ranges.Intersect(s.owed))
 		positions[part] = next.positionOwing(part, position.Position{TS: s.ts, Unscanned: owed}, heard)
 	}
 	return positions
@@ -187,7 +194,7 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 	}
 	head.SkippedRows = new(s.leavesSkipped(e))
 	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
-	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesRows()
+	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesSnapshot(head)
 	head.Rolling, head.Failure, head.Lost = head.Snapshot && s.rolling, "", false
 	head.SinkReceipts = e.receiptsAfterSeek(head.AcceptTs, s.ts, s.snapshot)
 	if s.move != nil {

@@ -2,12 +2,10 @@ package catalog
 
 import (
 	"math"
-	"net/url"
 	"slices"
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
@@ -63,8 +61,8 @@ func (change Change) RulesFor(sub *Subscription) Rules {
 	return rules
 }
 
-// A change of rules concerns other keys at each position, and only TiDB's definitions say which. So its edit clears all keys and
-// scans none. A seek or a change of parts that must carry it over then scans them all, and a stream narrows it as it opens.
+// A change of rules concerns other keys at each position, and only TiDB's definitions say which (definitions.go). So its edit scans none.
+// If the copy is to have all rows, the edit clears all keys, which a stream narrows as it opens.
 
 // reshapeTables is reshape for a change of rules.
 func (change Change) reshapeTables(sub *Subscription) (*shape, edit, error) {
@@ -77,16 +75,63 @@ func (change Change) reshapeTables(sub *Subscription) (*shape, edit, error) {
 		return nil, edit{}, invalid("subscription %q follows keys, and cannot follow tables too", sub.Name)
 	case err != nil:
 		return nil, edit{}, invalid("%v", err)
+	case change.ChangesOnly && sub.SinkKind().Mirrors:
+		return nil, edit{}, refused("subscription %q fills a replica, whose tables must match its rules; leave out --changes-only", sub.Name)
 	case rules.equal(sub.Rules()):
 		return nil, edit{}, nil
 	}
-	edit := edit{edition: math.MaxUint64, clear: sub.Ranges, formerRules: sub.Rules()}
-	if !sub.WantsRows() {
-		edit.clear = nil
+	edit := edit{edition: math.MaxUint64, formerRules: sub.Rules(), brings: change.brings(sub)}
+	if sub.WantsRows() && !change.ChangesOnly {
+		edit.clear = sub.Ranges
 	}
 	next := newShape(sub.Ranges, sub.shape.division, sub.Census)
 	next.editions = sub.shape.editions.with(edit)
 	return next, edit, nil
+}
+
+// brings asks for no rows of an added table if the other tables began with none. But rows that a copy has must suit the new rules,
+// and a replica may have been given its tables whole.
+func (change Change) brings(sub *Subscription) fairfeedv1.Edit_Brings {
+	switch {
+	case change.ChangesOnly:
+		return fairfeedv1.Edit_BRINGS_NONE
+	case change.Snapshot || sub.WantsRows() || sub.SinkKind().Mirrors:
+		return fairfeedv1.Edit_BRINGS_ALL
+	case change.Columns != nil || change.Where != nil:
+		return fairfeedv1.Edit_BRINGS_CHANGED
+	}
+	return fairfeedv1.Edit_BRINGS_NONE
+}
+
+func bringsOf(stored *fairfeedv1.Edit) fairfeedv1.Edit_Brings {
+	switch {
+	case stored.GetBrings() != fairfeedv1.Edit_BRINGS_UNSPECIFIED || len(stored.GetFormerTables()) == 0:
+		return stored.GetBrings()
+	case len(stored.Clear) > 0:
+		return fairfeedv1.Edit_BRINGS_ALL
+	}
+	return fairfeedv1.Edit_BRINGS_NONE
+}
+
+// MustBeHeard reports whether a stream that has yet to hear of the change would send what it must not, or pass changes that no scan makes up for.
+func (change Change) MustBeHeard(changed *Subscription) bool {
+	if change.OfRules() {
+		return change.Columns != nil || change.Where != nil || hasRemovedTables(nil, change.AddTables) || change.brings(changed) != fairfeedv1.Edit_BRINGS_ALL
+	}
+	return change.ChangesOnly && len(change.Add) > 0 || len(change.Add.Intersect(changed.ChangesOnlyKeys())) > 0
+}
+
+// rulesSince reports whether the changes of rules after ts may have taken rows from s's copy, and whether they may have brought it some.
+func (s *Subscription) rulesSince(ts uint64) (took, brought bool) {
+	present := s.Rules()
+	_, ofRules := s.shape.editions.splitTables(ts)
+	for _, edit := range ofRules {
+		former := edit.formerRules
+		otherColumns := !slices.Equal(former.Columns, present.Columns)
+		took = took || otherColumns || !slices.Equal(former.Where, present.Where) || hasRemovedTables(former.Tables, present.Tables)
+		brought = brought || edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED || otherColumns && s.SinkKind().ByAddress
+	}
+	return took, brought
 }
 
 // hasRemovedTables reports whether the changes from the rules created to those present have appended any that leaves tables out.
@@ -99,50 +144,28 @@ func hasRemovedTables(created, present []string) bool {
 	return slices.ContainsFunc(present, func(rule string) bool { return strings.HasPrefix(rule, "!") })
 }
 
-// splitTables returns e without its changes of rules, and the rules that those after edition replaced.
-func (e editions) splitTables(edition uint64) (ofKeys editions, former []Rules) {
+// splitTables returns e without its changes of rules, and those of them that are after edition.
+func (e editions) splitTables(edition uint64) (ofKeys editions, ofRules []edit) {
 	for _, edit := range e.edits {
 		if len(edit.formerRules.Tables) == 0 {
 			ofKeys.edits = append(ofKeys.edits, edit)
 		} else if edit.edition > edition {
-			former = append(former, edit.formerRules)
+			ofRules = append(ofRules, edit)
 		}
 	}
-	return ofKeys, former
-}
-
-// ChangeTables takes the keys that the present rules have added to any of FormerTables, and those that they have removed.
-func (r *Resumption) ChangeTables(sub *Subscription, part uint32, added, removed keys.Set) {
-	if !sub.WantsRows() {
-		added = nil
-	}
-	var firstUnheard uint64
-	for _, edit := range sub.shape.editions.after(r.Edition) {
-		firstUnheard = earlier(firstUnheard, edit.edition)
-	}
-	r.At = r.At.Owing(added, firstUnheard)
-	r.Clear = sub.Parts[part].Territory.Intersect(r.Clear.Bounds().Union(added).Union(removed))
+	return ofKeys, ofRules
 }
 
 // leadersStart returns the timestamp at which part 0 resumes. Where a sink's parts share each table, it defines the tables for all,
 // and must not be past a DDL before which another has rows to write. They have passed only the former rules' DDLs together,
 // so under new rules it goes back to the slowest. See journal/tables-to-sinks.md.
 func (s *Subscription) leadersStart(acked PartProgress, slowestTS uint64) uint64 {
-	uri := s.head.Spec.Sink
-	switch _, former := s.shape.editions.splitTables(acked.edition); {
-	case len(former) == 0 || uri == "" || KeepsPositions(uri):
+	switch _, ofRules := s.shape.editions.splitTables(acked.edition); {
+	case len(ofRules) == 0 || s.head.Spec.Sink == "" || s.SinkKind().KeepsPositions:
 		return acked.TS
 	case slowestTS == s.StartTS: // That part may owe rows as of then.
 		return slowestTS
 	}
 	// A DDL just above the slowest may have been made, and others may have gone on. It must not be repeated.
 	return min(acked.TS, slowestTS+1)
-}
-
-// FindsRowsByAddress reports whether s fills a copy that knows no ids and no renames, as that of a topic's reader.
-func (s *Subscription) FindsRowsByAddress() bool {
-	scheme, rest, _ := strings.Cut(strings.ToLower(s.head.Spec.Sink), ":")
-	_, query, _ := strings.Cut(rest, "?")
-	params, _ := url.ParseQuery(query)
-	return scheme == "kafka" && params.Get("readers") != "events"
 }

@@ -50,10 +50,12 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	}
 	divided := (takeOver || resuming) && reader.Generation == sub.Generation && reader.Division < sub.Division
 	if divided {
-		reader.Division = sub.Division
-		if !sub.OutlastsDivision(reader.Part, reader.Edition) {
+		if outlasts, err := s.config.Catalog.OutlastsDivision(sub, reader, *from); err != nil {
+			return nil, err
+		} else if !outlasts {
 			from = nil
 		}
+		reader.Division = sub.Division
 	}
 	sub, start, err := s.resume(ctx, reader, from)
 	if err != nil {
@@ -184,12 +186,9 @@ func (s *Service) recheck(ctx context.Context, name string) (*catalog.Subscripti
 }
 
 func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *pullerv1.Reader, start catalog.Resumption, floor uint64) (*pullerv1.Plan, error) {
-	if len(start.FormerRules) > 0 {
-		added, removed, err := s.config.Selector.Compare(ctx, start.FormerRules, sub.Rules(), start.At.TS)
-		if err != nil {
-			return nil, err
-		}
-		start.ChangeTables(sub, reader.Part, added, removed)
+	start, err := s.config.Catalog.ApplyRules(ctx, sub, reader.Part, start)
+	if err != nil {
+		return nil, err
 	}
 	// Its keys may be further on than its own last watermark, if other parts had them. Those stop once their leases do.
 	var othersReached uint64

@@ -17,8 +17,6 @@ import (
 type Selector interface {
 	// Select returns the keys that a leg reads, given those of its part in its span.
 	Select(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, within keys.Set) (keys.Set, error)
-	// Compare returns the keys as of ts that rules pick and some former ones do not, or narrow otherwise, and those that only former ones pick.
-	Compare(ctx context.Context, former []catalog.Rules, rules catalog.Rules, ts uint64) (added, removed keys.Set, _ error)
 	// KeysThatSuffice returns those of the tables that rules pick, and whose keys hold all of their primary keys.
 	KeysThatSuffice(rules []string) keys.Set
 	// SendSchemas makes the messages of a leg of schemas, until it fails.

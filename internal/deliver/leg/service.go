@@ -58,6 +58,8 @@ type Feed interface {
 
 // Catalog is the part of catalog.Catalog that legs use.
 type Catalog interface {
+	ApplyRules(ctx context.Context, sub *catalog.Subscription, part uint32, start catalog.Resumption) (catalog.Resumption, error)
+	OutlastsDivision(sub *catalog.Subscription, issued *pullerv1.Reader, at position.Position) (bool, error)
 	Get(ctx context.Context, name string) (*catalog.Subscription, error)
 	Refresh(ctx context.Context, name string) (*catalog.Subscription, error)
 	Identify(ctx context.Context, reader *pullerv1.Reader) (*catalog.Subscription, error)

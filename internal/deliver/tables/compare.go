@@ -2,6 +2,7 @@ package tables
 
 import (
 	"context"
+	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
@@ -10,38 +11,72 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// Compare implements leg.Selector.
-func (s *Service) Compare(ctx context.Context, former []catalog.Rules, rules catalog.Rules, ts uint64) (added, removed keys.Set, err error) {
-	var tables []*schema.Definition
-	err = s.when(ctx, ts, ts, func(f *follower) {
-		present := f.selection(rules.Tables).during(ts, ts, keys.Everything)
-		for _, rules := range former {
-			earlier := f.selection(rules.Tables).during(ts, ts, keys.Everything)
-			added, removed = added.Union(present.Subtract(earlier)), removed.Union(earlier.Subtract(present))
+// Compare implements catalog.Definitions. It looks beyond ts because a copy may be ahead of its position, by what the former rules sent it.
+func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former catalog.Rules, ts uint64) (_ catalog.Difference, err error) {
+	var c comparison
+	var commits []schema.Commit
+	now := max(s.config.Now(), sub.Edition, ts)
+	err = s.when(ctx, ts, now, func(f *follower) {
+		c.present, c.former.wanted = f.audience(sub, sub.Ranges), f.selection(former.Tables).wanted
+		either := func(database, table string) bool {
+			return c.present.wanted(database, table) || c.former.wanted(database, table)
 		}
-		tables = f.history.At(ts, f.selection(rules.Tables).wanted)
+		commits = append([]schema.Commit{f.history.List(ts, either)}, f.between(ts, now)...)
 	})
-	for i := 0; i < len(former) && err == nil; i++ {
-		var ids []int64
-		ids, err = narrowedOtherwise(tables, former[i], rules)
-		added = added.Union(row.Ranges(ids))
+	if err == nil {
+		c.present.view, err = sub.Rules().View()
 	}
-	return added, removed, err
+	if former.KeysOnly = sub.KeysOnly; err == nil {
+		c.former.view, err = former.View()
+	}
+	if err != nil {
+		return catalog.Difference{}, err
+	}
+	for _, commit := range commits {
+		for _, change := range commit.Changes {
+			c.add(change)
+		}
+	}
+	var listed []*schema.Definition
+	for _, change := range commits[0].Changes {
+		if c.present.wanted.Has(change.After) {
+			listed = append(listed, change.After)
+		}
+	}
+	return catalog.Difference{Added: keysOf(c.added), Removed: keysOf(c.removed).Subtract(keysOf(listed)), Changed: keysOf(c.changed), Rekeyed: keysOf(c.rekeyed)}, nil
 }
 
-func narrowedOtherwise(tables []*schema.Definition, former, rules catalog.Rules) (ids []int64, _ error) {
-	former.KeysOnly = rules.KeysOnly
-	earlier, err := former.View()
-	if err != nil {
-		return nil, err
+// comparison gathers a catalog.Difference.
+type comparison struct {
+	present, former                  audience
+	added, removed, changed, rekeyed []*schema.Definition
+}
+
+func (c *comparison) add(change schema.Change) {
+	table, present, former := change.After, c.present.view, c.former.view
+	switch is, was := c.present.wanted.Has(table), c.former.wanted.Has(table); {
+	case is && !was:
+		c.added = append(c.added, table)
+	case was && !is:
+		c.removed = append(c.removed, table)
+	case !is || present.Agree(former, table.Table):
+	case c.present.byAddress && schema.Address(present.Narrowed(table.Table)) != schema.Address(former.Narrowed(table.Table)):
+		c.rekeyed = append(c.rekeyed, table)
+	case c.keepsRows(change): // At worst the copy lacks a column.
+		c.added = append(c.added, table)
+	default:
+		c.changed = append(c.changed, table)
 	}
-	present, err := rules.View()
-	for i := 0; i < len(tables) && err == nil; i++ {
-		if !present.Agree(earlier, tables[i].Table) {
-			ids = append(ids, schema.PhysicalIDs(tables[i].Table)...)
-		}
+}
+
+// keepsRows reports whether both rules had a table before a change, and the former leave its rows in place at that.
+func (c *comparison) keepsRows(change schema.Change) bool {
+	if !c.present.wanted.Has(change.Before) || !c.former.wanted.Has(change.Before) {
+		return false
 	}
-	return ids, err
+	effect := &fairfeedv1.TableChange{Before: change.Before.Table, After: change.After.Table}
+	c.former.view.Amend(effect)
+	return !effect.Emptied && slices.Equal(schema.PhysicalIDs(effect.Before), schema.PhysicalIDs(effect.After))
 }
 
 // Definitions returns the tables that valid rules pick at ts.

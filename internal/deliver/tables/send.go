@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 const messageBytes = 256 << 10
@@ -29,18 +30,41 @@ type audience struct {
 	raw bool
 	// byAddress says that its copy finds rows by schema.Address.
 	byAddress, wantsRows bool
+	// view is for the caller to set, since it may take long to parse.
+	view *view.Rules
 }
 
 func (f *follower) audience(sub *catalog.Subscription, set keys.Set) audience {
 	if len(sub.Tables) == 0 {
 		return audience{wanted: schema.All, keys: set, raw: true}
 	}
-	return audience{wanted: f.selection(sub.Tables).wanted, keys: set, byAddress: sub.FindsRowsByAddress(), wantsRows: sub.WantsRows()}
+	return audience{wanted: f.selection(sub.Tables).wanted, keys: set, byAddress: sub.SinkKind().ByAddress, wantsRows: sub.WantsRows()}
+}
+
+// effects is the one place that says what a commit does to a copy of tables: which rows go, and which come again.
+func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, error) {
+	effects, err := commit.Effect(a.wanted)
+	for _, effect := range effects {
+		before, after := effect.Before, effect.After
+		if err != nil || before == nil || after == nil {
+			continue
+		}
+		if a.view.Amend(effect); a.byAddress {
+			effect.Before, effect.After = a.view.Narrowed(before), a.view.Narrowed(after)
+			schema.SpellOut(effect, a.wantsRows)
+			effect.Before, effect.After = before, after
+		}
+	}
+	return effects, err
 }
 
 // SendSchemas implements leg.Selector.
 func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error {
 	w := &stepWriter{send: send}
+	rules, err := sub.Rules().View()
+	if err != nil {
+		return err
+	}
 	for sent, first := leg.ProgressTs, leg.Selection.FromTs; w.err == nil; {
 		var list schema.Commit
 		var commits []schema.Commit
@@ -56,7 +80,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		if err != nil {
 			return err
 		}
-		if w.importing == nil {
+		if w.view = rules; w.importing == nil {
 			w.importing = make(importing)
 			w.importing.apply(list)
 			// An earlier leg may have heard of an import sooner or later than this one.
@@ -118,11 +142,8 @@ func (w *stepWriter) addCommit(commit schema.Commit) {
 }
 
 func (w *stepWriter) addTables(commit schema.Commit) error {
-	effects, err := commit.Effect(w.wanted)
+	effects, err := w.effects(commit)
 	for i := 0; i < len(effects) && err == nil; i++ {
-		if w.byAddress {
-			schema.SpellOut(effects[i], w.wantsRows)
-		}
 		kind, table := byte('t'), effects[i].After
 		if table == nil {
 			kind, table = 'x', effects[i].Before

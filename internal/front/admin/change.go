@@ -11,8 +11,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
-// addPatience ends before the command line gives up.
-const addPatience = 10 * time.Second
+// hearingPatience ends before the command line gives up.
+const hearingPatience = 10 * time.Second
 
 // ChangeSubscription refuses no scan for its length: a rolling one holds no history back.
 func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
@@ -40,21 +40,20 @@ func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscription
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("changed a subscription", "subscription", sub.Name, "edition", sub.Edition, "ranges", len(sub.Ranges), "parts", len(sub.Parts))
-	if change.ChangesOnly && len(change.Add) > 0 || len(change.Add.Intersect(sub.ChangesOnlyKeys())) > 0 {
-		if err := s.awaitAdd(ctx, sub); err != nil {
+	if change.MustBeHeard(sub) {
+		if err := s.awaitHeard(ctx, sub); err != nil {
 			return nil, err
 		}
 	}
 	return s.describe(ctx, sub, defaultSlowest), nil
 }
 
-// awaitAdd returns once every later change to the added keys will be delivered. A stream follows them from
-// its own position when it hears of them, and no scan makes up for what it has passed by then.
-func (s *Service) awaitAdd(ctx context.Context, sub *catalog.Subscription) error {
-	ctx, cancel := context.WithTimeout(ctx, addPatience)
+// awaitHeard returns once no puller goes on with a stream from before sub's last change.
+func (s *Service) awaitHeard(ctx context.Context, sub *catalog.Subscription) error {
+	ctx, cancel := context.WithTimeout(ctx, hearingPatience)
 	defer cancel()
 	if err := s.cfg.AwaitHeard(ctx, sub); err != nil {
-		return status.Errorf(codes.Unavailable, "the keys are added, but their changes may be missed until a repeat of this request succeeds: "+
+		return status.Errorf(codes.Unavailable, "the change is stored, but some streams may not follow it until a repeat of this request succeeds: "+
 			"%s, and a puller that is gone is waited for during one minute", status.Convert(err).Message())
 	}
 	return nil

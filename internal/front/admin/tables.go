@@ -37,15 +37,27 @@ func (s *Service) resolveTables(ctx context.Context, req *fairfeedv1.ChangeSubsc
 	case len(req.RescanTables) == 0:
 		return nil
 	}
-	followed, err := s.cfg.Tables.Keys(ctx, sub.Tables)
+	now, err := s.cfg.Catalog.Now(ctx)
 	if err != nil {
 		return err
 	}
-	named, err := s.cfg.Tables.Keys(ctx, req.RescanTables)
+	followed, err := s.keysAt(ctx, sub.Tables, now)
+	if err != nil {
+		return err
+	}
+	named, err := s.keysAt(ctx, req.RescanTables, now)
 	if req.Rescan = (&fairfeedv1.Keys{Ranges: named.Intersect(followed).Proto()}); err == nil && len(req.Rescan.Ranges) == 0 {
 		return status.Errorf(codes.InvalidArgument, "subscription %q follows none of the tables to scan again", sub.Name)
 	}
 	return err
+}
+
+// keysAt waits for the definitions as of ts, since a table may just have been given other keys.
+func (s *Service) keysAt(ctx context.Context, rules []string, ts uint64) (keys.Set, error) {
+	if _, err := s.cfg.Tables.Definitions(ctx, nil, ts); err != nil {
+		return nil, err
+	}
+	return s.cfg.Tables.Keys(ctx, rules)
 }
 
 // checkView refuses columns and conditions that do not suit the tables as they are now.

@@ -15,6 +15,24 @@ func WithAhead(token []byte, ahead keys.Timeline) ([]byte, error) {
 	return encodeBody(body)
 }
 
+// WithUndone returns token with a note of the keys whose changes its copy has lost, although former parts had stored them.
+func WithUndone(token []byte, since keys.Timeline) ([]byte, error) {
+	body, err := decodeBody(token)
+	if err != nil {
+		return nil, err
+	}
+	body.Undone = since.Proto()
+	return encodeBody(body)
+}
+
+// Undone returns what WithUndone has noted in token, if it is of that division.
+func Undone(token []byte, division uint64) keys.Timeline {
+	if body, _ := decodeBody(token); body.GetReader().GetDivision() == division {
+		return keys.TimelineFromProto(body.GetUndone())
+	}
+	return nil
+}
+
 // OfBatch returns token marked as one that is stored in one transaction with its rows. Its copy has then had nothing since.
 func OfBatch(token []byte) ([]byte, error) {
 	body, err := decodeBody(token)

@@ -50,6 +50,16 @@ func SetAddedValues(change *fairfeedv1.TableChange) error {
 	return nil
 }
 
+// SetOriginalValues gives each column that has an original default its value in the rows from before it was added.
+func SetOriginalValues(table *fairfeedv1.Table) {
+	for _, definition := range table.Columns {
+		if definition.OriginalDefault != nil {
+			_, absent := Describe(definition)
+			definition.AddedValue = absent.Proto()
+		}
+	}
+}
+
 // Describe returns the kind of a column's values, and the one that it has in rows from before it was added.
 // What it cannot tell is Null, and is an error when such a row is decoded.
 func Describe(definition *fairfeedv1.Column) (_ Kind, absent Value) {

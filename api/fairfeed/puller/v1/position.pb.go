@@ -32,6 +32,8 @@ type Token struct {
 	SnapshotBytes uint64                 `protobuf:"varint,5,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	// Added by Batches, while the changes that it has handed over go beyond ts for some keys.
 	Ahead *Timeline `protobuf:"bytes,6,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Added by Batches, while former parts have stored changes beyond ts: from when on the copy has lost those of some keys.
+	Undone *Timeline `protobuf:"bytes,8,opt,name=undone,proto3" json:"undone,omitempty"`
 	// unscanned also has keys that are not owed, to keep it small. If cleared, its stream had cleared those that are.
 	Widened bool `protobuf:"varint,20,opt,name=widened,proto3" json:"widened,omitempty"`
 	Cleared bool `protobuf:"varint,21,opt,name=cleared,proto3" json:"cleared,omitempty"`
@@ -115,6 +117,13 @@ func (x *Token) GetSnapshotBytes() uint64 {
 func (x *Token) GetAhead() *Timeline {
 	if x != nil {
 		return x.Ahead
+	}
+	return nil
+}
+
+func (x *Token) GetUndone() *Timeline {
+	if x != nil {
+		return x.Undone
 	}
 	return nil
 }
@@ -226,14 +235,15 @@ var File_fairfeed_puller_v1_position_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xf4\x03\n" +
+	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xaa\x04\n" +
 	"\x05Token\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
 	"\tunscanned\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12#\n" +
 	"\rsnapshot_rows\x18\x04 \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\x05 \x01(\x04R\rsnapshotBytes\x122\n" +
-	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12\x18\n" +
+	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x124\n" +
+	"\x06undone\x18\b \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x06undone\x12\x18\n" +
 	"\awidened\x18\x14 \x01(\bR\awidened\x12\x18\n" +
 	"\acleared\x18\x15 \x01(\bR\acleared\x122\n" +
 	"\x06origin\x18\x16 \x01(\v2\x1a.fairfeed.puller.v1.OriginR\x06origin\x12;\n" +
@@ -271,15 +281,16 @@ var file_fairfeed_puller_v1_position_proto_depIdxs = []int32{
 	2, // 0: fairfeed.puller.v1.Token.reader:type_name -> fairfeed.puller.v1.Reader
 	3, // 1: fairfeed.puller.v1.Token.unscanned:type_name -> fairfeed.v1.KeyRange
 	4, // 2: fairfeed.puller.v1.Token.ahead:type_name -> fairfeed.puller.v1.Timeline
-	1, // 3: fairfeed.puller.v1.Token.origin:type_name -> fairfeed.puller.v1.Origin
-	4, // 4: fairfeed.puller.v1.Token.owed_since:type_name -> fairfeed.puller.v1.Timeline
-	5, // 5: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
-	3, // 6: fairfeed.puller.v1.Origin.uncleared:type_name -> fairfeed.v1.KeyRange
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 3: fairfeed.puller.v1.Token.undone:type_name -> fairfeed.puller.v1.Timeline
+	1, // 4: fairfeed.puller.v1.Token.origin:type_name -> fairfeed.puller.v1.Origin
+	4, // 5: fairfeed.puller.v1.Token.owed_since:type_name -> fairfeed.puller.v1.Timeline
+	5, // 6: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
+	3, // 7: fairfeed.puller.v1.Origin.uncleared:type_name -> fairfeed.v1.KeyRange
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_position_proto_init() }

@@ -403,9 +403,11 @@ type FormerPart struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Division uint64                 `protobuf:"varint,1,opt,name=division,proto3" json:"division,omitempty"`
 	// The keys whose changes its last position covers. Unset if that is forgotten.
-	Keys          *v1.PartKeys `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Keys *v1.PartKeys `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	// How far it had acknowledged, or 0. The changes up to here may not come again.
+	AcknowledgedTs uint64 `protobuf:"varint,3,opt,name=acknowledged_ts,json=acknowledgedTs,proto3" json:"acknowledged_ts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FormerPart) Reset() {
@@ -450,6 +452,13 @@ func (x *FormerPart) GetKeys() *v1.PartKeys {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *FormerPart) GetAcknowledgedTs() uint64 {
+	if x != nil {
+		return x.AcknowledgedTs
+	}
+	return 0
 }
 
 type GetLayoutRequest struct {
@@ -1357,11 +1366,12 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
 	"table_keys\x184 \x01(\v2\x15.fairfeed.v1.PartKeysR\ttableKeys\x12A\n" +
 	"\fformer_parts\x18( \x03(\v2\x1e.fairfeed.puller.v1.FormerPartR\vformerPartsB\x12\n" +
-	"\x10_current_sessionJ\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0f\"S\n" +
+	"\x10_current_sessionJ\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0f\"|\n" +
 	"\n" +
 	"FormerPart\x12\x1a\n" +
 	"\bdivision\x18\x01 \x01(\x04R\bdivision\x12)\n" +
-	"\x04keys\x18\x02 \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\"\x12\n" +
+	"\x04keys\x18\x02 \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\x12'\n" +
+	"\x0facknowledged_ts\x18\x03 \x01(\x04R\x0eacknowledgedTs\"\x12\n" +
 	"\x10GetLayoutRequest\"N\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +

@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// A debt names keys, and DDLs give tables other keys. A stream that passes a DDL makes up for that itself. So only what takes
+// a copy past DDLs by another way must ask what they did: a seek that skips them, and new rules, if the former ones may have passed them.
+// journal/debts-follow-tables.md has the reasons.
+
+// definitionsPatience ends before the command line gives up.
+const definitionsPatience = 10 * time.Second
+
+// Definitions is the history of TiDB's tables. Its methods fail with OUT_OF_RANGE if that is gone.
+type Definitions interface {
+	// TableKeys returns where DDLs and imports may change the keys of set, if anywhere.
+	TableKeys(ctx context.Context, set keys.Set) keys.Set
+	// Skipped returns the keys that a stream of sub would clear or scan for the DDLs and imports above from, and up to to.
+	Skipped(ctx context.Context, sub *Subscription, from, to uint64) (keys.Set, error)
+	// Compare returns how sub's rules differ from former ones, at any time from ts until now.
+	Compare(ctx context.Context, sub *Subscription, former Rules, ts uint64) (Difference, error)
+}
+
+// Difference has the keys of the tables that new rules treat otherwise than former ones.
+type Difference struct {
+	// A copy may lack some of Added. It must not have Removed as the stream begins.
+	Added, Removed keys.Set
+	// It has other columns or rows of Changed, and finds those of Rekeyed under other keys.
+	Changed, Rekeyed keys.Set
+}
+
+// owedByRules returns what the changes of rules after an edition ask of a position at ts: rows, and clears that bring none.
+func (c *Catalog) owedByRules(ctx context.Context, sub *Subscription, edition, ts uint64) (rows, removed keys.Set, _ error) {
+	_, ofRules := sub.shape.editions.splitTables(edition)
+	for _, edit := range ofRules {
+		difference, err := c.config.Definitions().Compare(ctx, sub, edit.formerRules, ts)
+		if err != nil {
+			return nil, nil, err
+		}
+		rows, removed = rows.Union(difference.Rekeyed), removed.Union(difference.Removed)
+		if edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED {
+			rows = rows.Union(difference.Changed)
+		}
+		if edit.brings == fairfeedv1.Edit_BRINGS_ALL {
+			rows = rows.Union(difference.Added)
+		}
+	}
+	return rows, removed, nil
+}
+
+// ApplyRules completes what Resume has returned, with the changes of rules that its position has yet to hear of.
+func (c *Catalog) ApplyRules(ctx context.Context, sub *Subscription, part uint32, start Resumption) (Resumption, error) {
+	rows, removed, err := c.owedByRules(ctx, sub, start.Edition, start.At.TS)
+	if len(rows)+len(removed) == 0 {
+		return start, err
+	}
+	start.At = start.At.Owing(rows, sub.shape.editions.after(start.Edition)[0].edition)
+	start.Clear = sub.Parts[part].Territory.Intersect(start.Clear.Bounds().Union(rows).Union(removed))
+	return start, nil
+}
+
+// owedByDefinitions returns the rows that a generation which begins at ts owes, although e's positions do not say so yet.
+func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, ts, safepoint uint64) (keys.Set, error) {
+	from, edition := e.progress.Slowest().TS, e.progress.oldestEdition()
+	_, ofRules := e.sub.shape.editions.splitTables(edition)
+	if c.config.Definitions == nil || ts <= from && len(ofRules) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
+	defer cancel()
+	unknown := c.config.Definitions().TableKeys(ctx, e.sub.Ranges)
+	if len(unknown) == 0 {
+		return nil, nil
+	}
+	if kind := e.sub.SinkKind(); !kind.Mirrors && !kind.ByAddress {
+		unknown = unknown.Subtract(e.sub.ChangesOnlyKeys())
+	}
+	if from < safepoint || e.sub.Lost {
+		return unknown, nil
+	}
+	rows, _, err := c.owedByRules(ctx, e.sub, edition, from)
+	var skipped keys.Set
+	if err == nil && ts > from {
+		skipped, err = c.config.Definitions().Skipped(ctx, e.sub, from, ts)
+	}
+	switch status.Code(err) {
+	case codes.OK:
+		return rows.Union(skipped), nil
+	case codes.OutOfRange:
+		return unknown, nil
+	}
+	return nil, unavailable("cannot tell yet which schema changes subscription %q would pass: %s; try again, or seek with a snapshot",
+		e.sub.Name, status.Convert(err).Message())
+}

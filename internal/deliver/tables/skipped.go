@@ -1,0 +1,89 @@
+package tables
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// Skipped implements catalog.Definitions.
+func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, to uint64) (keys.Set, error) {
+	var a audience
+	var commits []schema.Commit
+	var first, last []*schema.Definition
+	err := s.when(ctx, from, to, func(f *follower) {
+		if a, commits = f.audience(sub, sub.Ranges), f.between(from, to); !a.raw && len(commits) > 0 {
+			first, last = f.history.At(from, a.wanted), f.history.At(to, a.wanted)
+		}
+	})
+	if err != nil || a.raw {
+		return a.prefixesClearedBy(commits), err
+	}
+	if a.view, err = sub.Rules().View(); err != nil {
+		return nil, err
+	}
+	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
+	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))
+	return a.scannedBy(commits...).Union(asOne).Intersect(keysOf(last)), nil
+}
+
+// between returns the commits above from, and at or below to.
+func (f *follower) between(from, to uint64) []schema.Commit {
+	commits := f.history.After(from)
+	return slices.Clip(commits[:len(commits)-len(f.history.After(to))])
+}
+
+func (a audience) scannedBy(commits ...schema.Commit) keys.Set {
+	var ids []int64
+	for _, commit := range commits {
+		effects, unreadable := a.effects(commit)
+		for _, effect := range effects {
+			if unreadable != nil {
+				effect.Emptied, effect.Snapshot = true, true
+			}
+			ids = append(ids, schema.Scanned(effect)...)
+		}
+	}
+	return row.Ranges(ids)
+}
+
+func (a audience) prefixesClearedBy(commits []schema.Commit) keys.Set {
+	var ranges []keys.Range
+	for _, commit := range commits {
+		effect, unreadable := commit.KeyEffect(a.keys)
+		if unreadable != nil {
+			return a.keys.Clip(schema.TableKeys)
+		}
+		for _, prefix := range slices.Concat(effect.Hidden, effect.Scanned) {
+			ranges = append(ranges, keys.Prefix([]byte(prefix)))
+		}
+	}
+	return keys.NewSet(ranges...).Intersect(a.keys)
+}
+
+// leap returns a commit that takes the tables which both lists have from the first to the last.
+func leap(first, last []*schema.Definition, ts uint64) schema.Commit {
+	byID := make(map[int64]*schema.Definition, len(first))
+	for _, table := range first {
+		byID[table.Id] = table
+	}
+	commit := schema.Commit{TS: ts}
+	for _, table := range last {
+		if before := byID[table.Id]; before != nil && before != table {
+			commit.Changes = append(commit.Changes, schema.Change{Before: before, After: table})
+		}
+	}
+	return commit
+}
+
+func keysOf(tables []*schema.Definition) keys.Set {
+	var ids []int64
+	for _, table := range tables {
+		ids = append(ids, schema.PhysicalIDs(table.Table)...)
+	}
+	return row.Ranges(ids)
+}

@@ -1,0 +1,44 @@
+// Package sinkkind is where each kind of sink declares what its copy can do. The catalog works out from that what the copy is owed.
+package sinkkind
+
+import (
+	"net/url"
+	"strings"
+)
+
+// Kind is zero for a subscription that has no sink.
+type Kind struct {
+	// KeepsPositions says that the destination stores positions with its rows, and so can show what it holds.
+	KeepsPositions bool
+	// Mirrors says that it has the present rows of the tables that it follows, and nothing of how they came to be.
+	Mirrors bool
+	// ByAddress says that its readers know no ids and no renames, and find a table's rows by its name and its key.
+	ByAddress bool
+	// Nameless says that it cannot say who it is, so any two URIs may lead to it.
+	Nameless bool
+}
+
+var (
+	database = Kind{KeepsPositions: true, Mirrors: true}
+	folder   = Kind{KeepsPositions: true}
+	webhook  = Kind{Nameless: true}
+
+	byScheme = map[string]Kind{
+		"kafka": {ByAddress: true},
+		"http":  webhook, "https": webhook, "webhook-http": webhook, "webhook-https": webhook,
+		"file": folder, "s3": folder,
+		"postgres": database, "postgresql": database, "mysql": database,
+	}
+)
+
+// Of returns the kind of the sink at uri.
+func Of(uri string) Kind {
+	scheme, rest, _ := strings.Cut(strings.ToLower(uri), ":")
+	kind := byScheme[scheme]
+	if kind.ByAddress {
+		_, query, _ := strings.Cut(rest, "?")
+		params, _ := url.ParseQuery(query) // The sink has checked it.
+		kind.ByAddress = params.Get("readers") != "events"
+	}
+	return kind
+}

@@ -1,0 +1,292 @@
+package tables
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+)
+
+var operators = flag.Int("operators", 16, "that each run random operations on a subscription of their own")
+
+// In each round the source runs DDLs alone, and then DDLs among rows. Each operator then finds its parts at different places among those.
+func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
+	t.Parallel()
+	const rounds, operationsInARound = 3, 4
+	lab := startLab(t)
+	source := newSource(t, lab.store, *seed)
+	for range 40 {
+		source.step()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	var all []*operator
+	for number := range *operators {
+		all = append(all, newOperator(ctx, lab, source, number))
+	}
+	for range rounds {
+		quietFrom := source.now()
+		for range 10 {
+			if len(source.tables) < 3 {
+				source.create()
+			}
+			source.alter(source.random.IntN(len(source.tables)))
+			source.commit()
+		}
+		quietTo := source.now()
+		for range 40 {
+			source.step()
+		}
+		var working sync.WaitGroup
+		for _, o := range all {
+			working.Go(func() {
+				o.quietFrom, o.quietTo = quietFrom, quietTo
+				if err := o.play(operationsInARound); err != nil {
+					t.Errorf("%s, with -seed %d: %v\nafter:\n%s", o.name, *seed, err, strings.Join(o.log, "\n"))
+				}
+			})
+		}
+		if working.Wait(); t.Failed() {
+			return
+		}
+	}
+}
+
+func (s *source) now() uint64 { return must(s.store.GetTimestamp(s.t.Context())) }
+
+// operator has one subscription, and the copy that its parts share.
+type operator struct {
+	ctx    context.Context
+	api    *client.Client
+	source *source
+	random *rand.Rand
+	name   string
+	log    []string
+
+	parts uint32
+	rules chosenRules
+	// stored has each part's last position, and byEpoch that of each epoch. Both are nil if the consumers go by their acknowledgements.
+	stored  map[uint32][]byte
+	byEpoch map[[2]uint64][]byte
+	copy    keyedCopy
+	// rescanned has the physical ids whose rows must be read from the store after some time.
+	rescanned map[int64]uint64
+	// restore imports an earlier export.
+	restore func() error
+	// No row changes between quietFrom and quietTo.
+	createdTS, quietFrom, quietTo uint64
+}
+
+func newOperator(ctx context.Context, lab *lab, source *source, number int) *operator {
+	o := &operator{
+		ctx: ctx, api: lab.api, source: source, random: rand.New(rand.NewPCG(*seed, uint64(number))), name: fmt.Sprint("operator-", number),
+		parts: uint32(1 + number%3), rules: chosenRules{follows: [3]bool{shop: true}}, copy: keyedCopy{},
+	}
+	if number%2 == 0 {
+		o.stored, o.byEpoch = map[uint32][]byte{}, map[[2]uint64][]byte{}
+	}
+	spec := &fairfeedv1.SubscriptionSpec{Name: o.name, Tables: []string{"shop.*", "other.*"}, Parts: o.parts, Copy: fairfeedv1.SubscriptionSpec_OWN}
+	must(lab.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
+	o.createdTS = source.now()
+	return o
+}
+
+func (o *operator) logf(format string, args ...any) {
+	o.log = append(o.log, fmt.Sprintf(format, args...))
+}
+
+func (o *operator) play(count int) error {
+	o.rescanned = map[int64]uint64{}
+	operations := []func() error{o.changeTables, o.changeTables, o.changeView, o.changeParts, o.changeParts, o.rescan, o.seekBack, o.skipDDLs, o.exportOrImport}
+	if o.random.IntN(3) == 0 {
+		if err := o.skipDDLs(); err != nil {
+			return err
+		}
+	}
+	for range 1 + o.random.IntN(count) {
+		for part := range o.parts {
+			if o.random.IntN(2) == 0 {
+				continue
+			}
+			if err := o.read(part, o.timeSince(o.quietFrom), false, o.random.IntN(3) > 0); err != nil {
+				return err
+			}
+		}
+		if err := operations[o.random.IntN(len(operations))](); err != nil {
+			return err
+		}
+	}
+	end := o.source.now()
+	for part := range o.parts {
+		if err := o.read(part, end, true, true); err != nil {
+			return err
+		}
+	}
+	return o.copy.compare(o.source, o.rules, o.rescanned)
+}
+
+// timeSince returns that of one of the source's commits.
+func (o *operator) timeSince(ts uint64) uint64 {
+	states := slices.DeleteFunc(slices.Clone(o.source.states), func(s state) bool { return s.ts < ts })
+	return states[o.random.IntN(len(states))].ts
+}
+
+// read applies a part's batches until it has reached ts, or a watermark there.
+func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
+	stream, err := o.api.Subscribe(o.ctx, o.name, client.Options{Part: part, Position: o.stored[part]})
+	if status.Code(err) == codes.Aborted {
+		stream, err = o.api.Subscribe(o.ctx, o.name, client.Options{Part: part})
+	}
+	if err != nil {
+		return fmt.Errorf("part %d: %w", part, err)
+	}
+	defer stream.Close()
+	batches := stream.Batches(client.BatchOptions{
+		AllowRepeats: true, Positions: func(context.Context) ([][]byte, error) { return slices.Collect(maps.Values(o.byEpoch)), nil },
+	})
+	defer batches.Close()
+	for {
+		batch, err := batches.Next(o.ctx)
+		if err == nil {
+			err = o.copy.apply(batch)
+		}
+		if err != nil {
+			return fmt.Errorf("part %d: %w", part, err)
+		}
+		if o.stored != nil {
+			o.stored[part], o.byEpoch[[2]uint64{uint64(part), batch.Epoch}] = batch.Position, batch.Position
+		}
+		if acknowledge {
+			stream.Ack(batch.Position)
+		}
+		if batch.TS >= ts && (!whole || batch.Watermark != 0) {
+			o.logf("part %d reads to %d, and acknowledges: %v", part, batch.TS, acknowledge)
+			return stream.Flush(o.ctx)
+		}
+	}
+}
+
+func (o *operator) change(request *fairfeedv1.ChangeSubscriptionRequest) error {
+	request.Name = o.name
+	o.logf("change at %d: %v", o.source.now(), request)
+	_, err := o.api.ChangeSubscription(o.ctx, request)
+	return err
+}
+
+func (o *operator) changeTables() error {
+	database := []int{shop, attic, attic}[o.random.IntN(3)]
+	rule := databaseNames[database] + ".*"
+	if o.rules.follows[database] = !o.rules.follows[database]; !o.rules.follows[database] {
+		rule = "!" + rule
+	}
+	return o.change(&fairfeedv1.ChangeSubscriptionRequest{AddTables: []string{rule}})
+}
+
+func (o *operator) followed() []*table {
+	return slices.DeleteFunc(slices.Clone(o.source.tables), func(t *table) bool { return !o.rules.follows[t.database] })
+}
+
+func (o *operator) changeView() error {
+	if len(o.followed()) == 0 { // A rule that matches nothing is refused.
+		return nil
+	}
+	request := &fairfeedv1.ChangeSubscriptionRequest{Columns: new(fairfeedv1.Rules), Where: new(fairfeedv1.Rules)}
+	if o.rules.onlyKeys = o.random.IntN(3) == 0; o.rules.onlyKeys {
+		request.Columns.Rules = []string{"id"}
+	}
+	if o.rules.lowestKey = o.random.Int64N(4); o.rules.lowestKey > 0 {
+		request.Where.Rules = []string{fmt.Sprint("id >= ", o.rules.lowestKey)}
+	}
+	return o.change(request)
+}
+
+func (o *operator) changeParts() error {
+	o.parts = 1 + (o.parts+o.random.Uint32N(2))%3
+	return o.change(&fairfeedv1.ChangeSubscriptionRequest{Parts: o.parts, ChangesOnly: o.random.IntN(2) == 0})
+}
+
+func (o *operator) rescan() error {
+	followed := o.followed()
+	if len(followed) == 0 {
+		return nil
+	}
+	t := followed[o.random.IntN(len(followed))]
+	for _, id := range t.physical() {
+		o.rescanned[id] = o.source.now()
+	}
+	return o.change(&fairfeedv1.ChangeSubscriptionRequest{RescanTables: []string{databaseNames[t.database] + "." + t.name}})
+}
+
+func (o *operator) seek(ts uint64) error {
+	o.logf("seek to %d", ts)
+	_, err := o.api.SeekSubscription(o.ctx, &fairfeedv1.SeekSubscriptionRequest{Name: o.name, Ts: ts})
+	return err
+}
+
+func (o *operator) seekBack() error {
+	export, err := o.export()
+	if err != nil {
+		return err
+	}
+	ts := o.timeSince(o.createdTS)
+	for _, part := range export.Subscriptions[0].Parts {
+		ts = min(ts, part.CheckpointTs)
+	}
+	return o.seek(ts)
+}
+
+// skipDDLs passes no change of a row, so the copy must be whole afterwards.
+func (o *operator) skipDDLs() error {
+	sub, err := o.export()
+	for i := 0; err == nil && i < len(sub.Subscriptions[0].Parts); i++ {
+		if sub.Subscriptions[0].Parts[i].CheckpointTs < o.lastCommitBy(o.quietFrom) {
+			err = o.read(uint32(i), o.quietFrom, false, true)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return o.seek(o.quietTo)
+}
+
+func (o *operator) lastCommitBy(ts uint64) uint64 {
+	return o.source.states[slices.IndexFunc(o.source.states, func(s state) bool { return s.ts > ts })-1].ts
+}
+
+func (o *operator) export() (*fairfeedv1.Export, error) {
+	export, err := o.api.ExportSubscriptions(o.ctx, new(fairfeedv1.ExportSubscriptionsRequest))
+	if err == nil {
+		export.Subscriptions = slices.DeleteFunc(export.Subscriptions, func(sub *fairfeedv1.ExportedSubscription) bool { return sub.Spec.Name != o.name })
+	}
+	return export, err
+}
+
+func (o *operator) exportOrImport() error {
+	if o.restore != nil {
+		return o.restore()
+	}
+	o.logf("export")
+	export, err := o.export()
+	parts, rules := o.parts, o.rules
+	o.restore = func() error {
+		o.logf("delete and import")
+		o.parts, o.rules, o.restore = parts, rules, nil
+		_, err := o.api.DeleteSubscription(o.ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: o.name})
+		if err == nil {
+			_, err = o.api.ImportSubscriptions(o.ctx, export)
+		}
+		return err
+	}
+	return err
+}
