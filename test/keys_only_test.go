@@ -4,15 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
-
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
-	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
-	"github.com/fairfeed/fairfeed/internal/base/version"
 )
 
 func TestNoValueOfAKeysOnlySubscriptionLeavesByAnyInterface(t *testing.T) {
@@ -45,14 +38,6 @@ func TestNoValueOfAKeysOnlySubscriptionLeavesByAnyInterface(t *testing.T) {
 	defer stream.Close()
 	if opened, err := stream.Next(t.Context()); err != nil || !opened.KeysOnly {
 		t.Errorf("the Go client got %+v, and error %v", opened, err)
-	}
-
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	check(t, err)
-	defer conn.Close()
-	earlier := metadata.NewOutgoingContext(t.Context(), protocol.Header(version.Protocol-1))
-	if _, err := fairfeedv1.NewFairfeedClient(conn).ExportSubscriptions(earlier, nil); err == nil || !strings.Contains(err.Error(), "would leave settings") {
-		t.Errorf("an earlier command's export gave %v", err)
 	}
 	sh.ok(`for name in bare beside-bare; do fairfeed subscription delete $name --force; done`)
 }

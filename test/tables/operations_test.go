@@ -37,13 +37,7 @@ func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 	}
 	for range rounds {
 		quietFrom := source.now()
-		for range 10 {
-			if len(source.tables) < 3 {
-				source.create()
-			}
-			source.alter(source.random.IntN(len(source.tables)))
-			source.commit()
-		}
+		source.alterAlone(10)
 		quietTo := source.now()
 		for range 40 {
 			source.step()
@@ -64,6 +58,17 @@ func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 }
 
 func (s *source) now() uint64 { return must(s.store.GetTimestamp(s.t.Context())) }
+
+// alterAlone runs DDLs, and changes no row.
+func (s *source) alterAlone(count int) {
+	for range count {
+		if len(s.tables) < 3 {
+			s.create()
+		}
+		s.alter(s.random.IntN(len(s.tables)))
+		s.commit()
+	}
+}
 
 // operator has one subscription, and the copy that its parts share.
 type operator struct {
@@ -264,10 +269,12 @@ func (o *operator) lastCommitBy(ts uint64) uint64 {
 	return o.source.states[slices.IndexFunc(o.source.states, func(s state) bool { return s.ts > ts })-1].ts
 }
 
-func (o *operator) export() (*fairfeedv1.Export, error) {
-	export, err := o.api.ExportSubscriptions(o.ctx, new(fairfeedv1.ExportSubscriptionsRequest))
+func (o *operator) export() (*fairfeedv1.Export, error) { return exportOf(o.ctx, o.api, o.name) }
+
+func exportOf(ctx context.Context, api *client.Client, name string) (*fairfeedv1.Export, error) {
+	export, err := api.ExportSubscriptions(ctx, new(fairfeedv1.ExportSubscriptionsRequest))
 	if err == nil {
-		export.Subscriptions = slices.DeleteFunc(export.Subscriptions, func(sub *fairfeedv1.ExportedSubscription) bool { return sub.Spec.Name != o.name })
+		export.Subscriptions = slices.DeleteFunc(export.Subscriptions, func(sub *fairfeedv1.ExportedSubscription) bool { return sub.Spec.Name != name })
 	}
 	return export, err
 }

@@ -3390,7 +3390,7 @@ type ExportedSubscription struct {
 	CreatedPriority *SubscriptionSpec_Priority `protobuf:"varint,24,opt,name=created_priority,json=createdPriority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority,oneof" json:"created_priority,omitempty"`
 	// When its pause, scan rate, priority, sink or passed keys were last set, or 0. It orders the states of one epoch.
 	UpdateUnixMs int64 `protobuf:"varint,22,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
-	// Set if epoch only mended a restore of etcd, or a return from another: the epoch at which it was given this state.
+	// Set if epoch is only that of an import, a claim or a restore of etcd: the epoch at which it was given this state.
 	RestoredEpoch uint64 `protobuf:"varint,23,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// While the name's claim has this stamp, the export is current, and an import sends no rows again. Format 4 adds it.
 	Stamp uint64 `protobuf:"varint,100,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -3400,6 +3400,8 @@ type ExportedSubscription struct {
 	// A consumer's position of an epoch before that stamp goes back to that timestamp.
 	ReplayedStamp  uint64 `protobuf:"varint,102,opt,name=replayed_stamp,json=replayedStamp,proto3" json:"replayed_stamp,omitempty"`
 	ReplayedFromTs uint64 `protobuf:"varint,103,opt,name=replayed_from_ts,json=replayedFromTs,proto3" json:"replayed_from_ts,omitempty"`
+	// Tells the consumers that had been taken over from those that the import ends. It is opaque.
+	Takeovers []byte `protobuf:"bytes,104,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// Set for a sink of files or PostgreSQL, once it has acknowledged.
 	SinkReceipts  *SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3658,6 +3660,13 @@ func (x *ExportedSubscription) GetReplayedFromTs() uint64 {
 		return x.ReplayedFromTs
 	}
 	return 0
+}
+
+func (x *ExportedSubscription) GetTakeovers() []byte {
+	if x != nil {
+		return x.Takeovers
+	}
+	return nil
 }
 
 func (x *ExportedSubscription) GetSinkReceipts() *SinkReceipts {
@@ -7636,7 +7645,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xaf\v\n" +
+	"\x11_old_cluster_gone\"\xcd\v\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -7677,7 +7686,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"sink_place\x18e \x01(\tR\tsinkPlace\x12%\n" +
 	"\x0ereplayed_stamp\x18f \x01(\x04R\rreplayedStamp\x12(\n" +
-	"\x10replayed_from_ts\x18g \x01(\x04R\x0ereplayedFromTs\x12>\n" +
+	"\x10replayed_from_ts\x18g \x01(\x04R\x0ereplayedFromTs\x12\x1c\n" +
+	"\ttakeovers\x18h \x01(\fR\ttakeovers\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
 	"\x11_created_priority\"o\n" +

@@ -119,16 +119,11 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
 // It returns nil if the name has changed meanwhile. After an error a may have
 // been published, so it must not be abandoned.
 func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
-	err := cmp.Or(conditionOf(ctx).check(previous), a.checkOwed(previous), c.stamp(ctx, a, previous))
-	if err == nil {
-		err = c.raiseFormat(ctx, a.head.Spec)
-	}
-	if err != nil {
+	if err := cmp.Or(conditionOf(ctx).check(previous), a.checkOwed(previous), c.stamp(ctx, a, previous)); err != nil {
 		c.abandon(ctx, a)
 		return nil, err
 	}
 	acceptTS := a.head.AcceptTs
-	a.head.Hashed = true // Release 9638e84 then exports the territories, which is right for any shape.
 	noteEnded(a.head, previous)
 	ops := append(putHeadOps(a.name, a.head), clientv3.OpDelete(uploadKey(acceptTS)))
 	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))

@@ -197,7 +197,7 @@ func TestATakeoverIsNamedWhateverHasFollowedIt(t *testing.T) {
 	divide := func(w *world) { w.change(Change{Name: "orders", Parts: 2}) }
 	replace := func(w *world) {
 		export := must(w.Export(w.ctx))
-		export.Subscriptions[0].Epoch = w.fake.Advance(time.Second)
+		export.Subscriptions[0].Epoch, export.Subscriptions[0].RestoredEpoch = w.fake.Advance(time.Second), 0
 		w.fake.Advance(time.Second)
 		must(w.Import(w.ctx, export, noCensus))
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // Each name has one owner among a store's catalogs, and a stamp, which changes whenever an earlier record of the subscription
@@ -272,11 +274,15 @@ func (c *Catalog) swap(sub *Subscription, prior record, batch *ledgerBatch) (ver
 	if sub.WantsRows() || rulesBrought {
 		next.RowsStamp = next.Stamp
 	}
-	if rulesTook {
-		uncleared = touched
+	if len(sub.Tables) > 0 {
+		next.RulesDigest = digest(nil, sub.Rules(), 0)
 	}
-	if prior.GetSubscriptionId() != sub.ID || sub.ImportTS() > prior.GetStamp() { // Keys that it has dropped may go as strays.
+	if prior.GetSubscriptionId() != sub.ID || sub.ImportTS() > prior.GetStamp() { // Keys and tables that it has dropped may go as strays.
 		uncleared = uncleared.Union(keys.SetFromProto(prior.GetKeys()).Subtract(covering(touched)))
+		rulesTook = rulesTook || prior.Claim != nil && !bytes.Equal(prior.RulesDigest, next.RulesDigest)
+	}
+	if rulesTook {
+		uncleared = uncleared.Union(keys.Set{row.AllTables})
 	}
 	replay := &catalogv1.Replay{Stamp: next.Stamp, FromTs: sub.head.ReplayFromTs, Cleared: covering(uncleared).Proto()}
 	if sub.head.Stamp < sub.Epoch { // An earlier release may have begun one.

@@ -36,9 +36,8 @@ import (
 //
 // Pullers watch live/ and meta. A head sorts before its parts, and is written before them.
 const (
-	// Each format only adds to the last. A catalog has usualFormat, to which an earlier
-	// release can return, until it stores a subscription that such a release would misread.
-	usualFormat, formatVersion = 2, 3
+	// Each format only adds to the last, so an earlier one is raised as it is opened.
+	formatVersion = 3
 	// format2Mark begins some of the heads that release c298870 stored. It says nothing, and no protobuf message begins so.
 	format2Mark = "\x00\x02"
 

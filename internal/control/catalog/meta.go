@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
 // sighting is the catalog as of one revision of etcd. Its meta is nil if there is no catalog.
@@ -91,7 +90,7 @@ func (c *Catalog) bind(ctx context.Context, notes earlierNotes) error {
 // renewMeta returns nil if another puller was first.
 func (c *Catalog) renewMeta(ctx context.Context, found sighting, isRestored bool) (_ *catalogv1.Meta, err error) {
 	next := proto.CloneOf(cmp.Or(found.meta, &catalogv1.Meta{ClusterId: c.store.ClusterID()}))
-	next.FormatVersion, next.CatalogId = max(next.FormatVersion, usualFormat), cmp.Or(next.CatalogId, c.ledger.now)
+	next.FormatVersion, next.CatalogId = formatVersion, cmp.Or(next.CatalogId, c.ledger.now)
 	var ops []clientv3.Op
 	if isRestored {
 		c.logger.Warn("etcd was restored from a backup; the subscriptions that have changed since are held")
@@ -112,28 +111,6 @@ func (c *Catalog) renewMeta(ctx context.Context, found sighting, isRestored bool
 		c.tryRelease(ctx, next.RestoredTs) // Each try places a hold of its own.
 	}
 	return nil, err
-}
-
-// MisleadsEarlierReleases reports whether they would take spec to ask for whole raw rows, since they lack its fields.
-func MisleadsEarlierReleases(spec *fairfeedv1.SubscriptionSpec) bool {
-	return spec.KeysOnly || len(spec.Tables) > 0
-}
-
-// raiseFormat precedes a write of spec.
-func (c *Catalog) raiseFormat(ctx context.Context, spec *fairfeedv1.SubscriptionSpec) error {
-	for needed := MisleadsEarlierReleases(spec) && c.meta.FormatVersion < formatVersion; needed; {
-		found, err := c.sight(ctx)
-		if err != nil || found.meta == nil || found.meta.FormatVersion == formatVersion {
-			return err
-		}
-		found.meta.FormatVersion = formatVersion
-		resp, err := c.commit(ctx, conditions(revisionIs(metaKey, found.metaRevision)), putOp(metaKey, found.meta))
-		if err != nil {
-			return err
-		}
-		needed = !resp.Succeeded
-	}
-	return nil
 }
 
 // parseMeta fails unless this puller may use the catalog.

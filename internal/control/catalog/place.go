@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -16,6 +15,7 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // Sinks may share a topic or a receiver, but each key there has one writer: readers go by the key alone, and the later epoch
@@ -92,6 +92,10 @@ func (n neighbour) touchedAfter(stamp uint64, set keys.Set) bool {
 }
 
 func overlapsWith(other, place string, shared keys.Set) string {
+	if isReceiver(place) && shared[0] == row.AllTables {
+		return fmt.Sprintf("subscription %q delivers the keys of tables to what may be the same destination, and a clear of either would delete the other's tables; %s",
+			other, howToPart(place))
+	}
 	return fmt.Sprintf("subscription %q delivers the keys from %.80q to what may be the same destination, and each would delete the other's rows; "+
 		"remove the keys from it first, or %s", other, shared[0].Start, howToPart(place))
 }
@@ -214,11 +218,19 @@ func receiverOf(uri string) string {
 	if !sinkkind.Of(uri).Nameless {
 		return ""
 	}
-	_, query, _ := strings.Cut(uri, "?")
-	if params, _ := url.ParseQuery(query); params.Get("receiver") != "" {
-		return namedReceiver + params.Get("receiver")
+	if name := sinkkind.Param(uri, "receiver"); name != "" {
+		return namedReceiver + name
 	}
 	return anyReceiver
+}
+
+// LeavesReceiver reports whether a webhook at uri may fill another copy than s's does, even at the same host and path.
+func (s *Subscription) LeavesReceiver(uri string) bool {
+	present := s.head.Spec.Sink
+	if from, to := receiverOf(present), receiverOf(uri); from != anyReceiver && to != anyReceiver {
+		return from != to
+	}
+	return sinkkind.Param(present, "query") != sinkkind.Param(uri, "query")
 }
 
 // howToPart is the remedy for two sinks that may write to the same copy.

@@ -63,7 +63,7 @@ func readReleased(t *testing.T, name string) released {
 func (r released) wantSameExport(t *testing.T, got *fairfeedv1.Export, imported bool) {
 	got.FormatVersion, got.Holds, got.CatalogId = r.export.FormatVersion, r.export.Holds, r.export.CatalogId
 	for i, sub := range got.Subscriptions {
-		sub.Stamp = r.export.Subscriptions[i].Stamp // which format 4 adds
+		sub.Stamp, sub.Takeovers = r.export.Subscriptions[i].Stamp, nil // which format 4 adds
 	}
 	if r.export.FormatVersion < 3 { // which adds these
 		got.ScanCap = nil
@@ -132,7 +132,7 @@ func TestReleasedCatalogOpensWhole(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r released) {
 		w := r.open(t, r.etcd(t))
 		r.wantSameExport(t, must(w.Export(w.ctx)), false)
-		if meta := must(w.parseMeta(must(w.get(w.ctx, metaKey)).Kvs[0].Value)); w.ScanCap() != 4 || meta.FormatVersion != usualFormat {
+		if meta := must(w.parseMeta(must(w.get(w.ctx, metaKey)).Kvs[0].Value)); w.ScanCap() != 4 || meta.FormatVersion != formatVersion {
 			t.Errorf("it has a scan cap of %d, and format %d", w.ScanCap(), meta.FormatVersion)
 		}
 		r.wantPositionsResume(w)

@@ -19,10 +19,11 @@ type seek struct {
 	ts                uint64
 	snapshot, rolling bool
 	census            admission.Census
-	// move, if set, gives the head another sink. The generation then begins at the acknowledged position.
+	// move, if set, gives the head another sink. The generation then begins at the acknowledged position, or now if only a snapshot can go on.
 	move func(*catalogv1.Head) error
-	// place is that sink's topic or receiver.
-	place string
+	// place is that sink's topic or receiver. toReplica says that it needs whole tables.
+	place     string
+	toReplica bool
 	// owed is acceptance.owedByDefinitions, once ts is known.
 	owed keys.Set
 }
@@ -66,15 +67,15 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	}
 	staged := &catalogv1.Head{Id: e.sub.ID}
 	a := &acceptance{name: e.sub.Name, head: staged}
-	if request.move != nil {
-		request.ts = e.progress.Slowest().TS
-	}
 	if err := c.askForPlace(ctx, a, request.place, e.sub.Ranges.Union(e.owedClears().clear), false); err != nil {
 		return nil, err
 	}
 	safepoint, err := c.safepoint(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if slowest := e.progress.Slowest().TS; request.move != nil && (!request.snapshot || slowest >= safepoint && e.sub.Failure == "") {
+		request.ts = slowest
 	}
 	sub := e.sub
 	division, outgrown := sub.shape.division, request.snapshot && request.census.Outgrown(sub.shape.division)
@@ -149,7 +150,7 @@ func (e entry) wentBackFrom(earlier entry) bool {
 
 // unscannedKeys returns the keys that go on taking only changes. A move asks for no more rows than the last destination had.
 func (s seek) unscannedKeys(sub *Subscription) keys.Set {
-	if s.snapshot && s.move == nil {
+	if s.snapshot && (s.move == nil || s.toReplica) {
 		return nil
 	}
 	return sub.ChangesOnlyKeys()

@@ -10,6 +10,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 // Sink returns the URI to which the cluster delivers s, or "". Its version rises whenever it is set.
@@ -46,11 +47,18 @@ func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string
 // acknowledged position. So the destination gets the whole of a generation, with its snapshot if it has one, and else the rows that are still owed.
 func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, place string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
 	place = placeFor(uri, place)
-	return c.seek(ctx, checked, seek{place: place, snapshot: snapshot, rolling: rolling, census: census, move: func(head *catalogv1.Head) error {
+	return c.seek(ctx, checked, seek{place: place, toReplica: checked.isReplicaAt(uri), snapshot: snapshot, rolling: rolling, census: census, move: func(head *catalogv1.Head) error {
 		leaveTopic(head)
 		head.SinkIdentity, head.SinkPlace, head.SinkReceipts = nil, place, &fairfeedv1.SinkReceipts{Epoch: head.AcceptTs, MovedAt: head.AcceptTs}
 		return checked.setSink(head, uri)
 	}})
+}
+
+// WantsRowsAt reports whether a move of s's sink to uri needs a snapshot. A replica may have adopted its rows, and the next has none.
+func (s *Subscription) WantsRowsAt(uri string) bool { return s.WantsRows() || s.isReplicaAt(uri) }
+
+func (s *Subscription) isReplicaAt(uri string) bool {
+	return len(s.Tables) > 0 && sinkkind.Of(uri).Mirrors
 }
 
 // setSink makes the sink of a later head start again with uri, unless that is no longer the sink of s.

@@ -3,11 +3,13 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
@@ -21,6 +23,9 @@ import (
 
 // Each format of an export only adds to the last.
 const exportVersion = 4
+
+// maxTakeoverBytes has room for every record of Head.Ended, with the longest sessions.
+const maxTakeoverBytes = (maxEnded + 1) * (MaxParts + 8) * binary.MaxVarintLen64
 
 // SortByName sorts subs and returns them.
 func SortByName(subs []*Subscription) []*Subscription {
@@ -49,9 +54,10 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	if out.SinkIdentity == nil || sub.place() == anyReceiver {
 		out.SinkPlace = sub.place()
 	}
-	if sub.head.ImportTs == sub.Epoch {
-		out.RestoredEpoch = sub.head.RestoredEpoch
+	if sub.stateEpoch() != sub.Epoch {
+		out.RestoredEpoch = sub.stateEpoch()
 	}
+	out.Takeovers = marshal(&catalogv1.Tombstone{Ended: sub.ended()})
 	if created := sub.head.Spec.ScanRowsPerSecond; created != sub.ScanRowsPerSecond {
 		out.CreatedScanRowsPerSecond = &created
 	}
@@ -287,7 +293,11 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	}}}
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
 	in.epoch, in.head.HadSnapshot, in.head.PassedKeys = exported.Epoch, exported.HadSnapshot, exported.PassedKeys
-	in.head.UpdateUnixMs = exported.UpdateUnixMs
+	var takeovers catalogv1.Tombstone
+	if proto.Unmarshal(exported.Takeovers, &takeovers) != nil || len(exported.Takeovers) > maxTakeoverBytes {
+		return nil, invalid("its takeovers are damaged; remove that field")
+	}
+	in.head.UpdateUnixMs, in.head.Ended = exported.UpdateUnixMs, takeovers.Ended
 	in.head.ReplayedStamp, in.head.ReplayedFromTs = exported.ReplayedStamp, exported.ReplayedFromTs
 	in.head.LeftTopics = exported.LeftTopics[max(len(exported.LeftTopics)-maxLeftTopics, 0):]
 	if exported.CreatedScanRowsPerSecond != nil {

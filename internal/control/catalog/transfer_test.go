@@ -34,6 +34,7 @@ func wantSameButForSessions(t *testing.T, got, want *fairfeedv1.Export) {
 	got.Holds, got.CatalogId = want.Holds, want.CatalogId // Each cluster has its own.
 	for i, sub := range got.Subscriptions {
 		sub.Epoch, sub.Stamp = want.Subscriptions[i].Epoch, want.Subscriptions[i].Stamp // An import begins another.
+		sub.RestoredEpoch, sub.Takeovers = want.Subscriptions[i].RestoredEpoch, want.Subscriptions[i].Takeovers
 		for j, part := range sub.Parts {
 			part.Session = want.Subscriptions[i].Parts[j].Session
 		}

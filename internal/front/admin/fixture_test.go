@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,8 +55,6 @@ type world struct {
 	etcd    *clientv3.Client
 	reports map[string]*peerv1.InspectResponse
 	frozen  string
-	// protocolOfB is this release's if 0.
-	protocolOfB int
 }
 
 func newWorld(t testing.TB) *world {
@@ -83,7 +80,7 @@ func (w *world) Nodes(context.Context) ([]tikv.Node, error) {
 func (w *world) View() *cluster.View {
 	cut := key(boundary) + "/mid-shard"
 	return &cluster.View{
-		Members: []cluster.Info{{Address: "a", Protocol: version.Protocol}, {Address: "b", Protocol: cmp.Or(w.protocolOfB, version.Protocol)}},
+		Members: []cluster.Info{{Address: "a", Protocol: version.Protocol}, {Address: "b", Protocol: version.Protocol}},
 		Layout: &pullerv1.Layout{Slices: []*fairfeedv1.Slice{
 			{Range: keys.Range{End: cut}.Proto(), Pullers: []string{"a", "b"}},
 			{Range: keys.Range{Start: cut, End: keys.Infinity}.Proto(), Pullers: []string{"b", "a"}},

@@ -11,9 +11,19 @@ import (
 // A replica reads one stream, and shares the rows among its parts itself, since only it knows which must stay together.
 // So a number of parts that is asked for goes into its URI.
 
-func (s *Service) handPartsToReplica(spec *fairfeedv1.SubscriptionSpec) {
-	if spec.GetParts() > 1 && spec.Sink != "" && s.cfg.Sinks.OwnParts(spec.Sink) > 0 {
-		spec.Sink, spec.Parts = s.cfg.Sinks.WithOwnParts(spec.Sink, int(spec.Parts)), 1
+func (s *Service) handPartsToReplica(ctx context.Context, spec *fairfeedv1.SubscriptionSpec) {
+	sinks := s.cfg.Sinks
+	if spec.GetSink() == "" || sinks.OwnParts(spec.Sink) == 0 {
+		return
+	}
+	if spec.Parts > 1 {
+		spec.Sink, spec.Parts = sinks.WithOwnParts(spec.Sink, int(spec.Parts)), 1
+	}
+	// A program that repeats its create survives a change of parts. The create itself meets any error again.
+	if sub, err := s.cfg.Catalog.Refresh(ctx, spec.Name); err == nil {
+		if uri, version := sub.Sink(); version > 0 && sinks.WithOwnParts(uri, 1) == sinks.WithOwnParts(spec.Sink, 1) {
+			spec.Sink = uri
+		}
 	}
 }
 

@@ -129,7 +129,7 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 		return err
 	}
 	known := sub.SinkIdentity()
-	samePlace := catalog.IsAt(known, found.Place, found.Mark)
+	samePlace := catalog.IsAt(known, found.Place, found.Mark) && !sub.LeavesReceiver(uri)
 	written := sub.LeftTopic(found.Place, found.Mark)
 	// A folder that has lost its name, as to a bucket's rule of expiry, still has the markers that show it to be the present one.
 	present := found.Delivered && known != nil && found.Epoch >= sub.MovedAt()
@@ -152,17 +152,21 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 }
 
 // moveSink gives the new destination the kind of snapshot that the subscription was created with, or has had since.
-func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri, place string, changesOnly bool) (err error) {
-	snapshot := !changesOnly && sub.WantsRows()
+func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri, place string, changesOnly bool) error {
+	snapshot := !changesOnly && sub.WantsRowsAt(uri)
 	rolling := snapshot && sub.Options().Start != fairfeedv1.SubscriptionSpec_SNAPSHOT
 	if err := s.checkClear(ctx, uri, snapshot); err != nil {
 		return err
 	}
+	followed, err := s.followedKeys(ctx, sub.Tables, sub.Ranges)
+	if err != nil {
+		return err
+	}
 	var census admission.Census
 	if snapshot {
-		census, err = s.admit(ctx, snapshotRequest{sub.Ranges, rolling, sub.ScanRowsPerSecond, sub.Priority})
+		census, err = s.admit(ctx, snapshotRequest{followed, rolling, sub.ScanRowsPerSecond, sub.Priority})
 	} else {
-		census, err = s.countOwed(ctx, sub, sub.Ranges, s.cfg.Catalog.Progress(sub).Slowest().TS)
+		census, err = s.countOwed(ctx, sub, followed, s.cfg.Catalog.Progress(sub).Slowest().TS)
 	}
 	if err == nil {
 		sub, err = afterClears(ctx, func() (*catalog.Subscription, error) {

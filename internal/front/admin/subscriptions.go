@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/front/security"
@@ -17,7 +16,7 @@ import (
 
 // CreateSubscription replies with what is known at acceptance.
 func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.CreateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
-	s.handPartsToReplica(req.GetSpec())
+	s.handPartsToReplica(ctx, req.GetSpec())
 	spec, err := catalog.ParseSpec(req.GetSpec())
 	if err != nil {
 		return nil, s.refuse(err)
@@ -33,9 +32,6 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	}
 	if sub != nil {
 		return s.describe(ctx, sub, defaultSlowest), nil
-	}
-	if err := s.checkUpgraded(req.Spec); err != nil {
-		return nil, s.refuse(err)
 	}
 	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {
 		return nil, s.refuse(err)
@@ -151,24 +147,12 @@ func (s *Service) Ack(ctx context.Context, req *fairfeedv1.AckRequest) (*fairfee
 
 // ExportSubscriptions includes every position acknowledged before the call.
 func (s *Service) ExportSubscriptions(ctx context.Context, req *fairfeedv1.ExportSubscriptionsRequest) (*fairfeedv1.Export, error) {
-	export, err := s.cfg.Catalog.ExportPage(ctx, cmp.Or(req, &fairfeedv1.ExportSubscriptionsRequest{}).After)
-	for _, sub := range export.GetSubscriptions() {
-		if catalog.MisleadsEarlierReleases(sub.Spec) && protocol.CallerIsEarlier(ctx) {
-			return nil, status.Errorf(codes.FailedPrecondition,
-				"this program would leave settings of subscription %q out of the export: use a `fairfeed` command from the pullers' release", sub.Spec.Name)
-		}
-	}
-	return export, err
+	return s.cfg.Catalog.ExportPage(ctx, cmp.Or(req, &fairfeedv1.ExportSubscriptionsRequest{}).After)
 }
 
 // ImportSubscriptions lists the export's subscriptions. They were admitted once
 // already, so a long snapshot is paced and never refused.
 func (s *Service) ImportSubscriptions(ctx context.Context, export *fairfeedv1.Export) (*fairfeedv1.ListSubscriptionsResponse, error) {
-	for _, sub := range export.GetSubscriptions() {
-		if err := s.checkUpgraded(sub.GetSpec()); err != nil {
-			return nil, s.refuse(err)
-		}
-	}
 	if err := s.validateSinks(export); err != nil {
 		return nil, s.refuse(err)
 	}

@@ -33,12 +33,15 @@ var (
 
 // Of returns the kind of the sink at uri.
 func Of(uri string) Kind {
-	scheme, rest, _ := strings.Cut(strings.ToLower(uri), ":")
-	kind := byScheme[scheme]
-	if kind.ByAddress {
-		_, query, _ := strings.Cut(rest, "?")
-		params, _ := url.ParseQuery(query) // The sink has checked it.
-		kind.ByAddress = params.Get("readers") != "events"
-	}
+	scheme, _, _ := strings.Cut(uri, ":")
+	kind := byScheme[strings.ToLower(scheme)]
+	kind.ByAddress = kind.ByAddress && !strings.EqualFold(Param(uri, "readers"), "events")
 	return kind
+}
+
+// Param returns a parameter of a URI that its sink has checked.
+func Param(uri, name string) string {
+	_, query, _ := strings.Cut(uri, "?")
+	params, _ := url.ParseQuery(query)
+	return params.Get(name)
 }

@@ -144,8 +144,10 @@ type Claim struct {
 	Outlined bool           `protobuf:"varint,9,opt,name=outlined,proto3" json:"outlined,omitempty"`
 	// Covers all the keys of which the name's copy may have rows.
 	EverFollowed []*v1.KeyRange `protobuf:"bytes,10,rep,name=ever_followed,json=everFollowed,proto3" json:"ever_followed,omitempty"`
-	// The last stamp of a subscription of this name that had had a snapshot.
+	// The last stamp of a subscription of this name that had had a snapshot, or whose new rules brought rows.
 	RowsStamp uint64 `protobuf:"varint,11,opt,name=rows_stamp,json=rowsStamp,proto3" json:"rows_stamp,omitempty"`
+	// Stands for its rules, if it follows tables.
+	RulesDigest []byte `protobuf:"bytes,40,opt,name=rules_digest,json=rulesDigest,proto3" json:"rules_digest,omitempty"`
 	// The latest first.
 	Replays []*Replay `protobuf:"bytes,12,rep,name=replays,proto3" json:"replays,omitempty"`
 	// For a catalog, the terms of its GC hold.
@@ -274,6 +276,13 @@ func (x *Claim) GetRowsStamp() uint64 {
 		return x.RowsStamp
 	}
 	return 0
+}
+
+func (x *Claim) GetRulesDigest() []byte {
+	if x != nil {
+		return x.RulesDigest
+	}
+	return nil
 }
 
 func (x *Claim) GetReplays() []*Replay {
@@ -780,8 +789,6 @@ type Head struct {
 	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
 	// When it was imported. Later sessions and generations are numbered from here, above any used before.
 	ImportTs uint64 `protobuf:"varint,21,opt,name=import_ts,json=importTs,proto3" json:"import_ts,omitempty"`
-	// Only release 9638e84 reads this. It makes an export list the territories.
-	Hashed bool `protobuf:"varint,23,opt,name=hashed,proto3" json:"hashed,omitempty"`
 	// Stands for the keys and parts that it was created with, if it has been changed.
 	CreatedDigest []byte `protobuf:"bytes,25,opt,name=created_digest,json=createdDigest,proto3" json:"created_digest,omitempty"`
 	// Rises whenever spec.sink is set, even to what it was, which starts a stopped sink again.
@@ -995,13 +1002,6 @@ func (x *Head) GetImportTs() uint64 {
 		return x.ImportTs
 	}
 	return 0
-}
-
-func (x *Head) GetHashed() bool {
-	if x != nil {
-		return x.Hashed
-	}
-	return false
 }
 
 func (x *Head) GetCreatedDigest() []byte {
@@ -1858,7 +1858,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xf8\x04\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\x9b\x05\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
@@ -1876,7 +1876,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rever_followed\x18\n" +
 	" \x03(\v2\x15.fairfeed.v1.KeyRangeR\feverFollowed\x12\x1d\n" +
 	"\n" +
-	"rows_stamp\x18\v \x01(\x04R\trowsStamp\x125\n" +
+	"rows_stamp\x18\v \x01(\x04R\trowsStamp\x12!\n" +
+	"\frules_digest\x18( \x01(\fR\vrulesDigest\x125\n" +
 	"\areplays\x18\f \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\areplays\x12\x14\n" +
 	"\x05holds\x18\r \x03(\x04R\x05holds\x12\x16\n" +
 	"\x06heeded\x18\x0e \x01(\x03R\x06heeded\x12 \n" +
@@ -1923,7 +1924,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xbc\x0f\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xaa\x0f\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1946,8 +1947,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"openUnixMs\x12\x18\n" +
 	"\arolling\x18\x0f \x01(\bR\arolling\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12\x1b\n" +
-	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\x12\x16\n" +
-	"\x06hashed\x18\x17 \x01(\bR\x06hashed\x12%\n" +
+	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\x12%\n" +
 	"\x0ecreated_digest\x18\x19 \x01(\fR\rcreatedDigest\x12!\n" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +
 	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12M\n" +
@@ -1986,7 +1986,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
-	"\r_skipped_rowsJ\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\xf7\x03\n" +
+	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\xf7\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +

@@ -1,0 +1,33 @@
+package catalog
+
+import (
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/fairfeed/fairfeed/internal/model/position"
+)
+
+func TestAPositionThatAChangeOfPartsHasLeftBehindIsRefused(t *testing.T) {
+	w := newWorld(t)
+	w.create("orders", 2, span("a", "z"))
+	backup := w.Acked(w.settle("orders"), 1)
+	divided := w.settle("orders")
+	last := w.Acked(divided, 1)
+	resume := func(part uint32, at position.Position) error {
+		_, err := w.OutlastsDivision(w.Cached("orders"), reader(divided, part), at)
+		return err
+	}
+	w.change(Change{Name: "orders", Parts: 3, ChangesOnly: true})
+	check(t, resume(1, last))
+	wantError(t, resume(1, backup), codes.FailedPrecondition, "seek with a snapshot")
+
+	w.settle("orders")
+	wantError(t, resume(1, last), codes.FailedPrecondition, "seek with a snapshot")
+
+	w.change(Change{Name: "orders", Parts: 1, ChangesOnly: true})
+	w.settle("orders")
+	w.change(Change{Name: "orders", Parts: 2, ChangesOnly: true})
+	check(t, resume(1, last)) // It has been away, so no position of its own says anything.
+	wantError(t, resume(0, last), codes.FailedPrecondition, "seek with a snapshot")
+}

@@ -1,0 +1,29 @@
+package admin
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+)
+
+func TestAChangeOfRulesThatNoScanMakesUpForWaitsForEveryPuller(t *testing.T) {
+	w := newWorld(t)
+	w.cfg.AwaitHeard = func(context.Context, *catalog.Subscription) error {
+		return status.Error(codes.Unavailable, "puller b has not answered")
+	}
+	for start, rule := range map[fairfeedv1.SubscriptionSpec_Start]string{fairfeedv1.SubscriptionSpec_NOW: "more.*", fairfeedv1.SubscriptionSpec_ROLLING: "!shop.secrets"} {
+		spec := must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: start.String(), Tables: []string{"shop.*"}, Start: start}))
+		must(w.cfg.Catalog.Create(w.ctx, spec, admission.Census{}))
+		for range 2 { // A repeat changes nothing, and must wait too.
+			_, err := w.change(w.ctx, &fairfeedv1.ChangeSubscriptionRequest{Name: spec.Name, AddTables: []string{rule}})
+			catalogtest.WantError(t, err, codes.Unavailable, "puller b has not answered")
+		}
+	}
+}

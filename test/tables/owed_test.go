@@ -1,0 +1,185 @@
+package tables
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+)
+
+const hashedOrders = `CREATE TABLE orders (id INT PRIMARY KEY, total INT, old INT) PARTITION BY HASH (id) PARTITIONS 2;
+	INSERT orders VALUES (1, 10, 1), (2, 20, 2), (3, 30, 3); CREATE TABLE carts (id INT PRIMARY KEY, total INT, old INT) SELECT * FROM orders;
+	CREATE TABLE users LIKE carts; INSERT users SELECT * FROM carts`
+
+// None of these changes a row. The last two are a conversion if they are taken as one.
+const skippedDDLs = `ALTER TABLE orders ADD PARTITION PARTITIONS 1; RENAME TABLE carts TO baskets; ALTER TABLE baskets MODIFY id BIGINT;
+	ALTER TABLE users DROP old; ALTER TABLE users ADD fresh INT DEFAULT 7`
+
+// The cases share their servers, and mostly wait.
+func TestSinksKeepTheirRowsThroughOperationsAmongDDLs(t *testing.T) {
+	t.Parallel()
+	testtool.Find(t, "mysqld")
+	dir := t.TempDir()
+	k := topics{brokers: startBrokers(t)}
+	g := replicaRig{target: startDatabase(t, postgreSQL)}
+	k.front = startLab(t, "--set", fmt.Sprintf("pullers.flags=[--sink-dir, %q, --memory-limit, 4GiB]", dir)).addFront(t)
+	g.front = k.front
+	var playing sync.WaitGroup
+	for name, test := range map[string]func(*testing.T){
+		"a topic is sought past DDLs":             k.seekPastDDLs,
+		"a topic gets another key":                k.changeTheKey,
+		"a replica is sought past DDLs":           g.seekPastDDLs,
+		"an adopted replica gets other rules":     g.changeAdoptedRules,
+		"a replica is imported from before a DDL": g.importBehindADDL,
+		"files get a condition after a seek back": func(t *testing.T) { k.narrowFilesAfterASeek(t, dir) },
+		"a webhook moves to another receiver":     k.moveToAnotherReceiver,
+	} {
+		playing.Go(func() { t.Run(name, test) })
+	}
+	playing.Wait()
+}
+
+// operate runs some `fairfeed subscription` commands, each a verb and its flags.
+func (l *lab) operate(t *testing.T, name string, commands ...string) {
+	t.Helper()
+	for _, command := range commands {
+		verb, flags, _ := strings.Cut(command, " ")
+		l.expect(t, fmt.Sprintf("fairfeed subscription --timeout 2m %s %s %s", verb, name, flags))
+	}
+}
+
+func (l *lab) pauseSink(t *testing.T, name string) {
+	l.operate(t, name, "pause")
+	await(t, name+" is paused", func() bool {
+		return must(l.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})).Parts[0].Sink.GetRunner() == ""
+	})
+}
+
+func (k topics) seekPastDDLs(t *testing.T) {
+	s := k.createDatabase(t, "skipping")
+	s.run(hashedOrders)
+	s.landed()
+	k.create(s, "skipping", "{schema}.{table}")
+	k.mustEqual(s, "skipping")
+	k.pauseSink(t, "skipping")
+	s.run(skippedDDLs)
+	s.landed()
+	k.operate(t, "skipping", "seek --to now --force", "resume")
+	k.mustEqual(s, "skipping")
+}
+
+func (k topics) changeTheKey(t *testing.T) {
+	s := k.createDatabase(t, "rekeyed")
+	s.run("CREATE TABLE users (email VARCHAR(9), n INT NOT NULL, PRIMARY KEY (email) /*T![clustered_index] NONCLUSTERED */)")
+	s.landed()
+	k.create(s, "rekeyed", "all", "--snapshot=no --columns '!email'")
+	s.run("INSERT users VALUES ('a', 1), ('b', 2); ALTER TABLE users ADD UNIQUE INDEX (n)")
+	k.awaitSink(t, "rekeyed", s.landed())
+	if rows := canalCopy(t, k.records(t, "rekeyed.")); len(rows) != 2 {
+		t.Errorf("the topic has %q", rows)
+	}
+	k.operate(t, "rekeyed", "change --columns '' --changes-only --force")
+	s.run("INSERT users VALUES ('c', 3)")
+	k.mustEqual(s, "rekeyed")
+}
+
+func (g replicaRig) seekPastDDLs(t *testing.T) {
+	s, r := g.start(t, "sought", hashedOrders)
+	r.create(g.uri(""), "").mustEqual()
+	r.pause()
+	s.run(skippedDDLs)
+	s.landed()
+	r.seek("--to now")
+	s.run("INSERT orders VALUES (4, 40, 4)")
+	g.awaitSink(t, r.name, s.landed())
+	const all = `SELECT id, total FROM sought.orders UNION ALL SELECT id, total FROM sought.baskets
+		UNION ALL SELECT id, fresh FROM sought.users ORDER BY 1, 2`
+	if got, want := fmt.Sprint(r.query(all)), fmt.Sprint(s.query(all)); got != want {
+		t.Errorf("the replica has %s, want %s", got, want)
+	}
+}
+
+func (g replicaRig) changeAdoptedRules(t *testing.T) {
+	const tables = `CREATE TABLE taken.orders (id INT PRIMARY KEY, total INT); INSERT INTO taken.orders VALUES (1, 10), (2, 20), (3, 300);
+		CREATE TABLE taken.users (id INT PRIMARY KEY); INSERT INTO taken.users VALUES (1)`
+	s, r := g.start(t, "taken", tables)
+	r.run("CREATE SCHEMA taken;" + tables)
+	flags := fmt.Sprint("--table '!taken.users' --start-ts ", s.landed())
+	r.create(g.uri("adopt=true"), flags).mustEqual()
+	g.operate(t, r.name, "change --where 'taken.orders: total > 100' --force")
+	s.run("DELETE FROM orders WHERE id = 1; UPDATE orders SET total = 21 WHERE id = 2; UPDATE users SET id = 2")
+	r.reach("watermark")
+	g.operate(t, r.name, "change --where '' --force", "change --add-table taken.users")
+	r.mustEqual()
+	g.operate(t, r.name, "change --parts 2 --force")
+	r.create(g.uri("adopt=true"), flags)
+}
+
+func (g replicaRig) importBehindADDL(t *testing.T) {
+	s, r := g.start(t, "imported", "CREATE TABLE users (id INT PRIMARY KEY, points INT); INSERT users VALUES (1, 1)")
+	r.create(g.uri(""), "").mustEqual()
+	export := must(exportOf(t.Context(), g.api, r.name))
+	s.run("ALTER TABLE users MODIFY points BIGINT; INSERT users VALUES (2, 5000000000)")
+	g.operate(t, r.name, "change --rescan-table imported.users --force")
+	r.mustEqual()
+	g.operate(t, r.name, "delete --force")
+	must(g.api.ImportSubscriptions(t.Context(), export))
+	s.run("INSERT users VALUES (3, 3)")
+	r.mustEqual()
+}
+
+func (f *front) narrowFilesAfterASeek(t *testing.T, dir string) {
+	s, folder := f.createDatabase(t, "lake"), tableFolder(dir+"/lake")
+	s.run("CREATE TABLE orders (id INT PRIMARY KEY, paid INT) PARTITION BY RANGE (id) (PARTITION p0 VALUES LESS THAN (10)); INSERT orders VALUES (1, 1), (2, 0)")
+	before := s.landed()
+	f.operate(t, "lake", "create --table 'lake.*' --sink 'file:lake?format=parquet&"+quick+"'")
+	s.run("ALTER TABLE orders ADD PARTITION (PARTITION p1 VALUES LESS THAN (20)); INSERT orders VALUES (11, 1), (12, 0)")
+	f.awaitSink(t, "lake", s.landed())
+	f.pauseSink(t, "lake")
+	f.operate(t, "lake", fmt.Sprint("seek --force --to ", before), "change --where 'paid = 1' --force", "resume")
+	s.run("DELETE FROM orders WHERE paid = 0")
+	folder.await(t, s.landed()).mustEqualInDuckDB(t, s.selectWhere("table_schema = DATABASE()"))
+}
+
+func (f *front) moveToAnotherReceiver(t *testing.T) {
+	s, hook := f.createDatabase(t, "moved"), newTableHook(t)
+	s.run("CREATE TABLE users (id INT PRIMARY KEY); INSERT users VALUES (1)")
+	s.landed()
+	generation := func() uint64 {
+		return must(f.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "moved"})).Generation
+	}
+	f.operate(t, "moved", "create --table 'moved.*' --sink '"+hook.url+"'")
+	f.awaitSink(t, "moved", s.landed())
+	if f.operate(t, "moved", "update --sink '"+hook.url+"&receiver=blue'"); generation() != 1 {
+		t.Error("a name for the same receiver sends the rows again")
+	}
+	if f.operate(t, "moved", "update --sink '"+hook.url+"&receiver=green'"); generation() == 1 {
+		t.Error("another receiver gets no rows")
+	}
+}
+
+func TestRawKeysAreRightAfterASeekPastDDLs(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t)
+	source, r := &rawSource{source: newSource(t, lab.store, *seed)}, newRawCopy()
+	for range 40 {
+		source.step()
+	}
+	catchUp := func() {
+		now := source.now()
+		check(t, r.consume(t.Context(), lab.api, "keys", client.Options{}, func() bool { return r.watermark() >= now }))
+	}
+	must(lab.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "keys", Prefixes: [][]byte{[]byte("t")}}}))
+	catchUp()
+	source.alterAlone(20)
+	must(lab.api.SeekSubscription(t.Context(), &fairfeedv1.SeekSubscriptionRequest{Name: "keys"}))
+	source.step()
+	catchUp()
+	if got, want := r.seen[len(r.seen)-1].text, source.visible[len(source.visible)-1].text; got != want {
+		t.Errorf("the copy is\n%s\nand the keys are\n%s", got, want)
+	}
+}
