@@ -5675,7 +5675,9 @@ type TableChange struct {
 	// It has rows that no change brings, and they follow as a snapshot.
 	Snapshot bool `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Only for a Kafka sink: each row that is emptied comes again with the same key, and so needs no delete.
-	Overwritten   bool `protobuf:"varint,6,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	Overwritten bool `protobuf:"varint,6,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
+	// A flashback or a restore has put another version of the table in its place. It is emptied, and the snapshot stands in for that commit's changes.
+	Replaced      bool `protobuf:"varint,7,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5748,6 +5750,13 @@ func (x *TableChange) GetSnapshot() bool {
 func (x *TableChange) GetOverwritten() bool {
 	if x != nil {
 		return x.Overwritten
+	}
+	return false
+}
+
+func (x *TableChange) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
 	}
 	return false
 }
@@ -7874,14 +7883,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSchemaChange\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x06R\x02ts\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.fairfeed.v1.TableChangeR\x06tables\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xea\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x86\x02\n" +
 	"\vTableChange\x12*\n" +
 	"\x06before\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x06before\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.fairfeed.v1.TableR\x05after\x12\x18\n" +
 	"\aemptied\x18\x03 \x01(\bR\aemptied\x12-\n" +
 	"\x12emptied_partitions\x18\x04 \x03(\x03R\x11emptiedPartitions\x12\x1a\n" +
 	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\x12 \n" +
-	"\voverwritten\x18\x06 \x01(\bR\voverwritten\"\xd5\x03\n" +
+	"\voverwritten\x18\x06 \x01(\bR\voverwritten\x12\x1a\n" +
+	"\breplaced\x18\a \x01(\bR\breplaced\"\xd5\x03\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +

@@ -44,6 +44,7 @@ type storedTable struct {
 	Sequence       *struct{}        `json:"sequence"`
 	TempTableType  int              `json:"temp_table_type"`
 	Mode           int              `json:"mode"`
+	UpdateTS       uint64           `json:"update_timestamp"`
 }
 
 type storedColumn struct {
@@ -81,6 +82,7 @@ type storedIndex struct {
 	Primary   bool `json:"is_primary"`
 	Unique    bool `json:"is_unique"`
 	Invisible bool `json:"is_invisible"`
+	Global    bool `json:"is_global"`
 	// A partial index has its WHERE in one of these. No published definition shows which.
 	Condition        string `json:"condition_expr_string"`
 	PartialCondition string `json:"partial_condition_expr_string"`

@@ -56,7 +56,7 @@ func (s *Stream) Alter(changes []*fairfeedv1.TableChange) (visible []*fairfeedv1
 }
 
 func (s *Stream) alter(c *fairfeedv1.TableChange) (narrowed *fairfeedv1.TableChange, err error) {
-	narrowed = &fairfeedv1.TableChange{Emptied: c.Emptied, EmptiedPartitions: c.EmptiedPartitions, Snapshot: c.Snapshot}
+	narrowed = &fairfeedv1.TableChange{Emptied: c.Emptied, EmptiedPartitions: c.EmptiedPartitions, Snapshot: c.Snapshot, Replaced: c.Replaced}
 	if c.Before != nil {
 		narrowed.Before, err = s.rules.of(c.Before).narrowed()
 	}

@@ -773,6 +773,8 @@ type SchemaStep struct {
 	//	*SchemaStep_Scanned
 	//	*SchemaStep_LastId
 	//	*SchemaStep_Awaited
+	//	*SchemaStep_Whole
+	//	*SchemaStep_Unchanged
 	Step          isSchemaStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -869,6 +871,24 @@ func (x *SchemaStep) GetAwaited() string {
 	return ""
 }
 
+func (x *SchemaStep) GetWhole() bool {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_Whole); ok {
+			return x.Whole
+		}
+	}
+	return false
+}
+
+func (x *SchemaStep) GetUnchanged() *v1.Table {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_Unchanged); ok {
+			return x.Unchanged
+		}
+	}
+	return nil
+}
+
 type isSchemaStep_Step interface {
 	isSchemaStep_Step()
 }
@@ -900,6 +920,16 @@ type SchemaStep_Awaited struct {
 	Awaited string `protobuf:"bytes,6,opt,name=awaited,proto3,oneof"`
 }
 
+type SchemaStep_Whole struct {
+	// A restore has ended, which may have ingested definitions. So this commit's steps name every table, or show every prefix.
+	Whole bool `protobuf:"varint,7,opt,name=whole,proto3,oneof"`
+}
+
+type SchemaStep_Unchanged struct {
+	// In such a commit, a table that this puller has not seen change.
+	Unchanged *v1.Table `protobuf:"bytes,8,opt,name=unchanged,proto3,oneof"`
+}
+
 func (*SchemaStep_Table) isSchemaStep_Step() {}
 
 func (*SchemaStep_Shown) isSchemaStep_Step() {}
@@ -911,6 +941,10 @@ func (*SchemaStep_Scanned) isSchemaStep_Step() {}
 func (*SchemaStep_LastId) isSchemaStep_Step() {}
 
 func (*SchemaStep_Awaited) isSchemaStep_Step() {}
+
+func (*SchemaStep_Whole) isSchemaStep_Step() {}
+
+func (*SchemaStep_Unchanged) isSchemaStep_Step() {}
 
 // Every change in range at or below ts is delivered.
 type Progress struct {
@@ -1391,7 +1425,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
-	"\aschemas\x18\x03 \x01(\bR\aschemas\"\xcb\x01\n" +
+	"\aschemas\x18\x03 \x01(\bR\aschemas\"\x97\x02\n" +
 	"\n" +
 	"SchemaStep\x120\n" +
 	"\x05table\x18\x01 \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\x05table\x12\x16\n" +
@@ -1399,7 +1433,9 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x06hidden\x18\x03 \x01(\fH\x00R\x06hidden\x12\x1a\n" +
 	"\ascanned\x18\x04 \x01(\fH\x00R\ascanned\x12\x19\n" +
 	"\alast_id\x18\x05 \x01(\x03H\x00R\x06lastId\x12\x1a\n" +
-	"\aawaited\x18\x06 \x01(\tH\x00R\aawaitedB\x06\n" +
+	"\aawaited\x18\x06 \x01(\tH\x00R\aawaited\x12\x16\n" +
+	"\x05whole\x18\a \x01(\bH\x00R\x05whole\x122\n" +
+	"\tunchanged\x18\b \x01(\v2\x12.fairfeed.v1.TableH\x00R\tunchangedB\x06\n" +
 	"\x04step\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
@@ -1480,7 +1516,8 @@ var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*v1.PartKeys)(nil),          // 15: fairfeed.v1.PartKeys
 	(*v1.Slice)(nil),             // 16: fairfeed.v1.Slice
 	(*v1.TableChange)(nil),       // 17: fairfeed.v1.TableChange
-	(*v1.SubscribeRequest)(nil),  // 18: fairfeed.v1.SubscribeRequest
+	(*v1.Table)(nil),             // 18: fairfeed.v1.Table
+	(*v1.SubscribeRequest)(nil),  // 19: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
@@ -1500,25 +1537,26 @@ var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	7,  // 14: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
 	13, // 15: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
 	17, // 16: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
-	13, // 17: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 18: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	13, // 19: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	9,  // 20: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 21: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	13, // 22: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	18, // 23: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 24: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	10, // 25: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 26: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 27: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 28: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	11, // 29: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	12, // 30: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	27, // [27:31] is the sub-list for method output_type
-	23, // [23:27] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 17: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
+	13, // 18: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 19: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	13, // 20: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 21: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 22: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	13, // 23: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	19, // 24: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 25: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	10, // 26: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 27: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 28: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 29: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	11, // 30: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	12, // 31: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	28, // [28:32] is the sub-list for method output_type
+	24, // [24:28] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1534,6 +1572,8 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 		(*SchemaStep_Scanned)(nil),
 		(*SchemaStep_LastId)(nil),
 		(*SchemaStep_Awaited)(nil),
+		(*SchemaStep_Whole)(nil),
+		(*SchemaStep_Unchanged)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
