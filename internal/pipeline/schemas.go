@@ -24,6 +24,7 @@ type schemaReader struct {
 	amend func(*fairfeedv1.TableChange)
 	// unresolved is by timestamp and then by key, so that what comes twice counts once.
 	unresolved map[uint64]map[string]*pullerv1.SchemaStep
+	told       told
 
 	mu    sync.Mutex
 	fresh schemaNews
@@ -43,6 +44,8 @@ type schemaChange struct {
 	ts     uint64
 	tables []*fairfeedv1.TableChange
 	raw    []*pullerv1.SchemaStep
+	// whole says that the puller has named every table, or shown every prefix.
+	whole bool
 }
 
 // awaitedImport says what watermarks wait for from ts on, if anything.
@@ -52,7 +55,7 @@ type awaitedImport struct {
 }
 
 func newSchemaReader() *schemaReader {
-	return &schemaReader{news: wait.NewSignal(), unresolved: make(map[uint64]map[string]*pullerv1.SchemaStep)}
+	return &schemaReader{news: wait.NewSignal(), told: make(told), unresolved: make(map[uint64]map[string]*pullerv1.SchemaStep)}
 }
 
 func (r *schemaReader) run(ctx context.Context, rows merge.Config) {
@@ -88,22 +91,29 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 		if ts > resolved {
 			break
 		}
-		whole := &schemaChange{ts: ts}
+		next := &schemaChange{ts: ts}
 		for _, key := range slices.Sorted(maps.Keys(r.unresolved[ts])) {
 			switch step := r.unresolved[ts][key]; kind := step.Step.(type) {
 			case *pullerv1.SchemaStep_Awaited:
 				imports = append(imports, awaitedImport{ts, kind.Awaited})
 			case *pullerv1.SchemaStep_Table:
-				if r.amend != nil {
-					r.amend(kind.Table)
-				}
-				whole.tables = append(whole.tables, kind.Table)
+				next.tables = append(next.tables, kind.Table)
+			case *pullerv1.SchemaStep_Unchanged:
+				next.tables = append(next.tables, &fairfeedv1.TableChange{Before: kind.Unchanged, After: kind.Unchanged})
+			case *pullerv1.SchemaStep_Whole:
+				next.whole = true
 			default:
-				whole.raw = append(whole.raw, step)
+				next.raw = append(next.raw, step)
 			}
 		}
-		if len(whole.tables)+len(whole.raw) > 0 {
-			changes = append(changes, whole)
+		if err := r.told.reconcile(next); err != nil {
+			return err
+		}
+		for i := 0; r.amend != nil && i < len(next.tables); i++ {
+			r.amend(next.tables[i])
+		}
+		if len(next.tables)+len(next.raw) > 0 || next.whole {
+			changes = append(changes, next)
 		}
 		delete(r.unresolved, ts)
 	}

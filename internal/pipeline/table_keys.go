@@ -54,9 +54,16 @@ func (k *keyStream) Next(ts uint64, inExactSnapshot bool) (merge.Course, error) 
 }
 
 func (k *keyStream) apply(c *schemaChange) (hidden, scanned keys.Set) {
+	before := k.shown
+	if c.whole {
+		k.shown = make(map[string]bool)
+	}
 	for _, step := range c.raw {
 		switch step := step.Step.(type) {
 		case *pullerv1.SchemaStep_Shown:
+			if c.whole && !before[string(step.Shown)] {
+				scanned = append(scanned, keys.Prefix(step.Shown))
+			}
 			k.shown[string(step.Shown)] = true
 		case *pullerv1.SchemaStep_Hidden:
 			delete(k.shown, string(step.Hidden))
@@ -66,6 +73,13 @@ func (k *keyStream) apply(c *schemaChange) (hidden, scanned keys.Set) {
 			scanned = append(scanned, keys.Prefix(step.Scanned))
 		case *pullerv1.SchemaStep_LastId:
 			k.lastID = max(k.lastID, step.LastId)
+		}
+	}
+	if c.whole {
+		for prefix := range before {
+			if !k.shown[prefix] {
+				hidden = append(hidden, keys.Prefix([]byte(prefix)))
+			}
 		}
 	}
 	return keys.NewSet(hidden...), keys.NewSet(scanned...)

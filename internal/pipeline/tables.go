@@ -58,6 +58,8 @@ type tableStream struct {
 	*sequencer
 	// ids has the physical ids as of schemaTS.
 	ids map[int64]bool
+	// renewed has those whose rows the schema change at schemaTS brings anew. A flashback's changes of them were made under another definition.
+	renewed map[int64]bool
 	// narrow returns what the consumer may see of a schema change.
 	narrow func([]*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error)
 
@@ -94,6 +96,21 @@ func (t *tableStream) Next(ts uint64, inExactSnapshot bool) (merge.Course, error
 func scannedBy(c *schemaChange) (ids []int64) {
 	for _, table := range c.tables {
 		ids = append(ids, schema.Scanned(table)...)
+	}
+	return ids
+}
+
+func renewedBy(c *schemaChange) map[int64]bool {
+	ids := make(map[int64]bool)
+	for _, table := range c.tables {
+		for _, id := range schema.Scanned(table) {
+			ids[id] = true
+		}
+		for _, id := range schema.PhysicalIDs(table.Before) {
+			if !table.Replaced {
+				delete(ids, id)
+			}
+		}
 	}
 	return ids
 }
@@ -135,11 +152,15 @@ func (t *tableStream) reselect(from uint64, course *merge.Course) {
 }
 
 // followed drops what is no change of a table: a late write to one that is gone, and the delete of a row that its own transaction inserted.
+// It also drops the changes for which a schema change's scan stands in.
 func (t *tableStream) followed(encoded []byte) []byte {
 	lastID, followed := int64(0), false
 	return change.Filter(encoded, func(c *change.Change) bool {
 		if id, _, _ := row.SplitKey(c.Key); id != lastID {
 			lastID, followed = id, t.ids[id]
+		}
+		if c.CommitTS == t.schemaTS && c.Op != fairfeedv1.Change_SNAPSHOT && t.renewed[lastID] {
+			return false
 		}
 		return followed && (c.Op != fairfeedv1.Change_DELETE || len(c.PreviousValue) > 0)
 	})
@@ -148,6 +169,7 @@ func (t *tableStream) followed(encoded []byte) []byte {
 func (t *tableStream) passSchemaChange() error {
 	next := t.pop()
 	t.apply(next)
+	t.renewed = renewedBy(next)
 	tables, err := t.narrow(next.tables)
 	for i := 0; i < len(tables) && err == nil; i++ {
 		err = row.SetAddedValues(tables[i])

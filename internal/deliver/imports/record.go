@@ -79,7 +79,7 @@ func (r *Record) FilledKeys() schema.Filled {
 	for _, id := range r.Filled.ids() {
 		ranges = append(ranges, schema.IDKeys(id, id))
 	}
-	return schema.Filled{Keys: keys.NewSet(ranges...), Since: r.From}
+	return schema.Filled{Keys: keys.NewSet(ranges...)}
 }
 
 // idSet has the differences between ascending ids, which are short.

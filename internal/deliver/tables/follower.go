@@ -203,7 +203,7 @@ func (f *follower) resolve(ctx context.Context, ts uint64) (_ uint64, err error)
 			}
 		}
 		jobKeys := f.jobs.keys
-		if commit := f.apply(f.updates[next]); len(commit.Changes) > 0 {
+		if commit := f.apply(f.updates[next]); len(commit.Changes) > 0 || commit.Whole {
 			commits = append(commits, commit)
 		}
 		if !slices.Equal(jobKeys, f.jobs.keys) {

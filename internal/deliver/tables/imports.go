@@ -2,10 +2,12 @@ package tables
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -71,6 +73,16 @@ func (f *follower) readWhole(ctx context.Context, ts uint64) error {
 			f.keep(change.Change{Key: key, Value: value, CommitTS: ts})
 		}
 	})
+}
+
+// addWhole lets a stream find what else has changed since it was last told. Raw keys have their list in the commit's effect.
+func (w *stepWriter) addWhole(commit schema.Commit) {
+	w.add('w', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Whole{Whole: true}})
+	for _, table := range commit.Unchanged {
+		if !w.raw && w.wanted.Has(table) {
+			w.add('u', binary.BigEndian.AppendUint64(nil, uint64(table.Id)), &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Unchanged{Unchanged: table.Table}})
+		}
+	}
 }
 
 // importing has the tables that imports are filling, by id.

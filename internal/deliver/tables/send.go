@@ -134,6 +134,9 @@ func (w *stepWriter) addCommit(commit schema.Commit) {
 	if err := add(commit); err != nil && w.err == nil {
 		w.err = status.Error(codes.FailedPrecondition, err.Error())
 	}
+	if commit.Whole {
+		w.addWhole(commit)
+	}
 	w.importing.apply(commit)
 	if awaited := w.importing.awaited(w.audience); awaited != w.awaited {
 		w.awaited = awaited

@@ -32,11 +32,25 @@ func (c Commit) Effect(wanted Wanted) (changes []*fairfeedv1.TableChange, err er
 		}
 		c.findRows(effect)
 		c.findImports(effect)
+		if effect.Before != nil && effect.After != nil && change.goesBack() {
+			Replace(effect)
+		}
 		if effect.Snapshot || !proto.Equal(effect.Before, effect.After) {
 			changes = append(changes, effect)
 		}
 	}
 	return changes, err
+}
+
+// goesBack reports whether a flashback has brought back an earlier definition. No DDL leads there: a column
+// returns with its values, and the rows that the same commit changes need not have fitted it.
+func (c Change) goesBack() bool {
+	return c.After.updateTS < c.Before.updateTS && !proto.Equal(c.Before.Table, c.After.Table)
+}
+
+// Replace has an effect empty its table and scan it, whatever the two definitions have in common.
+func Replace(effect *fairfeedv1.TableChange) {
+	effect.Replaced, effect.Emptied, effect.EmptiedPartitions, effect.Snapshot = true, true, nil, true
 }
 
 // findRows says which rows go, and whether others come. It takes an id to be empty only if its table is new
@@ -49,6 +63,8 @@ func (c Commit) findRows(effect *fairfeedv1.TableChange) {
 	switch {
 	case before == nil || after == nil:
 	case rewritten(before, after):
+		effect.Emptied, effect.Snapshot = true, true
+	case before.Id != after.Id && !effect.Emptied: // A copy that applies this, and resumes before it, drops the new id with its rows.
 		effect.Emptied, effect.Snapshot = true, true
 	case len(lost) > 0 && len(gained) > 0 && !truncated(before, after):
 		effect.Snapshot = true

@@ -31,10 +31,16 @@ func (i *Import) fills(d *Definition) []string {
 	return d.prefixes(i.Keys)
 }
 
-// Filled is the keys that an import which named no table may have written after some timestamp.
-type Filled struct {
-	Keys  keys.Set
-	Since uint64
+// Filled is the keys that an import which named no table may have written. The prefixes that Labelled touches have a scan of their own.
+type Filled struct{ Keys, Labelled keys.Set }
+
+// prefixes has the global indexes too, if any partition is filled.
+func (f Filled) prefixes(d *Definition) []string {
+	prefixes := d.prefixes(f.Keys)
+	if len(prefixes) > 0 && d.Partitioning != nil {
+		prefixes = append(prefixes, d.prefixes(keys.Set{IDKeys(d.Id, d.Id)})...)
+	}
+	return slices.DeleteFunc(prefixes, func(prefix string) bool { return meets(f.Labelled, prefix) })
 }
 
 // Importing reports whether d is a table that an import is filling.
@@ -113,27 +119,22 @@ func (s *Schema) marked(d *Definition) *Definition {
 }
 
 // findImported returns the prefixes whose last import ends with u.
-func (s *Schema) findImported(u Update, before, after map[int64]*Definition) map[string]bool {
+func findImported(u Update, before, after map[int64]*Definition) map[string]bool {
 	imported := make(map[string]bool)
 	for _, table := range before {
 		for _, prefix := range table.importing {
-			imported[prefix], s.namedTS[prefix] = true, u.TS
+			imported[prefix] = true
 		}
 	}
 	for _, table := range after {
 		for _, filled := range u.Filled {
-			for _, prefix := range table.prefixes(filled.Keys) {
-				if s.namedTS[prefix] <= filled.Since {
-					imported[prefix] = true
-				}
+			for _, prefix := range filled.prefixes(table) {
+				imported[prefix] = true
 			}
 		}
 		for _, prefix := range table.importing {
 			delete(imported, prefix)
 		}
-	}
-	if len(s.namedTS) > maxKnownIDs {
-		clear(s.namedTS)
 	}
 	return imported
 }

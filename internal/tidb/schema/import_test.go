@@ -22,7 +22,8 @@ func TestAPartitionIsScannedWhenItsLastImportEnds(t *testing.T) {
 		{Update{Writes: []change.Change{put(tableRow(1, 20, "renamed", partitions(21, 22, 23)))}}, "[] []"},
 		{Update{Imports: imports{"job": nil}}, "[21 23] [21 23]"},
 		{Update{Imports: imports{"label": nil}}, "[22] [22]"},
-		{Update{Filled: []Filled{{Keys: keys.Set{IDKeys(21, 22)}, Since: 3}}}, "[21] [21]"},
+		{Update{Filled: []Filled{{Keys: keys.Set{IDKeys(21, 22)}, Labelled: keys.Set{IDKeys(22, 22)}}}}, "[21] [21]"},
+		{Update{Filled: []Filled{{Keys: keys.Set{IDKeys(21, 22)}}}}, "[21 22] [21 22]"},
 	} {
 		step.TS = uint64(i + 1)
 		effects, err := s.Apply(step.Update).Effect(All)

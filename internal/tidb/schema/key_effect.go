@@ -52,6 +52,16 @@ func (c Commit) KeyEffect(within keys.Set) (effect KeyEffect, _ error) {
 			effect.Hidden = append(effect.Hidden, prefix)
 		}
 	}
+	for _, table := range c.Unchanged {
+		effect.Shown = append(effect.Shown, table.prefixes(within)...)
+	}
+	for _, id := range c.orphaned {
+		for _, prefix := range []string{indexesPrefix(id), rowsPrefix(id)} {
+			if meets(within, prefix) && !before[prefix] {
+				effect.Hidden = append(effect.Hidden, prefix)
+			}
+		}
+	}
 	slices.Sort(effect.Hidden)
 	return effect, nil
 }

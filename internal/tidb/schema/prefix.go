@@ -31,6 +31,8 @@ func idPrefix(id int64) []byte { return codec.EncodeInt([]byte("t"), id) }
 
 func rowsPrefix(id int64) string { return string(idPrefix(id)) + "_r" }
 
+func indexesPrefix(id int64) string { return string(idPrefix(id)) + "_i" }
+
 // IDKeys covers the rows and indexes under the ids from first to last.
 func IDKeys(first, last int64) keys.Range { return keys.NewRange(idPrefix(first), idPrefix(last+1)) }
 
@@ -66,11 +68,12 @@ func (d *Definition) prefixes(within keys.Set) (prefixes []string) {
 		if !within.Overlaps(IDKeys(id, id)) {
 			continue
 		}
+		indexes := d.globalIndexIDs
 		if d.Partitioning == nil || id != d.Id {
-			prefixes = append(prefixes, rowsPrefix(id))
+			prefixes, indexes = append(prefixes, rowsPrefix(id)), d.indexIDs
 		}
-		for _, index := range d.indexIDs {
-			prefixes = append(prefixes, string(codec.EncodeInt(append(idPrefix(id), "_i"...), index)))
+		for _, index := range indexes {
+			prefixes = append(prefixes, string(codec.EncodeInt([]byte(indexesPrefix(id)), index)))
 		}
 	}
 	slices.Sort(prefixes)

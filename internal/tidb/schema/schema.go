@@ -29,8 +29,10 @@ type Definition struct {
 	Err         error
 	keysUnknown bool
 	// indexIDs is the public indexes, and addingIDs the partitions that a DDL is still filling.
-	indexIDs, addingIDs []int64
-	mode                int
+	indexIDs, globalIndexIDs, addingIDs []int64
+	mode                                int
+	// updateTS is when a DDL wrote it.
+	updateTS uint64
 	// importing is the prefixes that imports are filling, in order. importer names one of those.
 	importing []string
 	importer  string
@@ -38,7 +40,8 @@ type Definition struct {
 
 // sameKeys reports whether the two are alike in all that their Table leaves out.
 func (d *Definition) sameKeys(other *Definition) bool {
-	return slices.Equal(d.indexIDs, other.indexIDs) && slices.Equal(d.addingIDs, other.addingIDs) && slices.Equal(d.importing, other.importing) && d.importer == other.importer
+	return slices.Equal(d.indexIDs, other.indexIDs) && slices.Equal(d.globalIndexIDs, other.globalIndexIDs) &&
+		slices.Equal(d.addingIDs, other.addingIDs) && slices.Equal(d.importing, other.importing) && d.importer == other.importer
 }
 
 // Change is what a commit did to one table. One of the two may be nil.
@@ -48,8 +51,9 @@ type Change struct{ Before, After *Definition }
 type Update struct {
 	TS     uint64
 	Writes []change.Change
-	// Whole says that Writes has every definition that there is.
-	Whole bool
+	// Whole says that Writes has every definition that there is. WithRows then has ids under which the store has had rows.
+	Whole    bool
+	WithRows []int64
 	// Imports has those that begin, by name, and nil for those that end.
 	Imports map[string]*Import
 	Filled  []Filled
@@ -59,6 +63,11 @@ type Update struct {
 type Commit struct {
 	TS      uint64
 	Changes []Change
+	// Whole says that every definition was read again. Unchanged then has the tables that Changes leaves out.
+	Whole     bool
+	Unchanged []*Definition
+	// orphaned has the ids that then have rows, and no table.
+	orphaned []int64
 	// unused has the ids that it brings which no table has had before.
 	unused map[int64]bool
 	// imported has the prefixes whose import it ends.
@@ -76,8 +85,6 @@ type Schema struct {
 	// highestID is the highest that TiDB is known to have given out.
 	highestID int64
 	imports   map[string]*Import
-	// namedTS is when an import last named each prefix. Its end has had that scanned.
-	namedTS map[string]uint64
 }
 
 type database struct {
@@ -90,7 +97,7 @@ type database struct {
 
 // New returns a schema with no tables.
 func New() *Schema {
-	return &Schema{databases: make(map[int64]*database), defined: make(map[int64]bool), imports: make(map[string]*Import), namedTS: make(map[string]uint64)}
+	return &Schema{databases: make(map[int64]*database), defined: make(map[int64]bool), imports: make(map[string]*Import)}
 }
 
 // Load takes one row of a snapshot of SnapshotKeys. They may come in any order.
@@ -166,12 +173,12 @@ func (s *Schema) Apply(u Update) Commit {
 		s.collect(after, p)
 	}
 
-	commit := Commit{TS: u.TS, unused: make(map[int64]bool), imported: s.findImported(u, before, after)}
+	commit := Commit{TS: u.TS, unused: make(map[int64]bool), imported: findImported(u, before, after)}
 	commit.Changes = pair(before, after, commit.imported)
 	for _, table := range after {
 		for _, id := range table.ids() {
 			if id > s.lastID && !s.defined[id] {
-				commit.unused[id], s.defined[id] = true, true
+				commit.unused[id], s.defined[id] = !u.Whole, true
 			}
 		}
 		for _, id := range slices.Concat(table.ids(), table.addingIDs) {
@@ -183,7 +190,25 @@ func (s *Schema) Apply(u Update) Commit {
 	if len(s.defined) > maxKnownIDs {
 		s.lastID, s.defined = slices.Max(slices.Collect(maps.Keys(s.defined))), make(map[int64]bool)
 	}
+	if u.Whole {
+		commit.complete(after, slices.DeleteFunc(u.WithRows, func(id int64) bool { return id > s.highestID }))
+	}
 	return commit
+}
+
+// complete adds what a stream needs whose definitions came from another puller. An ingested definition
+// looks old, so what a puller takes for a change depends on when it loaded them.
+func (c *Commit) complete(tables map[int64]*Definition, withRows []int64) {
+	var inUse []int64
+	for _, table := range tables {
+		inUse = append(inUse, table.ids()...)
+	}
+	for _, change := range c.Changes {
+		if change.After != nil {
+			delete(tables, change.After.Id)
+		}
+	}
+	c.Whole, c.Unchanged, c.orphaned = true, slices.Collect(maps.Values(tables)), except(withRows, inUse)
 }
 
 // Preview returns the table that a write would define if it were applied now, or nil.

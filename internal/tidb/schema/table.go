@@ -59,11 +59,14 @@ func parseDefinition(text []byte) *Definition {
 		d.keysUnknown = err != nil || stored.ID == 0
 	}
 	for _, index := range stored.Indexes {
-		if index.State == public {
-			d.indexIDs = append(d.indexIDs, index.ID)
+		if index.State != public {
+			continue
+		}
+		if d.indexIDs = append(d.indexIDs, index.ID); index.Global {
+			d.globalIndexIDs = append(d.globalIndexIDs, index.ID)
 		}
 	}
-	if d.mode = stored.Mode; stored.Partition != nil {
+	if d.mode, d.updateTS = stored.Mode, stored.UpdateTS; stored.Partition != nil {
 		for _, partition := range stored.Partition.Adding {
 			d.addingIDs = append(d.addingIDs, partition.ID)
 		}
