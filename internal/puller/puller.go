@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -235,7 +236,9 @@ func (p *Puller) assemble(now uint64) {
 	leases := lease.New(lease.Config{Catalog: p.catalog, Etcd: p.etcd, Self: config.Advertise, Peers: p.otherMembers, Dial: p.peers.Conn})
 	p.tables = tables.New(tables.Config{
 		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, Logger: config.Logger,
-		Imports: imports.New(imports.Config{Etcd: p.pdEtcd, Placement: p.store, FirstRow: p.backfill.FirstRow, Logger: config.Logger}),
+		Imports: imports.New(imports.Config{
+			Etcd: p.pdEtcd, Placement: p.store, FirstRow: p.backfill.FirstRow, Copy: scratch.Keep(filepath.Join(config.DataDir, "imports.json")), Logger: config.Logger,
+		}),
 		Read: func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error {
 			leases.AwaitFirstListing(ctx) // A request may come sooner, and its client does not try again as a stream does.
 			return p.legs.ReadOwn(ctx, set, ts, snapshot, take)

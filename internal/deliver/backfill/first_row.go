@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
@@ -15,24 +16,34 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
+const seekPatience = 15 * time.Second
+
 var (
 	seekBackoff = wait.Backoff{First: 20 * time.Millisecond, Max: time.Second}
 	errNotYet   = errors.New("the keys have no leader, or are locked")
 )
 
 // FirstRow returns the first in span as of ts, or no key. It reads one row where a job would read pages of many shards.
-// It tries until ctx ends, and does not check the GC safepoint.
-func (p *Pool) FirstRow(ctx context.Context, span keys.Range, ts uint64, keyOnly bool) (key, value []byte, _ error) {
+// It gives up on a shard after seekPatience, and does not check the GC safepoint.
+func (p *Pool) FirstRow(ctx context.Context, span keys.Range, ts uint64, keyOnly bool) (key, value []byte, err error) {
 	request := tikv.PageRequest{Span: span, TS: ts, MaxRows: 1, MaxBytes: minPageBytes, KeyOnly: keyOnly, Bypass: tikv.Bypass{TS: ts}}
-	for failures := 0; key == nil && !request.Span.Empty(); {
-		var err error
-		if key, value, err = p.seek(ctx, &request); err != nil {
-			if failures++; !seekBackoff.Sleep(ctx, failures) {
-				return nil, nil, errors.Join(ctx.Err(), err)
-			}
+	for key == nil && err == nil && !request.Span.Empty() {
+		key, value, err = p.seekPatiently(ctx, &request)
+	}
+	return key, value, err
+}
+
+func (p *Pool) seekPatiently(ctx context.Context, request *tikv.PageRequest) (key, value []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, seekPatience)
+	defer cancel()
+	for failures := 1; ; failures++ {
+		if key, value, err = p.seek(ctx, request); err == nil {
+			return key, value, nil
+		}
+		if !seekBackoff.Sleep(ctx, failures) {
+			return nil, nil, fmt.Errorf("read the shard of key hex:%x: %w", request.Span.Start, err)
 		}
 	}
-	return key, value, nil
 }
 
 // seek asks one shard. If that has no row, it moves request on.
@@ -45,8 +56,6 @@ func (p *Pool) seek(ctx context.Context, request *tikv.PageRequest) (key, value 
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
 	one := *request
 	one.Route, one.Span = routes[0], request.Span.Intersect(routes[0].Range)
 	page, err := p.Store.ReadPage(ctx, one)

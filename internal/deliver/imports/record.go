@@ -6,18 +6,28 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // Lightning, BR and IMPORT INTO each keep a key here while they run. It names no table.
 const (
-	taskPrefix    = "/tidb/brie/import/"
-	restorePrefix = taskPrefix + "restore/"
-	jobPrefix     = taskPrefix + "import-into/"
+	taskPrefix      = "/tidb/brie/import/"
+	restorePrefix   = taskPrefix + "restore/"
+	jobPrefix       = taskPrefix + "import-into/"
+	lightningPrefix = taskPrefix + "lightning/"
+)
+
+const (
+	// leastID is below the id of every table, since its database has one first.
+	leastID = 1
+	// resumedWithin is how long after a task the same tool is taken to go on with its tables.
+	resumedWithin = 24 * time.Hour
 )
 
 // Record is one life of a task's key or of a region label. It is stored as JSON, and never changes in memory.
@@ -28,15 +38,19 @@ type Record struct {
 	// From is a timestamp from before it appeared, or from when it was found if Found is set.
 	From  uint64 `json:"from,string"`
 	Found bool   `json:"found,omitempty"`
-	// Ranges is a label's, each as a start and an end.
-	Ranges [][2][]byte `json:"ranges,omitempty"`
+	// Ranges is a label's.
+	Ranges ranges `json:"ranges,omitempty"`
 
-	// For a task's key, LastID is the last id that TiDB had given out at From. If Surveyed, Occupied has the ids that had rows then.
-	// Once it has ended, Filled has the others that have rows by now.
+	// LastID is the last id that TiDB had given out when a restore began. Surveyed says that it has been looked for.
 	LastID   int64 `json:"last_id,omitempty"`
 	Surveyed bool  `json:"surveyed,omitempty"`
+	// Occupied has the ids that are proved to have had rows when a task began. Once it has ended, Filled has those that it may have filled.
+	// Settled has those of them that a later run cannot go on with unseen: it would label them, or an earlier record answers for them.
 	Occupied idSet `json:"occupied,omitempty"`
 	Filled   idSet `json:"filled,omitempty"`
+	Settled  idSet `json:"settled,omitempty"`
+	// Labelled is the keys of the labels whose own scans follow the task's end.
+	Labelled ranges `json:"labelled,omitempty"`
 
 	// Until is when its keys are scanned. It is chosen only after Ended has been stored.
 	Ended bool   `json:"ended,omitempty"`
@@ -51,8 +65,10 @@ func (r *Record) IsTask() bool { return strings.HasPrefix(r.Source, taskPrefix) 
 
 // MayDefine reports whether it may have ingested definitions too, as a restore to a point in time does.
 func (r *Record) MayDefine() bool {
-	return strings.HasPrefix(r.Source, restorePrefix) || r.Source == gapSource
+	return r.needsSurvey() && !strings.HasPrefix(r.Source, lightningPrefix)
 }
+
+func (r *Record) isRestore() bool { return strings.HasPrefix(r.Source, restorePrefix) }
 
 // needsSurvey is false for IMPORT INTO, whose job names its table.
 func (r *Record) needsSurvey() bool { return r.IsTask() && !strings.HasPrefix(r.Source, jobPrefix) }
@@ -62,12 +78,8 @@ func (r *Record) needsSurvey() bool { return r.IsTask() && !strings.HasPrefix(r.
 func (r *Record) Import() *schema.Import {
 	switch {
 	case !r.IsTask():
-		var ranges []keys.Range
-		for _, bounds := range r.Ranges {
-			ranges = append(ranges, keys.NewRange(bounds[0], bounds[1]))
-		}
-		return &schema.Import{What: "an import that has labelled the table's shards", Keys: keys.NewSet(ranges...)}
-	case strings.HasPrefix(r.Source, restorePrefix) && r.LastID > 0:
+		return &schema.Import{What: "an import that has labelled the table's shards", Keys: r.Ranges.keys()}
+	case r.isRestore() && r.LastID > 0:
 		return &schema.Import{What: "a restore that may have created the table", FirstID: r.LastID + 1, LastID: schema.MaxGivenID}
 	}
 	return nil
@@ -75,11 +87,57 @@ func (r *Record) Import() *schema.Import {
 
 // FilledKeys returns what it may have written unannounced.
 func (r *Record) FilledKeys() schema.Filled {
-	var ranges []keys.Range
+	var filled []keys.Range
 	for _, id := range r.Filled.ids() {
-		ranges = append(ranges, schema.IDKeys(id, id))
+		filled = append(filled, schema.IDKeys(id, id))
 	}
-	return schema.Filled{Keys: keys.NewSet(ranges...)}
+	return schema.Filled{Keys: keys.NewSet(filled...), Labelled: r.Labelled.keys()}
+}
+
+// WithRows returns the ids that may have had rows during a task that has ended.
+func (r *Record) WithRows() []int64 { return append(r.Occupied.ids(), r.Filled.ids()...) }
+
+// addOccupied reports whether any of ids is new to it.
+func (r *Record) addOccupied(ids []int64) bool {
+	before, all := len(r.Occupied), append(r.Occupied.ids(), ids...)
+	slices.Sort(all)
+	r.Occupied = newIDSet(slices.Compact(all))
+	return len(r.Occupied) > before
+}
+
+// resumable returns the ids that it may have left half filled.
+func (r *Record) resumable() map[int64]bool {
+	ids, settled := make(map[int64]bool), r.Settled.ids()
+	for _, id := range r.Filled.ids() {
+		if !has(settled, id) {
+			ids[id] = true
+		}
+	}
+	return ids
+}
+
+// expiry is the GC safepoint above which a record that has its end is of no use.
+func (r *Record) expiry() uint64 {
+	if len(r.Filled) > len(r.Settled) {
+		return tso.Add(r.Until, resumedWithin)
+	}
+	return r.Until
+}
+
+// ranges has each as a start and an end.
+type ranges [][2][]byte
+
+func (r ranges) keys() keys.Set {
+	var all []keys.Range
+	for _, bounds := range r {
+		all = append(all, keys.NewRange(bounds[0], bounds[1]))
+	}
+	return keys.NewSet(all...)
+}
+
+func has(ascending []int64, id int64) bool {
+	_, found := slices.BinarySearch(ascending, id)
+	return found
 }
 
 // idSet has the differences between ascending ids, which are short.
@@ -103,7 +161,7 @@ func (s idSet) ids() []int64 {
 
 // labelledRanges returns the tables' keys for which a rule of PD's stops scheduling for a while, as an import has it do.
 // A rule with no TTL is an operator's.
-func labelledRanges(text []byte) (ranges [][2][]byte) {
+func labelledRanges(text []byte) (labelled ranges) {
 	type label struct{ Key, Value, TTL string }
 	var rule struct {
 		Labels []label
@@ -120,10 +178,10 @@ func labelledRanges(text []byte) (ranges [][2][]byte) {
 		start, ok := decodeBound(bounds.Start)
 		end, okToo := decodeBound(bounds.End)
 		if r := keys.NewRange(start, end).Intersect(schema.TableKeys); ok && okToo && !r.Empty() {
-			ranges = append(ranges, [2][]byte{[]byte(r.Start), []byte(r.End)})
+			labelled = append(labelled, [2][]byte{[]byte(r.Start), []byte(r.End)})
 		}
 	}
-	return ranges
+	return labelled
 }
 
 func decodeBound(text string) (key []byte, ok bool) {

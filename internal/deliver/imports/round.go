@@ -1,6 +1,7 @@
 package imports
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,9 +31,13 @@ func (s *session) round(ctx context.Context) (again bool, _ error) {
 	if again {
 		return true, nil
 	}
-	records := slices.AppendSeq(slices.Collect(maps.Values(s.records)), maps.Values(s.unsaved))
-	// Whoever ends a record later takes a timestamp above now. So an etcd that only refuses writes holds up no other table.
-	if !slices.ContainsFunc(records, func(r *Record) bool { return r.Ended && r.Until == 0 }) {
+	err = errors.Join(err, s.dropJobs())
+	s.setTrouble(err)
+	records := slices.SortedFunc(maps.Values(s.records), func(a, b *Record) int {
+		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Source, b.Source))
+	})
+	// Streams act only on what is stored. Whoever ends a record later takes a timestamp above now.
+	if len(s.unsaved) == 0 && !slices.ContainsFunc(records, func(r *Record) bool { return r.Ended && r.Until == 0 }) {
 		s.publish(records, tso.Add(now, notice))
 	}
 	if err != nil && ctx.Err() == nil && time.Since(s.complained) > time.Minute {
@@ -61,14 +66,17 @@ func (s *session) readCursor(ctx context.Context) (now uint64, err error) {
 		return 0, errors.New("it has gone back")
 	}
 	s.marks = append(s.marks[s.lastMark(s.seen):], cursor{formatVersion, response.Header.Revision, now})
-	return now, s.catchUp(ctx, revision)
+	if err := s.catchUp(ctx, revision); err != nil {
+		return 0, err
+	}
+	return now, s.recoverLost(ctx)
 }
 
 // write reports whether it, or another puller, has changed something. A session's first always writes, and so learns when its watch has caught up.
 func (s *session) write(ctx context.Context, now uint64) (changed bool, _ error) {
 	call, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	due, err := s.dueRecords(ctx, call)
+	due, whole, err := s.dueRecords(ctx, call)
 	if err != nil {
 		return false, err
 	}
@@ -78,8 +86,8 @@ func (s *session) write(ctx context.Context, now uint64) (changed bool, _ error)
 		ops = append(ops, put(ownPrefix+r.Name(), r))
 	}
 	next := s.marks[s.lastMark(s.seen)]
-	if next.Revision = s.seen; len(ops) < len(due) && s.storedRevision != 0 {
-		next = s.stored
+	if next.Revision = s.seen; len(ops) < len(due) || !whole {
+		next = cmp.Or(s.stored, s.first)
 	}
 	if len(ops) == 0 {
 		if s.storedRevision > s.loaded && tso.Sub(now, s.stored.TS) < cursorInterval {
@@ -99,15 +107,14 @@ func put(key string, value any) clientv3.Op {
 	return clientv3.OpPut(key, string(text))
 }
 
-// dueRecords returns the next version of each record that needs one. Surveys last as long as life.
-func (s *session) dueRecords(life, call context.Context) (due []*Record, err error) {
+// dueRecords returns the next version of each record that needs one, and whether no sign then lacks a record. Jobs last as long as life.
+func (s *session) dueRecords(life, call context.Context) (due []*Record, whole bool, err error) {
 	for _, r := range s.unsaved {
-		next := *r
-		if next.LastID, err = s.lastID(call, r); err != nil {
-			return nil, err
+		if next := s.begun(life, r); next != nil {
+			due = append(due, next)
 		}
-		due = append(due, &next)
 	}
+	whole = len(due) == len(s.unsaved)
 	for _, r := range s.records {
 		next, gone := new(*r), s.live[r.Source] != r.Revision
 		switch {
@@ -116,11 +123,13 @@ func (s *session) dueRecords(life, call context.Context) (due []*Record, err err
 		case r.Ended:
 			now, err := s.config.Placement.Now(call)
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 			next.Until = tso.Add(now, notice) + 1
-		case r.needsSurvey() && (gone || !r.Surveyed):
-			next = s.surveyed(life, r)
+		case r.needsSurvey():
+			if next, err = s.surveyed(life, call, r, gone); err != nil {
+				return nil, false, err
+			}
 		case gone:
 			next.Ended = true
 		default:
@@ -130,15 +139,14 @@ func (s *session) dueRecords(life, call context.Context) (due []*Record, err err
 			due = append(due, next)
 		}
 	}
-	s.dropSurveys()
-	return due, nil
+	return due, whole, nil
 }
 
-// expired returns the deletes of records that no position can be before.
+// expired returns the deletes of records that no position and no later task needs.
 func (s *session) expired(ctx context.Context) (ops []clientv3.Op, _ error) {
 	safepoint, err := s.config.Placement.Safepoint(ctx)
 	for name, r := range s.records {
-		if r.Until != 0 && r.Until < safepoint && r.Revision <= s.stored.Revision && len(ops) < maxOps {
+		if r.Until != 0 && r.expiry() < safepoint && r.Revision <= s.stored.Revision && len(ops) < maxOps {
 			ops = append(ops, clientv3.OpDelete(ownPrefix+name))
 		}
 	}

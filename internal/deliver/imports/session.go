@@ -18,11 +18,12 @@ const (
 	// ownPrefix sorts between the labels and the tasks' keys, so that one watch has all three in order.
 	ownPrefix = "/tidb-imports-seen-by-fairfeed/"
 	cursorKey = ownPrefix + "cursor"
-	// gapSource stands for whatever came and went in history that etcd has dropped.
-	gapSource = taskPrefix + "unseen"
+	// gapSource stands for whatever came and went in history that etcd has dropped. A restore does the most.
+	gapSource = restorePrefix + "unseen"
 
 	formatVersion = 1
 	callTimeout   = 2 * time.Second
+	loadTimeout   = 5 * callTimeout
 )
 
 // cursor says that every sign up to Revision has a record, and that the later ones came after TS.
@@ -40,7 +41,8 @@ type session struct {
 	// The watch has come as far as seen. Up to loaded it only brings the signs that are gone.
 	loaded, seen int64
 
-	stored         cursor
+	// first is where the session began.
+	stored, first  cursor
 	storedRevision int64
 	// records is by name, and unsaved has those that etcd has yet to get.
 	records, unsaved map[string]*Record
@@ -49,16 +51,18 @@ type session struct {
 	// marks ascend. Each is a cursor that holds once the watch has come that far.
 	marks []cursor
 
-	surveys    map[string]*survey
-	surveying  sync.WaitGroup
+	surveys    map[*Record]*job[Record]
+	proofs     map[string]*proof
+	jobs       sync.WaitGroup
 	complained time.Time
 }
 
 func runSession(ctx context.Context, w *Watcher) error {
 	s := &session{
-		Watcher: w, records: make(map[string]*Record), unsaved: make(map[string]*Record), live: make(map[string]int64), surveys: make(map[string]*survey),
+		Watcher: w, records: make(map[string]*Record), unsaved: make(map[string]*Record), live: make(map[string]int64),
+		surveys: make(map[*Record]*job[Record]), proofs: make(map[string]*proof),
 	}
-	defer s.surveying.Wait()
+	defer s.jobs.Wait()
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	err := s.load(ctx)
@@ -72,7 +76,7 @@ func runSession(ctx context.Context, w *Watcher) error {
 }
 
 func (s *session) load(ctx context.Context) error {
-	call, cancel := context.WithTimeout(ctx, 5*callTimeout)
+	call, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	now, err := s.config.Placement.Now(call)
 	if err != nil {
@@ -98,7 +102,8 @@ func (s *session) load(ctx context.Context) error {
 			s.sight(kv)
 		}
 	}
-	s.watch(ctx, s.marks[0].Revision)
+	s.first = s.marks[0]
+	s.watch(ctx, s.first.Revision)
 	return nil
 }
 
@@ -111,7 +116,7 @@ func (s *session) watch(ctx context.Context, after int64) {
 func (s *session) rest(ctx context.Context) error {
 	due, known := time.After(roundInterval), len(s.unsaved)
 	for len(s.unsaved) <= known {
-		if took, err := s.take(ctx, due); !took || err != nil {
+		if took, err := s.take(ctx, due, s.hurry); !took || err != nil {
 			return err
 		}
 	}
@@ -122,16 +127,18 @@ func (s *session) rest(ctx context.Context) error {
 // catchUp takes events up to a write of the cursor.
 func (s *session) catchUp(ctx context.Context, revision int64) error {
 	for s.storedRevision < revision {
-		if took, err := s.take(ctx, time.After(5*callTimeout)); !took || err != nil {
+		if took, err := s.take(ctx, time.After(loadTimeout), nil); !took || err != nil {
 			return cmp.Or(err, errors.New("its watch has fallen silent"))
 		}
 	}
 	return nil
 }
 
-func (s *session) take(ctx context.Context, timeout <-chan time.Time) (took bool, _ error) {
+func (s *session) take(ctx context.Context, timeout <-chan time.Time, hurry <-chan struct{}) (took bool, _ error) {
 	select {
 	case <-timeout:
+		return false, nil
+	case <-hurry:
 		return false, nil
 	case response, open := <-s.events:
 		switch {
@@ -180,21 +187,36 @@ func (s *session) takeEvent(kv *mvccpb.KeyValue) error {
 	return nil
 }
 
-func (s *session) takeOwn(kv *mvccpb.KeyValue) (err error) {
-	switch name := strings.TrimPrefix(string(kv.Key), ownPrefix); {
+func (s *session) takeOwn(kv *mvccpb.KeyValue) error {
+	name := strings.TrimPrefix(string(kv.Key), ownPrefix)
+	switch {
 	case string(kv.Key) == cursorKey:
-		if s.storedRevision, err = kv.ModRevision, json.Unmarshal(kv.Value, &s.stored); s.stored.Format > formatVersion {
-			err = fmt.Errorf("it has format %d, and this fairfeed reads format %d", s.stored.Format, formatVersion)
-		}
+		return s.takeCursor(kv)
 	case kv.CreateRevision == 0:
 		delete(s.records, name)
-	default:
-		delete(s.unsaved, name)
-		s.records[name] = new(Record)
-		err = json.Unmarshal(kv.Value, s.records[name])
+		return nil
 	}
-	if err != nil {
-		return fmt.Errorf("read %q: %w", kv.Key, err)
+	r := new(Record)
+	if err := json.Unmarshal(kv.Value, r); err != nil || r.Name() != name {
+		s.recoverDamaged(name, cmp.Or(err, errors.New("it is of another import")))
+		return nil
+	}
+	delete(s.unsaved, name)
+	s.records[name], s.known[name] = r, r
+	return nil
+}
+
+// takeCursor keeps the former cursor in place of a damaged one. At a load that is none, so all of etcd's history is read again.
+func (s *session) takeCursor(kv *mvccpb.KeyValue) error {
+	var next cursor
+	err := json.Unmarshal(kv.Value, &next)
+	switch s.storedRevision = kv.ModRevision; {
+	case next.Format > formatVersion:
+		return fmt.Errorf("%s has format %d, and this fairfeed reads format %d", cursorKey, next.Format, formatVersion)
+	case err != nil:
+		s.config.Logger.Warn("cannot read how far imports are recorded in PD's etcd", "key", cursorKey, "error", err)
+	default:
+		s.stored = next
 	}
 	return nil
 }

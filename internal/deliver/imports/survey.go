@@ -2,102 +2,173 @@ package imports
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"math"
+	"path"
 	"slices"
 	"strconv"
-	"strings"
-	"sync/atomic"
 
-	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// survey finds out which tables have rows, once when a task begins and again when it ends. An import fills only empty ones.
-type survey struct {
-	of   *Record
-	stop context.CancelFunc
-	next atomic.Pointer[Record]
-}
+// maxUnreadIDs keeps a record within maxBytes. A survey that cannot read more ids than this waits for their shard.
+const maxUnreadIDs = 100_000
 
-// surveyed returns r's next version, or nil while that is being worked out.
-func (s *session) surveyed(ctx context.Context, r *Record) *Record {
-	if begun := s.surveys[r.Name()]; begun != nil {
-		if begun.of != r {
-			return nil
-		}
-		return begun.next.Load()
+// begun returns the first version to store of an unsaved record, or nil while that is being worked out.
+func (s *session) begun(life context.Context, r *Record) *Record {
+	if !r.needsSurvey() || r.Surveyed {
+		return r
 	}
-	ctx, stop := context.WithCancel(ctx)
-	begun := &survey{of: r, stop: stop}
-	s.surveys[r.Name()] = begun
-	s.surveying.Go(func() {
-		for more := true; more; more = wait.Sleep(ctx, roundInterval) {
-			if next, err := s.config.survey(ctx, *r); err == nil {
-				begun.next.Store(next)
-				return
-			}
-		}
+	next := *r
+	if next.Surveyed = true; !r.isRestore() || r.Found {
+		return &next
+	}
+	return s.survey(life, r, func(ctx context.Context) (_ Record, err error) {
+		next.LastID, err = s.config.lastID(ctx, r.From)
+		return next, err
 	})
-	return nil
 }
 
-// dropSurveys ends those of records that have changed.
-func (s *session) dropSurveys() {
-	for name, begun := range s.surveys {
-		if s.records[name] != begun.of {
-			begun.stop()
-			delete(s.surveys, name)
+// surveyed returns the next version of a task's record, or nil if none is due yet. Each puller adds the tables
+// that it can prove occupied. Once the key has gone, all others that have rows count as filled.
+func (s *session) surveyed(life, call context.Context, r *Record, gone bool) (*Record, error) {
+	p := s.proofs[r.Name()]
+	if p == nil {
+		p = new(proof)
+		p.job = startJob(life, s, func(ctx context.Context) ([]int64, error) { return s.occupied(ctx, r, &p.goneTS) })
+		s.proofs[r.Name()] = p
+	}
+	if gone && p.goneTS.Load() == 0 {
+		now, err := s.config.Placement.Now(call)
+		if err != nil {
+			return nil, err
+		}
+		p.goneTS.Store(now)
+	}
+	proved := p.result.Load()
+	if proved == nil {
+		return nil, nil
+	}
+	if next := *r; next.addOccupied(*proved) {
+		return &next, nil
+	}
+	if !gone {
+		return nil, nil
+	}
+	return s.ended(life, r, p.goneTS.Load()), nil
+}
+
+// ended returns the version of r that says so, or nil while that is being worked out.
+func (s *session) ended(life context.Context, r *Record, goneTS uint64) *Record {
+	others := slices.Collect(maps.Values(s.records))
+	found := s.survey(life, r, func(ctx context.Context) (Record, error) { return s.config.findFilled(ctx, *r, others) })
+	if found == nil {
+		return nil
+	}
+	next := *found
+	for _, label := range others {
+		if label.Until == 0 || label.Until > goneTS {
+			next.Labelled = append(next.Labelled, label.Ranges...)
 		}
 	}
+	return &next
 }
 
-func (c *Config) survey(ctx context.Context, r Record) (*Record, error) {
-	if !r.Surveyed {
-		occupied, err := c.occupied(ctx, r.From, r.LastID, nil)
-		r.Surveyed, r.Occupied = true, newIDSet(occupied)
-		return &r, err
+// survey returns what work has made of r, or nil while that runs.
+func (s *session) survey(life context.Context, r *Record, work func(context.Context) (Record, error)) *Record {
+	if s.surveys[r] == nil {
+		s.surveys[r] = startJob(life, s, work)
 	}
-	now, err := c.Placement.Now(ctx)
+	return s.surveys[r].result.Load()
+}
+
+// dropJobs ends those of records that have changed. It returns the failure of one that goes on.
+func (s *session) dropJobs() (failure error) {
+	for r, survey := range s.surveys {
+		if s.records[r.Name()] != r && s.unsaved[r.Name()] != r {
+			survey.stop()
+			delete(s.surveys, r)
+		} else if err := survey.err(); err != nil {
+			failure = fmt.Errorf("cannot tell which tables %s has filled: %w", r.Source, err)
+		}
+	}
+	for name, p := range s.proofs {
+		if r := s.records[name]; r == nil || r.Ended {
+			p.stop()
+			delete(s.proofs, name)
+		}
+	}
+	return failure
+}
+
+// findFilled ends r. A table that it cannot read counts as filled, so that no subscription waits for another's shard.
+func (c *Config) findFilled(ctx context.Context, r Record, others []*Record) (Record, error) {
+	now, err := c.now(ctx)
 	if err != nil {
-		return nil, err
+		return r, err
 	}
-	filled, err := c.occupied(ctx, now, schema.MaxGivenID, r.Occupied.ids())
-	r.Ended, r.Occupied, r.Filled = true, nil, newIDSet(filled)
-	return &r, err
+	// A tool that failed goes on from its checkpoint under a new key, and nothing tells a failure from a success.
+	resumable := make(map[int64]bool)
+	var labelled ranges
+	for _, other := range others {
+		if other.IsTask() && path.Dir(other.Source) == path.Dir(r.Source) {
+			maps.Copy(resumable, other.resumable())
+		} else if other.Revision > r.Revision && !r.isRestore() {
+			labelled = append(labelled, other.Ranges...)
+		}
+	}
+	occupied := r.Occupied.ids()
+	rows, unreadID, unread := c.firstRows(ctx, now, slices.DeleteFunc(slices.Clone(occupied), func(id int64) bool { return resumable[id] }))
+	filled := slices.Sorted(maps.Keys(rows))
+	if unread != nil {
+		lastID, err := c.lastID(ctx, now)
+		if err != nil || lastID == leastID || lastID-unreadID > maxUnreadIDs {
+			return r, unread
+		}
+		for id := unreadID; id <= lastID; id++ {
+			if !has(occupied, id) || resumable[id] {
+				filled = append(filled, id)
+			}
+		}
+	}
+	byLabels := labelled.keys()
+	settled := slices.DeleteFunc(slices.Clone(filled), func(id int64) bool { return !has(occupied, id) && !byLabels.Overlaps(row.Range(id)) })
+	r.Surveyed, r.Ended, r.Filled, r.Settled = true, true, newIDSet(filled), newIDSet(settled)
+	return r, nil
 }
 
-// occupied returns the ids up to lastID, other than those of known, that have rows at ts. It reads one key of each.
-func (c *Config) occupied(ctx context.Context, ts uint64, lastID int64, known []int64) (ids []int64, _ error) {
-	isKnown := func(id int64) bool {
-		_, found := slices.BinarySearch(known, id)
-		return found
-	}
-	for span := schema.IDKeys(1, lastID); !span.Empty(); {
-		key, _, err := c.FirstRow(ctx, span, ts, true)
-		if key == nil {
-			return ids, err
+// firstRows returns the first key as of ts of each id that has rows, but for the skipped ones. It has read all ids below unreadID.
+func (c *Config) firstRows(ctx context.Context, ts uint64, skipped []int64) (first map[int64]string, unreadID int64, _ error) {
+	first = make(map[int64]string)
+	for id := int64(leastID); id <= schema.MaxGivenID; {
+		for has(skipped, id) {
+			id++
 		}
-		_, id := schema.PrefixOf(append(key, make([]byte, len(row.Range(0).Start))...)) // A short key has an id too.
+		span := schema.IDKeys(id, schema.MaxGivenID)
+		span.Start = row.Range(id).Start
+		key, _, err := c.FirstRow(ctx, span, ts, true)
+		if err != nil {
+			return first, id, err
+		}
+		if key == nil {
+			break
+		}
+		_, id = schema.PrefixOf(append(key, make([]byte, len(span.Start))...)) // A short key has an id too.
 		if rows := row.Range(id); string(key) >= rows.Start {
-			if rows.Contains(string(key)) && !isKnown(id) {
-				ids = append(ids, id)
+			if rows.Contains(string(key)) && !has(skipped, id) {
+				first[id] = string(key)
 			}
 			id++
 		}
-		for isKnown(id) {
-			id++
-		}
-		span.Start = row.Range(id).Start
 	}
-	return ids, nil
+	return first, math.MaxInt64, nil
 }
 
-// lastID returns what r's LastID is to be. A restore's rows look old, so if its start is unknown, any table may be one of its own.
-func (s *session) lastID(ctx context.Context, r *Record) (int64, error) {
-	if !r.needsSurvey() || r.Found && strings.HasPrefix(r.Source, restorePrefix) {
-		return 0, nil
-	}
-	_, value, err := s.config.FirstRow(ctx, schema.LastIDKey, r.From, false)
-	id, _ := strconv.ParseInt(string(value), 10, 64) // With none, every table is new.
-	return min(id, schema.MaxGivenID), err
+// lastID returns the last id that TiDB had given out at ts. If the store no longer says, every table is newer than the result.
+func (c *Config) lastID(ctx context.Context, ts uint64) (int64, error) {
+	_, value, err := c.FirstRow(ctx, schema.LastIDKey, ts, false)
+	id, _ := strconv.ParseInt(string(value), 10, 64)
+	return min(max(id, leastID), schema.MaxGivenID), err
 }

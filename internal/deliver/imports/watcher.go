@@ -9,13 +9,16 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
@@ -38,7 +41,15 @@ type Config struct {
 	Placement Placement
 	// FirstRow is backfill.Pool.FirstRow.
 	FirstRow func(ctx context.Context, span keys.Range, ts uint64, keyOnly bool) (key, value []byte, _ error)
-	Logger   *slog.Logger
+	// Copy, if set, is where the puller keeps its copy of the records.
+	Copy   *scratch.Kept
+	Logger *slog.Logger
+}
+
+func (c *Config) now(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	return c.Placement.Now(ctx)
 }
 
 func (c *Config) labelPrefix() string {
@@ -49,6 +60,13 @@ func (c *Config) labelPrefix() string {
 type Watcher struct {
 	config Config
 	view   atomic.Pointer[view]
+	// witnesses is by id. Its maps never change.
+	witnesses atomic.Pointer[map[int64]witness]
+	trouble   atomic.Pointer[error]
+	// hurry asks for a round at once.
+	hurry wait.Signal
+	// known has the last version that this puller has seen of each record, by name. It belongs to Run.
+	known map[string]*Record
 }
 
 // view has every record that ends at or below knownTo, and most that have begun.
@@ -60,15 +78,24 @@ type view struct {
 
 // New returns a watcher that knows nothing until it runs.
 func New(config Config) *Watcher {
-	w := &Watcher{config: config}
+	w := &Watcher{config: config, hurry: wait.NewSignal(), known: make(map[string]*Record)}
+	w.witnesses.Store(&map[int64]witness{})
+	w.setTrouble(nil)
 	w.view.Store(&view{replaced: make(chan struct{})})
 	return w
 }
 
 // Run keeps the records until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	if w.config.Copy != nil {
+		w.loadCopy()
+		copying.Go(func() { w.keepCopy(ctx) })
+	}
 	for more := true; more; more = wait.Sleep(ctx, roundInterval) {
 		if err := runSession(ctx, w); ctx.Err() == nil {
+			w.setTrouble(err)
 			w.config.Logger.Warn("cannot follow the imports in PD's etcd", "error", err)
 		}
 	}
@@ -78,11 +105,25 @@ func (w *Watcher) publish(records []*Record, knownTo uint64) {
 	close(w.view.Swap(&view{records, knownTo, make(chan struct{})}).replaced)
 }
 
+func (w *Watcher) setTrouble(err error) { w.trouble.Store(&err) }
+
+// Trouble returns what has kept the last round from bringing the records up to date, if anything.
+func (w *Watcher) Trouble() error { return *w.trouble.Load() }
+
 // Latest returns the records as they were last read.
 func (w *Watcher) Latest() []*Record { return w.view.Load().records }
 
 // Knows reports whether Await would return at once.
 func (w *Watcher) Knows(ts uint64) bool { return w.view.Load().knownTo >= ts }
+
+// AwaitBegun returns once every import that began before ts has its record.
+func (w *Watcher) AwaitBegun(ctx context.Context, ts uint64) error {
+	if ts = tso.Add(ts, notice); !w.Knows(ts) {
+		w.hurry.Raise()
+	}
+	_, err := w.Await(ctx, ts)
+	return err
+}
 
 // Await returns the records once no other can end at or below ts.
 func (w *Watcher) Await(ctx context.Context, ts uint64) ([]*Record, error) {

@@ -57,6 +57,8 @@ type follower struct {
 	// recorded has the names of those that have begun by then, and not ended.
 	recorded   map[string]bool
 	recordedTo uint64
+	// definedTS is at or above that of every definition so far.
+	definedTS uint64
 }
 
 func (s *Service) startFollower(ts uint64) *follower {
@@ -66,7 +68,7 @@ func (s *Service) startFollower(ts uint64) *follower {
 		selections: make(map[string]*selection), tidied: time.Now(), askedTS: ts,
 		schema: schema.New(), unresolved: make(map[uint64]map[string]change.Change),
 		importing: make(importing), updates: make(map[uint64]*schema.Update), jobs: jobs{running: make(map[string]int64)},
-		recorded: make(map[string]bool), recordedTo: ts - 1,
+		recorded: make(map[string]bool), recordedTo: ts - 1, definedTS: ts,
 	}
 	s.workers.Go(func() {
 		defer close(f.done)
@@ -173,6 +175,7 @@ func (f *follower) collect(encoded []byte) {
 		if f.defines(c.Key) {
 			f.keep(c)
 			f.announce(c)
+			f.definedTS = max(f.definedTS, c.CommitTS)
 		} else if schema.IsTableKey(c.Key) {
 			f.keep(c)
 		}

@@ -37,6 +37,10 @@ func (f *follower) scheduleRecorded(ctx context.Context, ts uint64) error {
 	if f.recordedTo = ts; !f.service.hasTiDB() {
 		return nil
 	}
+	// A restore registers before it creates a table, and the records may be seconds older than that.
+	if err := f.service.config.Imports.AwaitBegun(ctx, min(f.definedTS, ts)); err != nil {
+		return err
+	}
 	records, err := f.service.config.Imports.Await(ctx, ts)
 	if err != nil {
 		return err
@@ -55,8 +59,11 @@ func (f *follower) scheduleRecorded(ctx context.Context, ts uint64) error {
 		}
 		delete(f.recorded, name)
 		u := f.update(r.Until)
-		if u.Imports[name], u.Whole = nil, u.Whole || r.MayDefine(); len(r.Filled) > 0 {
+		if u.Imports[name] = nil; len(r.Filled) > 0 {
 			u.Filled = append(u.Filled, r.FilledKeys())
+		}
+		if r.MayDefine() {
+			u.Whole, u.WithRows = true, append(u.WithRows, r.WithRows()...)
 		}
 	}
 	for name := range lost { // etcd has been restored.

@@ -85,6 +85,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.workers.Go(func() {
 		select {
 		case <-s.withoutTiDB.Done():
+			s.workers.Go(func() { s.config.Imports.KeepWitnesses(ctx) })
 			s.config.Imports.Run(ctx)
 		case <-ctx.Done():
 		}

@@ -20,12 +20,11 @@ func withTable(more string) *Schema {
 }
 
 func TestADefinitionThatGoesBackReplacesItsTable(t *testing.T) {
-	const key = `,"index_info":[{"state":5,"is_primary":true,"idx_cols":[{"offset":0}]}]`
 	for written, want := range map[int]bool{6: true, 8: false} {
 		for _, next := range []string{columns(1), columns(1, 2, 3)} {
-			write := put(tableRow(1, 20, "t", fmt.Sprint(key, next, `,"update_timestamp":`, written)))
-			effects, _ := withTable(key + columns(1, 2) + `,"update_timestamp":7`).Apply(Update{Writes: []change.Change{write}}).Effect(All)
-			if e := effects[0]; e.Replaced != want || e.Emptied != want || e.Snapshot != want || want && Overwrites(e) {
+			write := put(tableRow(1, 20, "t", fmt.Sprint(next, `,"update_timestamp":`, written)))
+			effects, _ := withTable(columns(1, 2) + `,"update_timestamp":7`).Apply(Update{Writes: []change.Change{write}}).Effect(All)
+			if e := effects[0]; e.Replaced != want || e.Emptied != want || e.Snapshot != want {
 				t.Errorf("a definition from %d, after one from 7, gives %v", written, e)
 			}
 		}

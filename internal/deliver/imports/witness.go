@@ -1,0 +1,110 @@
+package imports
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+const (
+	// The witnesses are read again after leastRest, or after restFactor times as long as they took.
+	leastRest, restFactor = 30 * time.Second, 50
+	// No table is emptied, and filled by an import, within proofStep. A task whose start is less sure than longestDoubt gets no proof.
+	proofStep, longestDoubt = time.Second, time.Minute
+)
+
+// witness is a row that was in the store before PD's etcd passed revision.
+//
+// An import fills only empty tables, so such a row can spare its table a scan. It must have been read
+// before the task began: ingested rows can have any timestamp, so no later read tells them from old ones.
+type witness struct {
+	key      string
+	revision int64
+}
+
+// KeepWitnesses notes one row of each table until ctx ends.
+func (w *Watcher) KeepWitnesses(ctx context.Context) {
+	for more, told := true, false; more; {
+		began := time.Now()
+		switch err := w.findWitnesses(ctx); {
+		case ctx.Err() != nil:
+		case err != nil:
+			w.config.Logger.Warn("cannot tell which tables have rows, so an import may have more of them scanned", "error", err)
+		case !told:
+			told = true
+			w.config.Logger.Info("knows which tables have rows", "tables", len(*w.witnesses.Load()))
+		}
+		more = wait.Sleep(ctx, max(leastRest, restFactor*time.Since(began)))
+	}
+}
+
+// findWitnesses keeps the former ones of the tables that it cannot read.
+func (w *Watcher) findWitnesses(ctx context.Context) error {
+	now, err := w.config.now(ctx)
+	if err != nil {
+		return err
+	}
+	rows, unreadID, unread := w.config.firstRows(ctx, now, nil)
+	call, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	response, err := w.config.Etcd.Get(call, cursorKey)
+	if err != nil {
+		return err
+	}
+	next := maps.Clone(*w.witnesses.Load())
+	maps.DeleteFunc(next, func(id int64, former witness) bool {
+		return id < unreadID && rows[id] != former.key || former.revision > response.Header.Revision
+	})
+	for id, key := range rows {
+		if next[id].key == "" {
+			next[id] = witness{key, response.Header.Revision}
+		}
+	}
+	w.witnesses.Store(&next)
+	return unread
+}
+
+// proof finds the tables that a task has left alone, as far as this puller's witnesses show.
+type proof struct {
+	*job[[]int64]
+	// goneTS is from after the task's key went, or 0.
+	goneTS atomic.Uint64
+}
+
+// occupied returns the ids whose witnesses were there when r began. Once r has gone, it waits for no shard.
+func (w *Watcher) occupied(ctx context.Context, r *Record, goneTS *atomic.Uint64) (ids []int64, _ error) {
+	witnesses := *w.witnesses.Load()
+	now, err := w.config.now(ctx)
+	if err != nil || r.Found || tso.Sub(now, r.From) > longestDoubt {
+		return nil, err
+	}
+	queue := slices.DeleteFunc(slices.Sorted(maps.Keys(witnesses)), func(id int64) bool { return witnesses[id].revision >= r.Revision })
+	for ; len(queue) > 0 && ctx.Err() == nil; queue = queue[1:] {
+		stayed, err := w.config.stayed(ctx, witnesses[queue[0]].key, r.From, now)
+		if err != nil && goneTS.Load() != 0 {
+			break
+		}
+		if stayed {
+			ids = append(ids, queue[0])
+		} else if err != nil {
+			queue = append(queue, queue[0])
+		}
+	}
+	return ids, ctx.Err()
+}
+
+// stayed reports whether a row was there from one timestamp to another.
+func (c *Config) stayed(ctx context.Context, key string, from, to uint64) (bool, error) {
+	for ts := from; ; ts = min(tso.Add(ts, proofStep), to) {
+		found, _, err := c.FirstRow(ctx, keys.Range{Start: key, End: keys.Next(key)}, ts, true)
+		if found == nil || ts >= to {
+			return found != nil, err
+		}
+	}
+}
