@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/tikv/client-go/v2/oracle"
-	"github.com/tikv/client-go/v2/txnkv/transaction"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/lab/store/control"
 )
@@ -21,12 +21,19 @@ import (
 // backupTS is long before any watermark.
 const backupTS = 1 << 50
 
+func (im *importer) reason(api *client.Client, name string) string {
+	sub, _ := api.DescribeSubscription(im.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})
+	return sub.GetStateReason()
+}
+
+// awaitReason asks every puller, since a sign in PD's etcd reaches each by itself.
 func (im *importer) awaitReason(name, text string) {
 	im.Helper()
-	im.await(name+" to show "+text, func() bool {
-		sub, _ := im.api.DescribeSubscription(im.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})
-		return strings.Contains(sub.GetStateReason(), text)
-	})
+	for _, puller := range im.pullers {
+		api := must(client.New(client.Config{Addrs: []string{puller}}))
+		im.await(name+" to show "+text, func() bool { return strings.Contains(im.reason(api, name), text) })
+		check(im, api.Close())
+	}
 }
 
 // Each begins an import, and returns the timestamp that no watermark may reach until it has ended.
@@ -43,11 +50,10 @@ var namedImports = map[string]func(*importer) (ts uint64, end func()){
 	"labelled": func(im *importer) (uint64, func()) {
 		end, remove := must(im.control.RegisterTask(im.Context(), "lightning")), im.label(tableKeys(target))
 		im.awaitReason("target", "labelled")
-		time.Sleep(time.Second) // It reaches each puller by itself.
 		return im.now(), func() {
-			check(im, remove())
-			time.Sleep(time.Second)
 			check(im, end())
+			im.await("the task to end", func() bool { return !strings.Contains(im.reason(im.api, "target"), "/lightning/") })
+			check(im, remove())
 		}
 	},
 }
@@ -111,7 +117,6 @@ func TestARestoreHoldsOnlyTheTablesThatItMayHaveCreated(t *testing.T) {
 	im := startTiDB(t)
 	followers, others := im.follow(restored, "restored"), slices.Concat(im.follow(busy, "busy"), im.follow(idle, "idle"))
 	fromTheLog := im.follow(restored+1, "logged")
-	time.Sleep(time.Second) // A table from the last moment before the key may be taken for the restore's.
 	end := must(im.control.RegisterTask(t.Context(), "restore"))
 	im.awaitReason("busy", "/tidb/brie/import/restore/")
 	ts := im.create(restored, "restored")
@@ -278,11 +283,7 @@ func TestOtherKeysDoNotWaitForTheDefinitions(t *testing.T) {
 			im := start(t)
 			beside := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "beside", Prefixes: [][]byte{[]byte("u")}}).passes(im.now())
 			around := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "around", Ranges: []*fairfeedv1.KeyRange{{Start: []byte(tableKeys(busy))}}}).passes(im.now())
-			open := must(im.store.Begin())
-			check(t, open.Set([]byte("mDB"), []byte("locked")))
-			committer := must(transaction.TxnProbe{KVTxn: open}.NewCommitter(1))
-			committer.SetLockTTL(uint64(patience.Milliseconds()))
-			check(t, committer.PrewriteAllMutations(t.Context()))
+			im.lock("mDB")
 
 			beside.passes(im.commit("u", "1"))
 			around.until("get the change", func() bool { return around.keys.last["u"] != 0 })

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -36,6 +37,7 @@ type importer struct {
 	*lab
 	control   *control.Client
 	processes []*proc.Process
+	logs      [2]string
 }
 
 func startImporter(t *testing.T) *importer {
@@ -70,7 +72,7 @@ func (im *importer) startPullers(numbers ...int) {
 		cmd, log := exec.Command(filepath.Join(bin, "fairfeed"), "serve", "--pd", im.pd, "--listen", im.pullers[n], "--data-dir", dir), filepath.Join(im.TempDir(), "log")
 		cmd.Env = []string{"GOMAXPROCS=2"}
 		process := must(proc.StartLogged(cmd, log))
-		im.processes[n] = process
+		im.processes[n], im.logs[n] = process, log
 		im.Cleanup(func() {
 			if process.Kill(); im.Failed() {
 				im.Log(proc.LogTail(log))
@@ -95,6 +97,13 @@ func (im *importer) await(what string, done func() bool) {
 		if time.Now().After(deadline) || im.Failed() {
 			im.Fatal("gave up waiting for ", what)
 		}
+	}
+}
+
+// awaitWitnesses returns once the pullers can prove that a later import leaves busy alone.
+func (im *importer) awaitWitnesses() {
+	for _, log := range im.logs[:len(im.processes)] {
+		im.await("a look at the tables", func() bool { return strings.Contains(string(must(os.ReadFile(log))), "knows which tables have rows") })
 	}
 }
 
@@ -187,6 +196,7 @@ type follower struct {
 
 // follow returns a follower of a table by name, and one of its keys. Both are live.
 func (im *importer) follow(id int64, name string) []*follower {
+	defer im.awaitWitnesses()
 	return []*follower{
 		im.subscribe(&fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{"shop." + name}}).passes(im.now()),
 		im.subscribe(&fairfeedv1.SubscriptionSpec{Name: name + "-keys", Prefixes: [][]byte{[]byte(tableKeys(id))}}).passes(im.now()),

@@ -31,7 +31,7 @@ func (s *session) round(ctx context.Context) (again bool, _ error) {
 	if again {
 		return true, nil
 	}
-	err = errors.Join(err, s.dropJobs())
+	err = cmp.Or(s.dropJobs(), err)
 	s.setTrouble(err)
 	records := slices.SortedFunc(maps.Values(s.records), func(a, b *Record) int {
 		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Source, b.Source))

@@ -2,6 +2,7 @@ package imports
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -15,6 +16,8 @@ import (
 
 // maxUnreadIDs keeps a record within maxBytes. A survey that cannot read more ids than this waits for their shard.
 const maxUnreadIDs = 100_000
+
+var errUnsurveyed = errors.New("cannot find the tables")
 
 // begun returns the first version to store of an unsaved record, or nil while that is being worked out.
 func (s *session) begun(life context.Context, r *Record) *Record {
@@ -91,7 +94,7 @@ func (s *session) dropJobs() (failure error) {
 			survey.stop()
 			delete(s.surveys, r)
 		} else if err := survey.err(); err != nil {
-			failure = fmt.Errorf("cannot tell which tables %s has filled: %w", r.Source, err)
+			failure = fmt.Errorf("%w of %s: %w", errUnsurveyed, r.Source, err)
 		}
 	}
 	for name, p := range s.proofs {

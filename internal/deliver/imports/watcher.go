@@ -7,6 +7,7 @@ package imports
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -107,8 +108,13 @@ func (w *Watcher) publish(records []*Record, knownTo uint64) {
 
 func (w *Watcher) setTrouble(err error) { w.trouble.Store(&err) }
 
-// Trouble returns what has kept the last round from bringing the records up to date, if anything.
-func (w *Watcher) Trouble() error { return *w.trouble.Load() }
+// Trouble returns what holds up an import's record, or keeps the records from being known at now, if anything.
+func (w *Watcher) Trouble(now uint64) error {
+	if err := *w.trouble.Load(); !w.Knows(now) || errors.Is(err, errUnsurveyed) {
+		return err
+	}
+	return nil
+}
 
 // Latest returns the records as they were last read.
 func (w *Watcher) Latest() []*Record { return w.view.Load().records }
