@@ -105,15 +105,21 @@ func TestCopiesOfRawKeysAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 		must(lab.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
 		r, random := newRawCopy(), rand.New(rand.NewPCG(*seed, 1))
 		copies[c.name] = r
-		done := func() bool { return r.watermark() >= end.Load() }
+		opening, opened := context.WithCancel(ctx)
+		done := func() bool {
+			if r.watermark() > 0 {
+				opened()
+			}
+			return r.watermark() >= end.Load()
+		}
 		consumers.Go(func() (err error) {
 			for err == nil && !done() {
 				err = r.consume(ctx, lab.api, c.name, c.options, func() bool { return done() || c.restarts && random.IntN(30) == 0 })
 			}
 			return err
 		})
-		if len(source.tables) == 0 {
-			time.Sleep(3 * time.Second) // so that its stream opens in a store with no tables
+		if len(source.tables) == 0 { // Its stream opens in a store with no tables.
+			<-opening.Done()
 		}
 		for range stepsBetweenConsumers {
 			source.step()

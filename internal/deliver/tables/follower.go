@@ -67,7 +67,7 @@ func (s *Service) startFollower(ts uint64) *follower {
 		service: s, stop: stop, done: make(chan struct{}), history: schema.NewHistory(ts, nil), news: make(chan struct{}),
 		selections: make(map[string]*selection), tidied: time.Now(), askedTS: ts,
 		schema: schema.New(), unresolved: make(map[uint64]map[string]change.Change),
-		importing: make(importing), updates: make(map[uint64]*schema.Update), jobs: jobs{running: make(map[string]int64)},
+		importing: make(importing), updates: make(map[uint64]*schema.Update), jobs: jobs{running: make(map[string]*schema.Import)},
 		recorded: make(map[string]bool), recordedTo: ts - 1, definedTS: ts,
 	}
 	s.workers.Go(func() {
@@ -110,8 +110,8 @@ func (f *follower) run(ctx context.Context, ts uint64) error {
 }
 
 func (f *follower) load(ctx context.Context, ts uint64) error {
-	err := f.scan(ctx, schema.SnapshotKeys, ts, func(key, value []byte) {
-		f.defines(key)
+	err := f.service.scan(ctx, schema.SnapshotKeys, ts, func(key, value []byte) {
+		f.service.defines(key)
 		f.schema.Load(key, value)
 	})
 	if err != nil {
@@ -119,7 +119,7 @@ func (f *follower) load(ctx context.Context, ts uint64) error {
 	}
 	first := f.update(ts)
 	f.jobs.define(f.schema.Find(jobsDatabase, jobsTable))
-	if err := f.scan(ctx, f.jobs.keys, ts, func(key, value []byte) { f.writeJob(first, key, value) }); err != nil {
+	if err := f.service.scan(ctx, f.jobs.keys, ts, func(key, value []byte) { f.jobs.write(first.Imports, key, value) }); err != nil {
 		return err
 	}
 	if err := f.scheduleRecorded(ctx, ts); err != nil {
@@ -139,11 +139,12 @@ func (f *follower) load(ctx context.Context, ts uint64) error {
 	return nil
 }
 
-func (f *follower) scan(ctx context.Context, unscanned keys.Set, ts uint64, take func(key, value []byte)) error {
+// scan reads the rows of some keys as of ts.
+func (s *Service) scan(ctx context.Context, unscanned keys.Set, ts uint64, take func(key, value []byte)) error {
 	if len(unscanned) == 0 {
 		return nil
 	}
-	err := f.service.config.Read(ctx, unscanned, ts, true, func(message *pullerv1.ReadResponse) error {
+	err := s.config.Read(ctx, unscanned, ts, true, func(message *pullerv1.ReadResponse) error {
 		for c := range change.All(message.Changes) {
 			take(c.Key, c.Value)
 		}
@@ -162,17 +163,17 @@ func (f *follower) scan(ctx context.Context, unscanned keys.Set, ts uint64, take
 }
 
 // defines reports whether key is that of a definition. A table's shows that the store has TiDB.
-func (f *follower) defines(key []byte) bool {
+func (s *Service) defines(key []byte) bool {
 	anything, table := schema.Defines(key)
 	if table {
-		f.service.findTiDB()
+		s.findTiDB()
 	}
 	return anything
 }
 
 func (f *follower) collect(encoded []byte) {
 	for c := range change.All(encoded) {
-		if f.defines(c.Key) {
+		if f.service.defines(c.Key) {
 			f.keep(c)
 			f.announce(c)
 			f.definedTS = max(f.definedTS, c.CommitTS)
@@ -225,7 +226,7 @@ func (f *follower) resolve(ctx context.Context, ts uint64) (_ uint64, err error)
 func (f *follower) apply(u *schema.Update) schema.Commit {
 	for key, c := range f.unresolved[u.TS] {
 		if f.jobs.keys.Contains(key) {
-			f.writeJob(u, c.Key, c.Value)
+			f.jobs.write(u.Imports, c.Key, c.Value)
 		} else if !schema.IsTableKey(c.Key) {
 			u.Writes = append(u.Writes, c)
 		}

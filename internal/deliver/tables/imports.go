@@ -6,13 +6,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
+
+// stalledAfter is how far the definitions lag before a status says so.
+const stalledAfter = 10 * time.Second
 
 // update returns what is to be applied at ts.
 func (f *follower) update(ts uint64) *schema.Update {
@@ -20,12 +25,6 @@ func (f *follower) update(ts uint64) *schema.Update {
 		f.updates[ts] = &schema.Update{TS: ts, Imports: make(map[string]*schema.Import)}
 	}
 	return f.updates[ts]
-}
-
-func (f *follower) writeJob(u *schema.Update, key, value []byte) {
-	if err := f.jobs.write(u.Imports, key, value); err != nil {
-		f.service.config.Logger.Error("cannot read a job of IMPORT INTO, so only its table's mode and labels tell of it", "error", err)
-	}
 }
 
 // scheduleRecorded adds to the updates up to ts the imports that only PD's etcd tells of.
@@ -75,8 +74,8 @@ func (f *follower) scheduleRecorded(ctx context.Context, ts uint64) error {
 
 // readWhole puts every definition among the changes at ts.
 func (f *follower) readWhole(ctx context.Context, ts uint64) error {
-	return f.scan(ctx, keys.Set{schema.Keys}, ts, func(key, value []byte) {
-		if f.defines(key) {
+	return f.service.scan(ctx, keys.Set{schema.Keys}, ts, func(key, value []byte) {
+		if f.service.defines(key) {
 			f.keep(change.Change{Key: key, Value: value, CommitTS: ts})
 		}
 	})
@@ -139,4 +138,21 @@ func (s *Service) Imports(sub *catalog.Subscription) (awaited string, tasks []st
 		awaited = f.importing.awaited(f.audience(sub, sub.Ranges))
 	}
 	return awaited, tasks
+}
+
+// Stalled says what keeps this puller from following the definitions and imports that sub needs, if anything.
+func (s *Service) Stalled(sub *catalog.Subscription) string {
+	if len(sub.Tables) == 0 && !s.hasTiDB() && s.looked.Load() {
+		return ""
+	}
+	if err := s.config.Imports.Trouble(s.config.Now()); err != nil {
+		return "the records of imports in PD's etcd: " + err.Error()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keepsUp := func(f *follower) bool { return tso.Sub(s.config.Now(), f.history.To) < stalledAfter }
+	if len(s.followers) == 0 || slices.ContainsFunc(s.followers, keepsUp) {
+		return ""
+	}
+	return fmt.Sprintf("TiDB's definitions, in the shard of the key %q", schema.Keys.Start)
 }

@@ -1,16 +1,24 @@
 package tables
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// A stream that opens waits lookFor to hear that the store had no tables until lately. Otherwise it is read as if it had.
-const lookFor, lately = 2 * time.Second, 2 * time.Second
+// A stream that opens waits lookFor to hear that the store has no tables. Otherwise it is read as if it had, until a look succeeds.
+const lookFor = 2 * time.Second
 
 func (s *Service) hasTiDB() bool { return s.withoutTiDB.Err() != nil }
 
@@ -19,17 +27,71 @@ func (s *Service) TableKeys(ctx context.Context, set keys.Set) keys.Set {
 	if !set.Overlaps(schema.TableKeys) {
 		return nil
 	}
-	if !s.hasTiDB() && !s.looked.Load() {
-		ctx, cancel := context.WithTimeout(ctx, lookFor)
-		defer cancel()
-		defer context.AfterFunc(s.withoutTiDB, cancel)()
-		now := s.config.Now()
-		_ = s.when(ctx, now, tso.Add(now, -lately), func(*follower) { s.looked.Store(true) })
-	}
-	if !s.hasTiDB() && s.looked.Load() {
+	ctx, cancel := context.WithTimeout(ctx, lookFor)
+	defer cancel()
+	if s.lacksTables(ctx) {
 		return nil
 	}
 	return keys.Set{schema.TableKeys}
+}
+
+// lacksTables reports whether the store is proved to have none. It reads the definitions' keys, and does
+// not wait for their shard to resolve, since any transaction on a neighbouring key would hold that up.
+func (s *Service) lacksTables(ctx context.Context) bool {
+	if s.hasTiDB() || s.looked.Load() {
+		return !s.hasTiDB()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.withoutTiDB, cancel)()
+	now := s.config.Now()
+	if s.scan(ctx, keys.Set{schema.Keys}, now, func(key, _ []byte) { s.defines(key) }) == nil {
+		_ = s.when(ctx, now, 1, func(*follower) { s.looked.Store(true) }) // That follower sees a table that comes later.
+	}
+	return !s.hasTiDB() && s.looked.Load()
+}
+
+// untilNoTables returns a context for a leg of schemas. It ends with position.Changed once a stream of keys proves to need no such leg.
+func (s *Service) untilNoTables(ctx context.Context, sub *catalog.Subscription) (_ context.Context, stop func()) {
+	var looking sync.WaitGroup
+	ctx, cancel := context.WithCancelCause(ctx)
+	if len(sub.Tables) == 0 {
+		looking.Go(func() {
+			// The pause is for a table of which the puller that made the plan has heard first.
+			for !s.hasTiDB() && wait.Sleep(ctx, lookFor) {
+				if s.lacksTables(ctx) {
+					cancel(position.Changed())
+				}
+			}
+		})
+	}
+	return ctx, func() {
+		cancel(nil)
+		looking.Wait()
+	}
+}
+
+// CheckKeys refuses keys of which a stream from ts on would leave out every row: those under ids that TiDB has given out, and that no table has.
+// A ts of 0 is the present.
+func (s *Service) CheckKeys(ctx context.Context, set keys.Set, ts uint64) error {
+	within := func(r keys.Range) bool { return len(set.Subtract(keys.Set{r})) == 0 }
+	if !within(schema.IDKeys(1, schema.MaxGivenID)) || s.TableKeys(ctx, set) == nil || !s.hasTiDB() {
+		return nil
+	}
+	var unused bool
+	look := func(f *follower, from uint64) {
+		unused = within(schema.IDKeys(1, f.highestID)) && !f.history.Uses(set, from)
+	}
+	now := s.config.Now()
+	err := s.when(ctx, now, 1, func(f *follower) { look(f, f.history.From) })
+	if ts = min(cmp.Or(ts, now), now); err == nil && unused {
+		err = s.when(ctx, ts, tso.Add(now, time.Second), func(f *follower) { look(f, ts) })
+	}
+	if err == nil && unused {
+		return status.Error(codes.InvalidArgument, "no table or partition has the id in these keys, and a stream leaves out the keys under such an id, since TiDB deletes them unannounced; "+
+			"take the id from TIDB_TABLE_ID in information_schema.tables, or follow the table by name")
+	}
+	return err
 }
 
 // WithoutTables implements leg.Selector.

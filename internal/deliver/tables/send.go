@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
@@ -60,6 +61,8 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 
 // SendSchemas implements leg.Selector.
 func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error {
+	ctx, stop := s.untilNoTables(ctx, sub)
+	defer stop()
 	w := &stepWriter{send: send}
 	rules, err := sub.Rules().View()
 	if err != nil {
@@ -77,6 +80,9 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 				list, highestID = f.history.List(from, w.wanted), f.highestID
 			}
 		})
+		if cause := context.Cause(ctx); position.IsChanged(cause) {
+			return cause
+		}
 		if err != nil {
 			return err
 		}

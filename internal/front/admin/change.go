@@ -62,7 +62,7 @@ func (s *Service) awaitHeard(ctx context.Context, sub *catalog.Subscription) err
 // checkChange puts new keys and parts to the tests of a create.
 func (s *Service) checkChange(ctx context.Context, change catalog.Change) error {
 	if len(change.Add) > 0 {
-		if err := s.cfg.Store.CheckKeys(ctx, change.Add); err != nil {
+		if err := s.checkKeys(ctx, change.Add, 0); err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if sub != nil {
 		return s.describe(ctx, sub, defaultSlowest), nil
 	}
-	if err := s.cfg.Store.CheckKeys(ctx, spec.Ranges); err != nil {
+	if err := s.checkKeys(ctx, spec.Ranges, spec.Options.StartTs); err != nil {
 		return nil, s.refuse(err)
 	}
 	if err := s.checkView(ctx, catalog.RulesOf(spec.Options), catalog.Rules{}); err != nil {

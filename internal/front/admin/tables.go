@@ -22,6 +22,8 @@ type Tables interface {
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
+	Stalled(sub *catalog.Subscription) string
+	CheckKeys(ctx context.Context, set keys.Set, ts uint64) error
 }
 
 // resolveTables puts keys in place of the tables that a change names.
@@ -103,9 +105,20 @@ func (s *Service) addImports(out *fairfeedv1.Subscription, sub *catalog.Subscrip
 	if awaited != "" {
 		out.WatermarkTs, out.StateReason = 0, join(waitingFor(awaited), out.StateReason)
 	}
+	if stalled := s.cfg.Tables.Stalled(sub); stalled != "" {
+		out.StateReason = join(waitingFor(stalled), out.StateReason)
+	}
 	if len(tasks) > 0 {
 		out.StateReason = join(out.StateReason, "an import or restore is running, whose key in PD's etcd names no table: "+monitor.Some(tasks))
 	}
+}
+
+// checkKeys refuses raw keys whose changes from ts on cannot be delivered.
+func (s *Service) checkKeys(ctx context.Context, set keys.Set, ts uint64) error {
+	if err := s.cfg.Store.CheckKeys(ctx, set); err != nil || s.cfg.Tables == nil {
+		return err
+	}
+	return s.cfg.Tables.CheckKeys(ctx, set, ts)
 }
 
 // followedKeys returns ranges, or if there are rules the keys of their tables.

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"sort"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // History has the tables as of every timestamp from From to To.
@@ -52,6 +54,19 @@ func (h *History) List(ts uint64, wanted Wanted) Commit {
 		list.Changes = append(list.Changes, Change{After: table})
 	}
 	return list
+}
+
+// Uses reports whether a table has had an id among some keys at any time from ts on, or was about to.
+func (h *History) Uses(set keys.Set, ts uint64) bool {
+	tables := h.At(ts, All)
+	for _, commit := range h.After(ts) {
+		for _, change := range commit.Changes {
+			tables = append(tables, change.After)
+		}
+	}
+	return slices.ContainsFunc(tables, func(d *Definition) bool {
+		return d != nil && slices.ContainsFunc(append(d.ids(), d.addingIDs...), func(id int64) bool { return set.Overlaps(IDKeys(id, id)) })
+	})
 }
 
 // Forget raises From to ts, or to To if that is lower.

@@ -1,0 +1,95 @@
+package tables
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tikv/client-go/v2/txnkv/transaction"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+func TestARestoreIsFollowedThoughEveryPullerRestartsUnderItsStreams(t *testing.T) {
+	const logged = target + 2
+	im := startTiDB(t)
+	filled, created, dropped := im.follow(target, "target"), im.follow(logged, "logged"), im.follow(busy, "busy")
+	im.killPullers(0, 1)
+	end := must(im.control.RegisterTask(t.Context(), "restore"))
+	im.ingest(backupTS, target, 1)
+	im.ingest(backupTS, logged, 2)
+	key, definition := definitionOf(logged, "logged", "")
+	check(t, im.control.Ingest(t.Context(), backupTS, map[string]string{key: definition}))
+	key, definition = definitionOf(busy, "busy", `,"state":0`)
+	check(t, im.control.Ingest(t.Context(), filled[0].seen()[0].ts-1, map[string]string{key: definition}))
+	im.startPullers(0, 1)
+	im.awaitReason("target", "/tidb/brie/import/restore/")
+	check(t, end())
+	for i := range filled {
+		filled[i].gets(target, "target", 1)
+		created[i].gets(logged, "logged", 2)
+		dropped[i].gets(busy, "")
+	}
+}
+
+func TestACopyFollowsAFlashbackOverADDL(t *testing.T) {
+	im := startTiDB(t)
+	key, earlier := definitionOf(busy, "busy", "")
+	one, two := rowKey([2]int64{busy, 1}), rowKey([2]int64{busy, 2})
+	f := im.follow(busy, "busy")[0]
+	im.define(busy, "busy", `,"comment":"later","update_timestamp":7`)
+	im.commit(one, "", two, "\x00")
+	f.gets(busy, "busy", 2)
+	im.commit(key, earlier, one, "\x00", two, "")
+	f.gets(busy, "busy", 1)
+	f.until("be refilled once", func() bool { return f.refills == 1 })
+}
+
+// lock leaves a transaction open on key.
+func (im *importer) lock(key string) {
+	open := must(im.store.Begin())
+	check(im, open.Set([]byte(key), []byte("locked")))
+	committer := must(transaction.TxnProbe{KVTxn: open}.NewCommitter(1))
+	committer.SetLockTTL(uint64(patience.Milliseconds()))
+	check(im, committer.PrewriteAllMutations(im.Context()))
+}
+
+func TestAStoreWithoutTiDBNeedsNoShardOfDefinitions(t *testing.T) {
+	im := startImporter(t)
+	im.lock("messages/1")
+	spec := &fairfeedv1.SubscriptionSpec{Name: "around", Ranges: []*fairfeedv1.KeyRange{{Start: []byte(tableKeys(busy))}}}
+	created := must(im.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec})).NowTs
+	im.await("the subscription to age", func() bool { return tso.Sub(im.now(), created) > 4*time.Second })
+	im.subscribe(spec).passes(im.now())
+}
+
+func TestAStatusSaysWhenTheDefinitionsAreHeldUp(t *testing.T) {
+	im := startTiDB(t)
+	im.follow(busy, "busy")
+	im.lock("messages/1")
+	im.awaitReason("busy-keys", "TiDB's definitions")
+}
+
+func TestRawKeysUnderAnIDOfNoTableAreRefusedOrDelivered(t *testing.T) {
+	const unused = busy - 1
+	im := startTiDB(t)
+	stray := [][]byte{[]byte(tableKeys(unused))}
+	_, err := im.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "stray", Prefixes: stray}})
+	if status.Code(err) != codes.InvalidArgument || !strings.Contains(fmt.Sprint(err), "TIDB_TABLE_ID") {
+		t.Errorf("a subscription that would get no row gives %v", err)
+	}
+	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "wide", Prefixes: append(stray, []byte(tableKeys(busy)))})
+	key := rowKey([2]int64{unused, 1})
+	f.passes(im.commit(key, "not TiDB's")).stop()
+	var wrong error
+	if f.keys.last[key] == 0 {
+		wrong = errors.New("a watermark passed a change that never came")
+	}
+	testtool.KnownIssue(t, "raw-keys-of-no-table-vanish", wrong)
+}
