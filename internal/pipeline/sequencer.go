@@ -25,10 +25,11 @@ type sequencer struct {
 	schemas *schemaReader
 	// held has the changes of tables above limit. Once they are many, gate stops the pieces that are past that. One that is behind must be read on, so
 	// they may fill the memory still, as history in key order does. If they fill the disk too they are dropped, as are those that follow, and read again.
-	held       *sorter.Sorter
-	memory     *budget.Bytes
-	gate       gate
-	overflowed bool
+	held   *sorter.Sorter
+	memory *budget.Bytes
+	gate   gate
+	// overflow says why they were dropped.
+	overflow error
 	// part is where this part of the subscription may have keys.
 	part keys.Set
 	// filter drops the changes that are not the stream's as of schemaTS. begin takes what the stream starts with.
@@ -89,7 +90,7 @@ func (s *sequencer) plot(ts uint64, inExactSnapshot bool) (_ merge.Course, due *
 			return merge.Course{Checkpoint: true}, nil, nil
 		}
 	}
-	return merge.Course{Restart: atLimit && s.overflowed}, due, nil
+	return merge.Course{Restart: atLimit && s.overflow != nil}, due, nil
 }
 
 // pop takes the next schema change as passed on.
@@ -103,18 +104,20 @@ func (s *sequencer) pop() *schemaChange {
 func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
 	if course.Restart {
 		s.held.DropAll()
-		s.overflowed = false
+		s.overflow = nil
 	}
 	limit := s.resolved
 	if len(s.pending) > 0 {
 		limit = s.pending[0].ts - 1
 	}
-	if limit > s.limit && !s.overflowed {
+	if limit > s.limit && s.overflow == nil {
 		s.limit = limit
 		err = s.release()
 	}
-	s.gate.set(s.overflowed || s.held.Spilled() || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit)
-	course.Limit, course.WaitingFor = s.limit, s.waitingFor
+	s.gate.set(s.overflow != nil || s.held.Spilled() || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit)
+	if course.Limit, course.WaitingFor = s.limit, s.waitingFor; s.overflow != nil {
+		course.WaitingFor += "; later changes will be read again, since they cannot be held: " + s.overflow.Error()
+	}
 	return course, err
 }
 
@@ -122,13 +125,13 @@ func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
 func (s *sequencer) sift(encoded []byte) (ready []byte) {
 	waits := func(c *change.Change) bool { return c.CommitTS > s.limit && schema.IsTableKey(c.Key) }
 	ready = change.Filter(encoded, func(c *change.Change) bool { return !waits(c) })
-	if len(ready) == len(encoded) || s.overflowed {
+	if len(ready) == len(encoded) || s.overflow != nil {
 		return ready
 	}
 	if len(ready) > 0 {
 		encoded = change.Filter(encoded, waits)
 	}
-	if s.overflowed = s.held.Add(encoded) != nil; s.overflowed {
+	if s.overflow = s.held.Add(encoded); s.overflow != nil {
 		s.held.DropAll()
 	}
 	return ready

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -67,5 +68,13 @@ func TestADebtThatOutgrowsMemoryIsNotReadAgainForASchemaChange(t *testing.T) {
 	expect(versions)
 	if disk.Used() != 0 {
 		t.Errorf("%d bytes are left on the disk", disk.Used())
+	}
+}
+
+func TestAStreamSaysWhyItCannotHoldChanges(t *testing.T) {
+	s := newSequencer(merge.Config{Memory: budget.New(1), Plan: new(pullerv1.Plan)}, nil)
+	s.sift(change.Append(nil, &change.Change{Key: []byte(row.Range(1).Start), CommitTS: 1}))
+	if course, _ := s.follow(merge.Course{}); !strings.Contains(course.WaitingFor, "there is no disk") {
+		t.Errorf("it waits for %q", course.WaitingFor)
 	}
 }

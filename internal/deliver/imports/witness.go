@@ -38,7 +38,7 @@ func (w *Watcher) KeepWitnesses(ctx context.Context) {
 			w.config.Logger.Warn("cannot tell which tables have rows, so an import may have more of them scanned", "error", err)
 		case !told:
 			told = true
-			w.config.Logger.Info("knows which tables have rows", "tables", len(*w.witnesses.Load()))
+			w.config.Logger.Info("knows which tables have rows", "tables", len(*w.witnesses.Load()), "took", time.Since(began))
 		}
 		more = wait.Sleep(ctx, max(leastRest, restFactor*time.Since(began)))
 	}
