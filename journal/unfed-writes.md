@@ -47,6 +47,7 @@ Lightning registers before it picks its rows' timestamp, so holding every empty 
 So Lightning's key holds nothing. BR's holds the tables that are created while it lasts, since a restore's rows look old and its tables look empty.
 
 When either key goes, the tables that were empty and now have rows are scanned, unless a label, job or mode has seen to that. Finding them reads one key of each table at the start, and of each empty one at the end. History that etcd has dropped while no puller ran counts as such a key.
+Both that survey and that exception lost rows, and [have been replaced](proving-imports.md).
 A restore to a point in time ingests definitions too, so those are read again at a restore's end.
 
 ## A five-minute import
