@@ -29,7 +29,8 @@ func (s *Service) Select(ctx context.Context, sub *catalog.Subscription, leg *pu
 		err = s.when(ctx, asked.FromTs, max(asked.FromTs, asked.ToTs, 1), func(f *follower) {
 			set = f.selection(sub.Tables).during(asked.FromTs, asked.ToTs, within.Span())
 		})
-		return row.Selected(set, sub.Parts[leg.Reader.Part].Ranges).Intersect(within), err
+		// There are none if the stream has heard of a table from a puller that differs on a restore's ingested definitions.
+		return row.Selected(set.Intersect(within), sub.Parts[leg.Reader.Part].Ranges), err
 	}
 }
 
