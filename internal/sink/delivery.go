@@ -180,9 +180,15 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 		return err
 	}
 	defer closeStream(ctx, stream)
+	ack := stream.Ack
+	if lazy, ok := p.writer.(destination.Lazy); ok {
+		syncer := startSyncer(ctx, lazy, ack)
+		defer syncer.close()
+		ack = syncer.ack
+	}
 	flushed := func(checkpoint destination.Checkpoint, changes int) {
 		if checkpoint.Position != nil {
-			stream.Ack(checkpoint.Position)
+			ack(checkpoint.Position)
 			d.failures = 0
 			d.pace.Settled()
 		}

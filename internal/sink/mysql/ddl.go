@@ -1,7 +1,6 @@
 package mysql
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"slices"
@@ -130,38 +129,32 @@ func (d dialect) Unpartition(t *replica.Table, partitions []*fairfeedv1.Partitio
 	return append(statements, "ALTER TABLE "+t.SQL(d)+" REMOVE PARTITIONING")
 }
 
-// counter is the part of a definition that rows change.
-var counter = regexp.MustCompile(`(?m)^(\) ENGINE=\w+) AUTO_INCREMENT=\d+`)
+func (d dialect) Truncate(t *replica.Table) string { return "TRUNCATE TABLE " + t.SQL(d) }
 
-func (c *conn) Fingerprint(name replica.Name) (string, error) {
-	rows, err := replica.Query(c, "SELECT 1 FROM information_schema.tables WHERE "+name.Condition(c))
-	if err != nil || len(rows) == 0 {
-		return "", err
+func (d dialect) Rehearse(diff replica.Diff, copied replica.Name) []string {
+	model := *diff.After
+	model.Name, diff.After = copied, &model
+	statements := d.Alter(diff)
+	if len(statements) == 0 {
+		return nil
 	}
-	if rows, err = replica.Query(c, "SHOW CREATE TABLE "+name.SQL(c)); err != nil {
-		return "", err
-	}
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(counter.ReplaceAllString(rows[0][1], "$1")))), nil
+	return append([]string{"CREATE TABLE " + copied.SQL(d) + " LIKE " + diff.Before.SQL(d)}, statements...)
 }
 
-func (c *conn) Describe(name replica.Name) ([]string, error) {
-	var lines []string
-	for _, query := range []string{
-		`SELECT concat('the column ', lower(column_name), ' of the type ', convert(column_type USING utf8mb4)) FROM information_schema.columns WHERE %s`,
-		"SELECT concat('" + replica.GeneratedLine + "', lower(column_name)) FROM information_schema.columns WHERE %s AND generation_expression <> ''",
-		`SELECT concat('the unique key ', index_name, ' (', group_concat(lower(column_name) ORDER BY seq_in_index), ')')
-			FROM information_schema.statistics WHERE %s AND non_unique = 0 GROUP BY index_name`,
-		"SELECT concat('the engine ', engine) FROM information_schema.tables WHERE %s",
-		"SELECT concat('" + replica.PartitionLine + "', partition_name) FROM information_schema.partitions WHERE %s AND partition_name IS NOT NULL",
-	} {
-		rows, err := replica.Query(c, fmt.Sprintf(query, name.Condition(c)))
-		if err != nil {
-			return nil, err
+func (d dialect) Stored(expression string) string { return d.expression(expression) + " STORED" }
+
+func (d dialect) Partition(t *replica.Table, p *fairfeedv1.Partitioning) []string {
+	if p == nil {
+		return nil
+	}
+	by := p.Method.String() + " (" + p.Expression + replica.Join(p.Columns, d.Quote) + ")"
+	if p.Expression == "" && p.Method != fairfeedv1.Partitioning_KEY {
+		by = strings.Replace(by, " ", " COLUMNS ", 1)
+	}
+	return []string{fmt.Sprintf("ALTER TABLE %s PARTITION BY %s (%s)", t.SQL(d), by, replica.Join(p.Partitions, func(one *fairfeedv1.Partitioning_Partition) string {
+		if one.Values == "" {
+			return "PARTITION " + d.Quote(one.Name)
 		}
-		lines = append(lines, slices.Concat(rows...)...)
-	}
-	return lines, nil
+		return "PARTITION " + d.Quote(one.Name) + " VALUES " + one.Values
+	}))}
 }
-
-// Adopt has nothing to do, since the indexes have the source's names.
-func (*conn) Adopt(*replica.Table) ([]string, error) { return nil, nil }

@@ -94,6 +94,8 @@ type conn struct {
 	ctx  context.Context
 	fail context.CancelCauseFunc
 	id   int64
+	// logWatcher is nil until a commit has not been synced.
+	logWatcher *session
 }
 
 func (s server) Connect(ctx context.Context, env destination.Environment, _ string, report func(error)) (replica.Conn, error) {
@@ -130,6 +132,9 @@ func (c *conn) setUp() error {
 func (c *conn) Close() {
 	c.fail(nil)
 	c.session.Close()
+	if c.logWatcher != nil {
+		c.logWatcher.Close()
+	}
 }
 
 func (c *conn) Exec(statement string) (matched int64, err error) {

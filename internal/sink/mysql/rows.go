@@ -69,14 +69,11 @@ func (dialect) AppendRow(dst []byte, _ []*fairfeedv1.Column, values []row.Value)
 }
 
 func (c *conn) Write(t *replica.Table, rows [][]byte, how replica.WriteMode) error {
-	verb, size, lenient := "INSERT", 0, false
-	if how == replica.Replace {
-		verb = "REPLACE"
-	}
+	size, lenient := 0, false
 	for _, text := range rows {
 		size, lenient = size+len(text)+1, lenient || text[0] == needsLenience
 	}
-	head, tail := fmt.Sprintf("%s INTO %s (%s) VALUES ", verb, t.SQL(c), replica.Names(c, t.Written())), ""
+	head, tail := fmt.Sprintf("INSERT INTO %s (%s) VALUES ", t.SQL(c), replica.Names(c, t.Written())), ""
 	if how == replica.Upsert {
 		tail = c.onDuplicate(t)
 	}
@@ -119,32 +116,4 @@ func (d dialect) onDuplicate(t *replica.Table) string {
 		guard = fmt.Sprintf("%[1]s = IF(~0 + (%[2]s), %[1]s, %[1]s), ", d.Quote(c.Name), differs)
 	}
 	return " ON DUPLICATE KEY UPDATE " + guard + replica.Join(t.Written(), func(c replica.Column) string { return fmt.Sprintf("%[1]s = VALUES(%[1]s)", d.Quote(c.Name)) })
-}
-
-func (dialect) In(columns, tuples string) string { return "(" + columns + ") IN (" + tuples + ")" }
-
-// DeleteByKey keeps the server from scanning a table that is small beside the list, and so waiting for the locks of other parts.
-// FORCE INDEX does not, and MariaDB has nothing that does.
-func (d dialect) DeleteByKey(t *replica.Table, tuples []string) string {
-	columns := replica.Names(d, t.KeyColumns())
-	if !d.mariaDB {
-		return "DELETE /*+ INDEX(t) */ FROM " + t.SQL(d) + " AS t WHERE " + d.In(columns, strings.Join(tuples, ","))
-	}
-	each := fmt.Sprintf("DELETE %[1]s FROM %[1]s WHERE (%s) = ", t.SQL(d), columns) // The form for one table finds no index for a tuple.
-	return "BEGIN NOT ATOMIC " + each + strings.Join(tuples, "; "+each) + "; END"
-}
-
-func (dialect) LimitLockWaits() string { return "SET innodb_lock_wait_timeout = 1" }
-
-func (d dialect) Digest(t *replica.Table) string {
-	return "left(sha2(concat_ws(',', " + replica.Join(t.KeyColumns(), func(c replica.Column) string {
-		if strings.HasPrefix(c.Type, "float") { // Its text has only six digits.
-			return "CAST(" + d.Quote(c.Name) + " AS DOUBLE)"
-		}
-		return "hex(CAST(" + d.Quote(c.Name) + " AS BINARY))"
-	}) + "), 256), 32)"
-}
-
-func (dialect) InsertNew(table, query string) string {
-	return "INSERT IGNORE INTO " + table + " " + query
 }

@@ -36,6 +36,7 @@ func (dialect) Text(text string) string { return string(appendQuoted(nil, []byte
 func (dialect) Setup() []string {
 	return replica.OwnTables(replica.OwnTypes{
 		Name: "varchar(128)", Text: "longtext", Options: "ENGINE=InnoDB CHARSET=utf8mb4 COLLATE=utf8mb4_bin", Time: "from_unixtime((watermark >> 18) / 1000)",
+		Guarded: guarded,
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -42,11 +43,22 @@ func (s replicaServer) Connect(ctx context.Context, env destination.Environment,
 		return nil, err
 	}
 	c := replicaConn{opened, s.dialect}
-	if _, err := c.Exec(replicaSettings); err != nil {
+	if err := c.setUp(); err != nil {
 		c.Close()
 		return nil, err
 	}
 	return c, nil
+}
+
+func (c replicaConn) setUp() error {
+	if _, err := c.Exec(replicaSettings); err != nil {
+		return err
+	}
+	rows, err := replica.Query(c, lossyEncoding)
+	if err != nil || rows[0][0] == "" {
+		return err
+	}
+	return destination.Permanentf("the database has the encoding %s, which stores some different characters as one; use a database in UTF8", rows[0][0])
 }
 
 // classify leaves alone an error that may pass, such as a lack of privileges or two sessions' race to create a schema.
@@ -100,16 +112,34 @@ func (d dialect) upsert(t *replica.Table, target string, lines [][]byte) string 
 		}
 		text = append(text, "),"...)
 	}
-	return string(fmt.Appendf(text[:len(text)-1], " ON CONFLICT (%s) DO UPDATE SET %s", replica.Names(d, t.KeyColumns()),
-		replica.Join(t.Written(), func(c replica.Column) string { return d.Quote(c.Name) + " = excluded." + d.Quote(c.Name) })))
+	key := t.KeyColumns()
+	return string(fmt.Appendf(text[:len(text)-1], " ON CONFLICT (%s) DO UPDATE SET %s", replica.Names(d, key), replica.Join(t.Written(), func(c replica.Column) string {
+		if isText(c) && slices.Contains(key, c) { // A key that only a collation finds equal becomes NULL, which is refused.
+			return fmt.Sprintf(`%[1]s = CASE WHEN present.%[1]s COLLATE "C" = excluded.%[1]s THEN excluded.%[1]s END`, d.Quote(c.Name))
+		}
+		return d.Quote(c.Name) + " = excluded." + d.Quote(c.Name)
+	})))
 }
 
-func (dialect) In(columns, tuples string) string {
-	return "(" + columns + ") IN (VALUES " + tuples + ")"
+func isText(c replica.Column) bool { return strings.HasPrefix(c.Type, "text") }
+
+// In names a text twice to compare its bytes, since only the column's own collation can use an index.
+func (d dialect) In(columns []replica.Column, tuples [][]string, how replica.Likeness) string {
+	names := replica.Names(d, columns)
+	tuples = slices.Clone(tuples)
+	for i, c := range columns {
+		if how == replica.Identical && isText(c) {
+			names += ", " + d.Quote(c.Name) + ` COLLATE "C"`
+			for n, tuple := range tuples {
+				tuples[n] = append(slices.Clip(tuple), tuple[i])
+			}
+		}
+	}
+	return "(" + names + ") IN (VALUES " + replica.Tuples(tuples) + ")"
 }
 
-func (d dialect) DeleteByKey(t *replica.Table, tuples []string) string {
-	return "DELETE FROM " + t.SQL(d) + " WHERE " + d.In(replica.Names(d, t.KeyColumns()), strings.Join(tuples, ","))
+func (d dialect) DeleteByKey(t *replica.Table, tuples [][]string) string {
+	return "DELETE FROM " + t.SQL(d) + " WHERE " + d.In(t.KeyColumns(), tuples, replica.Identical)
 }
 
 func (dialect) LimitLockWaits() string { return "SET lock_timeout = '1s'" }
@@ -140,28 +170,38 @@ func (c replicaConn) Lock(name string, confirm func() error) error {
 // Fingerprint never changes, since no DDL commits by itself.
 func (replicaConn) Fingerprint(replica.Name) (string, error) { return "", nil }
 
-func (c replicaConn) Describe(name replica.Name) ([]string, error) {
-	rows, err := replica.Query(c, fmt.Sprintf(`
-		SELECT 'the column ' || attname || ' of the type ' || CASE atttypid WHEN 'varchar'::regtype THEN 'text' ELSE format_type(atttypid, atttypmod) END
-			FROM pg_attribute WHERE attrelid = %[1]s AND attnum > 0 AND NOT attisdropped
-		UNION ALL SELECT 'a unique key on ' || (SELECT string_agg(attname, ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey))
-			FROM pg_index WHERE indrelid = %[1]s AND indisunique AND indimmediate AND indpred IS NULL
-		UNION ALL SELECT 'logging' FROM pg_class WHERE oid = %[1]s AND relpersistence = 'p'`, c.regclass(name)))
-	return slices.Concat(rows...), err
+// Hindrances finds none, since a foreign key goes with its column.
+func (replicaConn) Hindrances(replica.Name, error) (map[replica.Name]string, error) { return nil, nil }
+
+// Unsynced has nothing to wait for, since the session's commits are synchronous.
+func (replicaConn) Unsynced() (func(context.Context) error, error) { return nil, nil }
+
+// guarded is false for a snapshot that is older than the table's last truncation.
+const (
+	guarded   = "EXISTS (SELECT FROM fairfeed.snapshot_guard)"
+	fillGuard = "INSERT INTO fairfeed.snapshot_guard VALUES (1) ON CONFLICT DO NOTHING"
+)
+
+func (c replicaConn) RenewGuard(patience time.Duration) (bool, error) {
+	_, err := c.Exec(fmt.Sprintf("SET LOCAL lock_timeout = %d; TRUNCATE fairfeed.snapshot_guard; %s", patience.Milliseconds(), fillGuard))
+	if lockedOut(err) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
-// Adopt renames the indexes.
-func (c replicaConn) Adopt(t *replica.Table) (statements []string, _ error) {
-	found, err := replica.Query(c, `SELECT indexrelid::regclass, concat_ws(' ', indisprimary::text, indisunique::text, string_agg(attname, ', ' ORDER BY place))
-		FROM pg_index, unnest(indkey) WITH ORDINALITY AS part (number, place), pg_attribute
-		WHERE attrelid = indrelid AND attnum = number AND indpred IS NULL AND indrelid = `+c.regclass(t.Name)+" GROUP BY indexrelid, indisprimary, indisunique")
-	for _, index := range t.Indexes {
-		shape := fmt.Sprintf("%t %t %s", index.Primary, index.Unique, replica.Join(index.Parts, func(part replica.IndexPart) string { return t.Column(part.Column).Name }))
-		if i := slices.IndexFunc(found, func(r []string) bool { return r[1] == shape }); i >= 0 {
-			statements, found = append(statements, "ALTER INDEX "+found[i][0]+" RENAME TO "+c.indexName(t, index)), slices.Delete(slices.Clone(found), i, i+1)
-		}
+func (c replicaConn) Glance(query string) (found, answered bool, _ error) {
+	rows, err := c.Exec("SAVEPOINT glance; SET LOCAL lock_timeout = 1; " + query)
+	if err != nil && !lockedOut(err) {
+		return false, false, err
 	}
-	return statements, err
+	_, undoErr := c.Exec("ROLLBACK TO glance; RELEASE glance")
+	return rows > 0, err == nil, undoErr
+}
+
+func lockedOut(err error) bool {
+	failure, fromServer := errors.AsType[*pgconn.PgError](err)
+	return fromServer && failure.Code == codeLockTimeout
 }
 
 func (d dialect) regclass(name replica.Name) string { return d.Text(name.SQL(d)) + "::regclass" }

@@ -12,8 +12,8 @@ import (
 
 // Setup takes a lock, because IF NOT EXISTS fails if another session is creating the same.
 func (dialect) Setup() []string {
-	own := replica.OwnTables(replica.OwnTypes{Name: `text COLLATE "C"`, Text: "text", Time: "to_timestamp((watermark >> 18) / 1000.0)"})
-	return slices.Concat([]string{"BEGIN", "SELECT pg_advisory_xact_lock(hashtextextended('fairfeed', 0))"}, own, []string{"COMMIT"})
+	own := replica.OwnTables(replica.OwnTypes{Name: `text COLLATE "C"`, Text: "text", Time: "to_timestamp((watermark >> 18) / 1000.0)", Guarded: guarded})
+	return slices.Concat([]string{"BEGIN", "SELECT pg_advisory_xact_lock(hashtextextended('fairfeed', 0))"}, own, []string{fillGuard, "COMMIT"})
 }
 
 func (dialect) Options(*fairfeedv1.Table) string { return "" }
@@ -29,9 +29,20 @@ func (d dialect) define(c replica.Column) string {
 	return text
 }
 
-// indexName must differ from that of every other table's index in the schema.
+// IndexName must differ from that of every other table's index in the schema.
+func (d dialect) IndexName(t *replica.Table, index replica.Index) string {
+	return d.Fit(index.Name + "_" + t.Serial)
+}
+
 func (d dialect) indexName(t *replica.Table, index replica.Index) string {
-	return d.Quote(d.Fit(index.Name + "_" + t.Serial))
+	return d.Quote(d.IndexName(t, index))
+}
+
+func (d dialect) AdoptIndex(t *replica.Table, index replica.Index, found string) []string {
+	if found == d.IndexName(t, index) {
+		return nil
+	}
+	return []string{"ALTER INDEX " + d.Quote(t.Database) + "." + d.Quote(found) + " RENAME TO " + d.indexName(t, index)}
 }
 
 func (d dialect) createIndex(t *replica.Table, index replica.Index) string {
@@ -113,9 +124,12 @@ func (d dialect) renameIndex(t *replica.Table, from, to replica.Index) string {
 }
 
 func alterColumn(old, c replica.Column, empty bool) (actions []string) {
-	if old.Type != c.Type {
-		if actions, old.Default = []string{"DROP DEFAULT", "TYPE " + c.Type}, ""; empty {
-			actions[1] += " USING NULL"
+	if old.Differs {
+		actions = []string{"DROP EXPRESSION IF EXISTS"}
+	}
+	if old.Type != c.Type || old.Differs {
+		if actions, old.Default = append(actions, "DROP DEFAULT", "TYPE "+c.Type), ""; empty {
+			actions[len(actions)-1] += " USING NULL"
 		}
 	}
 	if old.Default != c.Default {
@@ -143,3 +157,14 @@ func (d dialect) Rename(moves []replica.Move) (statements []string) {
 
 // Unpartition is never due, since Describe lists no partitions.
 func (dialect) Unpartition(*replica.Table, []*fairfeedv1.Partitioning_Partition) []string { return nil }
+
+// Truncate deletes the rows of a table that a foreign key refers to, since that cannot be truncated.
+func (d dialect) Truncate(t *replica.Table) string {
+	return "DO " + d.Text(fmt.Sprintf("BEGIN TRUNCATE TABLE %[1]s; EXCEPTION WHEN feature_not_supported THEN DELETE FROM %[1]s; END", t.SQL(d)))
+}
+
+func (dialect) Rehearse(replica.Diff, replica.Name) []string { return nil }
+
+func (dialect) Stored(string) string { return "" }
+
+func (dialect) Partition(*replica.Table, *fairfeedv1.Partitioning) []string { return nil }

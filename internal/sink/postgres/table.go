@@ -116,6 +116,9 @@ type shape struct {
 	Guarded     bool
 }
 
+const lossyEncoding = `SELECT coalesce(min(name), '') FROM current_setting('server_encoding') AS name
+	WHERE name <> 'UTF8' AND pg_encoding_max_length(pg_char_to_encoding(name::name)) > 1`
+
 const shapeQuery = `
 	SELECT relkind = 'r' AND relpersistence = 'p',
 		(SELECT json_object_agg(attname, format_type(atttypid, atttypmod)) FROM pg_attribute
@@ -131,8 +134,7 @@ const shapeQuery = `
 			WHERE conrelid = class.oid AND contype = 'f'
 				AND (confdeltype = 'c' OR attname = ANY ($3::text[]) AND ARRAY[confdeltype, confupdtype]::text[] && '{c,n,d}')),
 		(SELECT coalesce(min(rulename::text), '') FROM pg_rewrite WHERE ev_class = class.oid AND ev_enabled <> 'D'),
-		(SELECT coalesce(min(name), '') FROM current_setting('server_encoding') AS name
-			WHERE name <> 'UTF8' AND pg_encoding_max_length(pg_char_to_encoding(name::name)) > 1),
+		(` + lossyEncoding + `),
 		EXISTS (SELECT FROM pg_trigger WHERE tgrelid = class.oid AND tgtype & 3 = 3), -- BEFORE, FOR EACH ROW
 		EXISTS (SELECT FROM pg_trigger WHERE tgrelid = class.oid AND tgname = $2 AND tgenabled IN ('O', 'A'))
 	FROM pg_class AS class WHERE oid = to_regclass($1)`

@@ -8,12 +8,8 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
-)
-
-// These begin the lines of Conn.Describe that name a partition, and in lower case a generated column.
-const (
-	PartitionLine = "the partition "
-	GeneratedLine = "an expression for the column "
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // occupant is what a server has under a name that the sink needs.
@@ -40,13 +36,21 @@ func (w *writer) occupantOf(name Name) (o occupant, _ error) {
 	return o, err
 }
 
-// disown takes a name from another subscription. That one's replica is then not whole, and it can commit no more.
-func (w *writer) disown(o occupant, kept ...*Table) error {
+// disown takes a name from another subscription. That one's watermark goes, and its writer must look at the server again.
+func (w *writer) disown(o occupant, kept *Table, statements ...string) error {
 	if o.table == nil {
 		return nil
 	}
-	return w.step(intent{Removed: []Name{o.table.Name}, Added: kept},
-		w.unmarkAll(o.table), fmt.Sprint("DELETE FROM fairfeed.parts WHERE subscription_id = ", o.ownerID))
+	it := intent{Removed: []Name{o.table.Name}}
+	statements = append(statements, fmt.Sprint("UPDATE fairfeed.parts SET watermark = NULL, session = 0 WHERE subscription_id = ", o.ownerID))
+	if kept != nil {
+		it.Added = []*Table{kept}
+		for _, own := range []string{"parts", "waiting_rows"} {
+			statements = append(statements, fmt.Sprintf(
+				"DELETE FROM fairfeed.%s WHERE subscription_id = %[2]d AND 1 = (SELECT count(*) FROM fairfeed.owned_tables WHERE subscription_id = %[2]d)", own, o.ownerID))
+		}
+	}
+	return w.step(it, statements...)
 }
 
 // makeRoom fails unless a table can be renamed to name, while others leave theirs.
@@ -61,7 +65,7 @@ func (w *writer) makeRoom(name Name, left []Name) error {
 	case o.exists:
 		return destination.Permanentf("a table was renamed to %s, and the replica has another of that name; drop or rename that one, and `resume`", name)
 	default:
-		return w.disown(o)
+		return w.disown(o, nil)
 	}
 }
 
@@ -70,20 +74,21 @@ func (w *writer) getsOnlyChanges(source *fairfeedv1.Table) bool {
 	return w.listed[source.Id] && !w.reloads(source)
 }
 
-// acquire creates a table, or adopts the one that is there.
+// acquire creates a table, or takes the one that is there.
 func (w *writer) acquire(source *fairfeedv1.Table) error {
 	t := design(w.conn, source, newSerial(), false)
 	o, err := w.occupantOf(t.Name)
 	switch {
 	case err != nil:
 		return err
-	case !o.exists && w.getsOnlyChanges(source) && w.progress.Adopted != 0 && w.progress.Position == nil:
-		return destination.Permanentf("%s is not there to adopt, and no snapshot brings its rows; %s, or %s", t.Name, w.reloadRemedy(), w.leaveOutRemedy())
-	case !o.exists:
-		if w.getsOnlyChanges(source) {
-			w.progress.Adopted = 0
-		}
-		if err := w.disown(o); err != nil {
+	case !w.getsOnlyChanges(source):
+	case !o.exists && w.progress.Adopted != 0 && w.progress.Position == nil:
+		return w.needsSnapshot(t, "is not there to adopt, and no snapshot brings its rows")
+	case !o.exists || w.progress.Position != nil: // The user's word is only for the tables of the takeover itself.
+		w.noteLack(t.PhysicalIDs)
+	}
+	if !o.exists {
+		if err := w.disown(o, nil); err != nil {
 			return err
 		}
 		if w.reloads(source) {
@@ -92,89 +97,109 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 		}
 		w.owned[source.Id] = t
 		return w.step(intent{Witness: t.Name, Added: []*Table{t}}, w.conn.Create(t)...)
-	case o.table == nil:
-		return w.adopt(source)
-	case !w.adopts:
-		return destination.Permanentf("%s belongs to another subscription, which is or was named %.128q; add adopt=true to the URI, drop the table and `resume`, or %s",
-			t.Name, o.owner, w.leaveOutRemedy())
-	case o.ownerID > w.turn.ID: // or two that adopt would take it from each other for ever
-		return destination.Permanentf("%s belongs to a later subscription, which is or was named %.128q; drop the table and `resume`, or %s", t.Name, o.owner, w.leaveOutRemedy())
 	}
-	if w.getsOnlyChanges(source) && !slices.Equal(o.table.PhysicalIDs, t.PhysicalIDs) {
-		return destination.Permanentf("%s holds the rows of another table or other partitions than the source now has; %s", t.Name, w.reloadRemedy())
-	}
-	w.owned[source.Id], o.table.ID = o.table, source.Id
-	return w.disown(o, o.table)
-}
-
-// adopt takes a table that no subscription has made. It must have the source's columns and unique keys.
-func (w *writer) adopt(source *fairfeedv1.Table) error {
-	t := translate(w.conn, source, newSerial())
-	rows, err := Query(w.conn, "SELECT 1 FROM "+t.SQL(w.conn)+" LIMIT 1")
+	filled, err := hasRows(w.conn, t.Name)
 	switch {
 	case err != nil:
 		return err
-	case len(rows) > 0 && !w.adopts:
-		return destination.Permanentf("%s already has rows; add adopt=true to the URI to take it over, drop the table and `resume`, or %s", t.Name, w.leaveOutRemedy())
+	case o.table == nil:
+		return w.adopt(source, filled)
 	}
-	found, err := w.conn.Describe(t.Name)
-	if err != nil {
-		return err
-	}
-	needed, err := w.describeAsCreated(*t)
-	if err != nil {
-		return err
-	}
-	switch {
-	case t.Key == "" && w.adopts && w.getsOnlyChanges(source): // TiCDC leaves such a table out, so it may be empty and yet lack rows.
-		return destination.Permanentf("%s has no key by which to find its rows; %s, or %s", t.Name, w.reloadRemedy(), w.leaveOutRemedy())
-	case len(rows) == 0:
-		t.PhysicalIDs = nil
-	case w.reloads(source):
-	case !w.listed[source.Id]: // It has just been created, and so all of its rows are yet to come.
-		for _, id := range t.PhysicalIDs {
-			w.cleared[id] = true
-		}
-	case source.GetPartitioning().GetMethod() == fairfeedv1.Partitioning_KEY:
-		return destination.Permanentf("%s is partitioned by KEY, which each server hashes in its own way; %s, or %s", t.Name, w.reloadRemedy(), w.leaveOutRemedy())
-	default:
-		for _, partition := range source.GetPartitioning().GetPartitions() {
-			needed = append(needed, PartitionLine+partition.Name)
-		}
-	}
-	for _, line := range needed {
-		if !slices.Contains(found, line) {
-			return destination.Permanentf("%s cannot be adopted, because it lacks %s; alter it and `resume`, or drop it and %s", t.Name, line, w.reloadRemedy())
-		}
-	}
-	for i, c := range t.Columns {
-		if c.Generated != "" || !slices.Contains(found, GeneratedLine+strings.ToLower(c.Name)) {
-			continue
-		}
-		if !slices.ContainsFunc(source.Columns, func(from *fairfeedv1.Column) bool { return from.Id == c.ID && from.GeneratedExpression != "" }) {
-			return destination.Permanentf("%s cannot be adopted, because its column %s is generated and the source's is not; alter it and `resume`, or drop it and %s", t.Name, c.Name, w.reloadRemedy())
-		}
-		t.Columns[i].Generated = "as adopted" // so that alter makes it an ordinary one
-	}
-	t.Partitioned = slices.ContainsFunc(found, func(line string) bool { return strings.HasPrefix(line, PartitionLine) })
-	w.owned[source.Id] = t
-	statements, err := w.conn.Adopt(t)
-	if err != nil {
-		return err
-	}
-	return w.step(intent{Added: []*Table{t}}, statements...)
+	return w.inherit(o, source, filled)
 }
 
-// describeAsCreated has the server put a definition in its own words.
-func (w *writer) describeAsCreated(model Table) ([]string, error) {
-	model.Name = Name{ownDatabase, fmt.Sprint("model_", w.turn.ID)}
-	drop := "DROP TABLE IF EXISTS " + model.SQL(w.conn)
-	if err := w.lead.exec(append([]string{drop}, w.conn.Create(&model)...)...); err != nil {
-		return nil, err
+// inherit takes a table from another subscription.
+func (w *writer) inherit(o occupant, source *fairfeedv1.Table, filled bool) error {
+	t := o.table
+	switch {
+	case !w.adopts && (filled || o.owner != w.turn.Name):
+		return destination.Permanentf("%s belongs to another subscription, which is or was named %.128q; add adopt=true to the URI, drop the table and `resume`, or %s",
+			t.Name, o.owner, w.leaveOutRemedy(t.Name))
+	case o.ownerID > w.turn.ID: // or two would take it from each other for ever
+		return destination.Permanentf("%s belongs to a later subscription, which is or was named %.128q; drop the table and `resume`, or %s", t.Name, o.owner, w.leaveOutRemedy(t.Name))
+	case w.adopts && w.getsOnlyChanges(source):
+		switch former, err := readProgress(w.conn, o.ownerID); {
+		case err != nil:
+			return err
+		case !slices.Equal(t.PhysicalIDs, schema.PhysicalIDs(source)):
+			return w.needsSnapshot(t, "holds the rows of another table or other partitions than the source now has")
+		case former.parts > 0 && !former.hadWhole(t, filled):
+			return w.needsSnapshot(t, "was not whole when its last subscription left it")
+		}
+	case !filled:
+		t.PhysicalIDs = nil
 	}
-	lines, err := w.conn.Describe(model.Name)
+	found, err := w.describe(t.Name)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return lines, w.lead.exec(drop)
+	statements, err := w.fit(t, found, source)
+	if err != nil {
+		return err
+	}
+	w.owned[source.Id], t.ID = t, source.Id
+	return w.disown(o, t, append(statements, w.markingIfNew(t, source)...)...)
+}
+
+// hadWhole reports whether a table had all its rows and its own definition at this progress.
+func (p progress) hadWhole(t *Table, filled bool) bool {
+	leftOut := slices.ContainsFunc(p.LeftOut, func(key []byte) bool {
+		id, _, _ := row.SplitKey(key)
+		return key == nil || slices.Contains(t.PhysicalIDs, id)
+	})
+	return p.Watermark != 0 && p.Intent == nil && p.RewoundTS == 0 && !p.Waiting && !leftOut && !p.Stale[t.Serial] && !p.lacks(t) && (filled || !p.Filled[t.ID])
+}
+
+// adopt takes a table that no subscription has made.
+func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
+	t := translate(w.conn, source, newSerial())
+	if filled && !w.adopts {
+		return destination.Permanentf("%s already has rows; add adopt=true to the URI to take it over, drop the table and `resume`, or %s", t.Name, w.leaveOutRemedy(t.Name))
+	}
+	found, err := w.describe(t.Name)
+	if err != nil {
+		return err
+	}
+	statements, err := w.fit(t, found, source)
+	switch {
+	case err != nil:
+	case t.Key == "" && w.adopts && w.getsOnlyChanges(source): // TiCDC leaves such a table out, so it may be empty and yet lack rows.
+		err = w.needsSnapshot(t, "has no key by which to find its rows")
+	case !filled || t.Key == "":
+		t.PhysicalIDs = nil
+	case w.getsOnlyChanges(source):
+		err = w.checkDerived(t, found, source)
+	case source.Partitioning != nil: // Nothing says which partition an old row is in.
+		t.PhysicalIDs = nil
+	}
+	if err != nil {
+		return err
+	}
+	w.owned[source.Id], t.Partitioned = t, len(found.partitions) > 0
+	return w.step(intent{Added: []*Table{t}}, append(statements, w.markingIfNew(t, source)...)...)
+}
+
+// markingIfNew is for a table that the source has just created, so that all of its rows are yet to come.
+// No clear says so, and the old rows must therefore be marked in the commit that takes the table.
+func (w *writer) markingIfNew(t *Table, source *fairfeedv1.Table) []string {
+	if w.listed[source.Id] || w.reloads(source) || t.PhysicalIDs == nil {
+		return nil
+	}
+	return w.marking(t, t.PhysicalIDs)
+}
+
+// doubtEmptyServer is for a sink that was moved with adopt=true still in its URI. If no table has a row, nothing was taken over.
+func (w *writer) doubtEmptyServer() error {
+	if w.progress.Position != nil || w.progress.Adopted <= 1 {
+		return nil
+	}
+	for _, t := range w.owned {
+		if filled, err := hasRows(w.conn, t.Name); err != nil || filled {
+			return err
+		}
+	}
+	for _, t := range w.owned {
+		w.noteLack(t.PhysicalIDs)
+	}
+	return nil
 }

@@ -28,12 +28,12 @@ const (
 type work struct {
 	*encoder
 	// deletes has the keys of rows, as tuples.
-	deletes []string
+	deletes [][]string
 	puts    []put
 	// latest is each key's place in puts. It is nil while there are only snapshot rows, in order.
 	latest map[string]int
-	// replays says that the server may have rows that are later than these, or that the source has since changed in silence.
-	replays bool
+	// replays says that the server may have rows that are later than these. waited says that these can wait no longer.
+	replays, waited bool
 }
 
 // put has a row's text, or else why the server can never hold it. It has neither once a later change has replaced it.
@@ -63,7 +63,7 @@ func (p *part) prepare(chunk []byte, kind chunkKind) (all []*work, postponed []b
 			}
 			w, lastID = byTable[e], id
 		}
-		w.replays = w.replays || p.skipped || c.CommitTS <= p.progress.AheadTS
+		w.replays = w.replays || c.CommitTS <= p.progress.AheadTS
 		postpones := kind == beginning && w.constrained && c.Op != fairfeedv1.Change_DELETE
 		if postpones {
 			postponed = change.Append(postponed, &c)
@@ -130,7 +130,6 @@ func (p *part) apply(all []*work) error {
 		return err
 	}
 	for _, w := range all {
-		p.touched[w.Name] = true
 		if err := p.applyTo(w); err != nil {
 			return p.explainWrite(w.Table, err)
 		}
@@ -146,7 +145,14 @@ func (w *writer) explainWrite(t *Table, err error) error {
 }
 
 func (p *part) applyTo(w *work) error {
-	if err := p.delete(w.encoder, w.deletes); err != nil {
+	err := p.touch(w.Table)
+	if err == nil {
+		err = p.delete(w.encoder, w.deletes)
+	}
+	if err == nil {
+		err = p.endWaits(w.puts)
+	}
+	if err != nil {
 		return err
 	}
 	p.mu.Lock()
@@ -168,7 +174,7 @@ func (p *part) applyTo(w *work) error {
 			how = Upsert
 		}
 	}
-	if w.replays || p.progress.Stale[w.Serial] {
+	if w.replays || p.skipped || p.progress.Stale[w.Serial] {
 		how = Upsert
 	}
 	if how == Load && len(puts) > 0 {
@@ -176,21 +182,24 @@ func (p *part) applyTo(w *work) error {
 			return err
 		}
 	}
-	how = Upsert
-	return WriteByHalves(puts, func(piece []put) error { return p.write(w, piece, how) }, func(piece []put) (bool, error) {
-		evicted, err := p.evict(w, piece)
-		if w.replays && how != Replace {
-			how, evicted = Replace, true
+	upsert := func(piece []put) error { return p.write(w, piece, Upsert) }
+	return WriteByHalves(puts, upsert, func(piece []put) (bool, error) { return p.evict(w, piece) }, func(refused put, reason *Refusal) error {
+		switch {
+		case reason.Fault != InRival:
+			return p.leaveOut(w, refused, reason)
+		case w.waited:
+			return p.leaveOut(w, refused, p.nameRival(w, refused, reason))
 		}
-		return evicted, err
-	}, func(refused put, reason *Refusal) error { return p.leaveOut(w, refused, reason) })
+		return p.wait(w, refused)
+	})
 }
 
 // deletedAtOnce bounds the memory that a server takes to parse the statement.
 const deletedAtOnce = 2000
 
-func (p *part) delete(e *encoder, keys []string) error {
+func (p *part) delete(e *encoder, keys [][]string) error {
 	for some := range slices.Chunk(keys, deletedAtOnce) {
+		p.touched[e.Table] = true
 		if err := p.exec(p.conn.DeleteByKey(e.Table, some)); err != nil {
 			return err
 		}
@@ -206,32 +215,7 @@ func (p *part) write(w *work, puts []put, how WriteMode) error {
 	if err := p.conn.Write(w.Table, rows, how); err != nil || !p.progress.Stale[w.Serial] {
 		return err
 	}
-	return p.unmark(w.Table, w.matching(w.KeyIndex(), puts))
-}
-
-// evict deletes the rows that have a unique value which one of puts needs, if they are known to be out of date.
-// Any other collision comes of a constraint that the source lacks, and so no row may give way.
-func (p *part) evict(w *work, puts []put) (evicted bool, _ error) {
-	var statements []string
-	for _, index := range w.Indexes {
-		switch plain := w.isPlain(index); {
-		case !index.Unique || w.replays && !plain || !w.replays && !p.progress.Stale[w.Serial]:
-		case w.replays:
-			statements = append(statements, "DELETE FROM "+w.SQL(p.conn)+" WHERE "+w.matching(index, puts))
-		case plain:
-			statements = append(statements, p.deleteStale(w.Table, w.matching(index, puts)))
-		default:
-			statements = append(statements, p.deleteStale(w.Table, "TRUE"))
-		}
-	}
-	for _, statement := range statements {
-		deleted, err := p.conn.Exec(statement)
-		if err != nil {
-			return false, err
-		}
-		evicted = evicted || deleted > 0
-	}
-	return evicted, nil
+	return p.unmark(w.encoder, puts)
 }
 
 func (p *part) leaveOut(w *work, refused put, reason error) error {
@@ -241,10 +225,10 @@ func (p *part) leaveOut(w *work, refused put, reason error) error {
 	p.mu.Lock()
 	p.mu.leftOut.Add(refused.Key)
 	p.mu.Unlock()
-	// The table must show no value that the source has replaced.
-	var d decoded
-	if err := w.decode(&d, refused.Key, refused.Value); err != nil {
-		return err
-	}
-	return p.delete(w.encoder, w.appendTuple(nil, &d, w.key))
+	return p.deleteFormer(w, refused)
+}
+
+// deleteFormer is for a row that is not written. The table must show no value that the source has replaced.
+func (p *part) deleteFormer(w *work, unwritten put) error {
+	return p.delete(w.encoder, w.tuples(w.KeyIndex(), []put{unwritten}))
 }

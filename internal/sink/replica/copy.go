@@ -27,8 +27,9 @@ type Reading interface {
 
 // frozen is a destination.Copy. It is one transaction, whose locks make the sink's schema changes wait.
 type frozen struct {
-	conn     Conn
-	progress progress
+	conn           Conn
+	subscriptionID uint64
+	progress       progress
 	// owned is by the source's ids. Those that somebody has dropped are not present.
 	owned   map[int64]*Table
 	present map[Name]bool
@@ -43,7 +44,7 @@ func (r *replica) Freeze(ctx context.Context, env destination.Environment, sourc
 		return nil, err
 	}
 	defer witness.Close()
-	f := &frozen{owned: map[int64]*Table{}, expected: map[int64]*digester{}}
+	f := &frozen{subscriptionID: source.ID, owned: map[int64]*Table{}, expected: map[int64]*digester{}}
 	if f.conn, err = connect(); err != nil {
 		return nil, err
 	}
@@ -87,7 +88,9 @@ func (f *frozen) lock(definitions [][]string) (err error) {
 		if err != nil {
 			return err
 		}
-		f.owned[t.ID] = t
+		if !t.abandoned() {
+			f.owned[t.ID] = t
+		}
 	}
 	return nil
 }
@@ -160,7 +163,7 @@ func (f *frozen) discard(l locator) error {
 	same := false
 	err := f.conn.Scan(l.query()+" WHERE "+l.where+" FOR UPDATE", func(cells [][]byte) { same = l.ofCells(cells).Digest == l.digest })
 	if err == nil && same {
-		err = cmp.Or(execAll(f.conn, "DELETE FROM "+l.table.SQL(f.conn)+" WHERE "+l.where), f.conn.CheckCascades([]Name{l.table.Name}))
+		err = cmp.Or(execAll(f.conn, "DELETE FROM "+l.table.SQL(f.conn)+" WHERE "+l.where), f.conn.CheckCascades([]Name{l.table.Name}), excuseIfEmpty(f.conn, f.subscriptionID, l.table))
 	}
 	if err != nil {
 		return err

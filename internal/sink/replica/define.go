@@ -4,13 +4,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
-	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -18,13 +16,9 @@ import (
 // before a schema change lists the old tables first, and so nothing undoes what an earlier owner has done for that change.
 func (w *writer) Define(s destination.Schema) error {
 	w.schemaTS = s.TS
-	if p := &w.progress; p.Adopted != 0 && p.Adopted != w.turn.Generation {
-		if p.Adopted = w.turn.Generation; s.TS > p.ResumeTS { // A seek has skipped changes.
-			p.Adopted = 0
-		}
-	}
 	want := func(source *fairfeedv1.Table) {
 		w.wanted[source.Id], w.due[source.Id] = source, true
+		delete(w.unlisted, source.Id)
 		for _, id := range schema.PhysicalIDs(source) {
 			w.sources[id] = source
 		}
@@ -33,8 +27,9 @@ func (w *writer) Define(s destination.Schema) error {
 		clear(w.wanted)
 		clear(w.sources)
 		for id := range w.owned {
-			w.due[id] = true
+			w.due[id], w.unlisted[id] = true, true
 		}
+		w.startAt(s.TS, s.Listed)
 	}
 	for _, source := range s.Listed {
 		want(source)
@@ -52,11 +47,40 @@ func (w *writer) Define(s destination.Schema) error {
 			want(change.After)
 		}
 		for _, id := range schema.Scanned(change) {
-			w.cleared[id], w.rowsFollow = true, true
+			w.cleared[id] = true
 		}
 	}
 	clear(w.encoders)
 	return nil
+}
+
+// startAt notes what it means for the rows that a stream begins somewhere else than the last one ended.
+func (w *writer) startAt(ts uint64, listed []*fairfeedv1.Table) {
+	p := &w.progress
+	if p.Adopted != 0 && p.Adopted != w.turn.Generation {
+		if p.Adopted = w.turn.Generation; ts > p.ResumeTS { // A seek has skipped changes.
+			p.Adopted = 0
+		}
+	}
+	if p.RewoundTS != 0 && ts > p.RewoundTS { // What was undone will not all come again.
+		for _, source := range listed {
+			w.noteLack(schema.PhysicalIDs(source))
+		}
+	}
+	if ts < p.ResumeTS {
+		w.rewoundTS = ts
+	}
+}
+
+// mayStayAhead reports whether a flush can leave the tables as they are, because they may be ahead of the stream.
+// The next owner would not be told again that a table is new, or that its rows are cleared.
+func (w *writer) mayStayAhead(checkpoint destination.Checkpoint) bool {
+	for id := range w.due {
+		if w.wanted[id] != nil && w.owned[id] == nil && !w.listed[id] {
+			return false
+		}
+	}
+	return checkpoint.ResumeTS < w.progress.AheadTS && w.progress.Position != nil && len(w.cleared) == 0
 }
 
 // settle makes the server's tables those that are wanted.
@@ -65,6 +89,13 @@ func (w *writer) settle() error {
 		return nil
 	}
 	due := slices.Sorted(maps.Keys(w.due))
+	for _, id := range due { // Nothing is destroyed for a state that is out of reach.
+		if t, source := w.owned[id], w.wanted[id]; t != nil && source != nil && !w.missing[t.Serial] {
+			if _, err := w.plan(t, source); err != nil {
+				return err
+			}
+		}
+	}
 	if err := w.dropUnwanted(due); err != nil {
 		return err
 	}
@@ -86,12 +117,17 @@ func (w *writer) settle() error {
 			err = w.alter(w.owned[id], w.wanted[id])
 		}
 		if err != nil {
-			return w.explainDDL(nameOf(w.conn, w.wanted[id]), err)
+			name := nameOf(w.conn, w.wanted[id])
+			return w.explainDDL(name, w.dropHindrance(name, err))
 		}
+	}
+	if err := w.doubtEmptyServer(); err != nil {
+		return err
 	}
 	clear(w.due)
 	clear(w.listed)
-	w.rowsFollow = false
+	clear(w.unlisted)
+	maps.DeleteFunc(w.progress.Filled, func(id int64, _ bool) bool { return w.owned[id] == nil })
 	return w.markCleared()
 }
 
@@ -99,8 +135,8 @@ func (w *writer) reloadRemedy() string {
 	return fmt.Sprintf("run `fairfeed subscription seek %s --to now --snapshot --force`", w.turn.Name)
 }
 
-func (w *writer) leaveOutRemedy() string {
-	return fmt.Sprintf("leave the table out with `fairfeed subscription change %s --remove-table`", w.turn.Name)
+func (w *writer) leaveOutRemedy(name Name) string {
+	return fmt.Sprintf("leave the table out with `fairfeed subscription change %s --remove-table %s`", w.turn.Name, name)
 }
 
 func (w *writer) explainDDL(name Name, err error) error {
@@ -108,7 +144,7 @@ func (w *writer) explainDDL(name Name, err error) error {
 		return err
 	}
 	return destination.Permanentf("%s cannot be made as the source has it: %w; remove the obstacle at the replica and `resume`, or change the table at the source and %s, or %s",
-		name, err, w.reloadRemedy(), w.leaveOutRemedy())
+		name, err, w.reloadRemedy(), w.leaveOutRemedy(name))
 }
 
 // reloads reports whether all of a table's rows are about to come.
@@ -124,19 +160,30 @@ func (w *writer) dropUnwanted(due []int64) error {
 			heirs[nameOf(w.conn, source)] = id
 		}
 	}
-	for _, id := range due {
-		t := w.owned[id]
-		if t == nil || w.wanted[id] != nil {
-			continue
-		}
-		delete(w.owned, id)
-		if heir := heirs[t.Name]; heir != 0 && !w.missing[t.Serial] {
-			w.owned[heir] = t
-		} else if err := w.step(intent{Witness: t.Name, Removed: []Name{t.Name}}, w.unmarkAll(t), "DROP TABLE IF EXISTS "+t.SQL(w.conn)); err != nil {
-			return w.explainDDL(t.Name, err)
+	for _, id := range slices.Sorted(maps.Keys(w.owned)) {
+		switch t := w.owned[id]; {
+		case w.wanted[id] != nil:
+		case heirs[t.Name] != 0 && !w.missing[t.Serial]:
+			delete(w.owned, id)
+			w.owned[heirs[t.Name]] = t
+		case w.due[id]:
+			if err := w.drop(t); err != nil {
+				return w.explainDDL(t.Name, err)
+			}
 		}
 	}
 	return nil
+}
+
+// drop only empties a table that was left out, if something at the replica depends on it. Leaving it out is the remedy for that.
+func (w *writer) drop(t *Table) error {
+	err := w.step(intent{Witness: t.Name, Removed: []Name{t.Name}, misleads: true}, "DROP TABLE IF EXISTS "+t.SQL(w.conn), w.unmarkAll(t))
+	if faultOf(err) == Passing || !w.unlisted[t.ID] {
+		delete(w.owned, t.ID)
+		return err
+	}
+	t.PhysicalIDs = nil
+	return w.step(intent{Removed: []Name{t.Name}, Added: []*Table{t}, shrinks: t}, w.conn.Truncate(t), w.unmarkAll(t))
 }
 
 func (w *writer) forgetIfMissing(source *fairfeedv1.Table) error {
@@ -144,14 +191,14 @@ func (w *writer) forgetIfMissing(source *fairfeedv1.Table) error {
 	switch {
 	case t == nil || !w.missing[t.Serial]:
 		return nil
-	case w.reloads(source):
+	case w.reloads(source) || t.abandoned():
 		delete(w.owned, source.Id)
 		return w.step(intent{Removed: []Name{t.Name}}, w.unmarkAll(t))
 	}
 	if err := w.step(intent{}); err != nil {
 		return err
 	}
-	return destination.Permanentf("%s is gone from the replica, or the sink's user may no longer see it; to load it again, %s", t.Name, w.reloadRemedy())
+	return destination.Permanentf("%s is gone from the replica; to load it again, %s", t.Name, w.reloadRemedy())
 }
 
 // rename moves all the tables in one step, by way of other names, since they may swap theirs.
@@ -159,7 +206,7 @@ func (w *writer) forgetIfMissing(source *fairfeedv1.Table) error {
 func (w *writer) rename(due []int64) error {
 	witness := Name{ownDatabase, fmt.Sprint("renaming_", w.turn.ID)}
 	spent := Name{ownDatabase, fmt.Sprint("renamed_", w.turn.ID)}
-	it, away, back := intent{Witness: witness}, []Move{{witness, spent}}, []Move{}
+	it, away, back := intent{Witness: witness, misleads: true}, []Move{{witness, spent}}, []Move{}
 	for _, id := range due {
 		if t, name := w.owned[id], nameOf(w.conn, w.wanted[id]); t != nil && t.Name != name {
 			aside := Name{t.Database, "_fairfeed_" + t.Serial}
@@ -186,80 +233,3 @@ func (w *writer) rename(due []int64) error {
 }
 
 func newSerial() string { return strings.ToLower(rand.Text()[:10]) }
-
-// alter gives a table the definition of source, and deletes the rows that source no longer has.
-func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
-	lost := slices.DeleteFunc(slices.Clone(old.PhysicalIDs), func(id int64) bool { return w.sources[id] == source })
-	next := w.designFor(source, old.Serial, !old.has(rowIDColumnID))
-	empty := len(lost) == len(old.PhysicalIDs) || w.reloads(source) && (!slices.Equal(old.Columns, next.Columns) || !reflect.DeepEqual(old.Indexes, next.Indexes))
-	var err error
-	switch {
-	case empty:
-		next = w.designFor(source, old.Serial, false)
-		err = w.step(intent{}, w.unmarkAll(old), "TRUNCATE TABLE "+old.SQL(w.conn))
-	case reflect.DeepEqual(old, next):
-		return nil
-	case needsRows(old, next):
-		return destination.Permanentf("%s needs its rows again, because it has no key by which to find them or a column was converted; %s, or %s",
-			old.Name, w.reloadRemedy(), w.leaveOutRemedy())
-	case len(lost) > 0:
-		err = w.step(intent{}, fmt.Sprintf("DELETE FROM %s WHERE %s IN (%s)", old.SQL(w.conn), PartitionColumn, Join(lost, func(id int64) string { return fmt.Sprint(id) })))
-	}
-	if err == nil && w.progress.Stale[old.Serial] { // They may not fit the new definition.
-		err = w.step(intent{}, w.deleteStale(old, "TRUE"), w.unmarkAll(old))
-	}
-	if err != nil {
-		return err
-	}
-	filled, err := w.withAddedValues(old, next, source, empty)
-	if err == nil {
-		err = w.become(old, filled, w.conn.Alter(compare(old, filled, empty)))
-	}
-	if merged := *filled; err == nil && filled.Partitioned {
-		merged.Partitioned = false
-		partitions := source.GetPartitioning().GetPartitions()
-		if empty {
-			partitions = nil
-		}
-		err, filled = w.become(filled, &merged, w.conn.Unpartition(filled, partitions)), &merged
-	}
-	if err != nil {
-		return err
-	}
-	return w.become(filled, next, w.conn.Alter(compare(filled, next, false)))
-}
-
-func (w *writer) become(old, next *Table, statements []string) error {
-	if w.owned[next.ID] = next; reflect.DeepEqual(old, next) {
-		return nil
-	}
-	return w.step(intent{Witness: next.Name, Removed: []Name{next.Name}, Added: []*Table{next}}, statements...)
-}
-
-// withAddedValues returns next with each new column's default set to the value that the present rows have in it at the source.
-func (w *writer) withAddedValues(old, next *Table, source *fairfeedv1.Table, empty bool) (*Table, error) {
-	filled := *next
-	filled.Columns, filled.Partitioned = slices.Clone(next.Columns), old.Partitioned
-	if empty {
-		return &filled, nil
-	}
-	for _, from := range append(slices.Clip(source.Columns), ownColumn(partitionColumnID, old.PhysicalIDs[0])) {
-		i := slices.IndexFunc(filled.Columns, func(c Column) bool { return c.ID == from.Id && c.Generated == "" })
-		if i < 0 || old.has(from.Id) {
-			continue
-		}
-		added, err := row.Added(from)
-		var literal []byte
-		if err == nil && !added.IsNull() {
-			literal, err = w.conn.AppendValue(nil, from, added)
-		}
-		if err == nil {
-			filled.Columns[i].Default = string(literal)
-		} else if rows, queryErr := Query(w.conn, "SELECT 1 FROM "+old.SQL(w.conn)+" LIMIT 1"); queryErr != nil {
-			return nil, queryErr
-		} else if len(rows) > 0 {
-			return nil, &Refusal{fmt.Errorf("the new column %q cannot be filled: %w", from.Name, err), InStatement}
-		}
-	}
-	return &filled, nil
-}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -24,12 +25,17 @@ type Conn interface {
 	Write(t *Table, rows [][]byte, how WriteMode) error
 	// Lock takes a lock for as long as the session lasts. It ends a session that has it, once confirm agrees.
 	Lock(name string, confirm func() error) error
-	// Fingerprint changes whenever a statement that commits by itself creates, alters or drops a table.
+	// Fingerprint changes whenever a statement that commits by itself creates, alters or drops a table. It is empty if there is none.
 	Fingerprint(Name) (string, error)
-	// Describe lists a table's columns, unique keys and partitions, each in words that an error can use.
-	Describe(Name) ([]string, error)
-	// Adopt returns statements that give a table which others have made what Alter expects. None commits by itself.
-	Adopt(*Table) ([]string, error)
+	// Glance reports whether a query has a row. It gives up after a moment, and the transaction can then go on.
+	Glance(query string) (found, answered bool, _ error)
+	// RenewGuard keeps every snapshot that is now open from reading a watermark. It reports
+	// false if it has waited so long for the transactions that have read one. None of its own may be open.
+	RenewGuard(patience time.Duration) (bool, error)
+	// Unsynced is as in destination.Lazy.
+	Unsynced() (await func(context.Context) error, _ error)
+	// Hindrances returns, by their tables, statements that drop the foreign keys for which the server has refused to alter a table.
+	Hindrances(altered Name, refusal error) (map[Name]string, error)
 	// CheckCascades fails if what the transaction has written to these tables may have changed others.
 	CheckCascades([]Name) error
 	Close()
@@ -43,8 +49,16 @@ const (
 	Load WriteMode = iota
 	// Upsert overwrites the row that has the same key.
 	Upsert
-	// Replace also deletes a row that has the same value in a unique index over a prefix or an expression.
-	Replace
+)
+
+// Likeness says which values match.
+type Likeness bool
+
+const (
+	// Equal ones are those that the server's unique indexes cannot tell apart.
+	Equal Likeness = false
+	// Identical ones have the same characters, whatever a collation says.
+	Identical Likeness = true
 )
 
 // Dialect writes a server's SQL.
@@ -66,7 +80,22 @@ type Dialect interface {
 	// Options returns what follows the columns in CREATE TABLE.
 	Options(source *fairfeedv1.Table) string
 
+	// Describe returns queries about a table that exists.
+	Describe(Name) Describing
+	// IndexName returns an index's as those give it.
+	IndexName(*Table, Index) string
+	// AdoptIndex gives that name to an index which others have made. No statement commits by itself.
+	AdoptIndex(t *Table, index Index, found string) []string
+	// Stored returns Column.Generated for one of the source's expressions, and Partition
+	// divides a table as the source's is divided. Each returns nothing if the server cannot.
+	Stored(expression string) string
+	Partition(*Table, *fairfeedv1.Partitioning) []string
+
 	Create(*Table) []string
+	// Truncate may commit by itself.
+	Truncate(*Table) string
+	// Rehearse tries Alter on an empty copy of the table. It returns nothing if a refusal would roll Truncate back anyway.
+	Rehearse(diff Diff, copied Name) []string
 	// Alter has no statement if the server's table is to stay as it is. Only its last may commit by itself.
 	Alter(Diff) []string
 	// Rename has the effect of each move in turn. Only its last statement may commit by itself.
@@ -78,10 +107,10 @@ type Dialect interface {
 	AppendValue(dst []byte, c *fairfeedv1.Column, v row.Value) ([]byte, error)
 	// AppendRow takes the values of the columns that are not generated at the server.
 	AppendRow(dst []byte, columns []*fairfeedv1.Column, values []row.Value) ([]byte, error)
-	// In returns the condition that some columns equal one of a list of tuples, each of which is in parentheses.
-	In(columns, tuples string) string
-	// DeleteByKey returns a statement that locks only the rows whose keys are among some tuples.
-	DeleteByKey(t *Table, tuples []string) string
+	// In returns the condition that some columns match one of several tuples of literals.
+	In(columns []Column, tuples [][]string, how Likeness) string
+	// DeleteByKey returns a statement that deletes and locks only the rows whose keys are Identical to one of some tuples.
+	DeleteByKey(t *Table, tuples [][]string) string
 	// LimitLockWaits returns a statement after which the session waits for no lock for over a second.
 	LimitLockWaits() string
 	// Digest returns an expression that makes 32 hex digits of a row's key.

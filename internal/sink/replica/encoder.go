@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -90,28 +89,31 @@ func (e *encoder) appendRow(dst []byte, d *decoded) ([]byte, error) {
 }
 
 // appendTuple adds some of a row's values to a list. It leaves out those that the server cannot hold, since no row there has them.
-func (e *encoder) appendTuple(list []string, d *decoded, places []int) []string {
-	tuple, separator := make([]byte, 0, 32), byte('(')
-	for _, place := range places {
-		var err error
-		if tuple, err = e.dialect.AppendValue(append(tuple, separator), e.columns[place], d.values[place]); err != nil {
+func (e *encoder) appendTuple(list [][]string, d *decoded, places []int) [][]string {
+	tuple := make([]string, len(places))
+	for i, place := range places {
+		literal, err := e.dialect.AppendValue(make([]byte, 0, 32), e.columns[place], d.values[place])
+		if err != nil {
 			return list
 		}
-		separator = ','
+		tuple[i] = string(literal)
 	}
-	return append(list, string(append(tuple, ')')))
+	return append(list, tuple)
 }
 
-// matching returns the condition that a row has the same values in an index as one of puts.
-func (e *encoder) matching(index Index, puts []put) string {
-	columns := e.columnsOf(index)
-	places := e.places(columns)
-	var list []string
+// tuples returns the values that puts have in an index.
+func (e *encoder) tuples(index Index, puts []put) (list [][]string) {
+	places := e.places(e.columnsOf(index))
 	var d decoded
 	for _, p := range puts {
 		if e.decode(&d, p.Key, p.Value) == nil { // It has been decoded before.
 			list = e.appendTuple(list, &d, places)
 		}
 	}
-	return e.dialect.In(Names(e.dialect, columns), strings.Join(list, ","))
+	return list
+}
+
+// matching returns the condition that a row's values in an index match those of one of puts, which the server can hold.
+func (e *encoder) matching(index Index, puts []put, how Likeness) string {
+	return e.dialect.In(e.columnsOf(index), e.tuples(index, puts), how)
 }

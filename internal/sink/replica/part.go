@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
-	"maps"
-	"slices"
 	"sync"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -40,11 +38,13 @@ type part struct {
 	inTransaction bool
 	// impatient says that its waits for locks are limited.
 	impatient bool
-	touched   map[Name]bool
+	// touched has the tables that it has written to, with true if it may have deleted rows. Others had emptied those in emptied.
+	touched map[*Table]bool
+	emptied []*Table
 }
 
 func (w *writer) startPart(number int, conn Conn) *part {
-	p := &part{writer: w, number: number, conn: conn, jobs: make(chan func() error, queuedChunks), touched: make(map[Name]bool)}
+	p := &part{writer: w, number: number, conn: conn, jobs: make(chan func() error, queuedChunks), touched: make(map[*Table]bool)}
 	w.running.Go(func() {
 		for job := range p.jobs {
 			if w.ctx.Err() == nil {
@@ -169,6 +169,9 @@ func (p *part) checkCascades() error {
 	if len(p.touched) == 0 {
 		return nil
 	}
-	defer clear(p.touched)
-	return p.conn.CheckCascades(slices.Collect(maps.Keys(p.touched)))
+	var names []Name
+	for t := range p.touched {
+		names = append(names, t.Name)
+	}
+	return p.conn.CheckCascades(names)
 }

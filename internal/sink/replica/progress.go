@@ -11,7 +11,8 @@ import (
 )
 
 // format is the version of the sink's own tables, a stored format that docs/internals/sinks.md describes.
-const format = 1
+// Progress is stored in format 1 while it has nothing that a reader of that would wrongly ignore.
+const format = 2
 
 // ownDatabase holds those tables, for all the replicas at a server.
 const ownDatabase = "fairfeed"
@@ -24,7 +25,12 @@ type OwnTypes struct {
 	Options string
 	// Time converts the column watermark.
 	Time string
+	// Guarded is a condition that is false, or fails, for a snapshot that is older than fairfeed.snapshot_guard.
+	Guarded string
 }
+
+// lastOwnTable is the one that Setup creates last.
+var lastOwnTable = Name{ownDatabase, "waiting_rows"}
 
 // OwnTables returns the statements for Dialect.Setup.
 func OwnTables(types OwnTypes) []string {
@@ -42,11 +48,15 @@ func OwnTables(types OwnTypes) []string {
 			subscription %[1]s NOT NULL, subscription_id bigint NOT NULL, definition %[2]s NOT NULL,
 			PRIMARY KEY (table_schema, table_name))`),
 		table(`fairfeed.stale_rows (_fairfeed_table %[1]s NOT NULL, _fairfeed_digest %[1]s NOT NULL, PRIMARY KEY (_fairfeed_table, _fairfeed_digest))`),
+		table(`fairfeed.snapshot_guard (id integer PRIMARY KEY)`),
 		`CREATE OR REPLACE VIEW fairfeed.replicas AS
 			SELECT subscription, watermark, ` + types.Time + ` AS watermark_time, resume_ts, subscription_id FROM (
 				SELECT subscription, subscription_id, min(resume_ts) AS resume_ts,
-					CASE WHEN count(watermark) = count(*) AND min(watermark) = max(watermark) THEN min(watermark) END AS watermark
-				FROM fairfeed.parts GROUP BY subscription_id, subscription) AS whole`,
+					CASE WHEN ` + types.Guarded + ` AND count(watermark) = count(*) AND min(watermark) = max(watermark) THEN min(watermark) END AS watermark
+				FROM fairfeed.parts WHERE subscription <> '' GROUP BY subscription_id, subscription) AS whole`,
+		table(`fairfeed.waiting_rows (
+			subscription_id bigint NOT NULL, digest %[1]s NOT NULL, physical_id bigint NOT NULL, content %[2]s NOT NULL,
+			PRIMARY KEY (subscription_id, digest))`),
 	}
 }
 
@@ -62,7 +72,7 @@ func listTables(conn Conn) (map[Name]bool, error) {
 // setUp creates the sink's own tables if it must, and returns the names of all that the server had.
 func setUp(conn Conn) (map[Name]bool, error) {
 	present, err := listTables(conn)
-	if err == nil && !present[Name{ownDatabase, "replicas"}] {
+	if err == nil && (!present[lastOwnTable] || !present[Name{ownDatabase, "replicas"}]) {
 		err = execAll(conn, conn.Setup()...)
 	}
 	return present, err
@@ -80,26 +90,43 @@ type progress struct {
 	Intent  *intent `json:",omitempty"`
 	// Stale has the serials of the tables that may have stale rows.
 	Stale map[string]bool `json:",omitempty"`
+	// Lacking has the physical ids whose rows are not all there, nor owed. Filled has the ids of tables that are known to have rows.
+	Lacking, Filled idSet `json:",omitempty"`
+	// RewoundTS, unless 0, is where a seek has taken the tables back to, although Position is still the one from before it.
+	RewoundTS uint64 `json:",omitempty"`
+	// Waiting says that fairfeed.waiting_rows may have some.
+	Waiting bool `json:",omitempty"`
 
 	// parts counts the rows that there were.
 	parts int
+}
+
+func (p progress) format() int {
+	if len(p.Lacking) > 0 || p.RewoundTS != 0 || p.Waiting {
+		return format
+	}
+	return 1
 }
 
 func (p progress) holdings() destination.Holdings {
 	return destination.Holdings{Positions: map[int][]byte{0: p.Position}, Together: true}
 }
 
-func readProgress(conn Conn, subscriptionID uint64) (p progress, _ error) {
+func readProgress(conn Conn, subscriptionID uint64) (progress, error) {
+	p := progress{Stale: map[string]bool{}, Lacking: idSet{}, Filled: idSet{}}
 	rows, err := Query(conn, fmt.Sprintf("SELECT format, resume_ts, progress FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
 	for _, r := range rows {
-		if r[0] != strconv.Itoa(format) {
-			return p, destination.Permanentf("fairfeed.parts has format %s, and this fairfeed reads format %d", r[0], format)
+		if stored, err := strconv.Atoi(r[0]); err != nil || stored > format {
+			return p, destination.Permanentf("fairfeed.parts has format %s, and this fairfeed reads formats up to %d", r[0], format)
 		}
 		reached, err := strconv.ParseUint(r[1], 10, 64)
 		if err = cmp.Or(err, json.Unmarshal([]byte(cmp.Or(r[2], "{}")), &p)); err != nil {
 			return p, destination.Permanentf("fairfeed.parts cannot be read: %w; delete the subscription's rows from it, and seek with a snapshot", err)
 		}
 		p.AheadTS, p.parts = max(p.AheadTS, reached), len(rows)
+		if reached > p.ResumeTS { // That part may have deleted a table's last row.
+			clear(p.Filled)
+		}
 	}
 	return p, err
 }
@@ -140,19 +167,24 @@ func (w *writer) claim() error {
 	for _, key := range w.progress.LeftOut {
 		w.mu.leftOut.Add(key)
 	}
-	if err := execAll(w.conn, w.claimStatements()...); err != nil {
-		return err
+	waiting, err := Query(w.conn, "SELECT 1"+w.ownWaiting()+" LIMIT 1")
+	if w.waiting.Store(len(waiting) > 0); err == nil {
+		err = execAll(w.conn, w.claimStatements()...)
 	}
-	if err := w.resolveIntent(); err != nil {
+	if err == nil {
+		err = w.resolveIntent()
+	}
+	if err != nil {
 		return err
 	}
 	return w.loadTables(present)
 }
 
 // claimStatements give the parts the watermark that readers see, so that none is shown anew.
+// Readers ask by name, so that is taken from any deleted subscription which had it.
 func (w *writer) claimStatements() []string {
 	mine := fmt.Sprintf("subscription_id = %d", w.turn.ID)
-	statements := []string{"BEGIN"}
+	statements := []string{"BEGIN", fmt.Sprintf("UPDATE fairfeed.parts SET subscription = '' WHERE subscription = %s AND NOT %s", w.conn.Text(w.turn.Name), mine)}
 	for number := w.progress.parts; number < len(w.parts); number++ {
 		statements = append(statements, fmt.Sprintf("INSERT INTO fairfeed.parts (subscription_id, part, subscription, session, resume_ts, format) VALUES (%d, %d, %s, 0, 0, %d)",
 			w.turn.ID, number, w.conn.Text(w.turn.Name), format))
@@ -179,9 +211,9 @@ func (p *part) commit(next progress, watermark uint64) error {
 	if err := p.begin(); err != nil {
 		return err
 	}
-	owned, err := p.conn.Exec(fmt.Sprintf(`UPDATE fairfeed.parts SET resume_ts = %d, watermark = nullif(%d, 0), progress = %s
+	owned, err := p.conn.Exec(fmt.Sprintf(`UPDATE fairfeed.parts SET resume_ts = %d, watermark = nullif(%d, 0), progress = %s, format = %d, subscription = %s
 		WHERE subscription_id = %d AND part = %d AND session = %d AND resume_ts = %d`,
-		next.ResumeTS, watermark, stored, p.turn.ID, p.number, p.turn.Session, p.progress.ResumeTS))
+		next.ResumeTS, watermark, stored, next.format(), p.conn.Text(p.turn.Name), p.turn.ID, p.number, p.turn.Session, p.progress.ResumeTS))
 	if err != nil || owned == 0 {
 		return cmp.Or(err, errDisplaced)
 	}

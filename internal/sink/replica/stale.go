@@ -26,10 +26,13 @@ func (w *writer) ClearTables(_ keys.Share, ids []int64, _ uint64) error {
 	return nil
 }
 
+// markCleared also forgets what is amiss with the rows that come again, or that have gone.
 func (w *writer) markCleared() error {
+	void := func(id int64, _ bool) bool { return w.cleared[id] || w.sources[id] == nil }
+	maps.DeleteFunc(w.progress.Lacking, void)
 	w.mu.leftOut.RemoveFunc(func(key []byte) bool {
 		id, _, _ := row.SplitKey(key)
-		return w.cleared[id] || w.sources[id] == nil
+		return void(id, true)
 	})
 	if len(w.cleared) == 0 {
 		return nil
@@ -40,32 +43,45 @@ func (w *writer) markCleared() error {
 		if len(cleared) == 0 {
 			continue
 		}
-		query := fmt.Sprintf("SELECT %s, %s FROM %s", w.conn.Text(t.Serial), w.conn.Digest(t), t.SQL(w.conn))
-		if len(cleared) < len(t.PhysicalIDs) {
-			query += fmt.Sprintf(" WHERE %s IN (%s)", PartitionColumn, Join(cleared, func(id int64) string { return fmt.Sprint(id) }))
+		filled, err := hasRows(w.conn, t.Name)
+		if filled {
+			err = w.lead.exec(w.marking(t, cleared)...)
+		} else if len(cleared) == len(t.PhysicalIDs) {
+			delete(w.progress.Filled, t.ID)
 		}
-		if err := w.lead.begin(); err != nil {
-			return err
-		}
-		marked, err := w.conn.Exec(w.conn.InsertNew("fairfeed.stale_rows", query))
 		if err != nil {
 			return err
 		}
-		if marked > 0 {
-			w.progress.Stale[t.Serial] = true
-		}
 	}
-	clear(w.cleared)
-	return nil
+	defer clear(w.cleared)
+	if !w.waiting.Load() {
+		return nil
+	}
+	return w.lead.exec("DELETE" + w.ownWaiting() + " AND physical_id IN " + listIDs(slices.Collect(maps.Keys(w.cleared))))
 }
 
-// unmark comes after the rows are written, since only the server can say which stored key equals a new one.
-func (p *part) unmark(t *Table, keyed string) error {
-	digests, err := Query(p.conn, fmt.Sprintf("SELECT %s FROM %s WHERE %s", p.conn.Digest(t), t.SQL(p.conn), keyed))
-	if err != nil || len(digests) == 0 {
-		return err
+// marking returns the statements that mark the rows of some of a table's physical ids.
+func (w *writer) marking(t *Table, ids []int64) (statements []string) {
+	if !w.progress.Stale[t.Serial] { // Marks that were left over have not been kept up.
+		w.progress.Stale[t.Serial], statements = true, []string{w.unmarkAll(t)}
 	}
-	return p.exec(p.unmarkAll(t) + " AND " + p.conn.In("_fairfeed_digest", Join(digests, func(r []string) string { return "(" + p.conn.Text(r[0]) + ")" })))
+	query := fmt.Sprintf("SELECT %s, %s FROM %s", w.conn.Text(t.Serial), w.conn.Digest(t), t.SQL(w.conn))
+	if len(ids) < len(t.PhysicalIDs) {
+		query += " WHERE " + PartitionColumn + " IN " + listIDs(ids)
+	}
+	return append(statements, w.conn.InsertNew("fairfeed.stale_rows", query))
+}
+
+// unmark comes after the rows are written, since only the server can say how it has stored their keys.
+func (p *part) unmark(e *encoder, written []put) error {
+	digests, err := Query(p.conn, fmt.Sprintf("SELECT %s FROM %s WHERE %s", p.conn.Digest(e.Table), e.SQL(p.conn), e.matching(e.KeyIndex(), written, Identical)))
+	switch {
+	case err != nil:
+		return err
+	case len(digests) != len(written): // The sweep would delete the others.
+		return &Refusal{fmt.Errorf("of %d rows that were written, the server finds %d by their keys", len(written), len(digests)), InStatement}
+	}
+	return p.exec(p.unmarkAll(e.Table) + " AND _fairfeed_digest IN (" + Join(slices.Concat(digests...), p.conn.Text) + ")")
 }
 
 func (w *writer) unmarkAll(t *Table) string {
@@ -83,16 +99,18 @@ func (w *writer) sweep() error {
 	if len(w.progress.Stale) == 0 {
 		return nil
 	}
-	rows, err := Query(w.conn, "SELECT DISTINCT _fairfeed_table FROM fairfeed.stale_rows")
-	marked := make(map[string]bool)
-	for _, r := range rows {
-		marked[r[0]] = true
-	}
 	for _, t := range w.owned {
-		if err == nil && marked[t.Serial] {
-			w.lead.touched[t.Name], err = true, w.explainWrite(t, w.lead.exec(w.deleteStale(t, "TRUE"), w.unmarkAll(t)))
+		if !w.progress.Stale[t.Serial] {
+			continue
+		}
+		marks, err := Query(w.conn, "SELECT 1 FROM fairfeed.stale_rows WHERE _fairfeed_table = "+w.conn.Text(t.Serial)+" LIMIT 1")
+		if len(marks) > 0 {
+			w.lead.touched[t], err = true, w.lead.exec(w.deleteStale(t, "TRUE"), w.unmarkAll(t))
+		}
+		if err != nil {
+			return w.explainWrite(t, err)
 		}
 	}
 	clear(w.progress.Stale)
-	return err
+	return nil
 }

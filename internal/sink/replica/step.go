@@ -1,23 +1,31 @@
 package replica
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 // fairfeed.owned_tables always says what each table is like at the server, so the DDL that is due can be derived afresh after any crash.
-// MySQL commits a DDL by itself. So a step first stores its intent, with the definition that the server then gives for the table.
-// If the next owner finds another, the step has happened.
+// MySQL commits a DDL by itself. So a step first stores its intent, and the next owner looks whether the table is as that would have left it.
 
 // intent is what a step does to fairfeed.owned_tables.
 type intent struct {
-	// Witness is a table whose Fingerprint the step changes. A step that has none may be repeated.
+	// Witness is a table that the step creates, alters or takes away, with its Fingerprint before. A step that has none may be repeated.
 	Witness     Name
 	Fingerprint string
 	Removed     []Name
 	Added       []*Table
+
+	// misleads says that an earlier snapshot would see the step, since names and files are under none.
+	misleads bool
+	// shrinks, unless nil, is a table from which it deletes rows.
+	shrinks *Table
 }
 
 // step runs statements exactly once. Readers see no watermark from before it until the next flush.
@@ -28,22 +36,48 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 		}
 		w.progress.Intent = &it
 	}
-	w.progress.AheadTS = max(w.progress.AheadTS, w.schemaTS)
-	if err := w.lead.commit(w.progress, 0); err != nil {
+	if it.shrinks != nil {
+		delete(w.progress.Filled, it.shrinks.ID)
+	}
+	w.progress.AheadTS, w.progress.RewoundTS = max(w.progress.AheadTS, w.schemaTS), w.rewoundTS
+	if err = w.lead.commit(w.progress, 0); err == nil && it.misleads {
+		err = w.guardSnapshots()
+	}
+	if err != nil {
 		return err
 	}
-	if err = w.lead.begin(); err == nil {
-		err = execAll(w.conn, statements...)
+	if err = w.lead.exec(statements...); err == nil && it.shrinks != nil {
+		err = w.conn.CheckCascades([]Name{it.shrinks.Name})
 	}
 	if faultOf(err) != Passing && execAll(w.conn, "ROLLBACK") == nil {
-		// Whoever mends the table by hand changes its fingerprint.
 		w.lead.inTransaction = false
-		_ = w.record(intent{})
+		_ = w.record(intent{}) // Otherwise the next owner does.
 	}
 	if err != nil {
 		return err
 	}
 	return w.record(it)
+}
+
+// longestGuardWait is for readers whose transactions overlap. New readers queue behind each wait, so the first are short.
+const longestGuardWait = 32 * time.Second
+
+var errReadersStay = errors.New("a schema change waits for the transactions that have read fairfeed.replicas")
+
+// guardSnapshots returns once no snapshot that has a watermark can be used any more.
+func (w *writer) guardSnapshots() (err error) {
+	for patience := time.Second; !w.guarded && w.progress.Position != nil; patience = min(2*patience, longestGuardWait) {
+		if w.guarded, err = w.conn.RenewGuard(patience); err != nil || w.guarded {
+			return err
+		}
+		w.turn.Report(errReadersStay)
+		select {
+		case <-w.ctx.Done():
+			return context.Cause(w.ctx)
+		case <-time.After(patience):
+		}
+	}
+	return nil
 }
 
 // record ends a step. Sessions have autocommit off in MySQL, so this is one transaction there too.
@@ -68,13 +102,63 @@ func (w *writer) resolveIntent() error {
 	if it == nil {
 		return nil
 	}
-	switch now, err := w.conn.Fingerprint(it.Witness); {
-	case err != nil:
+	switch done, err := w.happened(it); {
+	case err != nil && faultOf(err) == Passing:
 		return err
-	case now == it.Fingerprint:
+	case !done:
 		return w.record(intent{})
 	}
 	return w.record(*it)
+}
+
+// happened goes only by what the step itself would have changed, since others may add columns and indexes at any time.
+func (w *writer) happened(it *intent) (bool, error) {
+	now, err := w.conn.Fingerprint(it.Witness)
+	if err != nil || now == it.Fingerprint {
+		return false, err
+	}
+	next := first(it.Added, func(t *Table) bool { return t.Name == it.Witness })
+	if next == nil || now == "" {
+		return next == nil && now == "", nil
+	}
+	var before, after, found description
+	var othersRows bool
+	o, err := w.occupantOf(it.Witness)
+	if err == nil && it.Fingerprint == "" {
+		othersRows, err = hasRows(w.conn, it.Witness)
+	} else if err == nil && o.ownerID == w.turn.ID {
+		before, err = w.describeAsCreated(*o.table)
+	}
+	if err != nil || othersRows || o.table != nil && o.ownerID != w.turn.ID {
+		return false, err
+	}
+	if after, err = w.describeAsCreated(*next); err == nil {
+		found, err = w.describe(it.Witness)
+	}
+	merged := o.table != nil && o.table.Partitioned && !next.Partitioned && len(found.partitions) == 0
+	return err == nil && (merged || found.shows(before, after)), err
+}
+
+// shows reports whether a table has been through the one statement that leads from before to after. If those look alike, that may be repeated.
+func (d description) shows(before, after description) (shown bool) {
+	for _, c := range slices.Concat(before.columns, after.columns) {
+		if want := after.column(c.name); want != before.column(c.name) {
+			if shown = d.column(c.name) == want; !shown {
+				return false
+			}
+		}
+	}
+	if shown { // A renamed column changes its indexes too, and others may have dropped one.
+		return true
+	}
+	for _, index := range slices.Concat(before.indexes, after.indexes) {
+		if want := after.index(index.name); want != before.index(index.name) {
+			if shown = d.index(index.name) == want; !shown {
+				return false
+			}
+		}
+	}
+	return shown
 }
 
 func parseTable(definition string) (*Table, error) {
@@ -92,9 +176,14 @@ func (w *writer) loadTables(present map[Name]bool) error {
 		if err != nil {
 			return err
 		}
-		if w.owned[t.ID] = t; !present[t.Name] {
-			w.missing[t.Serial] = true
+		if w.owned[t.ID] = t; present[t.Name] {
+			continue
 		}
+		// The list also lacks a table that the user may not see, for which the sink must wait.
+		if _, err = hasRows(w.conn, t.Name); err != nil && faultOf(err) == Passing {
+			return err
+		}
+		w.missing[t.Serial] = err != nil
 	}
 	return err
 }

@@ -56,6 +56,8 @@ type Column struct {
 	Name, Type                string
 	NotNull                   bool   `json:",omitempty"`
 	Default, Generated, Extra string `json:",omitempty"`
+	// Differs says that an adopted column has yet to be given this collation, length or expression.
+	Differs bool `json:",omitempty"`
 }
 
 func (c Column) virtual() bool { return strings.HasSuffix(c.Generated, " VIRTUAL") }
@@ -84,6 +86,9 @@ func (t *Table) Column(id int64) Column {
 
 func (t *Table) has(columnID int64) bool { return t.Column(columnID).ID != 0 }
 
+// abandoned reports whether the table stands for none of the source's rows, as when it was left out and the server would not drop it.
+func (t *Table) abandoned() bool { return len(t.PhysicalIDs) == 0 }
+
 // KeyIndex returns the index that Key names.
 func (t *Table) KeyIndex() Index {
 	return t.Indexes[slices.IndexFunc(t.Indexes, func(index Index) bool { return index.Name == t.Key })]
@@ -111,6 +116,15 @@ func Join[T any](items []T, write func(T) string) string {
 		texts[i] = write(item)
 	}
 	return strings.Join(texts, ", ")
+}
+
+// Tuples lists tuples of literals, each in parentheses.
+func Tuples(tuples [][]string) string {
+	return Join(tuples, func(tuple []string) string { return "(" + strings.Join(tuple, ",") + ")" })
+}
+
+func listIDs(ids []int64) string {
+	return "(" + Join(ids, func(id int64) string { return strconv.FormatInt(id, 10) }) + ")"
 }
 
 // Names lists columns, quoted.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -15,7 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
-// writer is a destination.Committer. It reads one stream, and shares the rows among its parts.
+// writer is a destination.Lazy. It reads one stream, and shares the rows among its parts.
 // Those are idle from each Flush until the next row, and only then does anything here change that they read.
 type writer struct {
 	*replica
@@ -32,11 +33,22 @@ type writer struct {
 
 	// found is the progress as of Open.
 	found, progress progress
+	// unsynced is nil if the last flush is durable.
+	unsynced func(context.Context) error
 	// skipped says that the stream has left out rows or changes for good.
 	skipped bool
 	hasRows bool
 	// sharing says that the parts other than the lead get rows too.
 	sharing bool
+	// waiting says that rows may be waiting for their rivals to go.
+	waiting atomic.Bool
+	// guarded says that no reader's snapshot can have a watermark.
+	guarded bool
+	// rewoundTS is where the stream began, until its first flush, if the tables had come further.
+	rewoundTS uint64
+	// unglanced has the ids of the tables that are next to be looked into. reported is the last that was said to lack rows.
+	unglanced []int64
+	reported  *fairfeedv1.Table
 
 	// wanted has the stream's tables as of schemaTS by their ids, and sources by their physical ids.
 	wanted, sources map[int64]*fairfeedv1.Table
@@ -45,10 +57,8 @@ type writer struct {
 	owned   map[int64]*Table
 	missing map[string]bool
 	// Until the next settle, due has the ids at which those two may differ, and listed the ones that are older than the stream.
-	// cleared has the physical ids whose rows all come again.
-	due, listed, cleared map[int64]bool
-	// rowsFollow says that a schema change has cleared some. Its table must take the new definition while that is known.
-	rowsFollow bool
+	// unlisted has those that the stream has never had, and cleared the physical ids whose rows all come again.
+	due, listed, unlisted, cleared map[int64]bool
 	// loading has the ids of the tables that were created for a snapshot, until its end.
 	loading map[int64]bool
 	// encoders is by physical id.
@@ -66,7 +76,8 @@ type writer struct {
 func (r *replica) Open(ctx context.Context, env destination.Environment, turn destination.Part) (_ destination.Writer, err error) {
 	w := &writer{
 		replica: r, turn: turn, wanted: map[int64]*fairfeedv1.Table{}, sources: map[int64]*fairfeedv1.Table{}, owned: map[int64]*Table{}, missing: map[string]bool{},
-		due: map[int64]bool{}, listed: map[int64]bool{}, cleared: map[int64]bool{}, loading: map[int64]bool{}, encoders: map[int64]*encoder{},
+		due: map[int64]bool{}, listed: map[int64]bool{}, unlisted: map[int64]bool{}, cleared: map[int64]bool{},
+		loading: map[int64]bool{}, encoders: map[int64]*encoder{},
 	}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer func() {
@@ -87,9 +98,6 @@ func (r *replica) Open(ctx context.Context, env destination.Environment, turn de
 	w.lead, w.conn = w.parts[0], w.parts[0].conn
 	if err := w.claim(); err != nil {
 		return nil, err
-	}
-	if w.progress.Stale == nil {
-		w.progress.Stale = make(map[string]bool)
 	}
 	return w, nil
 }
@@ -120,8 +128,9 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 	for c := range changes {
 		var err error
 		if id, _, _ := row.SplitKey(c.Key); e == nil || id != lastID {
-			lastID = id
-			e, err = w.encoderOf(id)
+			if lastID, err = id, w.expectRows(); err == nil {
+				e, err = w.encoderOf(id)
+			}
 		}
 		if err == nil {
 			err = w.partOf(e, c.Key).add(&c)
@@ -133,14 +142,16 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 	return nil
 }
 
-func (w *writer) encoderOf(physicalID int64) (*encoder, error) {
-	if !w.hasRows {
-		if err := cmp.Or(w.settle(), w.learnScope()); err != nil {
-			return nil, err
-		}
-		w.sharing = len(w.parts) > 1 && !w.failed && time.Since(w.failedAt) > timeAlone
-		w.hasRows = true
+func (w *writer) expectRows() error {
+	if w.hasRows {
+		return nil
 	}
+	err := cmp.Or(w.settle(), w.learnScope())
+	w.hasRows, w.sharing = true, len(w.parts) > 1 && !w.failed && time.Since(w.failedAt) > timeAlone
+	return err
+}
+
+func (w *writer) encoderOf(physicalID int64) (*encoder, error) {
 	if e := w.encoders[physicalID]; e != nil {
 		return e, nil
 	}
@@ -166,12 +177,12 @@ func (w *writer) learnScope() error {
 
 // Flush stores the position last. If the other parts commit and it does not, the next owner writes their rows again.
 func (w *writer) Flush(checkpoint destination.Checkpoint) error {
-	settle := w.settle
-	if checkpoint.ResumeTS < w.progress.AheadTS && w.progress.Position != nil && !w.rowsFollow { // The tables may be ahead too.
-		settle = w.markCleared
-	}
 	if !w.hasRows {
-		if err := cmp.Or(settle(), w.learnScope()); err != nil {
+		err := w.learnScope()
+		if err == nil && !w.mayStayAhead(checkpoint) {
+			err = w.settle()
+		}
+		if err != nil {
 			return w.note(err)
 		}
 	}
@@ -194,27 +205,60 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 }
 
 func (w *writer) commit(checkpoint destination.Checkpoint) error {
-	err := w.inEach(w.parts, (*part).checkCascades)
-	if err == nil && checkpoint.Watermark != 0 {
-		err = cmp.Or(w.sweep(), w.lead.checkCascades())
+	others, next := w.parts[1:], w.progress
+	next.Position, next.ResumeTS, next.Watermark, next.RewoundTS = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark, 0
+	// No part commits unless all have written their rows.
+	err := w.inEach(others, (*part).checkCascades)
+	if w.lead.unfinished.Wait(); err == nil {
+		shown := w.shown(next)
+		err = w.inEach(others, func(p *part) error { return p.commit(next, shown) })
+	}
+	if err == nil {
+		err = w.finish(next)
 	}
 	if err != nil {
 		return err
 	}
-	next, shown := w.progress, checkpoint.Watermark
-	next.Position, next.ResumeTS, next.Watermark, next.LeftOut = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark, w.mu.leftOut.List()
-	if w.skipped || len(w.loading) > 0 || w.mu.leftOut.Any() || shown < next.AheadTS {
-		shown = 0
-	}
-	if err := w.inEach(w.parts[1:], func(p *part) error { return p.commit(next, shown) }); err != nil {
-		return err
-	}
+	next.LeftOut, next.Waiting = w.mu.leftOut.List(), w.waiting.Load()
+	shown := w.shown(next)
 	if err := w.lead.commit(next, shown); err != nil {
 		return err
 	}
-	w.progress = next
-	return nil
+	w.progress, w.rewoundTS, w.guarded = next, 0, w.guarded && shown == 0
+	if next.Watermark != 0 && next.Watermark >= next.AheadTS {
+		w.reportLack()
+	}
+	w.unsynced, err = w.conn.Unsynced()
+	return err
 }
+
+// finish does what only the lead can, since it needs to see all the parts' rows. Nothing waits or is stale beside a watermark.
+func (w *writer) finish(next progress) error {
+	err := w.lead.begin()
+	if err == nil && next.Watermark != 0 {
+		err = w.sweep()
+	}
+	if err == nil && max(next.ResumeTS, next.Watermark) >= next.AheadTS && len(w.progress.Stale) == 0 {
+		err = w.writeWaiting()
+	}
+	if err == nil {
+		err = w.lead.checkCascades()
+	}
+	if err != nil {
+		return err
+	}
+	return w.noteFilled()
+}
+
+// shown returns the watermark that readers may see, or 0.
+func (w *writer) shown(next progress) uint64 {
+	if w.skipped || len(w.loading) > 0 || w.mu.leftOut.Any() || len(next.Lacking) > 0 || next.Watermark < next.AheadTS {
+		return 0
+	}
+	return next.Watermark
+}
+
+func (w *writer) Unsynced() func(context.Context) error { return w.unsynced }
 
 // inEach runs work in some parts side by side, after all that they have been given.
 func (w *writer) inEach(parts []*part, work func(*part) error) error {

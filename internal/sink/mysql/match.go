@@ -1,0 +1,107 @@
+package mysql
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
+)
+
+// textType finds the character set and any collation at the end of a column's type.
+var textType = regexp.MustCompile(` CHARACTER SET ('\w+')( COLLATE '\w+')?$`)
+
+// matcher compares some columns with literals.
+type matcher struct {
+	names []string
+	// charsets and collations are empty for a column that has no text. collated says that texts which differ may be equal in it.
+	charsets, collations []string
+	collated             []bool
+}
+
+func (d dialect) newMatcher(columns []replica.Column) (m matcher) {
+	for _, c := range columns {
+		var charset, collation string
+		if match := textType.FindStringSubmatch(c.Type); match != nil {
+			charset, collation = match[1], match[2]
+		}
+		m.names, m.charsets, m.collations = append(m.names, d.Quote(c.Name)), append(m.charsets, charset), append(m.collations, collation)
+		m.collated = append(m.collated, charset != "" && !strings.HasPrefix(c.Type, "enum(") && !strings.HasPrefix(c.Type, "set("))
+	}
+	return m
+}
+
+// asStored gives a text its column's character set, to which MariaDB does not convert it within a tuple.
+func (m matcher) asStored(i int, literal string) string {
+	if m.charsets[i] == "" || m.charsets[i] == "'utf8mb4'" || !strings.HasSuffix(literal, "'") {
+		return literal
+	}
+	return "CONVERT(" + literal + " USING " + m.charsets[i] + ")" + m.collations[i]
+}
+
+// asBytes goes by way of UTF-8, since asStored makes a ? of any character that the column cannot hold.
+func (m matcher) asBytes(i int, text string) string {
+	switch {
+	case !m.collated[i]:
+		return m.asStored(i, text)
+	case text[0] != '\'':
+		text = "CONVERT(" + m.asStored(i, text) + " USING utf8mb4)"
+	}
+	return "CAST(" + text + " AS BINARY)"
+}
+
+// condition has the collation's comparison in any case, since only that can use an index.
+func (m matcher) condition(tuples [][]string, how replica.Likeness) string {
+	compare := func(form func(int, string) string) string {
+		all := append([][]string{m.names}, tuples...)
+		for n, tuple := range all {
+			all[n] = make([]string, len(tuple))
+			for i, text := range tuple {
+				all[n][i] = form(i, text)
+			}
+		}
+		if len(tuples) == 1 {
+			return replica.Tuples(all[:1]) + " = " + replica.Tuples(all[1:])
+		}
+		return replica.Tuples(all[:1]) + " IN (" + replica.Tuples(all[1:]) + ")"
+	}
+	if how == replica.Equal || !slices.Contains(m.collated, true) {
+		return compare(m.asStored)
+	}
+	return compare(m.asStored) + " AND " + compare(m.asBytes)
+}
+
+func (d dialect) In(columns []replica.Column, tuples [][]string, how replica.Likeness) string {
+	return d.newMatcher(columns).condition(tuples, how)
+}
+
+// DeleteByKey keeps the server from scanning a table that is small beside the list, and so waiting for the locks of other parts.
+// FORCE INDEX does not, and MariaDB has nothing that does.
+func (d dialect) DeleteByKey(t *replica.Table, tuples [][]string) string {
+	m := d.newMatcher(t.KeyColumns())
+	if !d.mariaDB {
+		return "DELETE /*+ INDEX(t) */ FROM " + t.SQL(d) + " AS t WHERE " + m.condition(tuples, replica.Identical)
+	}
+	var block strings.Builder
+	each := fmt.Sprintf("DELETE %[1]s FROM %[1]s WHERE ", t.SQL(d)) // The form for one table finds no index for a tuple.
+	for one := range slices.Chunk(tuples, 1) {
+		block.WriteString(each + m.condition(one, replica.Identical) + "; ")
+	}
+	return "BEGIN NOT ATOMIC " + block.String() + "END"
+}
+
+func (dialect) LimitLockWaits() string { return "SET innodb_lock_wait_timeout = 1" }
+
+func (d dialect) Digest(t *replica.Table) string {
+	return "left(sha2(concat_ws(',', " + replica.Join(t.KeyColumns(), func(c replica.Column) string {
+		if strings.HasPrefix(c.Type, "float") { // Its text has only six digits.
+			return "CAST(" + d.Quote(c.Name) + " AS DOUBLE)"
+		}
+		return "hex(CAST(" + d.Quote(c.Name) + " AS BINARY))"
+	}) + "), 256), 32)"
+}
+
+func (dialect) InsertNew(table, query string) string {
+	return "INSERT IGNORE INTO " + table + " " + query
+}

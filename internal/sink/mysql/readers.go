@@ -1,0 +1,43 @@
+package mysql
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
+)
+
+const (
+	errLockTimeout    = 1205
+	errMariaDBTimeout = 1969
+	errMySQLTimeout   = 3024
+)
+
+// guarded fails for a snapshot that is older than the table's last truncation.
+const guarded = "NOT EXISTS (SELECT 1 FROM fairfeed.snapshot_guard)"
+
+func (c *conn) RenewGuard(patience time.Duration) (bool, error) {
+	if _, err := c.Exec(fmt.Sprintf("SET @usual = @@lock_wait_timeout, lock_wait_timeout = %.0f", patience.Seconds())); err != nil {
+		return false, err
+	}
+	_, err := c.Exec("TRUNCATE TABLE fairfeed.snapshot_guard")
+	_, restoreErr := c.Exec("SET lock_wait_timeout = @usual")
+	if number(err) == errLockTimeout {
+		return false, restoreErr
+	}
+	return err == nil, cmp.Or(err, restoreErr)
+}
+
+func (c *conn) Glance(query string) (found, answered bool, _ error) {
+	limited := strings.Replace(query, "SELECT", "SELECT /*+ MAX_EXECUTION_TIME(20) */", 1)
+	if c.mariaDB {
+		limited = "SET STATEMENT max_statement_time = 0.02 FOR " + query
+	}
+	rows, err := replica.Query(c, limited)
+	if number(err) == errMySQLTimeout || number(err) == errMariaDBTimeout {
+		return false, false, nil
+	}
+	return len(rows) > 0, err == nil, err
+}

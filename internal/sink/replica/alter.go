@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// alteration is what a table needs to become one of the source's.
+type alteration struct {
+	next *Table
+	// lost has the physical ids whose rows go, and empty says that all do.
+	lost  []int64
+	empty bool
+}
+
+// plan changes nothing. It fails if the rows that stay cannot be given the new definition.
+func (w *writer) plan(old *Table, source *fairfeedv1.Table) (a alteration, err error) {
+	a.lost = slices.DeleteFunc(slices.Clone(old.PhysicalIDs), func(id int64) bool { return w.sources[id] == source })
+	a.next = w.designFor(source, old.Serial, !old.has(rowIDColumnID))
+	a.empty = len(a.lost) == len(old.PhysicalIDs) || w.reloads(source) && reshaped(old, a.next)
+	if !a.empty && needsRows(old, a.next) {
+		var filled bool
+		if filled, err = hasRows(w.conn, old.Name); filled {
+			return a, w.needsSnapshot(old, "needs its rows again, because it has no key by which to find them or a column was converted")
+		}
+		a.empty = true
+	}
+	if a.empty {
+		a.next = w.designFor(source, old.Serial, false)
+	}
+	return a, err
+}
+
+// reshaped reports whether rows that fit one definition may not fit another.
+func reshaped(old, next *Table) bool {
+	uniques := func(t *Table) []Index {
+		return slices.DeleteFunc(slices.Clone(t.Indexes), func(index Index) bool { return !index.Unique })
+	}
+	return !slices.Equal(old.Columns, next.Columns) || !reflect.DeepEqual(uniques(old), uniques(next))
+}
+
+// alter gives a table the definition of source, and deletes the rows that source no longer has.
+func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
+	a, err := w.plan(old, source)
+	if err != nil || reflect.DeepEqual(old, a.next) {
+		return err
+	}
+	if !a.empty {
+		if old, err = w.prepareRows(old, a); err != nil {
+			return err
+		}
+	}
+	filled, err := w.withAddedValues(old, a.next, source, a.empty)
+	if err == nil && a.empty {
+		err = w.becomeEmpty(old, filled)
+	} else if err == nil {
+		err = w.become(old, filled, w.conn.Alter(compare(old, filled, false)))
+	}
+	if err == nil && filled.Partitioned {
+		merged, partitions := *filled, source.GetPartitioning().GetPartitions()
+		if merged.Partitioned = false; a.empty {
+			partitions = nil
+		}
+		err, filled = w.become(filled, &merged, w.conn.Unpartition(filled, partitions)), &merged
+	}
+	if err != nil {
+		return err
+	}
+	return w.become(filled, a.next, w.conn.Alter(compare(filled, a.next, false)))
+}
+
+// prepareRows deletes those that go, and the stale ones, which may not fit the new definition. It also moves aside each column
+// that takes another's name. After a swap the table could look as it did, and the next owner could not tell that it was done.
+func (w *writer) prepareRows(old *Table, a alteration) (*Table, error) {
+	var deletes []string
+	if len(a.lost) > 0 {
+		deletes = append(deletes, fmt.Sprintf("DELETE FROM %s WHERE %s IN %s", old.SQL(w.conn), PartitionColumn, listIDs(a.lost)))
+	}
+	if w.progress.Stale[old.Serial] && reshaped(old, a.next) {
+		deletes = append(deletes, w.deleteStale(old, "TRUE"), w.unmarkAll(old))
+	}
+	if len(deletes) > 0 {
+		if err := w.step(intent{shrinks: old}, deletes...); err != nil {
+			return nil, err
+		}
+	}
+	aside := *old
+	aside.ID, aside.Columns = a.next.ID, slices.Clone(old.Columns)
+	for i, c := range old.Columns {
+		name := a.next.Column(c.ID).Name
+		if name != c.Name && slices.ContainsFunc(old.Columns, func(other Column) bool { return other.ID != c.ID && strings.EqualFold(other.Name, name) }) {
+			aside.Columns[i].Name = fmt.Sprint("_fairfeed_column_", c.ID)
+		}
+	}
+	if slices.Equal(aside.Columns, old.Columns) {
+		return old, nil
+	}
+	return &aside, w.become(old, &aside, w.conn.Alter(compare(old, &aside, false)))
+}
+
+// becomeEmpty destroys no row unless the server takes the new definition.
+func (w *writer) becomeEmpty(old, next *Table) error {
+	diff := compare(old, next, true)
+	statements := w.conn.Alter(diff)
+	filled, err := hasRows(w.conn, old.Name)
+	if err != nil {
+		return err
+	}
+	if !filled {
+		return w.become(old, next, statements)
+	}
+	if rehearsal := w.conn.Rehearse(diff, w.modelName()); len(rehearsal) > 0 {
+		if _, err := w.describeModel(rehearsal); err != nil {
+			return err
+		}
+	}
+	// If the clear that calls for this is withdrawn after a crash, nothing else would tell that the rows are gone.
+	w.noteLack(old.PhysicalIDs)
+	it := redefinition(old, next)
+	w.owned[next.ID], it.shrinks, it.misleads = next, old, true
+	return w.step(it, append([]string{w.conn.Truncate(old), w.unmarkAll(old)}, statements...)...)
+}
+
+func (w *writer) become(old, next *Table, statements []string) error {
+	if w.owned[next.ID] = next; reflect.DeepEqual(old, next) {
+		return nil
+	}
+	return w.step(redefinition(old, next), statements...)
+}
+
+func redefinition(old, next *Table) intent {
+	return intent{Witness: next.Name, Removed: []Name{next.Name}, Added: []*Table{next}, misleads: slices.ContainsFunc(old.Columns, func(c Column) bool {
+		return c.Differs || next.Column(c.ID).Name != c.Name || next.Column(c.ID).Type != c.Type
+	})}
+}
+
+// withAddedValues returns next with each new column's default set to the value that the present rows have in it at the source.
+func (w *writer) withAddedValues(old, next *Table, source *fairfeedv1.Table, empty bool) (*Table, error) {
+	filled := *next
+	filled.Columns, filled.Partitioned = slices.Clone(next.Columns), old.Partitioned
+	if empty {
+		return &filled, nil
+	}
+	for _, from := range append(slices.Clip(source.Columns), ownColumn(partitionColumnID, old.PhysicalIDs[0])) {
+		i := slices.IndexFunc(filled.Columns, func(c Column) bool { return c.ID == from.Id && c.Generated == "" })
+		if i < 0 || old.has(from.Id) {
+			continue
+		}
+		added, err := row.Added(from)
+		var literal []byte
+		if err == nil && !added.IsNull() {
+			literal, err = w.conn.AppendValue(nil, from, added)
+		}
+		if err == nil {
+			filled.Columns[i].Default = string(literal)
+		} else if needed, queryErr := hasRows(w.conn, old.Name); queryErr != nil {
+			return nil, queryErr
+		} else if needed {
+			return nil, &Refusal{fmt.Errorf("the new column %q cannot be filled: %w", from.Name, err), InStatement}
+		}
+	}
+	return &filled, nil
+}
+
+// dropHindrance makes a refusal pass if it comes of a foreign key between the replica's tables. An
+// adopted table keeps the source's foreign keys, and the stream does not say when the source drops one.
+func (w *writer) dropHindrance(altered Name, refusal error) error {
+	drops, err := w.conn.Hindrances(altered, refusal)
+	for _, source := range w.wanted {
+		if statement := drops[nameOf(w.conn, source)]; statement != "" && (w.adopts || w.owned[source.Id] != nil) {
+			return cmp.Or(w.lead.exec(statement), fmt.Errorf("a foreign key kept %s from being altered, so the sink has run: %s", altered, statement))
+		}
+	}
+	return cmp.Or(err, refusal)
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// A table that the sink takes must hold and compare values just as one that it had made. What cannot be mended is refused here.
+// The rest goes into the table's definition as it is found, so that alter mends it like any other difference from the source.
+
+func (w *writer) misfit(t *Table, format string, args ...any) error {
+	return destination.Permanentf("%s cannot be adopted, because %s; alter it and `resume`, or drop it and %s", t.Name, fmt.Sprintf(format, args...), w.reloadRemedy())
+}
+
+// fit makes t the definition of the table that was found. Its statements give that table's indexes the names that Alter expects.
+func (w *writer) fit(t *Table, found description, source *fairfeedv1.Table) (statements []string, _ error) {
+	if len(found.flaws) > 0 {
+		return nil, w.misfit(t, "%s", found.flaws[0])
+	}
+	needed, err := w.describeAsCreated(*t)
+	if err != nil {
+		return nil, err
+	}
+	for i, need := range needed.columns {
+		c, has := &t.Columns[i], found.column(need.name)
+		switch {
+		case has.sqlType != need.sqlType:
+			return nil, w.misfit(t, "it lacks the column %s of the type %s", c.Name, need.sqlType)
+		case has.virtual != need.virtual:
+			return nil, w.misfit(t, "its column %s is virtual at only one of the replica and the source", c.Name)
+		case has.expression != "" && need.expression == "" && storedColumn(source, c.ID).GetGeneratedExpression() == "":
+			return nil, w.misfit(t, "its column %s is generated and the source's is not", c.Name)
+		}
+		c.NotNull, c.Differs = has.notNull, has.manner != need.manner || has.expression != need.expression
+	}
+	var indexes []Index
+	for _, index := range t.Indexes {
+		need := needed.index(w.conn.IndexName(t, index))
+		switch i := slices.IndexFunc(found.indexes, func(has describedIndex) bool { return has.shape == need.shape }); {
+		case i >= 0:
+			statements, found.indexes[i].shape = append(statements, w.conn.AdoptIndex(t, index, found.indexes[i].name)...), ""
+		case index.Unique && slices.ContainsFunc(found.indexes, func(has describedIndex) bool { return has.constraint == need.constraint }):
+		case index.Unique:
+			return nil, w.misfit(t, "it lacks %s", need.constraint)
+		case found.index(need.name).name != "":
+			index.Parts = nil // It is built again.
+		default:
+			continue
+		}
+		indexes = append(indexes, index)
+	}
+	t.Indexes = indexes
+	return statements, nil
+}
+
+func storedColumn(source *fairfeedv1.Table, id int64) *fairfeedv1.Column {
+	return first(source.Columns, func(c *fairfeedv1.Column) bool { return c.Id == id })
+}
+
+// checkDerived is for a table whose rows stay. The sink keeps two things that the server has derived from them: each
+// row's partition, and the values of the generated columns that become ordinary. So the server's rules must be the source's.
+func (w *writer) checkDerived(t *Table, found description, source *fairfeedv1.Table) error {
+	model := Table{Name: w.modelName(), Options: t.Options, Columns: slices.Clone(t.Columns)}
+	var kept []int
+	for i := range model.Columns {
+		c := &model.Columns[i]
+		generated := func(has describedColumn) bool { return has.expression != "" && strings.EqualFold(has.name, c.Name) }
+		if c.Extra = ""; c.Generated == "" && slices.ContainsFunc(found.columns, generated) {
+			c.Generated, c.NotNull, kept = w.conn.Stored(storedColumn(source, c.ID).GetGeneratedExpression()), false, append(kept, i)
+		}
+	}
+	if len(kept) == 0 && source.Partitioning == nil {
+		return nil
+	}
+	model.Indexes = []Index{t.KeyIndex()} // Some servers demand a key.
+	needed, err := w.describeModel(append(w.conn.Create(&model), w.conn.Partition(&model, source.Partitioning)...))
+	if err != nil && faultOf(err) == Passing {
+		return err
+	}
+	why := "does not have the source's partitions"
+	switch i := slices.IndexFunc(kept, func(i int) bool {
+		return err == nil && found.column(needed.columns[i].name).expression != needed.columns[i].expression
+	}); {
+	case err != nil:
+		why = fmt.Sprintf("cannot have the source's partitions or generated columns (%v)", err)
+	case source.GetPartitioning().GetMethod() == fairfeedv1.Partitioning_KEY:
+		why = "is partitioned by KEY, which each server hashes in its own way"
+	case i >= 0:
+		why = fmt.Sprintf("computes its column %s in another way than the source", t.Columns[kept[i]].Name)
+	case source.Partitioning == nil || len(found.partitions) > 0 && slices.Equal(found.partitions, needed.partitions):
+		return nil
+	}
+	return w.needsSnapshot(t, why)
+}
+
+func (w *writer) needsSnapshot(t *Table, why string) error {
+	return destination.Permanentf("%s %s; %s, or %s", t.Name, why, w.reloadRemedy(), w.leaveOutRemedy(t.Name))
+}

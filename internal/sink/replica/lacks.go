@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// A table lacks rows if the stream will not bring some that the source has. Readers then get no watermark, until the table
+// is loaded again or goes. The sink also looks out for a table that somebody has emptied, by remembering which ones had rows.
+
+// glancedAtOnce is how many idle tables one commit looks into.
+const glancedAtOnce = 16
+
+// idSet is stored as the gaps between its members, since each commit may write thousands.
+type idSet map[int64]bool
+
+func (s idSet) MarshalJSON() ([]byte, error) {
+	gaps := slices.Sorted(maps.Keys(s))
+	for i := len(gaps) - 1; i > 0; i-- {
+		gaps[i] -= gaps[i-1]
+	}
+	return json.Marshal(gaps)
+}
+
+func (s idSet) UnmarshalJSON(text []byte) error {
+	var gaps []int64
+	var id int64
+	err := json.Unmarshal(text, &gaps)
+	for _, gap := range gaps {
+		id += gap
+		s[id] = true
+	}
+	return err
+}
+
+func (w *writer) noteLack(physicalIDs []int64) {
+	for _, id := range physicalIDs {
+		w.progress.Lacking[id] = true
+	}
+}
+
+func (p progress) lacks(t *Table) bool {
+	return slices.ContainsFunc(t.PhysicalIDs, func(id int64) bool { return p.Lacking[id] })
+}
+
+// reportLack says once for each table in turn why there is no watermark.
+func (w *writer) reportLack() {
+	if len(w.progress.Lacking) == 0 || w.skipped {
+		w.reported = nil
+		return
+	}
+	if source := w.sources[slices.Min(slices.Collect(maps.Keys(w.progress.Lacking)))]; source != nil && source != w.reported {
+		w.reported = source
+		w.turn.Report(fmt.Errorf("the replica has no watermark, because %[1]s.%[2]s was emptied there or never got all its rows; run `fairfeed subscription change %[3]s --rescan-table %[1]s.%[2]s`",
+			source.Database, source.Name, w.turn.Name))
+	}
+}
+
+func anyRow(d Dialect, name Name) string { return "SELECT 1 FROM " + name.SQL(d) + " LIMIT 1" }
+
+func hasRows(conn Conn, name Name) (bool, error) {
+	rows, err := Query(conn, anyRow(conn, name))
+	return len(rows) > 0, err
+}
+
+// touch comes before a part writes to a table. The look takes a lock, so that nobody truncates the table until the commit.
+func (p *part) touch(t *Table) error {
+	if _, touched := p.touched[t]; touched {
+		return nil
+	}
+	if p.touched[t] = false; !p.progress.Filled[t.ID] {
+		return nil
+	}
+	filled, err := hasRows(p.conn, t.Name)
+	if !filled {
+		p.emptied = append(p.emptied, t)
+	}
+	return err
+}
+
+// noteFilled ends a flush's transaction. The other parts must have committed.
+func (w *writer) noteFilled() error {
+	touched := make(map[*Table]bool)
+	for _, p := range w.parts {
+		for _, t := range p.emptied {
+			w.noteLack(t.PhysicalIDs)
+		}
+		for t, shrunk := range p.touched {
+			if touched[t] = true; shrunk {
+				delete(w.progress.Filled, t.ID)
+			}
+		}
+		p.emptied = nil
+		clear(p.touched)
+	}
+	for t := range touched {
+		if !w.progress.Filled[t.ID] {
+			if err := w.glance(t); err != nil {
+				return err
+			}
+		}
+	}
+	if len(w.unglanced) == 0 {
+		w.unglanced = slices.Collect(maps.Keys(w.owned))
+	}
+	some := w.unglanced[:min(len(w.unglanced), glancedAtOnce)]
+	w.unglanced = w.unglanced[len(some):]
+	for _, id := range some {
+		if t := w.owned[id]; t != nil && !t.abandoned() && !touched[t] && !w.missing[t.Serial] {
+			if err := w.glance(t); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// glance passes over a table that is locked. Its error only ends the attempt, and the next one finds out if the table is gone.
+func (w *writer) glance(t *Table) error {
+	filled, answered, err := w.conn.Glance(anyRow(w.conn, t.Name))
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s cannot be read: %w", t.Name, err)
+	case filled:
+		w.progress.Filled[t.ID] = true
+	case answered && w.progress.Filled[t.ID]:
+		delete(w.progress.Filled, t.ID)
+		w.noteLack(t.PhysicalIDs)
+	}
+	return nil
+}
+
+// excuseIfEmpty is for a repair's transaction that may have deleted a table's last row. The writer must then read its progress again.
+func excuseIfEmpty(conn Conn, subscriptionID uint64, t *Table) error {
+	if filled, err := hasRows(conn, t.Name); err != nil || filled {
+		return err
+	}
+	lead := fmt.Sprint(" WHERE part = 0 AND subscription_id = ", subscriptionID)
+	if err := execAll(conn, "UPDATE fairfeed.parts SET session = 0"+lead); err != nil {
+		return err
+	}
+	p, err := readProgress(conn, subscriptionID)
+	if err != nil {
+		return err
+	}
+	delete(p.Filled, t.ID)
+	return execAll(conn, "UPDATE fairfeed.parts SET progress = "+asJSON(conn, p)+lead)
+}

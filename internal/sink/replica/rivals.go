@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"fmt"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// evict deletes those rivals of puts that are proven to be out of date. A stale row is. After changes were skipped, so is
+// one that has the very same bytes in one of the source's unique indexes. In neither case is there a watermark.
+func (p *part) evict(w *work, puts []put) (evicted bool, _ error) {
+	var statements []string
+	for _, index := range w.plainUniques() {
+		if p.progress.Stale[w.Serial] {
+			statements = append(statements, p.deleteStale(w.Table, w.matching(index, puts, Equal)))
+		}
+		if p.skipped && !w.replays {
+			statements = append(statements, "DELETE FROM "+w.SQL(p.conn)+" WHERE "+w.matching(index, puts, Identical))
+		}
+	}
+	for _, statement := range statements {
+		deleted, err := p.conn.Exec(statement)
+		if p.touched[w.Table] = true; err != nil {
+			return false, err
+		}
+		evicted = evicted || deleted > 0
+	}
+	return evicted, nil
+}
+
+func (e *encoder) plainUniques() (indexes []Index) {
+	for _, index := range e.Indexes {
+		if index.Unique && e.isPlain(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// nameRival adds to a refusal which row is in the way. It gives only what that row's key in the store holds, as errors show no values.
+func (p *part) nameRival(w *work, refused put, reason error) error {
+	if p.skipped {
+		reason = fmt.Errorf("%w; if a change that was skipped has left the other row behind, %s", reason, p.reloadRemedy())
+	}
+	source := p.wanted[w.ID]
+	if source.Handle == fairfeedv1.Table_ROW_ID && w.Key != RowIDColumn {
+		return reason
+	}
+	d := newDigester(p.conn, source, w.Table)
+	for _, index := range w.plainUniques() {
+		var rival string
+		err := p.conn.Scan(d.query()+" WHERE "+w.matching(index, []put{refused}, Equal), func(cells [][]byte) { rival = string(d.ofCells(cells).Row) })
+		if err == nil && rival != "" {
+			return fmt.Errorf("the server cannot tell it from the row %.200s in %s: %w", rival, Names(p.conn, w.columnsOf(index)), reason)
+		}
+	}
+	return reason
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// A row's rival is another that has one of its unique values. The rival may be stale, or from later in a stream that is being
+// replayed, or else right and equal only in this server's eyes. So it stays, and the new row waits in fairfeed.waiting_rows.
+// Before a later rival got its value, the new row must have changed again, and that change ends the wait.
+// A row that still has a rival when nothing is stale or ahead is refused.
+
+// retriedAtOnce bounds the waiting rows that are in memory.
+const retriedAtOnce = 32
+
+func (w *writer) ownWaiting() string {
+	return fmt.Sprint(" FROM fairfeed.waiting_rows WHERE subscription_id = ", w.turn.ID)
+}
+
+func digestOf(key []byte) string { return fmt.Sprintf("'%x'", sha256.Sum256(key)) }
+
+// wait sets a row aside. Its former version goes, as that may be another's rival.
+func (p *part) wait(w *work, next put) error {
+	p.waiting.Store(true)
+	physicalID, _, _ := row.SplitKey(next.Key)
+	stored := change.Change{Op: next.Op, Key: next.Key, Value: next.Value, StartTS: next.StartTS, CommitTS: next.CommitTS}
+	err := p.exec(fmt.Sprintf("INSERT INTO fairfeed.waiting_rows VALUES (%d, %s, %d, '%s')",
+		p.turn.ID, digestOf(next.Key), physicalID, base64.StdEncoding.EncodeToString(change.Append(nil, &stored))))
+	if err != nil {
+		return err
+	}
+	return p.deleteFormer(w, next)
+}
+
+// endWaits forgets the rows that some changes replace. It looks first, since a delete could wait for another part's locks.
+func (p *part) endWaits(puts []put) error {
+	if !p.waiting.Load() || len(puts) == 0 {
+		return nil
+	}
+	found, err := Query(p.conn, "SELECT digest"+p.ownWaiting()+" AND digest IN ("+Join(puts, func(next put) string { return digestOf(next.Key) })+")")
+	if err != nil {
+		return err
+	}
+	return p.forgetWaiting(slices.Concat(found...))
+}
+
+func (p *part) forgetWaiting(digests []string) error {
+	if len(digests) == 0 {
+		return nil
+	}
+	return p.exec("DELETE" + p.ownWaiting() + " AND digest IN (" + Join(digests, p.conn.Text) + ")")
+}
+
+// writeWaiting writes or refuses every row that waits. The other parts must have committed.
+func (w *writer) writeWaiting() error {
+	for w.waiting.Load() {
+		rows, err := Query(w.conn, fmt.Sprint("SELECT digest, content", w.ownWaiting(), " ORDER BY digest LIMIT ", retriedAtOnce))
+		if err == nil {
+			err = w.writeAgain(rows)
+		}
+		if err != nil {
+			return err
+		}
+		w.waiting.Store(len(rows) == retriedAtOnce)
+	}
+	return nil
+}
+
+func (w *writer) writeAgain(rows [][]string) error {
+	var chunk []byte
+	var digests []string
+	for _, r := range rows {
+		encoded, err := base64.StdEncoding.DecodeString(r[1])
+		if err != nil {
+			return destination.Permanentf("fairfeed.waiting_rows cannot be read: %w; %s", err, w.reloadRemedy())
+		}
+		digests = append(digests, r[0])
+		if id, _, _ := row.SplitKey(change.Key(encoded)); w.sources[id] != nil {
+			if _, err := w.encoderOf(id); err != nil {
+				return err
+			}
+			chunk = append(chunk, encoded...)
+		}
+	}
+	all, _, err := w.lead.prepare(chunk, whole)
+	if err == nil {
+		err = w.lead.forgetWaiting(digests)
+	}
+	if err != nil {
+		return err
+	}
+	for _, work := range all {
+		work.replays, work.waited = false, true
+	}
+	return w.lead.apply(all)
+}
