@@ -1,0 +1,147 @@
+package replicas
+
+import (
+	"database/sql"
+	"io"
+	"net"
+	"os"
+	"regexp"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/lab/mysqlserver"
+	"github.com/fairfeed/fairfeed/lab/pgserver"
+	"github.com/fairfeed/fairfeed/lab/proc"
+)
+
+// The kinds of server.
+const (
+	mySQL      = "mysql"
+	mariaDB    = "mariadb"
+	postgreSQL = "postgres"
+)
+
+func TestRules(t *testing.T) {
+	for _, kind := range []string{mySQL, mariaDB, postgreSQL} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			s := startServer(t, kind)
+			s.run(t, "upgrade", upgradeCases, false)
+			s.run(t, "rows", rowCases, true)
+			s.run(t, "adoption", adoptionCases, true)
+			s.run(t, "watermarks", watermarkCases, true)
+			t.Run("crashes", s.crashEverywhere)
+			s.run(t, "server", serverCases, false)
+		})
+	}
+}
+
+type server struct {
+	kind, address string
+	db            *sql.DB
+	crash         func() error
+	replicas      atomic.Uint64
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// startServer returns one that does not sync its commits unless it is made to.
+func startServer(t *testing.T, kind string) *server {
+	s := &server{kind: kind}
+	if kind == postgreSQL {
+		if err := pgserver.CheckInstalled(); err != nil && os.Getenv("CI") == "" {
+			t.Skip(err)
+		}
+		started := must(pgserver.New(t.Context(), "fsync=off", "synchronous_commit=off", "max_connections=300"))
+		t.Cleanup(started.Close)
+		config := must(pgx.ParseConfig(started.URL(pgserver.Database)))
+		config.DefaultQueryExecMode = pgx.QueryExecModeSimpleProtocol
+		s.address, s.db, s.crash = started.Address, stdlib.OpenDB(*config), func() error {
+			started.Kill()
+			return started.Start(t.Context())
+		}
+	} else {
+		var started *mysqlserver.Server
+		if s.address = proc.NewAddress(); kind == mySQL {
+			testtool.Find(t, "mysqld")
+			started = must(mysqlserver.Start(t.Context(), s.address, ""))
+		} else {
+			testtool.Find(t, "mariadbd")
+			started = must(mysqlserver.StartMariaDB(t.Context(), s.address))
+		}
+		t.Cleanup(started.Close)
+		s.db, s.crash = must(sql.Open("mysql", "root@tcp("+s.address+")/?multiStatements=true")), func() error { return started.Crash(t.Context()) }
+	}
+	t.Cleanup(func() { _ = s.db.Close() })
+	return s
+}
+
+func (s *server) run(t *testing.T, group string, cases map[string]func(*replica), together bool) {
+	t.Run(group, func(t *testing.T) {
+		for name, test := range cases {
+			t.Run(name, func(t *testing.T) {
+				if together {
+					t.Parallel()
+				}
+				test(s.newReplica(t))
+			})
+		}
+	})
+}
+
+// commits matches the requests that may commit.
+var commits = regexp.MustCompile(`COMMIT\b|(CREATE|ALTER|DROP|RENAME) TABLE|TRUNCATE`)
+
+// fuse is a way to a server that breaks once, when the server has carried out a certain commit and before it can say so.
+type fuse struct {
+	address string
+	// left counts the commits until then.
+	left atomic.Int64
+}
+
+func (s *server) newFuse(t *testing.T) *fuse {
+	listener := testtool.Listen(t)
+	f := &fuse{address: listener.Addr().String()}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			if server, err := new(net.Dialer).DialContext(t.Context(), "tcp", s.address); err == nil {
+				f.join(client, server)
+			}
+		}
+	}()
+	return f
+}
+
+func (f *fuse) join(client, server net.Conn) {
+	var blown atomic.Bool
+	relay := func(to, from net.Conn, passes func([]byte) bool) {
+		defer to.Close()
+		defer from.Close()
+		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+			if !passes(data) {
+				return 0, io.EOF
+			}
+			return to.Write(data)
+		}), from)
+	}
+	go relay(client, server, func([]byte) bool { return !blown.Load() })
+	go relay(server, client, func(request []byte) bool {
+		if commits.Match(request) && f.left.Add(-1) == 0 {
+			blown.Store(true)
+		}
+		return true
+	})
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
