@@ -13,6 +13,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -43,7 +44,7 @@ func (p *Puller) newSinkHost(sixteenths int64, disk *scratch.Disk) *sink.Host {
 	return sink.New(sink.Config{
 		Self: config.Advertise, Catalog: sinkCatalog{p.catalog}, Etcd: p.etcd, Connect: p.newClient, Peer: p.peers.Conn, ReadPrevious: p.store.ReadPrevious,
 		Environment: destination.Environment{
-			FileDir: config.Sinks.FileDir, SecretDir: config.Sinks.SecretDir, TempDir: filepath.Join(config.DataDir, "sinks"),
+			FileDir: config.Sinks.FileDir, SecretDir: config.Sinks.SecretDir, TempDir: filepath.Join(config.DataDir, "sinks"), StoreID: p.store.ClusterID(),
 		},
 		MemoryBytes: p.memoryShare(sixteenths), Disk: disk, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -143,7 +144,35 @@ func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.S
 	if err := stillOwns(sub, s, part, session); err != nil {
 		return destination.Scope{}, err
 	}
-	return destination.Scope{Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows()}, nil
+	return destination.Scope{Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Epoch: sub.Epoch}, nil
+}
+
+func (c sinkCatalog) Owed(ctx context.Context, s sink.Sink, part int, session uint64) (keys.Set, error) {
+	sub, err := c.Refresh(ctx, s.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := stillOwns(sub, s, part, session); err != nil || len(sub.Parts) > 1 && c.Progress(sub)[0].Follows(sub) {
+		return nil, err
+	}
+	owed := sub.Ranges
+	for number, part := range sub.Parts {
+		start, err := c.Resume(sub, uint32(number), nil, 0)
+		if err != nil {
+			return nil, err
+		}
+		owed = owed.Subtract(part.Ranges.Subtract(start.At.Unscanned))
+	}
+	return owed, nil
+}
+
+func (c sinkCatalog) Rescan(ctx context.Context, s sink.Sink, part int, session uint64, set keys.Set) error {
+	if err := c.Confirm(ctx, s, part, session); err != nil {
+		return err
+	}
+	uncounted := func(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
+	_, err := c.Change(ctx, catalog.Change{Name: s.Name, Rescan: set}, uncounted)
+	return err
 }
 
 func (c sinkCatalog) Standing(s sink.Sink, part int, session uint64) (sink.Standing, error) {

@@ -7,10 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 const (
@@ -19,8 +17,6 @@ const (
 	// barrierPatience is how long a part waits before its status says so.
 	barrierPatience = 10 * time.Second
 )
-
-var errChanged = status.Error(codes.Aborted, "the subscription has changed")
 
 // Standing is how far a sink's parts have acknowledged.
 type Standing struct {
@@ -62,7 +58,7 @@ func (b *barrier) awaitListing(epoch uint64) error {
 		return nil
 	}
 	if b.leads() && b.parts > 1 && epoch > b.epoch { // Only an owner that begins afresh is taken back to the slowest part.
-		return cmp.Or(b.acknowledge(), errChanged)
+		return cmp.Or(b.acknowledge(), destination.ErrChanged)
 	}
 	b.epoch = max(b.epoch, epoch)
 	return b.await("at the start of the stream", func(s Standing, part int) bool {
@@ -108,7 +104,7 @@ func (b *barrier) await(where string, behind func(s Standing, part int) bool) er
 			return nil
 		case s.Epoch > b.epoch:
 			// The others may be waiting for this part to begin the new epoch.
-			return errChanged
+			return destination.ErrChanged
 		case time.Since(explained) > barrierPatience:
 			explained = time.Now()
 			b.explain(fmt.Errorf("it waits for part %d %s", last, where))

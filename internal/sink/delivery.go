@@ -138,7 +138,11 @@ func (d *delivery) newPart(turn Turn, refuse func(*change.Change, error) error) 
 			Followed:       func(ctx context.Context) (own, others keys.Set, _ error) { return catalog.Followed(ctx, d.Sink) },
 			TakenUnscanned: func(ctx context.Context) (keys.Set, error) { return catalog.TakenUnscanned(ctx, d.Sink, d.part) },
 			Scope:          func() (destination.Scope, error) { return catalog.Scope(d.Sink, d.part, turn.Session) },
-			Vouch:          func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
+			Owed:           func(ctx context.Context) (keys.Set, error) { return catalog.Owed(ctx, d.Sink, d.part, turn.Session) },
+			Rescan: func(ctx context.Context, set keys.Set) error {
+				return catalog.Rescan(ctx, d.Sink, d.part, turn.Session, set)
+			},
+			Vouch: func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
 		},
 		Numbers: destination.Numbers{
 			AckedSequence: due.Sequence, Ceiling: due.Ceiling, Forgotten: due.Forgotten,

@@ -54,6 +54,9 @@ type Catalog interface {
 	Strays(sink Sink, part int, session uint64) (client.Keys, error)
 	// Scope returns, from a cache, what the part stands for.
 	Scope(sink Sink, part int, session uint64) (destination.Scope, error)
+	// Owed and Rescan are a destination.Part's.
+	Owed(ctx context.Context, sink Sink, part int, session uint64) (keys.Set, error)
+	Rescan(ctx context.Context, sink Sink, part int, session uint64, set keys.Set) error
 	// Standing returns, from a cache, how far every part has come. It fails with ABORTED unless session owns the part.
 	Standing(sink Sink, part int, session uint64) (Standing, error)
 	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.

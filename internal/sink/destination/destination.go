@@ -135,6 +135,8 @@ type Environment struct {
 	FileDir, SecretDir string
 	// TempDir is for files on their way elsewhere.
 	TempDir string
+	// StoreID is the cluster id of the store that the process serves.
+	StoreID uint64
 }
 
 type permanentError struct{ error }

@@ -3,6 +3,9 @@ package destination
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -52,6 +55,11 @@ type Catalog struct {
 	TakenUnscanned func(context.Context) (keys.Set, error)
 	// Scope says, from a cache, what the part now stands for. It fails if Session is no longer the owner.
 	Scope func() (Scope, error)
+	// Owed asks etcd for the keys whose rows are all still to come. It is for the leading part of shared tables,
+	// and has none unless the others are waiting for that one.
+	Owed func(context.Context) (keys.Set, error)
+	// Rescan begins an epoch in which some keys are cleared, and their rows come again.
+	Rescan func(context.Context, keys.Set) error
 	// Vouch must be asked before a Committer replaces its parts' positions. It fails
 	// if they show that rows are missing, and otherwise returns the position to put in their place.
 	Vouch func(Holdings) ([]byte, error)
@@ -76,4 +84,21 @@ type Scope struct {
 	Followed  keys.Set
 	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
 	Skipped bool
+	// Epoch is the subscription's, which the part's stream may have yet to begin.
+	Epoch uint64
+}
+
+// ErrChanged ends an owner's turn, so that the next begins in the subscription's epoch.
+var ErrChanged = status.Error(codes.Aborted, "the subscription has changed")
+
+// CheckEpoch fails if rows of some epoch could follow the tables that the leading part has defined for a later one.
+func (p Part) CheckEpoch(epoch uint64) error {
+	if !p.Tables || p.Number == 0 {
+		return nil
+	}
+	scope, err := p.Scope()
+	if err == nil && scope.Epoch > epoch {
+		return ErrChanged
+	}
+	return err
 }

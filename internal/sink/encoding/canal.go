@@ -49,17 +49,19 @@ type canal struct{ extension bool }
 
 type canalTable struct {
 	canal
+	rowKey
 	keyOpening, opening, types string
 	widenings                  []widening
 	members                    []string
-	keyColumns                 []int
 }
 
 // Shape leaves out the extension, whose field in a row every reader skips.
 func (canal) Shape() string { return "protocol=canal-json" }
 
+func (c canal) WithPlainKeys() Protocol { return c }
+
 func (c canal) Table(table *fairfeedv1.Table) Table {
-	t := &canalTable{canal: c, members: members(table.Columns), keyColumns: schema.KeyColumns(table)}
+	t := &canalTable{canal: c, members: members(table.Columns), rowKey: rowKey{columns: table.Columns, keyColumns: schema.KeyColumns(table)}}
 	var primary []string
 	if len(table.Indexes) > 0 && table.Indexes[0].Primary {
 		for _, part := range table.Indexes[0].Parts {

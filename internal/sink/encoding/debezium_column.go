@@ -23,6 +23,13 @@ func logical(kind, name string, parameter ...string) connectSchema {
 	return s
 }
 
+const connectDecimal = "org.apache.kafka.connect.data.Decimal"
+
+// decimal returns Kafka Connect's own type. Its JSON converter takes a number for that, and keeps every digit.
+func decimal(scale uint32) connectSchema {
+	return connectSchema{Type: "bytes", Name: connectDecimal, Version: 1, Parameters: map[string]string{"scale": strconv.Itoa(int(scale))}}
+}
+
 // column gives no schema a default, which Kafka Connect would put in place of each NULL.
 func (d debezium) column(c *fairfeedv1.Column) (connectSchema, valueWriter) {
 	text := connectSchema{Type: "string"}
@@ -47,15 +54,19 @@ func (d debezium) column(c *fairfeedv1.Column) (connectSchema, valueWriter) {
 			return text, func(dst []byte, v row.Value) []byte { return append(v.AppendSQL(append(dst, '"')), '"') }
 		case d.unsigned == "long":
 			return connectSchema{Type: "int64"}, func(dst []byte, v row.Value) []byte { return strconv.AppendInt(dst, v.Int64(), 10) }
+		case c.Unsigned:
+			return decimal(0), asNumber
 		}
 		return integer("int64", "int64")
 	case fairfeedv1.Column_FLOAT:
 		return connectSchema{Type: "float"}, asNumber
 	case fairfeedv1.Column_DOUBLE, fairfeedv1.Column_DECIMAL:
-		if c.Type == fairfeedv1.Column_DECIMAL && d.decimals == "string" {
-			return text, asText
+		switch {
+		case c.Type == fairfeedv1.Column_DOUBLE || d.decimals == "double":
+			return connectSchema{Type: "double"}, asNumber
+		case d.decimals == "exact":
+			return decimal(c.GetScale()), asNumber
 		}
-		return connectSchema{Type: "double"}, asNumber
 	case fairfeedv1.Column_BIT:
 		return bitColumn(min(max(c.GetLength(), 1), 64))
 	case fairfeedv1.Column_YEAR, fairfeedv1.Column_DATE, fairfeedv1.Column_DATETIME, fairfeedv1.Column_TIMESTAMP, fairfeedv1.Column_TIME:

@@ -21,16 +21,17 @@ type debezium struct {
 	wrapped, schemas bool
 	// These are the handling modes of DECIMAL and BIGINT UNSIGNED.
 	decimals, unsigned string
+	plainKeys          bool
 }
 
 type debeziumTable struct {
 	debezium
+	rowKey
 	keyOpening, opening, source string
 	// keyTable is a member that names the table, in a key that has no schema to do so.
-	keyTable   string
-	members    []string
-	writers    []valueWriter
-	keyColumns []int
+	keyTable string
+	members  []string
+	writers  []valueWriter
 }
 
 func (d debezium) Shape() string {
@@ -43,13 +44,19 @@ func (d debezium) Shape() string {
 	add(!d.wrapped, "schemas=false")
 	add(d.wrapped && !d.schemas, "debezium-disable-schema=true")
 	add(d.cluster != "default", "cluster-id="+d.cluster)
-	add(d.decimals != "double", "debezium-decimal-handling-mode="+d.decimals)
+	add(d.decimals == "string", "debezium-decimal-handling-mode="+d.decimals)
 	add(d.unsigned != "exact", "debezium-bigint-unsigned-handling-mode="+d.unsigned)
 	return shape
 }
 
+func (d debezium) WithPlainKeys() Protocol {
+	d.plainKeys = true
+	return d
+}
+
 func (d debezium) Table(table *fairfeedv1.Table) Table {
-	t := &debeziumTable{debezium: d, members: members(table.Columns), keyColumns: schema.KeyColumns(table), source: d.source(table.Database, table.Name)}
+	t := &debeziumTable{debezium: d, members: members(table.Columns), source: d.source(table.Database, table.Name)}
+	t.rowKey = rowKey{columns: table.Columns, keyColumns: schema.KeyColumns(table), replacesDates: true}
 	var fields, keyFields []connectSchema
 	for _, column := range table.Columns {
 		field, writer := d.column(column)
@@ -57,7 +64,7 @@ func (d debezium) Table(table *fairfeedv1.Table) Table {
 		fields, t.writers = append(fields, field), append(t.writers, writer)
 	}
 	for _, i := range t.keyColumns {
-		keyFields = append(keyFields, fields[i])
+		keyFields = append(keyFields, d.keyField(table.Columns[i]))
 	}
 	if keyFields == nil {
 		keyFields = []connectSchema{required("_tidb_rowid", "int64"), required("_tidb_tid", "int64")}
@@ -69,6 +76,21 @@ func (d debezium) Table(table *fairfeedv1.Table) Table {
 		t.keyTable = `,"__dbz__physicalTableIdentifier":` + quoted(name)
 	}
 	return t
+}
+
+// keyField calls no DECIMAL a double, whatever the mode, since Kafka Connect would round two keys to one.
+func (d debezium) keyField(c *fairfeedv1.Column) connectSchema {
+	if d.decimals == "double" {
+		d.decimals = "exact"
+	}
+	field, _ := d.column(c)
+	if field.Name == connectDecimal && d.plainKeys {
+		if field = (connectSchema{Type: "int64"}); c.Type == fairfeedv1.Column_DECIMAL {
+			field.Type = "double"
+		}
+	}
+	field.Field, field.Optional = c.Name, c.Nullable
+	return field
 }
 
 // namePart keeps two tables from having one name, and so their rows from having one key.

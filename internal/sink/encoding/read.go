@@ -5,6 +5,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 type writtenRow struct {
@@ -52,4 +53,33 @@ func (o Options) ReadJSON(text []byte) (c change.Change, ok bool) {
 		c.Value, ok = o.Values.readJSON(w.Value)
 	}
 	return c, ok
+}
+
+// KeyReader reads the key of a Kafka record whose encoding is not known.
+type KeyReader struct{ enveloped, plain []*Encoder }
+
+// NewKeyReader returns one for every encoding.
+func NewKeyReader() *KeyReader {
+	with := func(debezium, schemas bool, formats ...Format) (encoders []*Encoder) {
+		for _, format := range formats {
+			encoders = append(encoders, New(Options{Debezium: debezium, Schemas: schemas, Keys: format}, destination.Source{Name: "any"}))
+		}
+		return encoders
+	}
+	return &KeyReader{enveloped: append(with(true, false, Base64, Text, JSON), with(true, true, Base64, Text)...), plain: with(false, false, Bytes, Base64)}
+}
+
+// Readings returns each key of the store that may have been written so.
+func (r *KeyReader) Readings(recordKey []byte) (all [][]byte) {
+	for _, encoders := range [][]*Encoder{r.enveloped, r.plain} {
+		for _, e := range encoders {
+			if key, ok := e.RecordKey(e.UnderOwnName(recordKey)); ok {
+				all = append(all, key)
+			}
+		}
+		if all != nil {
+			break
+		}
+	}
+	return all
 }

@@ -3,6 +3,7 @@ package encoding
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"regexp"
 	"strconv"
 	"unicode/utf8"
@@ -16,9 +17,11 @@ import (
 
 // Protocol is one of TiCDC's encodings of tables' rows. Every nowMillis is when the record is made.
 type Protocol interface {
-	// Shape is the same for protocols that write the same records. Topics store it.
+	// Shape is the same for protocols that write the same keys and payloads. Topics store it.
 	Shape() string
 	Table(*fairfeedv1.Table) Table
+	// WithPlainKeys returns one whose keys' schemas say double or int64 in place of Decimal, for topics that have such keys.
+	WithPlainKeys() Protocol
 	// AppendDeleteOf appends the delete of the row that an insert or an update has left. It reports false if Table wrote no such value.
 	AppendDeleteOf(dst, value []byte, commitTS uint64, nowMillis int64) (_ []byte, ok bool)
 	// Watermark returns the key and the value of TiCDC's message for one.
@@ -31,6 +34,8 @@ type Protocol interface {
 type Table interface {
 	// AppendKey appends what tells the row with a key in the store, and these values, from all others of any table.
 	AppendKey(dst, storeKey []byte, values []row.Value) []byte
+	// CheckKey fails if other values could be written as the same key. It takes nil for no row.
+	CheckKey(values []row.Value) error
 	// AppendValue needs an update's previous values.
 	AppendValue(dst []byte, r *row.Row, nowMillis int64) []byte
 }
@@ -42,11 +47,11 @@ var clusterID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,128}$`)
 func ParseBoth(params *destination.Params, extension bool) (_ Options, suitsKeys bool, _ Protocol) {
 	name := params.Choice("protocol", "", "raw", "debezium", "canal-json")
 	options, schemas := parseFormats(params, name == "debezium")
-	plain := debezium{cluster: "default", wrapped: schemas != "false", schemas: schemas != "false", decimals: "double", unsigned: "exact"}
+	plain := debezium{cluster: "default", wrapped: schemas != "false", schemas: schemas != "false", decimals: "exact", unsigned: "exact"}
 	d := debezium{
 		cluster: cmp.Or(params.Text("cluster-id"), plain.cluster),
 		wrapped: plain.wrapped, schemas: !params.Bool("debezium-disable-schema", false) && plain.schemas,
-		decimals: params.Choice("debezium-decimal-handling-mode", plain.decimals, "double", "string"),
+		decimals: params.Choice("debezium-decimal-handling-mode", plain.decimals, "exact", "double", "string"),
 		unsigned: params.Choice("debezium-bigint-unsigned-handling-mode", plain.unsigned, "exact", "long", "string"),
 	}
 	hasFormats := options.Keys != Bytes || options.Values != Bytes
@@ -93,6 +98,34 @@ func appendRowID(dst, storeKey []byte) []byte {
 	id, handle, _ := row.SplitKey(storeKey)
 	dst = strconv.AppendInt(append(dst, `,"_tidb_rowid":`...), row.IntHandle(handle), 10)
 	return strconv.AppendInt(append(dst, `,"_tidb_tid":`...), id, 10)
+}
+
+// rowKey is the columns of a table's key.
+type rowKey struct {
+	columns []*fairfeedv1.Column
+	// keyColumns has places among those. It is nil if the row id stands in.
+	keyColumns []int
+	// replacesDates says that a date which no calendar has is written as another.
+	replacesDates bool
+}
+
+func (k *rowKey) CheckKey(values []row.Value) error {
+	if values == nil {
+		return nil
+	}
+	for _, i := range k.keyColumns {
+		switch c, v := k.columns[i], &values[i]; c.Type {
+		case fairfeedv1.Column_DATE, fairfeedv1.Column_DATETIME, fairfeedv1.Column_TIMESTAMP:
+			if _, valid := v.Time(); !valid && k.replacesDates {
+				return fmt.Errorf("its key's column %q has a date that no calendar has, which Debezium cannot tell from others, as protocol=canal-json can", c.Name)
+			}
+		default:
+			if v.Kind() == row.Text && !utf8.Valid(v.Bytes()) {
+				return fmt.Errorf("its key's column %q has text that is not UTF-8, which JSON cannot tell from other text unless the column is VARBINARY", c.Name)
+			}
+		}
+	}
+	return nil
 }
 
 func quoted(text string) string { return string(appendText(nil, []byte(text))) }

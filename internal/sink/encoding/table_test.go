@@ -51,10 +51,10 @@ func TestEachTypeIsWrittenAsTiCDCsReadersExpect(t *testing.T) {
 		{"SMALLINT unsigned", "65535", "4", `"65535"`, "int32", "65535"},
 		{"MEDIUMINT unsigned", "16777215", "4", `"16777215"`, "int32", "16777215"},
 		{"INT unsigned", "4294967295", "-5", `"4294967295"`, "int64", "4294967295"},
-		{"BIGINT unsigned", "18446744073709551615", "3", `"18446744073709551615"`, "int64", "18446744073709551615"},
+		{"BIGINT unsigned", "18446744073709551615", "3", `"18446744073709551615"`, `bytes","name":"org.apache.kafka.connect.data.Decimal`, "18446744073709551615"},
 		{"FLOAT", "0.1", "7", `"0.1"`, "float", "0.1"},
 		{"DOUBLE", "1e21", "8", `"1000000000000000000000"`, "double", "1e21"},
-		{"DECIMAL 2", "-12345678901234567890.5", "3", `"-12345678901234567890.50"`, "double", "-12345678901234567890.50"},
+		{"DECIMAL 2", "-12345678901234567890.5", "3", `"-12345678901234567890.50"`, `bytes","name":"org.apache.kafka.connect.data.Decimal`, "-12345678901234567890.50"},
 		{"BIT 1", "1", "-7", `"1"`, "boolean", "true"},
 		{"BIT 9", "258", "-7", `"258"`, `bytes","name":"io.debezium.data.Bits`, `"AgE="`},
 		{"YEAR", "2023", "12", `"2023"`, `int32","name":"io.debezium.time.Year`, "2023"},
@@ -162,6 +162,22 @@ func TestDebeziumsHandlingModes(t *testing.T) {
 	} {
 		if got := protocolOf("protocol=debezium&"+query).Table(table).AppendValue(nil, rowOf(table), 1); !strings.Contains(string(got), want) {
 			t.Errorf("%s lacks %s", got, want)
+		}
+	}
+}
+
+func TestADateThatIsReplacedIsNoKey(t *testing.T) {
+	for _, kind := range []fairfeedv1.Column_Type{fairfeedv1.Column_DATE, fairfeedv1.Column_DATETIME, fairfeedv1.Column_TIMESTAMP} {
+		for date, valid := range map[string]bool{"0000-00-00": false, "2024-04-01": true} {
+			table := &fairfeedv1.Table{
+				Columns: []*fairfeedv1.Column{{Name: "day", Type: kind, OriginalDefault: &date}},
+				Indexes: []*fairfeedv1.Index{{Primary: true, Parts: []*fairfeedv1.Index_Part{{Column: "day"}}}},
+			}
+			for _, query := range protocols {
+				if err := protocolOf(query).Table(table).CheckKey(rowOf(table).Values); (err == nil) != (valid || query == "") {
+					t.Errorf("%q says of the %s %s: %v", query, kind, date, err)
+				}
+			}
 		}
 	}
 }

@@ -24,6 +24,8 @@ type bookmark struct {
 	announced map[int32]keys.Set
 	// spared has the ranges in which another subscription's rows were found.
 	spared keys.Set
+	// met has the physical ids of which a purge has found records.
+	met map[int64]bool
 }
 
 // bookmarks are those of one epoch at one destination.
@@ -45,7 +47,7 @@ func (w *writer) findBookmark(wanted clearing) *bookmark {
 	at := slices.IndexFunc(kept.all, func(b *bookmark) bool { return b.covers(wanted) })
 	if at < 0 {
 		at = len(kept.all)
-		kept.all = append(kept.all, &bookmark{announced: map[int32]keys.Set{}})
+		kept.all = append(kept.all, &bookmark{announced: map[int32]keys.Set{}, met: map[int64]bool{}})
 	}
 	b := kept.all[at]
 	b.clearing = wanted

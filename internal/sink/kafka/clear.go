@@ -55,6 +55,7 @@ type sweep struct {
 	reader *reader
 	// followed is the keys that are the subscription's now, and unfollowed the ranges of the clear's others.
 	followed, unfollowed keys.Set
+	rivals               rivals
 }
 
 // Clear deletes the keys one by one, for compaction and for readers that know nothing of fairfeed.
@@ -84,6 +85,7 @@ func (w *writer) clear(c clearing) error {
 		}
 		defer reader.close()
 		s := &sweep{writer: w, bookmark: w.findBookmark(c), reader: reader, followed: followed, unfollowed: c.cleared.Bounds().Subtract(followed)}
+		s.rivals = w.newRivals(followed, others)
 		return s.run()
 	})
 }
@@ -115,6 +117,8 @@ func (s *sweep) note(record *kgo.Record) {
 	var n nature
 	key, readable := s.rowKey(record.Key, h.keyBytes)
 	switch {
+	case s.rivals.include(record.Key, h):
+		n = isRival
 	case !readable && !ownID:
 		return
 	case !readable:
@@ -140,14 +144,14 @@ func (s *sweep) note(record *kgo.Record) {
 // inherits reports whether a record without the subscription's id is its own all the same. Those of the keys that it follows
 // are. Of the keys that it has given up, those are that have no id, or are from before it was created, as its predecessor's.
 func (s *sweep) inherits(key []byte, h headers) bool {
-	return !s.ownOnly && (s.followed.Contains(string(key)) || h.source == nil || h.version.epoch < s.part.ID)
+	return !s.ownOnly && !s.isOfOtherStore(h) && (s.followed.Contains(string(key)) || h.source == nil || h.version.epoch < s.part.ID)
 }
 
 // rowKey returns the store's key for a record, or false if the record is of another shape.
 // Its schema may have any name, since a sink can inherit from several others.
-func (s *sweep) rowKey(recordKey, keyBytes []byte) ([]byte, bool) {
-	key, readable := s.records.encoder.RecordKey(s.records.encoder.UnderOwnName(recordKey))
-	if len(keyBytes) > 0 && s.encoding.Debezium {
+func (w *writer) rowKey(recordKey, keyBytes []byte) ([]byte, bool) {
+	key, readable := w.records.encoder.RecordKey(w.records.encoder.UnderOwnName(recordKey))
+	if len(keyBytes) > 0 && w.encoding.Debezium {
 		key = keyBytes
 	}
 	return key, readable
@@ -174,6 +178,9 @@ func (s *sweep) dooms(h history) bool {
 func (s *sweep) judge(histories map[string]history) error {
 	s.records.setTime(time.Now())
 	for recordKey, h := range histories {
+		if h.last.has(isRow | isRival) {
+			return errRivals
+		}
 		key, readable := s.rowKey([]byte(recordKey), []byte(h.keyBytes))
 		if readable && !s.cleared.Contains(key) {
 			continue // An earlier try had more keys to clear.

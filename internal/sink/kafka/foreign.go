@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -45,13 +46,48 @@ func (w *tableWriter) check() error {
 	return w.probe(w.path, 0)
 }
 
+// Nor does a topic get a second store. Their tables may have the same names and ids, and so their rows the same keys.
+
+func errOtherStore(topic, store string) error {
+	return destination.Permanentf("topic %s has the tables of another store, whose cluster id is %s; "+
+		"give this sink other topics, or delete that one if nobody needs it", topic, store)
+}
+
+func (w *writer) isOfOtherStore(h headers) bool {
+	return h.store != nil && !bytes.Equal(h.store, w.records.store)
+}
+
+func (w *tableWriter) checkStores(topics []*description) error {
+	for _, topic := range topics {
+		if entry := w.register.topics[topic.name]; topic.exists() && entry.ID == topic.topicID.String() && !w.isIntact(topic) {
+			return errOtherStore(topic.name, entry.Store)
+		}
+	}
+	return nil
+}
+
+// checkUnclaimed is checkStores for topics whose entries have format 1.
+func (w *tableWriter) checkUnclaimed(topics []*description) error {
+	writers := map[string]string{}
+	for _, entry := range w.register.others {
+		writers[entry.Topic] = entry.Subscription
+	}
+	for _, topic := range topics {
+		if name, written := writers[topic.name]; written && w.register.topics[topic.name].Store == "" && w.isIntact(topic) {
+			return destination.Permanentf("topic %s has tables of subscription %q, which may be another store's; "+
+				"give this sink other topics, or delete that one if nobody needs it", topic.name, name)
+		}
+	}
+	return nil
+}
+
 func (w *tableWriter) checkEncodings(topics []*description) error {
 	ends, err := w.findEnds(topics)
 	for _, topic := range topics {
 		if topic.name == w.topic {
 			return destination.Permanentf("a table's topic would have that name, which is kept for the sink's own use; choose other topics")
 		}
-		if err == nil && slices.ContainsFunc(ends[topic.name], func(end int64) bool { return end > 0 }) {
+		if err = cmp.Or(err, w.checkSettings(topic)); err == nil && slices.ContainsFunc(ends[topic.name], func(end int64) bool { return end > 0 }) {
 			err = w.judgeFirstRecords(topic)
 		}
 	}
@@ -63,6 +99,8 @@ func (w *writer) checkEncoding(topic string, record *kgo.Record) error {
 	case !w.part.Tables && h.writtenAs != nil:
 		return destination.Permanentf("it holds tables' rows, written as %.300q, whose readers would fail on another encoding; choose an empty topic", h.writtenAs)
 	case !w.part.Tables:
+	case w.isOfOtherStore(h):
+		return errOtherStore(topic, fmt.Sprintf("%.20s", h.store))
 	case h.writtenAs != nil && !bytes.Equal(h.writtenAs, w.writtenAs):
 		return destination.Permanentf("topic %s holds rows that were written as %.300q, and this sink writes %q; choose an empty topic", topic, h.writtenAs, w.writtenAs)
 	case h.writtenAs == nil && (h.source != nil || !w.protocol.Resembles(record.Value)):
@@ -93,7 +131,7 @@ func (w *writer) judgeFirstRecords(topic *description) error {
 			record, err = r.first(int32(partition), &next)
 		}
 		if record != nil && w.checkEncoding(topic.name, record) != nil {
-			err = fmt.Errorf("another producer has begun to write topic %s in another encoding", topic.name)
+			err = fmt.Errorf("another producer has begun to write topic %s in another encoding, or from another store", topic.name)
 		}
 		if err != nil {
 			return err

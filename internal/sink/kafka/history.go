@@ -28,6 +28,8 @@ const (
 	isForeign
 	// isOfEpoch says that the subscription wrote it in the clear's own epoch.
 	isOfEpoch
+	// isRival says that it is among the rivals.
+	isRival
 )
 
 func (n nature) has(all nature) bool { return n&all == all }

@@ -198,6 +198,9 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	}
 	if err == nil && part.Identity.Place == "" {
 		err = w.withTimeout(func() (err error) {
+			if err := w.checkLatestRows(); err != nil {
+				return err
+			}
 			w.identity.RecordKeys, err = w.findRecordKeys()
 			return err
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // purge deletes rows from one topic. A reader may need the whole row in its delete, and that would not fit in
@@ -21,55 +22,61 @@ type purge struct {
 	doomed *offsets
 }
 
-// purge deletes the rows of some ids that are in the register, as far as c covers them.
-func (w *tableWriter) purge(ids []int64, c clearing) error {
-	byTopic := map[string][]int64{}
+// purge deletes the rows of some ids that are in the register, as far as c covers them. It returns those that have had any record there.
+func (w *tableWriter) purge(ids []int64, c clearing) (map[int64]bool, error) {
+	starts := map[string][]int64{}
 	for _, id := range ids {
-		topic := w.register.tables[id].Topic
-		byTopic[topic] = append(byTopic[topic], id)
+		entry := w.register.tables[id]
+		from := make([]int64, w.register.topics[entry.Topic].Partitions)
+		copy(from, entry.From)
+		for partition, other := range starts[entry.Topic] {
+			from[partition] = min(from[partition], other)
+		}
+		starts[entry.Topic] = from
 	}
-	topics := w.topicsNamed(slices.Collect(maps.Keys(byTopic)))
+	topics := w.topicsNamed(slices.Collect(maps.Keys(starts)))
 	if err := w.lookFor(topics); err != nil || w.eventsOnly {
-		return err
+		return nil, err
 	}
+	all := map[int64]bool{}
 	for _, topic := range topics {
 		if !w.isIntact(topic) {
 			continue
 		}
-		c.topic = topic.name + " " + topic.topicID.String()
-		b := w.findBookmark(c)
-		if err := w.purgeTopic(topic, byTopic[topic.name], b); err != nil {
-			return err
+		met, err := w.purgeTopic(topic, starts[topic.name], c)
+		if err != nil {
+			return nil, err
 		}
-		w.bookmarks.remove(b)
+		maps.Copy(all, met)
 	}
-	return nil
+	return all, nil
 }
 
-func (w *tableWriter) purgeTopic(topic *description, ids []int64, b *bookmark) error {
+// purgeTopic reads each partition that may have rows from its offset in starts.
+func (w *tableWriter) purgeTopic(topic *description, starts []int64, c clearing) (met map[int64]bool, _ error) {
 	r, err := w.openReader(topic)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer r.close()
 	for partition, start := range r.starts {
-		from := int64(math.MaxInt64)
-		for _, id := range ids {
-			if all := w.register.tables[id].From; partition < len(all) {
-				from = min(from, all[partition])
-			} else if partition < w.register.topics[topic.name].Partitions {
-				from = 0
-			}
+		if r.starts[partition] = math.MaxInt64; partition < len(starts) {
+			r.starts[partition] = starts[partition]
 		}
-		if r.starts[partition] = from; from < start {
-			return destination.Permanentf("retention has dropped records from topic %s, so the sink cannot delete the rows that only those had, "+
+		if r.starts[partition] < start {
+			return nil, destination.Permanentf("retention has dropped records from topic %s, so the sink cannot delete the rows that only those had, "+
 				"and readers would keep them. Give the sink new topics with cleanup.policy=compact, and build their copies from those. "+
 				"Or add readers=events to the URI if no reader keeps a copy", topic.name)
 		}
 	}
-	p := &purge{tableWriter: w, bookmark: b, reader: r}
+	c.topic = topic.name + " " + topic.topicID.String()
+	p := &purge{tableWriter: w, bookmark: w.findBookmark(c), reader: r}
 	defer func() { p.doomed.close() }()
-	return p.finish(r, p)
+	if err := p.finish(r, p); err != nil {
+		return nil, err
+	}
+	w.bookmarks.remove(p.bookmark)
+	return p.met, nil
 }
 
 func (p *purge) note(record *kgo.Record) {
@@ -77,8 +84,12 @@ func (p *purge) note(record *kgo.Record) {
 	if !h.isChange() {
 		return
 	}
+	covered := p.cleared.Contains(h.keyBytes) && !p.isOfOtherStore(h)
+	if id, _, _ := row.SplitKey(h.keyBytes); covered {
+		p.met[id] = true
+	}
 	// A row that is not the purge's replaces one that is only if it has taken over the key's values, from another id or row id.
-	switch covered := p.bookmark.cleared.Contains(h.keyBytes); {
+	switch {
 	case covered && h.op != deleteOp:
 		p.pass.tally.Add(string(record.Key), history{last: isRow, offset: record.Offset})
 	case covered || p.pass.tally.MayHave(record.Key):
@@ -137,7 +148,7 @@ func (p *purge) deleteAt(offsets []int64) (failure error) {
 // deleteRowOf gives the delete at least the row's own timestamp, or a reader who compares those would ignore it.
 func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
 	h := readHeaders(last)
-	if !p.bookmark.cleared.Contains(h.keyBytes) {
+	if !p.cleared.Contains(h.keyBytes) {
 		return nil // An earlier try had more keys to clear.
 	}
 	ts := max(p.beforeTS, 1) - 1
@@ -147,7 +158,8 @@ func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
 			last.Offset, partition, p.reader.topic.name)
 	}
 	p.records.claim(value)
-	err := p.addDelete(p.address(p.records.newRecord(last.Key, value, deleteOp, ts), h.keyBytes, p.reader.topic.name, partition), ts)
+	record := p.address(p.records.newRecord(last.Key, value, deleteOp, ts), h.keyBytes, p.reader.topic.name, partition)
+	err := p.addWhole(p.withTombstones([]*kgo.Record{record})...)
 	if isTooLarge(err) {
 		return destination.Permanentf("topic %s refuses the delete of a row that it holds: %w; raise that limit", p.reader.topic.name, err)
 	}

@@ -21,6 +21,7 @@ const (
 	commitTSHeader = "commit_ts"
 	epochHeader    = "epoch"
 	sourceHeader   = "subscription_id"
+	storeHeader    = "store_id"
 	previousHeader = "previous_value"
 	omittedHeader  = "previous_value_omitted"
 	noValueHeader  = "value_omitted"
@@ -34,12 +35,12 @@ const (
 	watermarkOp = "watermark"
 
 	// commonHeaders counts those that every record has, which come first.
-	commonHeaders = 4
+	commonHeaders = 5
 
 	// byKey, as a record's partition, leaves the choice to the hash of its key.
 	byKey = -1
 	// framingBytes is more than Kafka adds to a record that is alone in its batch, headers included.
-	framingBytes = 224
+	framingBytes = 256
 
 	// Records and their bytes are cut from slabs, to spare the allocator.
 	slabRecords = 128
@@ -57,8 +58,8 @@ type recordMaker struct {
 	maxBytes int
 	// now stamps the records. The commit's time would let retention delete an old change on arrival.
 	now time.Time
-	// epoch and source are the values of those headers.
-	epoch, source []byte
+	// epoch, source and store are the values of those headers.
+	epoch, source, store []byte
 
 	slots []slot
 	free  []byte
@@ -177,6 +178,7 @@ func (m *recordMaker) newRecord(key, value []byte, op string, commitTS uint64) *
 	m.claim(text)
 	s.headers[0], s.headers[1] = kgo.RecordHeader{Key: opHeader, Value: text[:len(op)]}, kgo.RecordHeader{Key: commitTSHeader, Value: text[len(op):]}
 	s.headers[2], s.headers[3] = kgo.RecordHeader{Key: epochHeader, Value: m.epoch}, kgo.RecordHeader{Key: sourceHeader, Value: m.source}
+	s.headers[4] = kgo.RecordHeader{Key: storeHeader, Value: m.store}
 	s.record.Key, s.record.Value, s.record.Headers = key, value, s.headers[:commonHeaders]
 	s.record.Timestamp, s.record.Partition = m.now, byKey
 	return &s.record
@@ -184,9 +186,9 @@ func (m *recordMaker) newRecord(key, value []byte, op string, commitTS uint64) *
 
 // headers are those of a record that is read back. One that is absent is zero.
 type headers struct {
-	op                          string
-	version                     version
-	source, keyBytes, writtenAs []byte
+	op                                 string
+	version                            version
+	source, keyBytes, writtenAs, store []byte
 }
 
 func readHeaders(record *kgo.Record) (h headers) {
@@ -207,6 +209,8 @@ func readHeaders(record *kgo.Record) (h headers) {
 			h.keyBytes = header.Value
 		case writtenAsHeader:
 			h.writtenAs = header.Value
+		case storeHeader:
+			h.store = header.Value
 		}
 	}
 	return h

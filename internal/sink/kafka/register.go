@@ -1,38 +1,39 @@
 package kafka
 
 import (
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"regexp"
+	"maps"
 	"strconv"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 const (
-	registerPrefix = "fairfeed-tables."
-	registerFormat = 1
+	registerFormat = 2
 	registerOp     = "register"
-	topicKeyPrefix = "topic/"
-	tableKeyPrefix = "table/"
-	maxTopicBytes  = 249
-)
 
-var illegalInTopic = regexp.MustCompile(`[^A-Za-z0-9._-]`)
+	// The keys are topic/NAME, table/STORE/ID and spread/STORE/NAMES. Format 1 has topic/NAME and table/ID.
+	topicKind, tableKind, spreadKind = "topic", "table", "spread"
+)
 
 // register says which topics may hold rows of which ids, so that a purge reads no others. It lies in a compacted
 // topic beside them, and so outlives subscriptions and catalogs as their rows do. Only the leading part writes it:
 // an entry before the first of its rows, and its removal after the last of their deletes.
+// Every store whose sink has the same pattern of topics writes there too, and has the same ids for other tables.
 type register struct {
+	// store is the id of this sink's, in decimal.
+	store  string
 	topics map[string]topicEntry
-	// tables is by physical id. tablesIn counts them by topic.
+	// tables has this store's, by physical id. tablesIn counts them by topic.
 	tables   map[int64]tableEntry
 	tablesIn map[string]int
+	spreads  map[tableName]spread
+	// others has, by key, the entries of tables that are not known to be this store's.
+	others map[string]tableEntry
 
 	// strangers has, by name, the ids that other subscriptions have left, and that this one does not follow.
 	strangers map[tableName][]int64
@@ -43,9 +44,15 @@ type register struct {
 type topicEntry struct {
 	Format int    `json:"format"`
 	ID     string `json:"id"`
-	Shape  string `json:"shape"`
+	// Store is the only one that may write there. It is empty in format 1.
+	Store string `json:"store"`
+	Shape string `json:"shape"`
 	// Partitions is the number by which keys are hashed. It stays the same when the topic gains more.
 	Partitions int `json:"partitions"`
+	// PlainKeys says that its keys' schemas have no Decimal, as under format 1.
+	PlainKeys bool `json:"plain_keys,omitempty"`
+	// Events says that it has been written for readers of events, and so may hold rows of any id that are gone.
+	Events bool `json:"events,omitempty"`
 }
 
 type tableName struct {
@@ -56,30 +63,14 @@ type tableName struct {
 type tableEntry struct {
 	Format int `json:"format"`
 	tableName
-	Address        string `json:"address"`
+	Address string `json:"address"`
+	// TS is where the stream was when the id got that address.
+	TS             uint64 `json:"ts,string"`
 	Subscription   string `json:"subscription"`
 	SubscriptionID uint64 `json:"subscription_id,string"`
 	Topic          string `json:"topic"`
 	// From has, for each partition, an offset below which it has no row that is not deleted. One that is absent is 0.
 	From []int64 `json:"from,omitempty"`
-}
-
-func fillTopic(path, database, table string) string {
-	return strings.ReplaceAll(strings.ReplaceAll(path, "{schema}", database), "{table}", table)
-}
-
-// topicOf names a table's topic as TiCDC does. Tables that get the same name share it.
-func topicOf(path string, table *fairfeedv1.Table) string {
-	name := fillTopic(path, illegalInTopic.ReplaceAllString(table.Database, "_"), illegalInTopic.ReplaceAllString(table.Name, "_"))
-	if name == "." || name == ".." {
-		return strings.Repeat("_", len(name))
-	}
-	return name[:min(len(name), maxTopicBytes)]
-}
-
-// registerName has none of the path's text, so that no reader's pattern of topics takes it in.
-func registerName(path string) string {
-	return fmt.Sprintf("%s%.8x", registerPrefix, sha256.Sum256([]byte(path)))
 }
 
 func (w *tableWriter) readRegister() (failure error) {
@@ -88,11 +79,15 @@ func (w *tableWriter) readRegister() (failure error) {
 		return err
 	}
 	defer r.close()
-	w.register = register{
-		topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{},
-		strangers: map[tableName][]int64{}, vacated: map[string]uint64{},
+	if r.starts[0] > 0 {
+		return destination.Permanentf("retention has dropped records from its register, topic %s, so the sink no longer knows which rows it has written. "+
+			"Give it new topics, or delete that one and `update` the sink with the same URI, which leaves the rows of tables that are gone", w.topic)
 	}
-	err = r.read(0, new(r.starts[0]), func(record *kgo.Record) {
+	w.register = register{
+		store: string(w.records.store), topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[tableName]spread{},
+		others: map[string]tableEntry{}, strangers: map[tableName][]int64{}, vacated: map[string]uint64{},
+	}
+	err = r.read(0, new(int64), func(record *kgo.Record) {
 		if !w.register.apply(string(record.Key), record.Value) && failure == nil {
 			failure = destination.Permanentf("its register, topic %s, has a record of a later release or another program at offset %d", w.topic, record.Offset)
 		}
@@ -107,41 +102,109 @@ func (w *tableWriter) readRegister() (failure error) {
 }
 
 func (r *register) apply(key string, value []byte) (understood bool) {
-	if name, isTopic := strings.CutPrefix(key, topicKeyPrefix); isTopic {
-		var entry topicEntry
+	var head struct{ Format int }
+	if value != nil && (json.Unmarshal(value, &head) != nil || head.Format < 1 || head.Format > registerFormat) {
+		return false
+	}
+	kind, rest, _ := strings.Cut(key, "/")
+	subject, own := strings.CutPrefix(rest, r.store+"/")
+	switch {
+	case kind == topicKind:
+		entry := topicEntry{PlainKeys: head.Format == 1}
 		err := json.Unmarshal(value, &entry)
-		r.topics[name] = entry
-		return err == nil && entry.Format == registerFormat && entry.Partitions > 0
+		r.topics[rest] = entry
+		return err == nil && entry.Partitions > 0
+	case kind == tableKind && own:
+		id, err := strconv.ParseInt(subject, 10, 64)
+		return err == nil && applyTo(r.tables, id, value)
+	case kind == tableKind:
+		return applyTo(r.others, key, value)
+	case kind == spreadKind && own:
+		var name tableName
+		return json.Unmarshal([]byte(subject), &name) == nil && applyTo(r.spreads, name, value)
 	}
-	id, err := strconv.ParseInt(strings.TrimPrefix(key, tableKeyPrefix), 10, 64)
-	if delete(r.tables, id); err != nil || value == nil {
-		return err == nil
-	}
-	var entry tableEntry
-	err = json.Unmarshal(value, &entry)
-	r.tables[id] = entry
-	return err == nil && entry.Format == registerFormat
+	return kind == spreadKind
 }
 
-func (w *tableWriter) enterTopic(topic *description) error {
-	entry := topicEntry{Format: registerFormat, ID: topic.topicID.String(), Shape: w.protocol.Shape(), Partitions: topic.allPartitions}
-	w.register.topics[topic.name] = entry
-	return w.addEntry(topicKeyPrefix+topic.name, entry)
+func applyTo[K comparable, V any](entries map[K]V, key K, value []byte) (understood bool) {
+	if value == nil {
+		delete(entries, key)
+		return true
+	}
+	var entry V
+	err := json.Unmarshal(value, &entry)
+	entries[key] = entry
+	return err == nil
 }
 
-func (w *tableWriter) enterTable(id int64, t *table, from []int64) error {
-	if _, known := w.register.tables[id]; !known {
-		w.register.tablesIn[t.topic]++
+// findUnmigrated returns this store's entries of format 1, which name no store. Those of this subscription are.
+// So are those of one that has had any of its tables under the same id and name, as a predecessor has.
+func (w *tableWriter) findUnmigrated() map[int64]tableEntry {
+	old, own := map[int64]tableEntry{}, map[uint64]bool{w.part.ID: true}
+	for key, entry := range w.register.others {
+		if id, err := strconv.ParseInt(strings.TrimPrefix(key, tableKind+"/"), 10, 64); err == nil {
+			if old[id] = entry; w.tables[id] != nil && w.tables[id].name() == entry.tableName {
+				own[entry.SubscriptionID] = true
+			}
+		}
 	}
-	entry := tableEntry{registerFormat, tableName{t.Database, t.Name}, t.address, w.part.Name, w.part.ID, t.topic, from}
+	maps.DeleteFunc(old, func(_ int64, entry tableEntry) bool { return !own[entry.SubscriptionID] })
+	return old
+}
+
+// migrate gives those the present format. It leaves the others to their own stores.
+func (w *tableWriter) migrate() error {
+	for id, entry := range w.findUnmigrated() {
+		if topic := w.register.topics[entry.Topic]; topic.Format == 1 {
+			if err := w.putTopic(entry.Topic, topic); err != nil {
+				return err
+			}
+		}
+		key := fmt.Sprint(tableKind, "/", id)
+		delete(w.register.others, key)
+		if err := w.putTable(id, entry); err != nil {
+			return err
+		}
+		if err := w.addEntry(key, nil); err != nil {
+			return err
+		}
+	}
+	return w.commit()
+}
+
+func (w *tableWriter) putTopic(name string, entry topicEntry) error {
+	if entry.Format, entry.Store = registerFormat, w.register.store; entry == w.register.topics[name] {
+		return nil
+	}
+	w.register.topics[name] = entry
+	return w.addEntry(topicKind+"/"+name, entry)
+}
+
+func (w *tableWriter) putTable(id int64, entry tableEntry) error {
+	if former, known := w.register.tables[id]; known {
+		w.register.tablesIn[former.Topic]--
+	}
+	w.register.tablesIn[entry.Topic]++
+	entry.Format = registerFormat
 	w.register.tables[id] = entry
-	return w.addEntry(fmt.Sprint(tableKeyPrefix, id), entry)
+	return w.addEntry(w.register.keyOf(tableKind, id), entry)
 }
 
 func (w *tableWriter) removeTable(id int64) error {
 	w.register.tablesIn[w.register.tables[id].Topic]--
 	delete(w.register.tables, id)
-	return w.addEntry(fmt.Sprint(tableKeyPrefix, id), nil)
+	return w.addEntry(w.register.keyOf(tableKind, id), nil)
+}
+
+func (w *tableWriter) putSpread(name tableName, entry spread) error {
+	entry.Format = registerFormat
+	w.register.spreads[name] = entry
+	return w.addEntry(w.register.keyOf(spreadKind, name), entry)
+}
+
+func (r *register) keyOf(kind string, subject any) string {
+	text, _ := json.Marshal(subject) // It is a number or two names.
+	return kind + "/" + r.store + "/" + string(text)
 }
 
 func (w *tableWriter) addEntry(key string, entry any) (err error) {

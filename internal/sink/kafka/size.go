@@ -22,6 +22,8 @@ const (
 	// lengthsBytes is more than the lengths and offsets that a batch adds to each record.
 	lengthsBytes     = 32
 	leastClientLimit = 512
+	// A request is only so much larger than a batch may be. Brokers hang up on one that is over their own limit, and never say why.
+	requestSlackBytes = 16 << 10
 )
 
 // tooLarge is a record's refusal for its size.
@@ -73,36 +75,57 @@ func (w *writer) send() error {
 	return nil
 }
 
-// addRow produces a change's record, and its tombstone unless that is nil. After tooLarge the writer can go on.
-func (w *writer) addRow(record, tombstone *kgo.Record) error {
-	large := limitedBytes(record) > w.batchBytes
-	if large {
-		if err := w.checkStatedLimits(record); err != nil {
+func (w *writer) isLarge(record *kgo.Record) bool { return limitedBytes(record) > w.batchBytes }
+
+// addWhole produces the records of one change in one transaction. After tooLarge none of them counts, and the writer can go on.
+func (w *writer) addWhole(records ...*kgo.Record) error {
+	large := slices.ContainsFunc(records, w.isLarge)
+	for i := 0; large && i < len(records); i++ {
+		if err := w.checkStatedLimits(records[i]); err != nil {
 			return err
 		}
 	}
 	if err := w.announceEpoch(); err != nil {
 		return err
 	}
-	if large {
-		if err := w.produceAlone(record); err != nil {
-			return err
-		}
-	} else if err := w.produce(record, w.onResult); err != nil {
-		return err
+	if !large {
+		return w.add(records...)
 	}
-	if tombstone != nil {
-		return w.add(tombstone)
+	if err := w.produceAlone(records); err != nil {
+		return err
 	}
 	return w.add()
 }
 
-// produceAlone begins a transaction with a record that is larger than a batch, so that a refusal is that record's, and loses no other.
-func (w *writer) produceAlone(record *kgo.Record) error {
+// tryOut returns tooLarge if addWhole would. Only the brokers can tell, so it aborts a large record once they have taken it.
+func (w *writer) tryOut(record *kgo.Record) error {
+	if !w.isLarge(record) {
+		return nil
+	}
+	if err := w.checkStatedLimits(record); err != nil {
+		return err
+	}
+	if err := w.produceAlone([]*kgo.Record{record}); err != nil {
+		return err
+	}
+	return w.abort()
+}
+
+func (w *writer) abort() error {
+	w.transaction = nil
+	return w.client.EndTransaction(w.ctx, kgo.TryAbort)
+}
+
+// produceAlone begins a transaction with records of which some are larger than a batch, so that a refusal is theirs, and loses no other.
+func (w *writer) produceAlone(records []*kgo.Record) error {
+	largest := 0
+	for _, record := range records {
+		largest = max(largest, limitedBytes(record))
+	}
 	if err := w.commit(); err != nil {
 		return err
 	}
-	if limitedBytes(record) > w.clientLimit {
+	if largest > w.clientLimit {
 		// A new producer would fence a successor's.
 		if err := w.part.Confirm(w.ctx); err != nil {
 			return err
@@ -111,20 +134,24 @@ func (w *writer) produceAlone(record *kgo.Record) error {
 			return err
 		}
 	}
-	result := make(chan error, 1)
-	if err := w.produce(record, func(_ *kgo.Record, err error) { result <- err }); err != nil {
-		return err
+	for _, record := range records {
+		result := make(chan error, 1)
+		if err := w.produce(record, func(_ *kgo.Record, err error) { result <- err }); err != nil {
+			return err
+		}
+		if err := cmp.Or(w.client.Flush(w.ctx), w.ctx.Err()); err != nil {
+			return err
+		}
+		err := <-result
+		if refusesSize(err) {
+			return cmp.Or(w.abort(), error(tooLarge{err}))
+		}
+		if w.onResult(record, err); err != nil {
+			return err
+		}
+		w.deadline.Reset(w.timeout)
 	}
-	if err := cmp.Or(w.client.Flush(w.ctx), w.ctx.Err()); err != nil {
-		return err
-	}
-	err := <-result
-	if !refusesSize(err) {
-		w.onResult(record, err)
-		return err
-	}
-	w.transaction = nil
-	return cmp.Or(w.client.EndTransaction(w.ctx, kgo.TryAbort), error(tooLarge{err}))
+	return nil
 }
 
 // checkStatedLimits spares the link a record that is sure to be refused.

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -24,15 +25,18 @@ type tableWriter struct {
 	register register
 	// tables is by physical id.
 	tables map[int64]*table
-	// lost, unless nil, says that a topic has gone with rows in it. cleared is the keys that have been cleared since.
-	lost    error
-	cleared keys.Set
+	// definedTS is when they took effect.
+	definedTS uint64
+	// lost has the ids whose topics have gone with their rows.
+	lost []int64
 
 	java      kgo.TopicPartitioner
 	nowMillis int64
 	row       row.Row
 	buffer    row.Buffer
 	postponed postponed
+	// group has the records of the change at hand.
+	group []*kgo.Record
 }
 
 // table is one version of a table.
@@ -44,12 +48,14 @@ type table struct {
 	wanders bool
 
 	// These are set at its first row, since most tables of a large subscription are quiet.
-	decoder    *row.Decoder
-	encoder    encoding.Table
-	partitions int
+	decoder *row.Decoder
+	encoder encoding.Table
+	router  *router
 	// addedBytes is how much longer its last record was than the row in the store.
 	addedBytes int
 }
+
+func (t *table) name() tableName { return tableName{t.Database, t.Name} }
 
 func newTableWriter(w *writer) *tableWriter {
 	return &tableWriter{writer: w, java: javaPartitioner(w.topic), postponed: postponed{disk: w.part.Disk}}
@@ -57,6 +63,9 @@ func newTableWriter(w *writer) *tableWriter {
 
 func (w *tableWriter) newTable(definition *fairfeedv1.Table) (*table, error) {
 	t := &table{Table: definition, address: schema.Address(definition), topic: topicOf(w.path, definition), keyColumns: schema.KeyColumns(definition)}
+	if _, taken := w.register.topics[secondName(t.topic)]; taken {
+		t.topic = secondName(t.topic)
+	}
 	if t.wanders = t.Handle == fairfeedv1.Table_ROW_ID && t.keyColumns != nil; t.wanders && w.part.Count > 1 {
 		return nil, destination.Permanentf("the key of table %q.%q is not clustered, so the changes of one of its values would come from several parts, "+
 			"out of order; change the subscription to one part, or remove that table from it", t.Database, t.Name)
@@ -73,14 +82,22 @@ func (w *tableWriter) tableOf(key []byte) (_ *table, err error) {
 	case t.decoder != nil:
 		return t, nil
 	}
-	if t.partitions = w.register.topics[t.topic].Partitions; !w.isIntact(w.topics[t.topic]) {
+	if !w.isIntact(w.topics[t.topic]) {
 		return nil, t.errLost()
 	}
 	if t.decoder, err = row.NewDecoder(t.Table); err != nil {
 		return nil, destination.Permanentf("%w", err)
 	}
-	t.encoder = w.protocol.Table(t.Table)
+	t.encoder, t.router = w.protocolOf(w.register.topics[t.topic]).Table(t.Table), w.newRouter(t)
 	return t, nil
+}
+
+// protocolOf keeps a topic's keys as they are, since compaction and readers tell rows apart by their bytes.
+func (w *tableWriter) protocolOf(topic topicEntry) encoding.Protocol {
+	if topic.PlainKeys {
+		return w.protocol.WithPlainKeys()
+	}
+	return w.protocol
 }
 
 func (w *tableWriter) setTime() {
@@ -91,8 +108,9 @@ func (w *tableWriter) setTime() {
 // Write takes changes in commit order.
 func (w *tableWriter) Write(changes iter.Seq[change.Change]) error {
 	return w.withTimeout(func() error {
-		if w.setTime(); w.lost != nil {
-			return w.lost
+		w.setTime()
+		if err := w.checkNoneLost(); err != nil {
+			return err
 		}
 		for c := range changes {
 			if w.postponed.precede(&c) {
@@ -108,29 +126,53 @@ func (w *tableWriter) Write(changes iter.Seq[change.Change]) error {
 	})
 }
 
+// write sends all of a change, or refuses all of it.
 func (w *tableWriter) write(c *change.Change) error {
 	t, values, previous, err := w.decode(c)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case c.Op == fairfeedv1.Change_DELETE:
-		return w.delete(t, c, previous)
-	case previous != nil:
-		update := w.newRecord(t, c, fairfeedv1.Row_UPDATE, values, previous)
-		if t.Handle == fairfeedv1.Table_INTEGER || bytes.Equal(update.Key, t.encoder.AppendKey(w.records.room(len(update.Key)), c.Key, previous)) {
-			if err := w.addRow(update, nil); !isTooLarge(err) {
-				return err
-			}
-		}
-		// Its key has changed, or its two rows do not fit in one record.
-		if err := w.delete(t, c, previous); err != nil {
+	}
+	if reason := t.encoder.CheckKey(values); reason != nil {
+		return w.refuse(c, reason)
+	}
+	if reason := t.encoder.CheckKey(previous); reason != nil {
+		// The delete would take another row. The key that mends it must still come.
+		if err := w.refuse(c, reason); err != nil || c.Op == fairfeedv1.Change_DELETE {
 			return err
 		}
+		previous = nil
 	}
-	if t.wanders && c.Op != fairfeedv1.Change_SNAPSHOT {
+	switch {
+	case c.Op == fairfeedv1.Change_DELETE:
+		err = w.deleteAndInsert(t, c, previous, nil)
+	case previous != nil:
+		err = w.update(t, c, previous, values)
+	case t.wanders && c.Op != fairfeedv1.Change_SNAPSHOT:
+		err = w.postponed.add(c)
+	default:
+		err = w.addWhole(w.appendInsert(w.group[:0], t, c, values)...)
+	}
+	return w.refuseIfLarge(c, err)
+}
+
+// update writes a delete and an insert if the key has changed, or if the two rows do not fit in one record.
+func (w *tableWriter) update(t *table, c *change.Change, previous, values []row.Value) error {
+	records := w.appendRecords(w.group[:0], t, t.encoder, c, row.Row{Op: fairfeedv1.Row_UPDATE, Values: values, PreviousValues: previous})
+	switch key := records[0].Key; {
+	case t.Handle == fairfeedv1.Table_INTEGER || bytes.Equal(key, t.encoder.AppendKey(w.records.room(len(key)), c.Key, previous)):
+		if err := w.addWhole(records...); !isTooLarge(err) {
+			return err
+		}
+	case t.wanders:
+		if err := w.tryOut(w.appendInsert(w.group[:0], t, c, values)[0]); err != nil {
+			return err
+		}
+		if err := w.deleteAndInsert(t, c, previous, nil); err != nil {
+			return err
+		}
 		return w.postponed.add(c)
 	}
-	return w.put(t, c, values)
+	return w.deleteAndInsert(t, c, previous, values)
 }
 
 // decode returns nil for a row that c lacks. The values last until the next call.
@@ -159,53 +201,70 @@ func (w *tableWriter) insert(c *change.Change) error {
 	if err != nil {
 		return err
 	}
-	return w.put(t, c, values)
+	return w.refuseIfLarge(c, w.addWhole(w.appendInsert(w.group[:0], t, c, values)...))
 }
 
-func (w *tableWriter) put(t *table, c *change.Change, values []row.Value) error {
+// deleteAndInsert inserts nothing if values is nil. The delete makes do with the key's columns
+// if its row is too large: readers may hold an earlier one that was not.
+func (w *tableWriter) deleteAndInsert(t *table, c *change.Change, previous, values []row.Value) error {
+	try := func(encoder encoding.Table, deleted []row.Value) error {
+		records := w.withTombstones(w.appendRecords(w.group[:0], t, encoder, c, row.Row{Op: fairfeedv1.Row_DELETE, Values: deleted}))
+		if values != nil {
+			records = w.appendInsert(records, t, c, values)
+		}
+		return w.addWhole(records...)
+	}
+	if err := try(t.encoder, previous); !isTooLarge(err) {
+		return err
+	}
+	lenient, bare := proto.CloneOf(t.Table), make([]row.Value, len(previous))
+	for i, column := range lenient.Columns {
+		if slices.Contains(t.keyColumns, i) {
+			bare[i] = previous[i]
+		} else {
+			column.Nullable = true
+		}
+	}
+	return try(w.protocolOf(w.register.topics[t.topic]).Table(lenient), bare)
+}
+
+// withTombstones appends one for each delete, if the URI asks for them.
+func (w *tableWriter) withTombstones(deletes []*kgo.Record) []*kgo.Record {
+	if !w.tombstones {
+		return deletes
+	}
+	for _, record := range deletes {
+		tombstone := w.records.tombstone(record.Key, 0)
+		tombstone.Topic, tombstone.Partition, tombstone.Headers = record.Topic, record.Partition, record.Headers
+		deletes = append(deletes, tombstone)
+	}
+	return deletes
+}
+
+func (w *tableWriter) appendInsert(records []*kgo.Record, t *table, c *change.Change, values []row.Value) []*kgo.Record {
 	op := fairfeedv1.Row_INSERT
 	if c.Op == fairfeedv1.Change_SNAPSHOT {
 		op = fairfeedv1.Row_SNAPSHOT
 	}
-	return w.refuseIfLarge(c, w.addRow(w.newRecord(t, c, op, values, nil), nil))
+	return w.appendRecords(records, t, t.encoder, c, row.Row{Op: op, Values: values})
 }
 
-// delete makes do with the key's columns if the row is too large: readers may hold an earlier one that was not.
-func (w *tableWriter) delete(t *table, c *change.Change, values []row.Value) error {
-	err := w.addDelete(w.newRecord(t, c, fairfeedv1.Row_DELETE, values, nil), c.CommitTS)
-	if !isTooLarge(err) {
-		return err
-	}
-	bare := make([]row.Value, len(values))
-	for _, i := range t.keyColumns {
-		bare[i] = values[i]
-	}
-	return w.refuseIfLarge(c, w.addDelete(w.newRecord(t, c, fairfeedv1.Row_DELETE, bare, nil), c.CommitTS))
-}
-
-func (w *tableWriter) addDelete(record *kgo.Record, commitTS uint64) error {
-	if !w.tombstones {
-		return w.addRow(record, nil)
-	}
-	tombstone := w.records.tombstone(record.Key, commitTS)
-	tombstone.Topic, tombstone.Partition, tombstone.Headers = record.Topic, record.Partition, record.Headers
-	return w.addRow(record, tombstone)
-}
-
-func (w *tableWriter) newRecord(t *table, c *change.Change, op fairfeedv1.Row_Op, values, previous []row.Value) *kgo.Record {
-	w.row = row.Row{Op: op, CommitTS: c.CommitTS, Values: values, PreviousValues: previous}
+// appendRecords appends a row's record for each partition that gets it.
+func (w *tableWriter) appendRecords(records []*kgo.Record, t *table, encoder encoding.Table, c *change.Change, r row.Row) []*kgo.Record {
+	w.row, w.row.CommitTS = r, c.CommitTS
 	storedBytes := len(c.Value) + len(c.PreviousValue)
-	key := t.encoder.AppendKey(w.records.room(storedBytes+t.addedBytes), c.Key, values)
-	both := t.encoder.AppendValue(key, &w.row, w.nowMillis)
+	key := encoder.AppendKey(w.records.room(storedBytes+t.addedBytes), c.Key, r.Values)
+	both := encoder.AppendValue(key, &w.row, w.nowMillis)
 	w.records.claim(both)
 	t.addedBytes = len(both) - storedBytes
 
 	name := encoding.OpName(c.Op)
-	if op == fairfeedv1.Row_DELETE {
+	if r.Op == fairfeedv1.Row_DELETE {
 		name = deleteOp
 	}
-	record := w.records.newRecord(both[:len(key)], both[len(key):], name, c.CommitTS)
-	return w.address(record, c.Key, t.topic, int32(w.java.Partition(record, t.partitions)))
+	record := w.address(w.records.newRecord(both[:len(key)], both[len(key):], name, c.CommitTS), c.Key, t.topic, 0)
+	w.group = w.route(records, t.router, record, c.Key, r.Values)
+	return w.group
 }
 
 // address gives a record its place, and the headers that tables' records have.

@@ -195,7 +195,7 @@ func TestNoChangeIsRefusedForTheSizeOfItsOldRow(t *testing.T) {
 	for _, rows := range [][2]string{{large, large + "!"}, {large, huge}, {huge, "1=ok"}} {
 		must(t, w.deliver(edit(5, 1, rows[0], rows[1])))
 	}
-	if f.expectMessages("all", "DELETE t 1=lll", "INSERT t 1=lll", "DELETE t 1=lll", "DELETE t 1=", "INSERT t 1=ok"); len(refused()) != 1 {
+	if f.expectMessages("all", "DELETE t 1=lll", "INSERT t 1=lll", "DELETE t 1=", "INSERT t 1=ok"); len(refused()) != 1 {
 		t.Errorf("%q were refused", refused())
 	}
 }
@@ -269,7 +269,7 @@ func TestManyTablesTakeFewRequests(t *testing.T) {
 func TestARegisterOfALaterFormatIsRefused(t *testing.T) {
 	f := newFixture(t)
 	w := f.openTables("all?")
-	must(t, f.client().ProduceSync(t.Context(), &kgo.Record{Topic: w.topic, Key: []byte("table/5"), Value: []byte(`{"format":2}`)}).FirstErr())
+	must(t, f.client().ProduceSync(t.Context(), &kgo.Record{Topic: w.topic, Key: []byte("table/5"), Value: []byte(`{"format":3}`)}).FirstErr())
 	sinktest.Stops(t, w.list(), "a later release")
 }
 

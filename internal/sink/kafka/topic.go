@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 	defaultRetention = 7 * 24 * time.Hour
 	// tombstoneRetention is for good. Kafka adds it to the time, so the largest number would overflow.
 	tombstoneRetention = 100 * 365 * 24 * time.Hour
+	// leastTombstoneRetention is Kafka's default.
+	leastTombstoneRetention = 24 * time.Hour
 )
 
 // description is what a producer must know of a topic.
@@ -41,6 +45,14 @@ type description struct {
 	leaders       map[int32]int32
 	// topicLimit is its max.message.bytes, or 0 if the user may not read that.
 	topicLimit int
+	// policy and deleteRetention are its cleanup.policy and delete.retention.ms, or likewise empty.
+	policy, deleteRetention string
+}
+
+// refusedName says that Kafka will have no topic of some name.
+type refusedName struct {
+	error
+	name string
 }
 
 // findBroker asks all the URI's brokers at once, and returns the first that answers. A client that
@@ -171,7 +183,11 @@ func (w *writer) create(admin *kadm.Client, names []string) error {
 	all, err := admin.CreateTopics(w.ctx, partitions, int16(w.replicas), settings, names...)
 	for _, created := range all.Sorted() {
 		if created.Err != nil && !errors.Is(created.Err, kerr.TopicAlreadyExists) {
-			return fmt.Errorf("creating %s: %w %s", created.Topic, created.Err, created.ErrMessage)
+			err := fmt.Errorf("creating %s: %w %s", created.Topic, created.Err, created.ErrMessage)
+			if errors.Is(err, kerr.InvalidTopicException) {
+				return refusedName{err, created.Topic}
+			}
+			return err
 		}
 	}
 	return err
@@ -207,11 +223,32 @@ func (w *writer) readLimits(admin *kadm.Client, names ...string) error {
 	}
 	for _, resource := range described {
 		for _, config := range resource.Configs {
-			if topic := w.topics[resource.Name]; topic != nil && config.Key == "max.message.bytes" {
+			switch topic := w.topics[resource.Name]; {
+			case topic == nil:
+			case config.Key == "max.message.bytes":
 				topic.topicLimit, _ = strconv.Atoi(config.MaybeValue()) // One that cannot be read is learned.
 				w.leastLimit = min(cmp.Or(w.leastLimit, topic.topicLimit), cmp.Or(topic.topicLimit, w.leastLimit))
+			case config.Key == "cleanup.policy":
+				topic.policy = config.MaybeValue()
+			case config.Key == "delete.retention.ms":
+				topic.deleteRetention = config.MaybeValue()
 			}
 		}
 	}
 	return err
+}
+
+// checkSettings refuses to begin with a topic that would drop, with no error, what the sink or its readers need.
+func (w *writer) checkSettings(topic *description) error {
+	isRegister := w.part.Tables && topic.name == w.topic
+	switch millis, err := strconv.ParseInt(topic.deleteRetention, 10, 64); {
+	case isRegister && strings.Contains(topic.policy, "delete"):
+		return destination.Permanentf("retention would drop records from its register, topic %s; set cleanup.policy=compact there", topic.name)
+	case isRegister, w.eventsOnly, w.part.Tables && !w.tombstones:
+	case err == nil && millis < leastTombstoneRetention.Milliseconds() && strings.Contains(topic.policy, "compact"):
+		return destination.Permanentf("topic %s has delete.retention.ms=%d, so a reader who is further behind would miss deletes, and get no error; "+
+			"set it well over your readers' longest absence, and to at least %d, or add readers=events to the URI if no reader keeps a copy",
+			topic.name, millis, leastTombstoneRetention.Milliseconds())
+	}
+	return nil
 }

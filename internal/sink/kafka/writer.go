@@ -45,6 +45,7 @@ type writer struct {
 	topics     map[string]*description
 	leastLimit int
 	part       destination.Part
+	storeID    uint64
 	identity   destination.Identity
 	// foundMark is the latest that was read, if the topic has no id.
 	foundMark       string
@@ -96,7 +97,7 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{kafka: k, topic: k.path, part: part, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
+	w := &writer{kafka: k, topic: k.path, part: part, storeID: env.StoreID, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
 	if part.Tables {
 		w.topic, w.writtenAs = registerName(k.path), []byte(k.path+"?"+k.protocol.Shape())
 	}
@@ -126,6 +127,9 @@ func (w *writer) start() error {
 		// A topic that has had rows is not made again in silence.
 		err = w.describeTopic(w.createTopic && w.part.Identity.Place == "")
 	}
+	if err == nil && w.part.Identity.Place == "" {
+		err = w.checkSettings(&w.description)
+	}
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%w: the broker hung up, as it does when TLS or SASL is missing or wrong", err)
 	}
@@ -135,7 +139,7 @@ func (w *writer) start() error {
 	w.deadline.Reset(w.timeout)
 	w.partitionCount.Store(int32(w.allPartitions))
 	w.records = newRecordMaker(encoding.New(w.encoding, w.part.Source), w.statedLimit())
-	w.records.source = strconv.AppendUint(nil, w.part.ID, 10)
+	w.records.source, w.records.store = strconv.AppendUint(nil, w.part.ID, 10), strconv.AppendUint(nil, w.storeID, 10)
 	w.sizeBatches()
 	if err := w.startProducer(max(w.batchBytes, leastClientLimit)); err != nil {
 		return err
@@ -152,6 +156,7 @@ func (w *writer) startProducer(limit int) error {
 		kgo.DefaultProduceTopic(w.topic), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(w.partitioner)),
 		kgo.ProducerBatchMaxBytes(int32(limit)), kgo.ProducerBatchCompression(w.codec), kgo.ProducerLinger(linger),
 		kgo.MaxBufferedBytes(max(bufferedBytes, limit)), kgo.MaxBufferedRecords(bufferedRecords),
+		kgo.BrokerMaxWriteBytes(int32(max(limit, defaultBatchBytes)+requestSlackBytes)),
 	)...)
 	if err != nil {
 		return err
@@ -221,7 +226,10 @@ func (w *writer) write(c *change.Change) error {
 	if err != nil {
 		return w.refuse(c, err)
 	}
-	return w.addRow(record, tombstone)
+	if tombstone == nil {
+		return w.addWhole(record)
+	}
+	return w.addWhole(record, tombstone)
 }
 
 func (w *writer) refuseIfLarge(c *change.Change, err error) error {
@@ -348,6 +356,10 @@ func (w *writer) commit() error {
 		return err
 	}
 	if err := w.part.Confirm(w.ctx); err != nil {
+		return err
+	}
+	// Likewise it lies before whatever the leading part reads for a purge in a later epoch.
+	if err := w.part.CheckEpoch(w.notice.Epoch); err != nil {
 		return err
 	}
 	w.transaction = nil

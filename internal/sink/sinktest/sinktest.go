@@ -35,6 +35,8 @@ func Part(session uint64) destination.Part {
 				return destination.Scope{Territory: keys.Share{Ranges: keys.Set{keys.Everything}}, Followed: keys.Set{keys.Everything}}, nil
 			},
 			TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
+			Owed:           func(context.Context) (keys.Set, error) { return nil, nil },
+			Rescan:         func(context.Context, keys.Set) error { return nil },
 			Vouch:          func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
 		},
 		Numbers: destination.Numbers{Reserve: func(context.Context, uint64) (func(context.Context, uint64), error) {

@@ -1,0 +1,215 @@
+package kafka
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// enter finds or creates the topics of some ids, and gives both their entries.
+func (w *tableWriter) enter(ids []int64) error {
+	topics, err := w.provideTopics(ids)
+	if err != nil {
+		return err
+	}
+	w.sizeBatches()
+	starts, err := w.adopt(topics)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		t := w.tables[id]
+		if err := w.enterSpread(t); err != nil {
+			return err
+		}
+		entry, known := w.register.tables[id]
+		if !known {
+			entry = tableEntry{tableName: t.name(), Address: t.address, Topic: t.topic, From: starts[t.topic]}
+		} else if entry.SubscriptionID == w.part.ID {
+			continue
+		}
+		entry.TS, entry.Subscription, entry.SubscriptionID = w.definedTS, w.part.Name, w.part.ID
+		if err := w.putTable(id, entry); err != nil {
+			return err
+		}
+	}
+	return w.commit()
+}
+
+// provideTopics gives the tables of a topic its second name, if Kafka refuses the first.
+func (w *tableWriter) provideTopics(ids []int64) ([]*description, error) {
+	for {
+		topics := w.topicsOf(ids)
+		err := w.findTopics(w.client, w.createTopic, topics...)
+		refused, renamed := refusedName{}, false
+		if !errors.As(err, &refused) {
+			return topics, err
+		}
+		for _, id := range ids {
+			if t := w.tables[id]; t.topic == refused.name && t.topic == topicOf(w.path, t.Table) {
+				t.topic, renamed = secondName(t.topic), true
+			}
+		}
+		if !renamed {
+			return nil, err
+		}
+	}
+}
+
+// adopt enters topics. It returns, for each, the offsets from which an id that is new there may have rows.
+func (w *tableWriter) adopt(topics []*description) (map[string][]int64, error) {
+	var fresh []*description
+	entries := map[string]topicEntry{}
+	for _, topic := range topics {
+		if entry := w.register.topics[topic.name]; w.isIntact(topic) && entry.Shape == w.protocol.Shape() {
+			entries[topic.name] = entry
+		} else {
+			fresh = append(fresh, topic)
+		}
+	}
+	if err := cmp.Or(w.checkStores(topics), w.checkUnclaimed(topics)); err != nil {
+		return nil, err
+	}
+	if err := w.checkEncodings(fresh); err != nil {
+		return nil, err
+	}
+	starts, err := w.findEnds(topics)
+	if err != nil {
+		return nil, err
+	}
+	for _, topic := range fresh {
+		entry := topicEntry{ID: topic.topicID.String(), Shape: w.protocol.Shape(), Partitions: topic.allPartitions}
+		if entry.PlainKeys, err = w.lookBack(topic, starts[topic.name]); err != nil {
+			return nil, err
+		}
+		entries[topic.name] = entry
+	}
+	if err := w.forgetTablesIn(fresh); err != nil {
+		return nil, err
+	}
+	for name, entry := range entries {
+		entry.Events = entry.Events || w.eventsOnly
+		if err := w.putTopic(name, entry); err != nil {
+			return nil, err
+		}
+	}
+	return starts, nil
+}
+
+// lookBack takes the ends of a topic that is new to the register. If an earlier register was lost, any id may have rows anywhere in it.
+// So it sets a partition's end to 0, unless its last records are another program's, or there are none.
+func (w *tableWriter) lookBack(topic *description, ends []int64) (plainKeys bool, _ error) {
+	if !slices.ContainsFunc(ends, func(end int64) bool { return end > 0 }) {
+		return false, nil
+	}
+	r, err := w.openReader(topic)
+	if err != nil {
+		return false, err
+	}
+	defer r.close()
+	for partition := range min(len(ends), len(r.ends)) {
+		from := max(r.starts[partition], r.ends[partition]-searchOffsets)
+		own, foreign := false, from == r.starts[partition]
+		err := r.read(int32(partition), &from, func(record *kgo.Record) {
+			h := readHeaders(record)
+			own, foreign, plainKeys = own || h.writtenAs != nil, true, plainKeys || h.writtenAs != nil && h.store == nil
+		})
+		if err != nil {
+			return false, err
+		}
+		if own || !foreign {
+			ends[partition] = 0
+		}
+	}
+	return plainKeys, nil
+}
+
+// forgetTablesIn removes the entries that other subscriptions have left for topics whose rows are gone.
+func (w *tableWriter) forgetTablesIn(topics []*description) error {
+	for _, id := range w.idsIn(topics) {
+		if entry := w.register.tables[id]; entry.SubscriptionID == w.part.ID {
+			return fmt.Errorf("looking for %s: %w", entry.Topic, errMadeAgain) // The next writer says what to do.
+		}
+		if err := w.removeTable(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// idsIn returns those that the register has for some topics.
+func (w *tableWriter) idsIn(topics []*description) (ids []int64) {
+	names := map[string]bool{}
+	for _, topic := range topics {
+		if w.register.tablesIn[topic.name] > 0 {
+			names[topic.name] = true
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	for id, entry := range w.register.tables {
+		if names[entry.Topic] {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (w *tableWriter) findEnds(topics []*description) (map[string][]int64, error) {
+	ends := map[string][]int64{}
+	for some := range slices.Chunk(topics, topicsPerRequest) {
+		listed, err := kadm.NewClient(w.client).ListEndOffsets(w.ctx, namesOf(some)...)
+		if err = cmp.Or(err, listed.Error()); err != nil {
+			return nil, err
+		}
+		for name, partitions := range listed {
+			for partition := range int32(len(partitions)) {
+				ends[name] = append(ends[name], partitions[partition].Offset)
+			}
+		}
+		w.deadline.Reset(w.timeout)
+	}
+	return ends, nil
+}
+
+// isIntact reports whether a topic is the one that the register has under its name, and no other store's.
+func (w *tableWriter) isIntact(topic *description) bool {
+	entry := w.register.topics[topic.name]
+	return topic.exists() && entry.ID == topic.topicID.String() && cmp.Or(entry.Store, w.register.store) == w.register.store
+}
+
+func (w *tableWriter) topicsOf(ids []int64) []*description {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = w.tables[id].topic
+	}
+	return w.topicsNamed(names)
+}
+
+func (w *tableWriter) topicsNamed(names []string) (topics []*description) {
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if w.topics[name] == nil {
+			w.topics[name] = &description{name: name}
+		}
+		topics = append(topics, w.topics[name])
+	}
+	return topics
+}
+
+// lookFor describes topics that need not exist.
+func (w *tableWriter) lookFor(topics []*description) error {
+	for some := range slices.Chunk(topics, topicsPerRequest) {
+		if err := describe(w.ctx, w.client, some...); err != nil && !errors.Is(err, kerr.UnknownTopicOrPartition) {
+			return err
+		}
+		w.deadline.Reset(w.timeout)
+	}
+	return nil
+}

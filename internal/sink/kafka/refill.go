@@ -1,0 +1,131 @@
+package kafka
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// A schema change or a clear brings its own rows. But at the start of a stream the sink may find by itself that rows
+// must be written anew, and then no scan is sure to follow. So it records that debt in the catalog before it deletes any.
+
+// owe makes sure that the rows of some ids will come, and that no part writes any before this one has acknowledged a position.
+func (w *tableWriter) owe(ids []int64) error {
+	if len(ids) == 0 || w.eventsOnly {
+		return nil
+	}
+	owed, err := w.part.Owed(w.ctx)
+	if wanted := row.Ranges(ids); err == nil && len(wanted.Subtract(owed)) > 0 {
+		err = w.part.Rescan(w.ctx, wanted)
+	}
+	w.deadline.Reset(w.timeout)
+	return err
+}
+
+// findRefills takes the ids that a list of tables vacates, and returns those whose rows must take their place.
+func (w *tableWriter) findRefills(vacated []int64) (ids []int64) {
+	inherited := map[tableName]bool{}
+	for _, id := range vacated {
+		switch entry, known := w.register.tables[id]; {
+		case !known:
+		case entry.SubscriptionID == w.part.ID && entry.TS > w.definedTS: // The stream repeats the schema change, and its scan.
+		case w.tables[id] != nil:
+			ids = append(ids, id)
+		case entry.SubscriptionID != w.part.ID:
+			inherited[entry.tableName] = true
+		}
+	}
+	// No catalog knows what has happened between two subscriptions. A reorganization may have given the same rows other ids.
+	for id, t := range w.tables {
+		if _, known := w.register.tables[id]; !known && inherited[t.name()] {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// rebuildEventTopics empties the topics that were written for readers of events, once the sink is told that they keep copies.
+func (w *tableWriter) rebuildEventTopics() error {
+	var names []string
+	for name, entry := range w.register.topics {
+		if entry.Events && entry.Store == w.register.store && entry.Shape == w.protocol.Shape() && !w.eventsOnly {
+			names = append(names, name)
+		}
+	}
+	topics := w.topicsNamed(names)
+	if err := w.lookFor(topics); err != nil {
+		return err
+	}
+	topics = slices.DeleteFunc(topics, func(topic *description) bool { return !w.isIntact(topic) })
+	var followed, strangers []int64
+	for id, t := range w.tables {
+		if w.register.topics[t.topic].Events && w.topics[t.topic] != nil && w.isIntact(w.topics[t.topic]) {
+			followed = append(followed, id)
+		}
+	}
+	if err := w.owe(followed); err != nil {
+		return err
+	}
+	for _, ids := range w.register.strangers {
+		strangers = append(strangers, ids...)
+	}
+	all := clearing{cleared: keys.Share{Ranges: keys.Set{keys.Everything}.Subtract(row.Ranges(strangers))}, beforeTS: w.definedTS + 1}
+	for _, topic := range topics {
+		entry := w.register.topics[topic.name]
+		if _, err := w.purgeTopic(topic, make([]int64, entry.Partitions), all); err != nil {
+			return err
+		}
+		entry.Events = false
+		if err := w.putTopic(topic.name, entry); err != nil {
+			return err
+		}
+	}
+	return w.commit()
+}
+
+// findLost notes the ids whose topics were deleted with their rows.
+func (w *tableWriter) findLost() error {
+	all := slices.Sorted(maps.Keys(w.tables))
+	topics := w.topicsOf(all)
+	if err := w.lookFor(topics); err != nil {
+		return err
+	}
+	w.lost = slices.DeleteFunc(all, func(id int64) bool {
+		entry, known := w.register.tables[id]
+		return !known || entry.SubscriptionID != w.part.ID || w.isIntact(w.topics[w.tables[id].topic])
+	})
+	return w.checkStores(topics)
+}
+
+// replaceLost fills those topics again, and enters every table. A topic that has had rows is not
+// made again in silence, so it does nothing until the operator has asked for the rows of one of their tables.
+func (w *tableWriter) replaceLost(unasked keys.Set) error {
+	if !slices.ContainsFunc(w.lost, func(id int64) bool { return !unasked.Overlaps(row.Range(id)) }) {
+		return nil // A clear may follow.
+	}
+	if err := w.owe(w.lost); err != nil {
+		return err
+	}
+	for _, id := range w.lost {
+		if err := w.removeTable(id); err != nil {
+			return err
+		}
+	}
+	w.lost = nil
+	return w.enter(slices.Sorted(maps.Keys(w.tables)))
+}
+
+func (w *tableWriter) checkNoneLost() error {
+	if len(w.lost) == 0 {
+		return nil
+	}
+	return w.tables[w.lost[0]].errLost()
+}
+
+func (t *table) errLost() error {
+	return fmt.Errorf("topic %s had the rows of table %q.%q, and was deleted; "+
+		"to fill it again, name that table in `fairfeed subscription change --rescan-table`, or seek with a snapshot", t.topic, t.Database, t.Name)
+}

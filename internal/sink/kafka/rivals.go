@@ -1,0 +1,84 @@
+package kafka
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+)
+
+var errRivals = destination.Permanentf("it has rows of the subscription's keys that come from another store, or that a deleted subscription " +
+	"wrote with another protocol, key-format or schemas. This sink could not replace those; choose an empty topic")
+
+// rivals knows the records of raw keys that a sink follows, and may neither inherit nor leave beside its own.
+// The catalog refuses what it can see, but it knows no other store, and no subscription that was deleted.
+type rivals struct {
+	*writer
+	// followed is the subscription's keys, and others those of the store's other sinks at the topic.
+	followed, others keys.Set
+	reader           *encoding.KeyReader
+}
+
+func (w *writer) newRivals(followed, others keys.Set) rivals {
+	return rivals{w, followed, others, encoding.NewKeyReader()}
+}
+
+func (r rivals) include(recordKey []byte, h headers) bool {
+	if bytes.Equal(h.source, r.records.source) {
+		return false
+	}
+	in := func(set keys.Set) func([]byte) bool {
+		return func(key []byte) bool { return set.Contains(string(key)) }
+	}
+	if key, readable := r.rowKey(recordKey, h.keyBytes); readable && r.followed.Contains(string(key)) {
+		return r.isOfOtherStore(h)
+	}
+	if h.version.epoch >= r.part.ID && !r.isOfOtherStore(h) {
+		return false
+	}
+	readings := r.reader.Readings(recordKey)
+	return slices.ContainsFunc(readings, in(r.followed)) && !slices.ContainsFunc(readings, in(r.others))
+}
+
+// checkLatestRows is for a sink that is new to a topic. One with no snapshot has no clear, which would judge them all.
+func (w *writer) checkLatestRows() error {
+	if scope, err := w.part.Scope(); err != nil || !scope.Skipped {
+		return err
+	}
+	followed, others, err := w.part.Followed(w.ctx)
+	if err != nil {
+		return err
+	}
+	r, err := w.openReader(&w.description)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	r.glances = true
+	judge := w.newRivals(followed, others)
+	for partition, end := range r.ends {
+		live := map[string]bool{}
+		// It waits for no open transaction.
+		for next, before := max(r.starts[partition], end-searchOffsets), int64(-1); before < next && next < end; {
+			before = next
+			err := r.readSome(int32(partition), &next, func(record *kgo.Record) {
+				if h := readHeaders(record); h.isChange() && h.op != deleteOp && judge.include(record.Key, h) {
+					live[string(record.Key)] = true
+				} else {
+					delete(live, string(record.Key))
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if len(live) > 0 {
+			return errRivals
+		}
+	}
+	return nil
+}

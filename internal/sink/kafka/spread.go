@@ -1,0 +1,163 @@
+package kafka
+
+import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// spread says how the rows under one table's name are divided among a topic's partitions. It outlasts keys and ids.
+//
+// Flink and Kafka Connect find a row by its values, and take partitions in any order. If a row's delete under a former key were
+// the last of its records in some partition, they could lose it. So rows are hashed by the name's first key for as long as the
+// present one includes that. After any other key, no hash leads to a row's earlier records, and each record goes to every partition.
+// See journal/partitions-across-keys.md.
+type spread struct {
+	Format  int    `json:"format"`
+	TopicID string `json:"topic_id"`
+	// First is a fairfeed.v1.Table with just the first key's columns, and Address its schema.Address.
+	First   []byte `json:"first"`
+	Address string `json:"address"`
+	// Columns says what those are now called, in the table of TableID.
+	Columns []columnName `json:"columns"`
+	TableID int64        `json:"table_id,string"`
+	// Used says that the topic has records of some id that has since been vacated.
+	Used       bool `json:"used,omitempty"`
+	Everywhere bool `json:"everywhere,omitempty"`
+}
+
+type columnName struct {
+	ID   int64  `json:"id"`
+	Name string `json:"name"`
+}
+
+func newSpread(t *table, topicID string) spread {
+	first := &fairfeedv1.Table{Database: t.Database, Name: t.Name}
+	key := &fairfeedv1.Index{Primary: true}
+	for _, place := range t.keyColumns {
+		c := t.Columns[place]
+		first.Columns = append(first.Columns, &fairfeedv1.Column{
+			Name: c.Name, Type: c.Type, Length: c.Length, Scale: c.Scale, Members: c.Members, Nullable: c.Nullable, Unsigned: c.Unsigned,
+		})
+		first.Indexes, key.Parts = []*fairfeedv1.Index{key}, append(key.Parts, &fairfeedv1.Index_Part{Column: c.Name})
+	}
+	encoded, _ := proto.Marshal(first) // It has been received, so its text is valid.
+	return spread{TopicID: topicID, First: encoded, Address: t.address}.naming(t, t.keyColumns)
+}
+
+func (s spread) naming(t *table, places []int) spread {
+	s.TableID, s.Columns = t.Id, nil
+	for _, place := range places {
+		s.Columns = append(s.Columns, columnName{t.Columns[place].Id, t.Columns[place].Name})
+	}
+	return s
+}
+
+// find returns the first key, and the places of its columns in t. It reports false unless t's key has them all, with their values written alike.
+func (s spread) find(t *table) (first *fairfeedv1.Table, places []int, ok bool) {
+	first = new(fairfeedv1.Table)
+	if s.First == nil || proto.Unmarshal(s.First, first) != nil || len(first.Columns) != len(s.Columns) {
+		return nil, nil, false
+	}
+	for i, wanted := range s.Columns {
+		at := slices.IndexFunc(t.keyColumns, func(place int) bool { return t.Columns[place].Name == wanted.Name })
+		if at < 0 && t.Id == s.TableID {
+			at = slices.IndexFunc(t.keyColumns, func(place int) bool { return t.Columns[place].Id == wanted.ID })
+		}
+		if at < 0 || !schema.WrittenAlike(first.Columns[i], t.Columns[t.keyColumns[at]]) {
+			return nil, nil, false
+		}
+		places = append(places, t.keyColumns[at])
+	}
+	return first, places, (places == nil) == (t.keyColumns == nil)
+}
+
+// after returns the spread once t has the name.
+func (s spread) after(t *table, topicID string) spread {
+	switch _, places, found := s.find(t); {
+	case s.TopicID != topicID, !found && !s.Used:
+		return newSpread(t, topicID)
+	case found:
+		return s.naming(t, places)
+	case s.First == nil && s.Address == t.address && !s.Everywhere:
+		s = newSpread(t, topicID)
+		s.Used = true
+	default:
+		s.Everywhere = true
+	}
+	return s
+}
+
+func (w *tableWriter) enterSpread(t *table) error {
+	former := w.register.spreads[t.name()]
+	next := former.after(t, w.register.topics[t.topic].ID)
+	if next.Format != 0 && next.TableID == former.TableID && next.Everywhere == former.Everywhere && slices.Equal(next.Columns, former.Columns) {
+		return nil
+	}
+	return w.putSpread(t.name(), next)
+}
+
+// markUsed takes the entry of an id that has had records. One of format 1 has no spread yet, and tells only its address.
+func (w *tableWriter) markUsed(entry tableEntry) error {
+	s, known := w.register.spreads[entry.tableName]
+	if !known {
+		s = spread{TopicID: w.register.topics[entry.Topic].ID, Address: entry.Address}
+	}
+	if s.Used {
+		return nil
+	}
+	s.Used = true
+	return w.putSpread(entry.tableName, s)
+}
+
+// router carries a spread out for one version of a table.
+type router struct {
+	partitions int
+	everywhere bool
+	// first is nil if the record's own key is hashed. Otherwise it writes what is, from the values at places.
+	first  encoding.Table
+	places []int
+	values []row.Value
+	hashed kgo.Record
+}
+
+func (w *tableWriter) newRouter(t *table) *router {
+	topic := w.register.topics[t.topic]
+	r := &router{partitions: topic.Partitions}
+	s, known := w.register.spreads[t.name()]
+	switch first, places, found := s.find(t); {
+	case !known:
+	case s.Everywhere || !found:
+		r.everywhere = !w.eventsOnly
+	case s.Address != t.address:
+		r.first, r.places = w.protocolOf(topic).Table(first), places
+	}
+	return r
+}
+
+// route appends the record of a row, once for each partition that gets it.
+func (w *tableWriter) route(records []*kgo.Record, r *router, record *kgo.Record, storeKey []byte, values []row.Value) []*kgo.Record {
+	if r.everywhere {
+		for record.Partition = range int32(r.partitions) {
+			records = append(records, new(*record))
+		}
+		return records
+	}
+	if r.first == nil {
+		record.Partition = int32(w.java.Partition(record, r.partitions))
+		return append(records, record)
+	}
+	r.values = r.values[:0]
+	for _, place := range r.places {
+		r.values = append(r.values, values[place])
+	}
+	r.hashed.Key = r.first.AppendKey(r.hashed.Key[:0], storeKey, r.values)
+	record.Partition = int32(w.java.Partition(&r.hashed, r.partitions))
+	return append(records, record)
+}
