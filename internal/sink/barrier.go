@@ -30,6 +30,8 @@ type PartStanding struct {
 	TS uint64
 	// Acknowledged says that the part has stored some position, and Current that this is of the subscription's epoch.
 	Acknowledged, Current bool
+	// Lingers says that it may still be writing rows of an earlier epoch.
+	Lingers bool
 }
 
 // barrier takes the parts that share tables through each schema change together. Part 0 leads: it gets a change once every
@@ -43,6 +45,8 @@ type barrier struct {
 	standing func() (Standing, error)
 	// acknowledge makes the last flushed position durable.
 	acknowledge func() error
+	// leave tells the others that this part writes no more rows from before an epoch.
+	leave func(epoch uint64)
 	// explain is told what a long wait is for.
 	explain func(error)
 
@@ -52,7 +56,7 @@ type barrier struct {
 
 func (b *barrier) leads() bool { return b == nil || b.part == 0 }
 
-// awaitListing lets the leader be the first to have the tables of an epoch.
+// awaitListing lets the leader be the first to have the tables of an epoch, once no part writes rows of the last.
 func (b *barrier) awaitListing(epoch uint64) error {
 	if b == nil {
 		return nil
@@ -60,10 +64,13 @@ func (b *barrier) awaitListing(epoch uint64) error {
 	if b.leads() && b.parts > 1 && epoch > b.epoch { // Only an owner that begins afresh is taken back to the slowest part.
 		return cmp.Or(b.acknowledge(), destination.ErrChanged)
 	}
-	b.epoch = max(b.epoch, epoch)
+	if epoch > b.epoch {
+		b.epoch = epoch
+		b.leave(epoch)
+	}
 	return b.await("at the start of the stream", func(s Standing, part int) bool {
 		if b.leads() || part != 0 {
-			return false
+			return b.leads() && part != 0 && !s.Parts[0].Current && s.Parts[part].Lingers
 		}
 		leader, own := s.Parts[0], s.Parts[b.part]
 		// A table that the epoch adds may have changed between the leader's position and this part's.

@@ -69,7 +69,7 @@ func TestAPartStopsWaitingOnceTheOthersAreInALaterEpoch(t *testing.T) {
 
 func TestAPartBeginsAnEpochOnlyOnceTheLeaderHasItsTables(t *testing.T) {
 	leader := []PartStanding{{TS: 50}, {TS: 50, Acknowledged: true}, {TS: 40, Acknowledged: true, Current: true}, {TS: 50, Acknowledged: true, Current: true}}
-	b := &barrier{ctx: t.Context(), part: 1, acknowledge: func() error { return nil }, explain: func(error) {}}
+	b := &barrier{ctx: t.Context(), part: 1, epoch: 2, acknowledge: func() error { return nil }, explain: func(error) {}}
 	b.standing = func() (s Standing, _ error) {
 		s, leader = Standing{Epoch: 2, Parts: []PartStanding{leader[0], {TS: 50}}}, leader[1:]
 		return s, nil
@@ -89,5 +89,17 @@ func TestAPartBeginsAfreshUnlessItListsTheTablesOfItsEpoch(t *testing.T) {
 		if err := b.awaitListing(listed); status.Code(err) != codes.Aborted {
 			t.Errorf("part %d: %v", part, err)
 		}
+	}
+}
+
+func TestTheLeaderListsAnEpochsTablesOnlyOnceTheOthersHaveLeftTheLast(t *testing.T) {
+	polls := 0
+	b := &barrier{ctx: t.Context(), parts: 2, epoch: 2, acknowledge: func() error { return nil }, explain: func(error) {}}
+	b.standing = func() (Standing, error) {
+		polls++
+		return Standing{Epoch: 2, Parts: []PartStanding{{}, {Lingers: polls < 3}}}, nil
+	}
+	if err := b.awaitListing(2); err != nil || polls != 3 {
+		t.Errorf("it went on with %v after %d polls", err, polls)
 	}
 }

@@ -52,6 +52,7 @@ func newDelivery(ctx context.Context, host *Host, t task) *delivery {
 	d.parse = sync.OnceValues(func() (Target, error) { return Parse(t.URI) })
 	d.ctx, d.stop = context.WithCancel(ctx)
 	d.state = roster.Part{PartID: t.id(), State: int32(fairfeedv1.SinkStatus_STARTING)}
+	d.recordEpoch(1)
 	return d
 }
 
@@ -65,6 +66,7 @@ func (d *delivery) run() {
 			return
 		case destination.IsPermanent(err):
 			d.logger.Error("a sink has stopped", "error", err)
+			d.recordEpoch(0)
 			d.record(fairfeedv1.SinkStatus_STOPPED, err)
 			return
 		case code == codes.Aborted || code == codes.NotFound:
@@ -100,6 +102,7 @@ func (d *delivery) attempt(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	d.recordEpoch(turn.Epoch)
 	p := newPump(target.Traits().FlushInterval, tso.Time(turn.AckedTS), d.retrying)
 	writer, err := target.Open(ctx, d.host.Environment, d.newPart(turn, func(c *change.Change, reason error) error {
 		return d.refuse(ctx, target, passes{turn.Passed, p.epoch.Load()}, c, reason)

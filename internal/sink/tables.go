@@ -27,12 +27,31 @@ func (d *delivery) newTables(ctx context.Context, traits destination.Traits, tur
 	// Even a lone part must not repeat rows from before a schema change that its destination has seen.
 	if _, exact := writer.(destination.Committer); traits.SharedTables && (d.Parts > 1 || !exact) {
 		t.barrier = &barrier{
-			ctx: ctx, part: d.part, parts: d.Parts, epoch: turn.Epoch, explain: d.recordError,
-			standing:    func() (Standing, error) { return d.host.Catalog.Standing(d.Sink, d.part, turn.Session) },
+			ctx: ctx, part: d.part, parts: d.Parts, epoch: turn.Epoch, explain: d.recordError, leave: d.recordEpoch,
+			standing:    func() (Standing, error) { return d.standing(turn) },
 			acknowledge: func() error { return stream.Flush(ctx) },
 		}
 	}
 	return t
+}
+
+func (d *delivery) standing(turn Turn) (Standing, error) {
+	s, err := d.host.Catalog.Standing(d.Sink, d.part, turn.Session)
+	running := d.host.roster.View().Parts
+	for number := range s.Parts {
+		part, listed := running[task{d.Sink, number}.id()]
+		s.Parts[number].Lingers = !listed || part.Epoch != 0 && part.Epoch < s.Epoch
+	}
+	return s, err
+}
+
+func (d *delivery) recordEpoch(epoch uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.Tables && d.part > 0 {
+		d.state.Epoch = epoch
+		d.host.changed.Raise()
+	}
 }
 
 // list gives the writer every table as of ts, where a stream of some epoch begins.

@@ -55,6 +55,8 @@ type Part struct {
 	State     int32     `json:"state"`
 	Error     string    `json:"error,omitempty"`
 	ErrorTime time.Time `json:"error_time,omitzero"`
+	// Epoch is the earliest whose rows it may still write, or 0 if no other part need wait for that.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // View is the roster at one moment. It must not be changed.

@@ -178,6 +178,8 @@ func (w *writer) send(b *batch) error {
 			continue
 		case destination.IsPermanent(err):
 			return err
+		case errors.Is(w.part.CheckEpoch(w.notice.Epoch), destination.ErrChanged): // The leading part waits for this one to leave its epoch.
+			return destination.ErrChanged
 		case (b.rows > 0 || b.hasTables || b.divisible()) && errors.As(err, new(refusal)):
 			// A receiver that refuses everything blames no row. Nor does one that has only recovered between the two requests.
 			switch emptyErr := w.tryEmptyBatch(verdictRetries); {
