@@ -158,6 +158,9 @@ func (c sinkCatalog) Owed(ctx context.Context, s sink.Sink, part int, session ui
 	owed := sub.Ranges
 	for number, part := range sub.Parts {
 		start, err := c.Resume(sub, uint32(number), nil, 0)
+		if err == nil {
+			start, err = c.ApplyRules(ctx, sub, uint32(number), start)
+		}
 		if err != nil {
 			return nil, err
 		}
