@@ -28,7 +28,7 @@ CREATE TEMP TABLE stored_markers AS
 SELECT * REPLACE (coalesce(epoch, rank() OVER (ORDER BY epoch NULLS FIRST, generation, session, sequence)::UBIGINT) AS epoch), epoch IS NOT NULL AS has_epoch
 FROM read_json(getvariable('marker_paths'), hive_partitioning = false, maximum_object_size = getvariable('marker_bytes').most, columns = {
     part: 'BIGINT', parts: 'BIGINT', generation: 'UBIGINT', session: 'UBIGINT', sequence: 'BIGINT', epoch: 'UBIGINT',
-    files: 'STRUCT(path VARCHAR, physical_id BIGINT)[]', schema: 'STRUCT(whole BOOLEAN, files STRUCT(path VARCHAR)[])',
+    files: 'STRUCT(path VARCHAR, physical_id BIGINT)[]', schema: 'STRUCT(ts BIGINT, whole BOOLEAN, files STRUCT(path VARCHAR)[])',
     clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]',
     left_out: 'STRUCT(key VARCHAR, commit_ts BIGINT)[]', watermark: 'UBIGINT', partial: 'BOOLEAN', clears_all: 'BOOLEAN',
     ended_parts: 'STRUCT(part BIGINT, sequence BIGINT, epoch UBIGINT)[]',
@@ -47,7 +47,7 @@ FROM temp.stored_markers m JOIN chains USING (part), cleared WHERE sequence >= f
 
 -- Lists are unnested in the SELECT. In a FROM, DuckDB would copy the whole list for each of its elements.
 CREATE OR REPLACE TEMP VIEW files AS
-SELECT file.path AS path, file.physical_id AS physical_id, epoch FROM (SELECT epoch, unnest(files) AS file FROM markers);
+SELECT file.path AS path, file.physical_id AS physical_id, epoch, part, sequence FROM (SELECT epoch, part, sequence, unnest(files) AS file FROM markers);
 
 -- A range that every part has cleared needs no hash.
 CREATE OR REPLACE TEMP VIEW clears AS
@@ -142,6 +142,14 @@ QUALIFY sequence = max(sequence) OVER (PARTITION BY part, id) AND name IS NOT NU
 CREATE OR REPLACE TEMP VIEW tables AS
 SELECT database, name, id, physical_ids, columns FROM definitions GROUP BY ALL HAVING count(*) = (SELECT arg_max(parts, epoch) FROM current_markers);
 
+-- Files from before a DDL emptied their id are left out. They may be another table's, whose columns have the same ids.
+CREATE OR REPLACE TEMP VIEW table_files AS
+WITH ddls AS (SELECT *, count(DISTINCT part) OVER (PARTITION BY epoch, schema.ts) = parts AS in_all_parts FROM markers WHERE NOT schema.whole),
+emptied AS (SELECT part, epoch, sequence, in_all_parts, schema.ts AS ts, unnest(clear) AS r FROM ddls)
+FROM files f WHERE NOT EXISTS (
+    FROM emptied e WHERE r.before_ts = e.ts AND (f.epoch < e.epoch AND in_all_parts OR f.epoch = e.epoch AND f.part = e.part AND f.sequence < e.sequence)
+        AND from_base64(r.start) < unhex(printf('7480%014x5f73', physical_id)) AND from_base64(r."end") > unhex(printf('7480%014x5f72', physical_id)));
+
 -- Columns are found by their ids, which stay through a rename. A file from before a column was added gives its default.
 SET VARIABLE tables = (
     SELECT coalesce(map_from_entries(list(([database, name], {paths: paths,
@@ -150,7 +158,7 @@ SET VARIABLE tables = (
     }))), MAP {})
     FROM tables LEFT JOIN (
         SELECT id, list(getvariable('place') || '/' || path) AS paths
-        FROM (SELECT id, unnest(physical_ids) AS physical_id FROM tables) JOIN files USING (physical_id) GROUP BY id) USING (id));
+        FROM (SELECT id, unnest(physical_ids) AS physical_id FROM tables) JOIN table_files USING (physical_id) GROUP BY id) USING (id));
 
 CREATE OR REPLACE TEMP MACRO newest_rows(t) AS TABLE
 SELECT * EXCLUDE (_fairfeed_op, _fairfeed_commit_ts, _fairfeed_key, _fairfeed_file, _fairfeed_path, _fairfeed_epoch) FROM (

@@ -77,6 +77,9 @@ func (w *writer) findEnd() (err error) {
 	if err == nil {
 		err = w.checkNoFillerIsOvertaken()
 	}
+	if err == nil && w.chain.ofTables {
+		err = w.checkTablesFiles()
+	}
 	if err == nil && w.mayBeBehind() {
 		err = w.noteRestore(notes)
 	}

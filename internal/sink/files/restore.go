@@ -152,7 +152,8 @@ func (w *writer) fillLostNumbers() error {
 // mayBeRestored reports whether a file that was written for a marker is of a session from before the last restore.
 func (c chain) mayBeRestored(name string, sequence uint64) bool {
 	var session uint64
-	_, err := fmt.Sscanf(strings.TrimPrefix(name, c.stem(sequence)), "-%d-", &session)
+	_, rest, _ := strings.Cut(name, c.stem(sequence)) // A table's folder may come before that.
+	_, err := fmt.Sscanf(rest, "-%d-", &session)
 	return err == nil && session < c.restoredBefore
 }
 
