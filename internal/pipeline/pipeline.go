@@ -20,6 +20,9 @@ import (
 // Open returns a new plan for a request.
 type Open func(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error)
 
+// Narrow returns the rules of a plan that leaves out columns or rows.
+type Narrow func(context.Context, *pullerv1.Plan) (*Narrowing, error)
+
 // Source is a process's way to the pullers.
 type Source struct {
 	// Merge has all but the plan and the callbacks, which Run sets.
@@ -27,6 +30,8 @@ type Source struct {
 	Open  Open
 	// ThroughPuller has a puller merge the stream, for good. It is nil in a puller.
 	ThroughPuller func(context.Context, *fairfeedv1.SubscribeRequest, Output) error
+	// Narrow is set only in a puller.
+	Narrow Narrow
 	// Sorting needs its Memory only if Merge.Plain is set.
 	Sorting Sorting
 }
@@ -78,7 +83,7 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 func (s Source) merge(ctx context.Context, config merge.Config) error {
 	switch plan := config.Plan; {
 	case plan.Tables:
-		return mergeTables(ctx, config, newSequencer(config, s.Sorting.Disk))
+		return mergeTables(ctx, config, newSequencer(config, s.Sorting.Disk), s.Narrow)
 	case plan.TableKeys != nil:
 		return mergeTableKeys(ctx, config, newSequencer(config, s.Sorting.Disk))
 	}

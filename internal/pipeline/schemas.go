@@ -20,8 +20,8 @@ import (
 // schemaReader reads a stream's leg of schemas. It does so through a merge of its own, which finds a puller that answers.
 type schemaReader struct {
 	news wait.Signal
-	// amend, if set, may alter each change of a table as it comes.
-	amend func(*fairfeedv1.TableChange)
+	// amend, if set, may alter the schema changes as they come.
+	amend func([]*schemaChange) error
 	// unresolved is by timestamp and then by key, so that what comes twice counts once.
 	unresolved map[uint64]map[string]*pullerv1.SchemaStep
 	told       told
@@ -109,13 +109,15 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 		if err := r.told.reconcile(next); err != nil {
 			return err
 		}
-		for i := 0; r.amend != nil && i < len(next.tables); i++ {
-			r.amend(next.tables[i])
-		}
 		if len(next.tables)+len(next.raw) > 0 || next.whole {
 			changes = append(changes, next)
 		}
 		delete(r.unresolved, ts)
+	}
+	if r.amend != nil {
+		if err := r.amend(changes); err != nil {
+			return err
+		}
 	}
 	r.update(func(n *schemaNews) {
 		n.changes, n.imports = append(n.changes, changes...), append(n.imports, imports...)

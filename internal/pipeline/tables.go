@@ -17,40 +17,21 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
-	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // mergeTables is merge.Run for a subscription to tables.
-func mergeTables(ctx context.Context, config merge.Config, s *sequencer) error {
+func mergeTables(ctx context.Context, config merge.Config, s *sequencer, narrow Narrow) error {
 	t := &tableStream{sequencer: s, ids: make(map[int64]bool)}
 	t.filter, t.begin = t.followed, t.listTables
 	t.out.Event = func(event *fairfeedv1.SubscribeResponse) error { return config.Event(t.withIDs(event)) }
 	if t.narrow = func(whole []*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error) { return whole, nil }; isNarrowed(config.Plan) {
-		if err := t.narrowTo(config); err != nil {
+		n, err := narrow(ctx, config.Plan)
+		if err != nil {
 			return err
 		}
+		t.narrowTo(ctx, n)
 	}
 	return t.merge(ctx, config, t)
-}
-
-// narrowTo has the stream leave out the columns and rows that its plan does.
-func (t *tableStream) narrowTo(config merge.Config) error {
-	rules, err := view.Parse(config.Plan.Columns, config.Plan.Where, config.Plan.KeysOnly)
-	if err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
-	}
-	stream := view.NewStream(rules)
-	t.schemas.amend, t.narrow = rules.Amend, stream.Alter
-	t.out.Changes = func(encoded []byte) error {
-		switch narrowed, err := stream.Narrow(encoded); {
-		case err != nil:
-			return status.Error(codes.FailedPrecondition, err.Error())
-		case len(narrowed) > 0:
-			return config.Changes(narrowed)
-		}
-		return nil
-	}
-	return nil
 }
 
 // tableStream passes on the schema changes of a subscription's tables, and gives the merge their keys.

@@ -25,11 +25,12 @@ type gateway struct {
 	cluster   gatewayCluster
 	memory    *budget.Bytes
 	sorting   pipeline.Sorting
+	narrow    pipeline.Narrow
 }
 
 func newGateway(p *Puller, service *admin.Service) *gateway {
 	return &gateway{
-		Service: service, consumers: p.consumers, memory: budget.New(p.bufferShare(gatewayShare)),
+		Service: service, consumers: p.consumers, narrow: p.narrowing, memory: budget.New(p.bufferShare(gatewayShare)),
 		sorting: pipeline.Sorting{Memory: budget.New(p.bufferShare(gatewayShare) / 2), Disk: p.backfill.Disk},
 		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}, sockets: &p.sockets},
 	}
@@ -53,7 +54,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	source := pipeline.Source{
 		Merge: merge.Config{Ranges: g.shareRanges, Cluster: cluster, Memory: g.memory, Spare: g.cluster.spare(relay), Plain: request.Protocol == 0},
-		Open:  g.consumers.Open, Sorting: g.sorting,
+		Open:  g.consumers.Open, Sorting: g.sorting, Narrow: g.narrow,
 	}
 	run := func(send lease.Send) error { return source.Run(ctx, request, plan, pipeline.ToMessages(send)) }
 	if request.Peek || request.Protocol != 0 {

@@ -3,6 +3,7 @@ package tables
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -90,15 +91,17 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 	t.Parallel()
 	lab := startLab(t)
 	source, random := newSource(t, lab.store, *seed), rand.New(rand.NewPCG(*seed, 4))
-	// Tables swap names, and so move in and out of the condition's reach.
-	lab.expect(t, `fairfeed subscription create some --table 'shop.*' --columns '!c*[0-3]' --where 'shop.t*[02468]: id < 3'`)
-	leftOut := regexp.MustCompile(`\nt\d*[02468]map.*id:[345]\]|c\d*[0-3]:\d+ `)
+	// Tables swap names, and so come under the condition.
+	lab.expect(t, `fairfeed subscription create some --table 'shop.*' --columns '!/^c.*[0-3]$.*/' --where 'shop./[02468]$.*/: id < 3'`)
+	leftOut, rowLeftOut := regexp.MustCompile(`c\d*[0-3]:\d+ `), regexp.MustCompile(`^(t\d+)map.*id:[345]\]`)
+	narrowed, namesByState := make(narrowedIDs), make([]map[string]bool, len(source.states))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	r := new(replica)
 	for range 12 {
 		for range 40 {
-			source.step()
+			names := narrowed.step(source)
+			namesByState = append(namesByState, slices.Repeat([]map[string]bool{names}, len(source.states)-len(namesByState))...)
 		}
 		done := func() bool {
 			return len(r.seen) > 0 && r.seen[len(r.seen)-1].ts >= source.states[len(source.states)-1].ts
@@ -108,11 +111,44 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 		}
 	}
 	for _, got := range r.seen {
-		whole := source.states[sort.Search(len(source.states), func(i int) bool { return source.states[i].ts > got.ts })-1]
-		if want := strings.Join(slices.Sorted(strings.SplitSeq(leftOut.ReplaceAllString(whole.text, ""), "\n")), "\n"); got.text != want {
+		state := sort.Search(len(source.states), func(i int) bool { return source.states[i].ts > got.ts }) - 1
+		lines := slices.DeleteFunc(strings.Split(leftOut.ReplaceAllString(source.states[state].text, ""), "\n"), func(line string) bool {
+			match := rowLeftOut.FindStringSubmatch(line)
+			return match != nil && namesByState[state][match[1]]
+		})
+		if want := strings.Join(slices.Sorted(slices.Values(lines)), "\n"); got.text != want {
 			t.Fatalf("at %d the copy was\n%s\nand should have been\n%s", got.ts, got.text, want)
 		}
 	}
+}
+
+// narrowedIDs has the tables that have come under the condition for names that end in an even digit.
+type narrowedIDs map[int64]bool
+
+// step has the source take one, and returns the names of the tables that are then under the condition.
+func (n narrowedIDs) step(source *source) map[string]bool {
+	before, was, anyBare := make(map[*table]table), maps.Clone(n), false
+	for _, t := range source.tables {
+		if t.database == shop {
+			before[t] = table{id: t.id, partitions: slices.Clone(t.physical())}
+			anyBare = anyBare || n[t.id] && len(t.columns) == 0 // Every new table has all of its columns.
+		}
+	}
+	source.step()
+	names := make(map[string]bool)
+	for _, t := range source.tables {
+		if t.database != shop {
+			continue
+		}
+		old, stays := before[t]
+		n[t.id] = n[t.id] || strings.ContainsAny(t.name[len(t.name)-1:], "02468") || was[old.id] || !stays && anyBare
+		for _, other := range before {
+			exchanged := slices.ContainsFunc(t.physical(), func(id int64) bool { return slices.Contains(other.partitions, id) })
+			n[t.id] = n[t.id] || exchanged && was[other.id]
+		}
+		names[t.name] = n[t.id]
+	}
+	return names
 }
 
 func TestAColumnThatIsLeftOutLeavesByNoInterface(t *testing.T) {

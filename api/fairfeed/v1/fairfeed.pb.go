@@ -3402,6 +3402,8 @@ type ExportedSubscription struct {
 	ReplayedFromTs uint64 `protobuf:"varint,103,opt,name=replayed_from_ts,json=replayedFromTs,proto3" json:"replayed_from_ts,omitempty"`
 	// Tells the consumers that had been taken over from those that the import ends. It is opaque.
 	Takeovers []byte `protobuf:"bytes,104,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// The other names under which the spec's columns and where hold for its tables and columns. It is opaque.
+	Lineage []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Set for a sink of files or PostgreSQL, once it has acknowledged.
 	SinkReceipts  *SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3665,6 +3667,13 @@ func (x *ExportedSubscription) GetReplayedFromTs() uint64 {
 func (x *ExportedSubscription) GetTakeovers() []byte {
 	if x != nil {
 		return x.Takeovers
+	}
+	return nil
+}
+
+func (x *ExportedSubscription) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -7654,7 +7663,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xcd\v\n" +
+	"\x11_old_cluster_gone\"\xe7\v\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -7696,7 +7705,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"sink_place\x18e \x01(\tR\tsinkPlace\x12%\n" +
 	"\x0ereplayed_stamp\x18f \x01(\x04R\rreplayedStamp\x12(\n" +
 	"\x10replayed_from_ts\x18g \x01(\x04R\x0ereplayedFromTs\x12\x1c\n" +
-	"\ttakeovers\x18h \x01(\fR\ttakeovers\x12>\n" +
+	"\ttakeovers\x18h \x01(\fR\ttakeovers\x12\x18\n" +
+	"\alineage\x18x \x01(\fR\alineage\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
 	"\x11_created_priority\"o\n" +

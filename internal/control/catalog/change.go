@@ -28,6 +28,8 @@ type Change struct {
 	AddTables []string
 	// Columns and Where, unless nil, replace the subscription's. They go only with AddTables.
 	Columns, Where *fairfeedv1.Rules
+	// Lineage, unless nil, is that of the new rules.
+	Lineage []byte
 	// Parts is 0 unless the keys are to be divided anew.
 	Parts int
 	// ChangesOnly scans no key for being added, or changing parts or rules. Failing that, Snapshot scans them all.
@@ -320,6 +322,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 	}
 	rules := change.RulesFor(e.sub)
 	head.Spec.Tables, head.Spec.Columns, head.Spec.Where = rules.Tables, rules.Columns, rules.Where
+	head.Lineage = rules.Lineage
 	if edit.divided {
 		head.Spec.Parts = uint32(len(shape.parts))
 		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.sub.ID)}, len(shape.parts))

@@ -42,6 +42,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 	a := &acceptance{name: spec.Name, shape: newShape(spec.Ranges, division, census), head: &catalogv1.Head{
 		Generation:        1,
 		Spec:              spec.Options,
+		Lineage:           spec.Lineage,
 		StartTs:           spec.Options.StartTs,
 		Snapshot:          spec.Snapshot(),
 		HasStrays:         spec.Snapshot() && spec.Options.Copy != copyUnsaid,

@@ -46,6 +46,8 @@ type Spec struct {
 	SinkPlace string
 	// Claim takes the name, and the keys at that place, from any other catalog.
 	Claim bool
+	// Lineage is that of its rules.
+	Lineage []byte
 }
 
 // ParseSpec checks everything that can be checked without the store.

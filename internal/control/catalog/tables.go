@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
@@ -15,15 +16,23 @@ type Rules struct {
 	Tables, Columns, Where []string
 	// KeysOnly keeps just the primary keys. It never changes, so former rules lack it.
 	KeysOnly bool
+	// Lineage is that of view.Rules. Former rules share the present ones'.
+	Lineage []byte
 }
 
 // RulesOf returns a spec's.
 func RulesOf(spec *fairfeedv1.SubscriptionSpec) Rules {
-	return Rules{spec.GetTables(), spec.GetColumns(), spec.GetWhere(), spec.GetKeysOnly() && len(spec.Tables) > 0}
+	return Rules{spec.GetTables(), spec.GetColumns(), spec.GetWhere(), spec.GetKeysOnly() && len(spec.Tables) > 0, nil}
 }
 
 // Rules returns the present ones.
-func (s *Subscription) Rules() Rules { return RulesOf(s.head.GetSpec()) }
+func (s *Subscription) Rules() Rules { return rulesIn(s.head) }
+
+func rulesIn(head *catalogv1.Head) Rules {
+	rules := RulesOf(head.GetSpec())
+	rules.Lineage = head.GetLineage()
+	return rules
+}
 
 // Narrow reports whether they may leave out some of a table.
 func (r Rules) Narrow() bool { return len(r.Columns)+len(r.Where) > 0 || r.KeysOnly }
@@ -34,7 +43,7 @@ func (r Rules) equal(other Rules) bool {
 
 // View parses those for columns and rows.
 func (r Rules) View() (*view.Rules, error) {
-	parsed, err := view.Parse(r.Columns, r.Where, r.KeysOnly)
+	parsed, err := view.Parse(r.Columns, r.Where, r.KeysOnly, r.Lineage)
 	switch {
 	case r.Narrow() && len(r.Tables) == 0:
 		return nil, invalid("columns and where need a subscription to tables")
@@ -57,6 +66,9 @@ func (change Change) RulesFor(sub *Subscription) Rules {
 	}
 	if change.Where != nil {
 		rules.Where = change.Where.Rules
+	}
+	if change.Lineage != nil {
+		rules.Lineage = change.Lineage
 	}
 	return rules
 }

@@ -45,7 +45,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.Hashed, out.CreatedDigest = !contiguous || sub.Edition != 0, sub.head.CreatedDigest
 	editions := sub.shape.editions
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()
-	out.SinkReceipts = e.exportedReceipts()
+	out.SinkReceipts, out.Lineage = e.exportedReceipts(), sub.head.Lineage
 	out.ChangesOnlyKeys = editions.changesOnly.Proto()
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
@@ -298,6 +298,10 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		return nil, invalid("its takeovers are damaged; remove that field")
 	}
 	in.head.UpdateUnixMs, in.head.Ended = exported.UpdateUnixMs, takeovers.Ended
+	in.head.Lineage = exported.Lineage
+	if _, err := rulesIn(in.head).View(); err != nil {
+		return nil, err
+	}
 	in.head.ReplayedStamp, in.head.ReplayedFromTs = exported.ReplayedStamp, exported.ReplayedFromTs
 	in.head.LeftTopics = exported.LeftTopics[max(len(exported.LeftTopics)-maxLeftTopics, 0):]
 	if exported.CreatedScanRowsPerSecond != nil {

@@ -32,7 +32,10 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	if err != nil {
 		return catalog.Difference{}, err
 	}
+	c.present.view.Retrace(trailOf(c.present.wanted, commits...))
+	c.former.view = c.former.view.Beside(c.present.view)
 	for _, commit := range commits {
+		c.present.view, c.former.view = c.present.view.At(commit.TS), c.former.view.At(commit.TS)
 		for _, change := range commit.Changes {
 			c.add(change)
 		}

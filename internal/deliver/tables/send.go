@@ -45,6 +45,7 @@ func (f *follower) audience(sub *catalog.Subscription, set keys.Set) audience {
 // effects is the one place that says what a commit does to a copy of tables: which rows go, and which come again.
 func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, error) {
 	effects, err := commit.Effect(a.wanted)
+	a.view = a.view.At(commit.TS)
 	for _, effect := range effects {
 		before, after := effect.Before, effect.After
 		if err != nil || before == nil || after == nil {
@@ -68,6 +69,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 	if err != nil {
 		return err
 	}
+	tracer := view.NewTracer(rules, max(leg.ProgressTs, leg.Selection.FromTs))
 	for sent, first := leg.ProgressTs, leg.Selection.FromTs; w.err == nil; {
 		var list schema.Commit
 		var commits []schema.Commit
@@ -85,6 +87,11 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		}
 		if err != nil {
 			return err
+		}
+		if len(sub.Rules().Columns)+len(sub.Rules().Where) > 0 {
+			for _, step := range trailOf(w.wanted, append([]schema.Commit{list}, commits...)...) {
+				tracer.Take(step)
+			}
 		}
 		if w.view = rules; w.importing == nil {
 			w.importing = make(importing)

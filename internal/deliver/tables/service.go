@@ -58,6 +58,8 @@ type Service struct {
 	withoutTiDB context.Context
 	findTiDB    context.CancelFunc
 	looked      atomic.Bool
+	// comparesBytes is nil until TiDB has said.
+	comparesBytes atomic.Pointer[bool]
 
 	// mu also guards the followers' fields.
 	mu sync.Mutex

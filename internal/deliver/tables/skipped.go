@@ -14,10 +14,11 @@ import (
 func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, to uint64) (keys.Set, error) {
 	var a audience
 	var commits []schema.Commit
+	var list schema.Commit
 	var first, last []*schema.Definition
 	err := s.when(ctx, from, to, func(f *follower) {
 		if a, commits = f.audience(sub, sub.Ranges), f.between(from, to); !a.raw && len(commits) > 0 {
-			first, last = f.history.At(from, a.wanted), f.history.At(to, a.wanted)
+			list, first, last = f.history.List(from, a.wanted), f.history.At(from, a.wanted), f.history.At(to, a.wanted)
 		}
 	})
 	if err != nil || a.raw {
@@ -26,6 +27,7 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 	if a.view, err = sub.Rules().View(); err != nil {
 		return nil, err
 	}
+	a.view.Retrace(trailOf(a.wanted, append([]schema.Commit{list}, commits...)...))
 	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
 	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))
 	return a.scannedBy(commits...).Union(asOne).Intersect(keysOf(last)), nil

@@ -29,7 +29,7 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
 	change, err := catalog.ParseChange(req)
 	if err == nil {
-		err = s.checkChange(ctx, change)
+		err = s.checkChange(ctx, &change)
 	}
 	if err != nil {
 		return nil, s.refuse(err)
@@ -59,8 +59,8 @@ func (s *Service) awaitHeard(ctx context.Context, sub *catalog.Subscription) err
 	return nil
 }
 
-// checkChange puts new keys and parts to the tests of a create.
-func (s *Service) checkChange(ctx context.Context, change catalog.Change) error {
+// checkChange puts new keys and parts to the tests of a create, and gives new rules their lineage.
+func (s *Service) checkChange(ctx context.Context, change *catalog.Change) error {
 	if len(change.Add) > 0 {
 		if err := s.checkKeys(ctx, change.Add, 0); err != nil {
 			return err
@@ -68,7 +68,7 @@ func (s *Service) checkChange(ctx context.Context, change catalog.Change) error 
 	}
 	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
 	if err == nil && change.OfRules() {
-		err = s.checkView(ctx, change.RulesFor(sub), sub.Rules())
+		change.Lineage, err = s.acceptRules(ctx, change.RulesFor(sub), sub.Rules(), s.resumeTS(sub))
 	}
 	if err != nil || change.Parts <= len(sub.Parts) {
 		return err

@@ -19,7 +19,7 @@ func TestAChangeOfRulesThatNoScanMakesUpForWaitsForEveryPuller(t *testing.T) {
 		return status.Error(codes.Unavailable, "puller b has not answered")
 	}
 	for start, rule := range map[fairfeedv1.SubscriptionSpec_Start]string{fairfeedv1.SubscriptionSpec_NOW: "more.*", fairfeedv1.SubscriptionSpec_ROLLING: "!shop.secrets"} {
-		spec := must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: start.String(), Tables: []string{"shop.*"}, Start: start}))
+		spec := must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: start.String(), Tables: []string{"shop.*", "shop.secrets"}, Start: start}))
 		must(w.cfg.Catalog.Create(w.ctx, spec, admission.Census{}))
 		for range 2 { // A repeat changes nothing, and must wait too.
 			_, err := w.change(w.ctx, &fairfeedv1.ChangeSubscriptionRequest{Name: spec.Name, AddTables: []string{rule}})

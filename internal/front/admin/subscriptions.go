@@ -36,7 +36,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err := s.checkKeys(ctx, spec.Ranges, spec.Options.StartTs); err != nil {
 		return nil, s.refuse(err)
 	}
-	if err := s.checkView(ctx, catalog.RulesOf(spec.Options), catalog.Rules{}); err != nil {
+	if spec.Lineage, err = s.acceptRules(ctx, catalog.RulesOf(spec.Options), catalog.Rules{}, spec.Options.StartTs); err != nil {
 		return nil, s.refuse(err)
 	}
 	if spec.SinkPlace, err = s.checkSink(ctx, req.Spec, 0); err != nil {
@@ -79,6 +79,9 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	}
 	if err == nil {
 		err = s.checkClear(ctx, sub.Options().Sink, req.Snapshot || req.Rolling || len(s.cfg.Catalog.OwedAt(sub, req.Ts)) > 0)
+	}
+	if err == nil {
+		err = s.retrace(ctx, sub, req.Ts)
 	}
 	var followed keys.Set
 	if err == nil {

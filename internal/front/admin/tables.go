@@ -13,12 +13,15 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // Tables is the part of tables.Service that the service uses.
 type Tables interface {
 	Keys(ctx context.Context, rules []string) (keys.Set, error)
 	Definitions(ctx context.Context, rules []string, ts uint64) ([]*fairfeedv1.Table, error)
+	Trail(ctx context.Context, rules []string, from, to uint64) ([]view.Step, error)
+	Databases(ctx context.Context, ts uint64) ([]string, error)
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
@@ -60,30 +63,6 @@ func (s *Service) keysAt(ctx context.Context, rules []string, ts uint64) (keys.S
 		return nil, err
 	}
 	return s.cfg.Tables.Keys(ctx, rules)
-}
-
-// checkView refuses columns and conditions that do not suit the tables as they are now.
-func (s *Service) checkView(ctx context.Context, rules, former catalog.Rules) error {
-	parsed, err := rules.View()
-	if err != nil || !rules.Narrow() {
-		return err
-	}
-	earlier, err := former.View()
-	if err != nil {
-		return err
-	}
-	now, err := s.cfg.Catalog.Now(ctx)
-	if err != nil {
-		return err
-	}
-	tables, err := s.cfg.Tables.Definitions(ctx, rules.Tables, now)
-	if err != nil {
-		return err
-	}
-	if err := parsed.Check(tables, earlier); err != nil {
-		return status.Error(codes.InvalidArgument, err.Error())
-	}
-	return nil
 }
 
 func (s *Service) tableCount(sub *catalog.Subscription) *uint32 {

@@ -28,6 +28,10 @@ var systemDatabases = []string{
 // restoresPrefix begins the databases in which BR keeps its checkpoints, and its copies of those above while it restores them.
 const restoresPrefix = "__tidb_br_temporary_"
 
+func isSystem(database string) bool {
+	return slices.Contains(systemDatabases, database) || strings.HasPrefix(database, restoresPrefix)
+}
+
 // Filter is a list of rules, of which the last to match a table decides. Case is ignored.
 type Filter struct {
 	// plain has the last rule for each pair of lower-case names.
@@ -94,7 +98,7 @@ func (f *Filter) add(text string, v verdict) error {
 	case rest != "":
 		return fmt.Errorf("%q follows the table's name", rest)
 	case database.plain != "" && table.plain != "":
-		f.plain[[2]string{fold(database.plain), fold(table.plain)}] = v
+		f.plain[[2]string{Fold(database.plain), Fold(table.plain)}] = v
 		return nil
 	case len(f.patterns) == MaxPatterns:
 		return fmt.Errorf("at most %d rules may have wildcards or regular expressions", MaxPatterns)
@@ -118,8 +122,8 @@ func Append(rules, more []string) []string {
 
 // Matches reports whether the filter accepts a table. It accepts none of TiDB's own.
 func (f *Filter) Matches(database, table string) bool {
-	names := [2]string{fold(database), fold(table)}
-	if slices.Contains(systemDatabases, names[0]) || strings.HasPrefix(names[0], restoresPrefix) {
+	names := [2]string{Fold(database), Fold(table)}
+	if isSystem(names[0]) {
 		return false
 	}
 	plain := f.plain[names]
@@ -134,5 +138,5 @@ func (f *Filter) Matches(database, table string) bool {
 	return plain.accepts
 }
 
-// fold gives the form by which TiDB tells names apart.
-func fold(name string) string { return strings.ToLower(name) }
+// Fold gives the form by which TiDB tells names apart.
+func Fold(name string) string { return strings.ToLower(name) }

@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -11,12 +12,21 @@ type Pattern struct {
 	// Plain is set, in lower case, if nothing else matches.
 	Plain      string
 	expression *regexp.Regexp
+	text       string
+}
+
+// String is the same for patterns that are written alike.
+func (p Pattern) String() string { return cmp.Or(p.Plain, p.text) }
+
+// IsOpen reports whether it ends in a wildcard for any characters, and so may name what is yet to come.
+func (p Pattern) IsOpen() bool {
+	return p.Plain == "" && (p.expression == nil || strings.HasSuffix(strings.TrimSuffix(p.expression.String(), "$"), ".*"))
 }
 
 // Matches ignores case. The zero Pattern matches every name.
 func (p Pattern) Matches(name string) bool {
 	if p.Plain != "" {
-		return p.Plain == fold(name)
+		return p.Plain == Fold(name)
 	}
 	return p.expression == nil || p.expression.MatchString(name)
 }
@@ -36,7 +46,8 @@ func CutPattern(text string) (p Pattern, rest string, _ error) {
 		return p, "", fmt.Errorf("expected a name at %.30q", strings.TrimSpace(text))
 	}
 	parsed, _, err := cutName(match[1])
-	if p.Plain = fold(parsed.plain); err == nil && p.Plain == "" {
+	if p.Plain = Fold(parsed.plain); err == nil && p.Plain == "" {
+		p.text = match[1]
 		p.expression, err = regexp.Compile("(?is)" + parsed.expression)
 	}
 	return p, text[len(match[0]):], err

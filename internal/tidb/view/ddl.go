@@ -1,7 +1,9 @@
 package view
 
 import (
+	"iter"
 	"slices"
+	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
@@ -11,11 +13,11 @@ func (r *Rules) Amend(change *fairfeedv1.TableChange) {
 	if len(r.all) == 0 && !r.keysOnly || change.Before == nil || change.After == nil {
 		return
 	}
-	before, after := r.of(change.Before), r.of(change.After)
+	before, after := r.At(r.ts-1).of(change.Before), r.of(change.After)
 	shows := slices.ContainsFunc(crossings(before, after), func(c crossing) bool { return c.shown })
 	// A condition that does not suit the table stops the stream at its next row. Until then the copy keeps what it has.
-	if _, err := after.bind(); shows || err == nil && !pickSameRows(before, after) {
-		change.Emptied, change.EmptiedPartitions, change.Snapshot = true, nil, true
+	if shows || !pickSameRows(before, after) && r.suits(after) == nil {
+		change.Emptied, change.EmptiedPartitions, change.Snapshot, change.Overwritten = true, nil, true, false
 	}
 }
 
@@ -28,51 +30,77 @@ func pickSameRows(a, b view) bool {
 	})
 }
 
-// crossing is a column that stays in its table, and that a rename of either brings into the view or takes out of it.
+// origins yields each stored column of from with the columns of to that may have its values. If from
+// lacks some that to has had all along, highestColumnID is the highest of theirs.
+func origins(from, to *fairfeedv1.Table, highestColumnID int64) iter.Seq2[*fairfeedv1.Column, *fairfeedv1.Column] {
+	sameID := func(a, b *fairfeedv1.Column) bool { return a.Id == b.Id }
+	sameName := func(a, b *fairfeedv1.Column) bool { return strings.EqualFold(a.Name, b.Name) }
+	matches := []func(a, b *fairfeedv1.Column) bool{sameID, sameName}
+	if from.Id != to.Id { // Another table may have numbered its columns anew.
+		slices.Reverse(matches)
+	}
+	return func(yield func(origin, column *fairfeedv1.Column) bool) {
+		went, came := slices.Clone(from.Columns), slices.Clone(to.Columns)
+		var pairs [][2]*fairfeedv1.Column
+		for _, same := range matches {
+			went = slices.DeleteFunc(went, func(origin *fairfeedv1.Column) bool {
+				i := slices.IndexFunc(came, func(column *fairfeedv1.Column) bool { return same(origin, column) })
+				if i >= 0 {
+					pairs = append(pairs, [2]*fairfeedv1.Column{origin, came[i]})
+					came = slices.Delete(came, i, i+1)
+				}
+				return i >= 0
+			})
+		}
+		// A converted column has a new id. If it has a new name too, it may be any of those that went.
+		for _, column := range came {
+			for i := 0; i < len(went) && from.Id == to.Id && column.Id > highestColumnID; i++ {
+				pairs = append(pairs, [2]*fairfeedv1.Column{went[i], column})
+			}
+		}
+		for _, pair := range pairs {
+			if !yield(pair[0], pair[1]) {
+				return
+			}
+		}
+	}
+}
+
+// crossing is a column that stays in its table, and that a DDL brings into the view or takes out of it.
 type crossing struct {
 	formerName, name string
 	shown            bool
 }
 
 func crossings(before, after view) (all []crossing) {
-	byID := func(table *fairfeedv1.Table) map[int64]*fairfeedv1.Column {
-		columns := make(map[int64]*fairfeedv1.Column)
-		for _, column := range table.Columns {
-			columns[column.Id] = column
-		}
-		return columns
-	}
-	earlier, later := byID(before.table), byID(after.table)
-	replaced := slices.DeleteFunc(slices.Clone(before.table.Columns), func(c *fairfeedv1.Column) bool { return later[c.Id] != nil })
-	for _, column := range after.table.Columns {
-		// A converted column has a new id. If it has a new name too, it may be any of those that went.
-		origins := replaced
-		if same := earlier[column.Id]; same != nil {
-			origins = []*fairfeedv1.Column{same}
-		} else if i := slices.IndexFunc(replaced, func(c *fairfeedv1.Column) bool { return c.Name == column.Name }); i >= 0 {
-			origins = replaced[i : i+1]
-		}
-		for _, origin := range origins {
-			if shown := after.keeps(column.Name); shown != before.keeps(origin.Name) {
-				all = append(all, crossing{origin.Name, column.Name, shown})
-			}
+	earlier, later := before.leftOut(), after.leftOut()
+	for origin, column := range origins(before.table, after.table, 0) {
+		if shown := later[strings.ToLower(column.Name)] == ""; shown != (earlier[strings.ToLower(origin.Name)] == "") {
+			all = append(all, crossing{origin.Name, column.Name, shown})
 		}
 	}
 	return all
 }
 
-// checkCrossings lets a column cross only if a rule asks for that by name, or as the primary key changes.
+// checkCrossings fails where a column's two names disagree on whether it is wanted, and no rule settles that by name.
 func checkCrossings(before, after view) error {
-	for _, c := range crossings(before, after) {
-		if after.keysOnly || after.spellsOut(c.name) {
-			continue
-		}
+	byName := func(v view) view {
+		v.columnAliases = nil
+		return v
+	}
+	for _, c := range crossings(byName(before), byName(after)) {
+		formerName, name := strings.ToLower(c.formerName), strings.ToLower(c.name)
 		effect := "would be left out from now on"
-		if c.shown {
+		switch {
+		case after.keysOnly || after.lists(name) || slices.ContainsFunc(after.rules, func(r *rule) bool { return r.leftOut.plain[name] }):
+			continue
+		case name == formerName && after.leftOut()[name] != "", !c.shown && before.leftOut()[formerName] != "":
+			continue
+		case c.shown:
 			effect = "would no longer be left out"
 		}
-		return after.errorf("its column %q, which was %q of %q.%q, %s; list it in `subscription change --columns`, with or without !, and keep the old name there too",
-			c.name, c.formerName, before.table.Database, before.table.Name, effect)
+		return after.errorf("its column %q, which was %q of %q.%q, %s; with `subscription change --columns`, put its name beside the old one: "+
+			"after ! to leave it out, or to send it in the list of columns, which may be *", c.name, c.formerName, before.table.Database, before.table.Name, effect)
 	}
 	return nil
 }

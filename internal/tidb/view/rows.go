@@ -2,7 +2,9 @@ package view
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/condition"
@@ -23,13 +25,13 @@ type rows struct {
 	keySuffices bool
 }
 
-func (v view) bind() (tests []func([]row.Value) bool, _ error) {
+func (v view) bind(binder *condition.Binder) (tests []func([]row.Value) bool, _ error) {
 	tested := v.tested()
 	for _, r := range v.rules {
 		if r.where == nil {
 			continue
 		}
-		test, err := new(condition.Binder).Bind(r.where, tested)
+		test, err := binder.Bind(r.where, tested)
 		if err != nil {
 			return nil, v.errorf("%w, so it does not suit --where %.100q", err, r.text)
 		}
@@ -38,15 +40,20 @@ func (v view) bind() (tests []func([]row.Value) bool, _ error) {
 	return tests, nil
 }
 
-func (v view) rows() (r *rows, err error) {
+func (v view) rows(binder *condition.Binder) (r *rows, err error) {
 	r = &rows{table: v.table, keySuffices: v.keysOnly && len(v.rules) == 0 && row.KeyHoldsPrimary(v.table)}
+	leftOut := v.leftOut()
 	for _, column := range v.table.Columns {
-		if v.keeps(column.Name) {
+		if leftOut[strings.ToLower(column.Name)] == "" {
 			r.kept = append(r.kept, column.Id)
 		}
 	}
 	slices.Sort(r.kept)
-	if r.tests, err = v.bind(); len(r.tests) > 0 {
+	if r.tests, err = v.bind(binder); err != nil {
+		return nil, fmt.Errorf("%w; acknowledge the last checkpoint, and with `subscription change` give it a --where that suits it or --remove-table it; "+
+			"if the condition suits only its later rows, seek to now with a snapshot", err)
+	}
+	if len(r.tests) > 0 {
 		t := v.table
 		r.decoder, err = row.NewDecoder(&fairfeedv1.Table{Database: t.Database, Name: t.Name, Handle: t.Handle, Indexes: t.Indexes, Columns: v.tested()})
 	}

@@ -1,14 +1,19 @@
 // Package view narrows tables to some of their columns and rows.
 //
-// What a table is narrowed to follows from the rules and its definition alone, so every stream that reaches a timestamp agrees on it.
+// What a table is narrowed to follows from the rules, its definition, and the other names that it and its columns have had by then.
+// Those are its lineage, which is stored beside the rules, so every stream that reaches a timestamp agrees on it. See journal/lineage.md.
 // No error of this package has a value from a row.
 package view
 
 import (
 	"errors"
 	"fmt"
+	"hash/fnv"
+	"maps"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -23,36 +28,46 @@ const (
 	MaxPatterns = 1000
 )
 
-// Rules is a subscription's. It never changes.
+// Rules is a subscription's. It is safe for concurrent use.
 type Rules struct {
 	all []*rule
 	// plain has those that name one table, by its lower-case names, and patterns the others.
 	plain    map[[2]string][]*rule
 	patterns []*rule
 	keysOnly bool
+	lineage  *lineage
+	// ts is that of the definitions which it is given.
+	ts uint64
+	// suits says why a view's conditions cannot be tested.
+	suits func(view) error
 }
 
 // rule has either columns or a condition.
 type rule struct {
 	text            string
+	hash            uint64
 	database, table filter.Pattern
 	kept, leftOut   names
 	where           *condition.Condition
+	names           []name
 }
 
 // names is some columns. plain is in lower case.
 type names struct {
+	all      []filter.Pattern
 	plain    map[string]bool
 	patterns []filter.Pattern
 }
 
 func (n *names) add(pattern filter.Pattern) {
-	if pattern.Plain == "" {
+	if n.all = append(n.all, pattern); pattern.Plain == "" {
 		n.patterns = append(n.patterns, pattern)
 	} else {
 		n.plain[pattern.Plain] = true
 	}
 }
+
+func (n *names) empty() bool { return len(n.all) == 0 }
 
 func (n *names) has(name string) bool {
 	return n.plain[strings.ToLower(name)] || slices.ContainsFunc(n.patterns, func(p filter.Pattern) bool { return p.Matches(name) })
@@ -60,7 +75,7 @@ func (n *names) has(name string) bool {
 
 // Parse reads rules such as "shop.orders: id, total" and "!password", and conditions such as "shop.orders: total > 100".
 // With keysOnly, each table keeps just the columns of its primary key.
-func Parse(columns, where []string, keysOnly bool) (*Rules, error) {
+func Parse(columns, where []string, keysOnly bool, encodedLineage []byte) (*Rules, error) {
 	if keysOnly && len(columns) > 0 {
 		return nil, errors.New("keys_only gives just the primary key; for other columns, drop it and list the key's among them")
 	}
@@ -68,15 +83,22 @@ func Parse(columns, where []string, keysOnly bool) (*Rules, error) {
 	if size := len(strings.Join(texts, " ")); size > MaxBytes {
 		return nil, fmt.Errorf("%d bytes of rules for columns and rows are over the limit of %d", size, MaxBytes)
 	}
-	rules, patterns := &Rules{plain: make(map[[2]string][]*rule), keysOnly: keysOnly}, 0
+	lineage, err := decodeLineage(encodedLineage)
+	if err != nil {
+		return nil, err
+	}
+	rules, patterns := &Rules{plain: make(map[[2]string][]*rule), keysOnly: keysOnly, lineage: lineage, ts: math.MaxUint64, suits: newTrial()}, 0
 	for i, text := range texts {
-		r, what := &rule{text: text}, "condition"
+		hash := fnv.New64a()
+		hash.Write([]byte(text))
+		r, what := &rule{text: text, hash: hash.Sum64()}, "condition"
 		if i < len(columns) {
 			what = "columns"
 		}
 		if err := r.parse(i < len(columns)); err != nil {
 			return nil, fmt.Errorf("the %s %.100q: %w", what, text, err)
 		}
+		r.names = r.listNames()
 		if rules.all = append(rules.all, r); r.namesOneTable() {
 			table := [2]string{r.database.Plain, r.table.Plain}
 			rules.plain[table] = append(rules.plain[table], r)
@@ -89,6 +111,21 @@ func Parse(columns, where []string, keysOnly bool) (*Rules, error) {
 	}
 	return rules, nil
 }
+
+// newTrial returns a function that binds a view's conditions only to see whether that works.
+func newTrial() func(view) error {
+	var mu sync.Mutex
+	var binder condition.Binder
+	return func(v view) error {
+		mu.Lock()
+		defer mu.Unlock()
+		_, err := v.bind(&binder)
+		return err
+	}
+}
+
+// picksTables reports whether a rename could take a table out of r's reach.
+func (r *rule) picksTables() bool { return r.database != filter.Pattern{} }
 
 func (r *rule) namesOneTable() bool { return r.database.Plain != "" && r.table.Plain != "" }
 
@@ -129,19 +166,84 @@ func (r *rule) parseColumns(list string) error {
 	return nil
 }
 
-// of returns table with the rules that concern it.
-func (r *Rules) of(table *fairfeedv1.Table) view {
-	v := view{table, slices.Clip(r.plain[[2]string{strings.ToLower(table.Database), strings.ToLower(table.Name)}]), r.keysOnly}
+// At returns the rules as they hold for the definitions at ts. Those from Parse hold for the latest.
+func (r *Rules) At(ts uint64) *Rules {
+	at := *r
+	at.ts = ts
+	return &at
+}
+
+// Beside returns former rules with the lineage of the present ones, which has all that theirs had.
+func (r *Rules) Beside(present *Rules) *Rules {
+	beside := *r
+	beside.lineage = present.lineage
+	return &beside
+}
+
+func namesOf(table *fairfeedv1.Table) [2]string {
+	return [2]string{filter.Fold(table.Database), filter.Fold(table.Name)}
+}
+
+// named returns the rules that concern a table of these lower-case names.
+func (r *Rules) named(names [2]string) []*rule {
+	rules := slices.Clone(r.plain[names])
 	for _, rule := range r.patterns {
-		if rule.database.Matches(table.Database) && rule.table.Matches(table.Name) {
-			v.rules = append(v.rules, rule)
+		if rule.database.Matches(names[0]) && rule.table.Matches(names[1]) {
+			rules = append(rules, rule)
+		}
+	}
+	return rules
+}
+
+func within(some, all []*rule) bool {
+	return !slices.ContainsFunc(some, func(r *rule) bool { return !slices.Contains(all, r) })
+}
+
+// of returns table with the rules that concern it. Whoever set them meant the tables as they were then, whatever their earlier names.
+func (r *Rules) of(table *fairfeedv1.Table) view { return r.asOf(table, max(r.ts, r.lineage.RulesTs)) }
+
+func (r *Rules) asOf(table *fairfeedv1.Table, ts uint64) view {
+	r.lineage.mu.RLock()
+	defer r.lineage.mu.RUnlock()
+	return r.ofLocked(table, ts)
+}
+
+// ofLocked takes the aliases that table has had by ts.
+func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
+	own := r.named(namesOf(table))
+	v := view{table: table, rules: slices.Clone(own), groups: [][]*rule{own}, keysOnly: r.keysOnly}
+	for _, alias := range r.lineage.Tables[table.Id].GetAliases() {
+		switch {
+		case alias.SinceTs > ts:
+		case alias.ColumnId != 0:
+			if v.columnAliases == nil {
+				v.columnAliases = make(map[int64][]string)
+			}
+			v.columnAliases[alias.ColumnId] = append(v.columnAliases[alias.ColumnId], alias.Name)
+		default:
+			group := slices.DeleteFunc(r.named([2]string{alias.Database, alias.Name}), func(inherited *rule) bool {
+				return len(alias.ReplacedBy) > 0 && slices.ContainsFunc(r.all, func(other *rule) bool {
+					return (other.where == nil) == (inherited.where == nil) && slices.Contains(alias.ReplacedBy, other.hash)
+				})
+			})
+			if within(group, own) {
+				continue
+			}
+			v.groups, v.aliases = append(v.groups, group), append(v.aliases, alias)
+			for _, inherited := range group {
+				if !slices.Contains(v.rules, inherited) {
+					v.rules = append(v.rules, inherited)
+				}
+			}
 		}
 	}
 	return v
 }
 
-// Agree reports whether other gives table the same columns and rows.
-func (r *Rules) Agree(other *Rules, table *fairfeedv1.Table) bool {
-	ours, theirs := r.of(table), other.of(table)
-	return slices.Equal(ours.leftOut(), theirs.leftOut()) && slices.Equal(ours.conditions(), theirs.conditions())
+// Agree reports whether former rules gave table the same columns and rows. They may or may not have known of its later names.
+func (r *Rules) Agree(former *Rules, table *fairfeedv1.Table) bool {
+	ours := r.of(table)
+	return !slices.ContainsFunc([]view{former.of(table), former.asOf(table, r.ts)}, func(theirs view) bool {
+		return !maps.EqualFunc(ours.leftOut(), theirs.leftOut(), func(_, _ string) bool { return true }) || !slices.Equal(ours.conditions(), theirs.conditions())
+	})
 }

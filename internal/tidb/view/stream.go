@@ -8,6 +8,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/tidb/condition"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -17,7 +18,8 @@ const keptBytes = 1 << 20
 
 // Stream narrows the definitions and the changes of one stream. Those stay in TiDB's format, so that what follows need not know.
 type Stream struct {
-	rules *Rules
+	rules  *Rules
+	binder condition.Binder
 	// tables is by physical id.
 	tables map[int64]*followed
 
@@ -31,20 +33,20 @@ type followed struct {
 	rows *rows
 }
 
-// NewStream returns one that knows no table.
-func NewStream(rules *Rules) *Stream {
-	return &Stream{rules: rules, tables: make(map[int64]*followed)}
+// NewStream returns one that knows no table. See condition.Binder for comparesBytes.
+func NewStream(rules *Rules, comparesBytes bool) *Stream {
+	return &Stream{rules: rules, binder: condition.Binder{ComparesBytes: comparesBytes}, tables: make(map[int64]*followed)}
 }
 
-// Alter takes one commit's changes of whole tables, which Rules.Amend has seen. It returns those that can still be told, narrowed.
-func (s *Stream) Alter(changes []*fairfeedv1.TableChange) (visible []*fairfeedv1.TableChange, _ error) {
+// Alter takes one commit's changes of whole tables, which a Tracer and Rules.Amend have seen. It returns those that can still be told, narrowed.
+func (s *Stream) Alter(ts uint64, changes []*fairfeedv1.TableChange) (visible []*fairfeedv1.TableChange, _ error) {
 	for _, c := range changes {
 		for _, id := range schema.PhysicalIDs(c.Before) {
 			delete(s.tables, id)
 		}
 	}
 	for _, c := range changes {
-		narrowed, err := s.alter(c)
+		narrowed, err := s.alter(ts, c)
 		if err != nil {
 			return nil, err
 		}
@@ -55,20 +57,22 @@ func (s *Stream) Alter(changes []*fairfeedv1.TableChange) (visible []*fairfeedv1
 	return visible, nil
 }
 
-func (s *Stream) alter(c *fairfeedv1.TableChange) (narrowed *fairfeedv1.TableChange, err error) {
-	narrowed = &fairfeedv1.TableChange{Emptied: c.Emptied, EmptiedPartitions: c.EmptiedPartitions, Snapshot: c.Snapshot, Replaced: c.Replaced}
+func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange) (narrowed *fairfeedv1.TableChange, err error) {
+	narrowed = &fairfeedv1.TableChange{Emptied: c.Emptied, EmptiedPartitions: c.EmptiedPartitions, Snapshot: c.Snapshot, Replaced: c.Replaced, Overwritten: c.Overwritten}
+	var before view
 	if c.Before != nil {
-		narrowed.Before, err = s.rules.of(c.Before).narrowed()
+		before = s.rules.At(ts - 1).of(c.Before)
+		narrowed.Before, err = before.narrowed()
 	}
 	if c.After == nil || err != nil {
 		return narrowed, err
 	}
-	after := &followed{view: s.rules.of(c.After)}
+	after := &followed{view: s.rules.At(ts).of(c.After)}
 	for _, id := range schema.PhysicalIDs(c.After) {
 		s.tables[id] = after
 	}
 	if narrowed.After, err = after.narrowed(); c.Before != nil {
-		err = cmp.Or(checkCrossings(s.rules.of(c.Before), after.view), err)
+		err = cmp.Or(checkCrossings(before, after.view), err)
 	}
 	return narrowed, err
 }
@@ -80,7 +84,10 @@ func (s *Stream) Narrow(encoded []byte) (_ []byte, err error) {
 		id, _, _ := row.SplitKey(c.Key)
 		table := s.tables[id]
 		if table.rows == nil {
-			if table.rows, err = table.view.rows(); err != nil {
+			if err := s.rules.checkAwaited(table.view); err != nil {
+				return nil, err
+			}
+			if table.rows, err = table.view.rows(&s.binder); err != nil {
 				return nil, err
 			}
 		}

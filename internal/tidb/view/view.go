@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
@@ -17,6 +18,11 @@ type view struct {
 	table    *fairfeedv1.Table
 	rules    []*rule
 	keysOnly bool
+	// groups has the rules of its own name, and then those of each of aliases. A column must pass every group.
+	groups  [][]*rule
+	aliases []*catalogv1.Alias
+	// columnAliases is by id.
+	columnAliases map[int64][]string
 }
 
 func (v view) errorf(format string, args ...any) error {
@@ -33,42 +39,82 @@ func (v view) keeps(name string) bool {
 		indexes := v.table.Indexes
 		return len(indexes) > 0 && indexes[0].Primary && slices.ContainsFunc(indexes[0].Parts, func(part *fairfeedv1.Index_Part) bool { return strings.EqualFold(part.Column, name) })
 	}
-	anyListed, listed := false, false
-	for _, r := range v.rules {
-		if r.leftOut.has(name) {
-			return false
-		}
-		anyListed, listed = anyListed || len(r.kept.plain)+len(r.kept.patterns) > 0, listed || r.kept.has(name)
-	}
-	return listed || !anyListed
+	return !v.excludes(name) && !slices.ContainsFunc(v.groups, func(group []*rule) bool {
+		return slices.ContainsFunc(group, (*rule).hasList) && !slices.ContainsFunc(group, func(r *rule) bool { return r.kept.has(name) })
+	})
 }
 
-// spellsOut reports whether a rule has that very name.
-func (v view) spellsOut(name string) bool {
+func (r *rule) hasList() bool { return !r.kept.empty() }
+
+func (v view) excludes(name string) bool {
+	return slices.ContainsFunc(v.rules, func(r *rule) bool { return r.leftOut.has(name) })
+}
+
+// lists reports whether a rule asks for that very name.
+func (v view) lists(name string) bool {
 	name = strings.ToLower(name)
-	return slices.ContainsFunc(v.rules, func(r *rule) bool { return r.kept.plain[name] || r.leftOut.plain[name] })
+	return slices.ContainsFunc(v.rules, func(r *rule) bool { return r.kept.plain[name] })
 }
 
-// leftOut returns those columns' names, in lower case. A virtual column is its expression, so it goes with any that it uses.
-func (v view) leftOut() (names []string) {
-	for i, column := range v.allColumns() {
-		if !v.keeps(column.Name) || i >= len(v.table.Columns) && mentions(column.GeneratedExpression, names) {
-			names = append(names, strings.ToLower(column.Name))
+// keepsOnlyListed reports whether no column can come but by its very name.
+func (v view) keepsOnlyListed() bool {
+	return slices.ContainsFunc(v.groups, func(group []*rule) bool {
+		return slices.ContainsFunc(group, (*rule).hasList) && !slices.ContainsFunc(group, func(r *rule) bool { return len(r.kept.patterns) > 0 })
+	})
+}
+
+// leftOutAs returns the name under which the rules leave out a column, or "".
+func (v view) leftOutAs(column *fairfeedv1.Column) string {
+	if !v.keeps(column.Name) {
+		return strings.ToLower(column.Name)
+	}
+	for _, alias := range v.columnAliases[column.Id] {
+		if !v.keeps(alias) && !v.lists(column.Name) {
+			return alias
+		}
+	}
+	return ""
+}
+
+// leftOut maps those columns' lower-case names to the names for which they are left out.
+// A generated column goes with any that it uses, unless it is stored and asked for by name.
+func (v view) leftOut() map[string]string {
+	names, columns := make(map[string]string), v.allColumns()
+	for _, column := range columns {
+		if as := v.leftOutAs(column); as != "" {
+			names[strings.ToLower(column.Name)] = as
+		}
+	}
+	// One generated column may use another that precedes it.
+	slices.SortFunc(columns, byPosition)
+	for _, column := range columns {
+		name, as := strings.ToLower(column.Name), mentioned(column.GeneratedExpression, names)
+		if as != "" && (slices.Contains(v.table.VirtualColumns, column) || !v.keysOnly && !v.lists(name)) {
+			names[name] = cmp.Or(names[name], as)
 		}
 	}
 	return names
 }
 
+func byPosition(a, b *fairfeedv1.Column) int { return cmp.Compare(a.Position, b.Position) }
+
 var identifier = regexp.MustCompile("`(?:``|[^`])+`|[\\pL\\pM\\pN_$]+")
 
-// mentions may take a word in a string for a name, and so errs on the side of leaving out.
-func mentions(expression string, names []string) bool {
-	return slices.ContainsFunc(identifier.FindAllString(strings.ToLower(expression), -1), func(word string) bool {
+// mentioned returns the value of the first of names that an expression has. It may take a word in a string for one, and so errs on the side of leaving out.
+func mentioned(expression string, names map[string]string) string {
+	for _, word := range identifier.FindAllString(strings.ToLower(expression), -1) {
 		if word[0] == '`' {
 			word = strings.ReplaceAll(word[1:len(word)-1], "``", "`")
 		}
-		return slices.Contains(names, word)
-	})
+		if names[word] != "" {
+			return names[word]
+		}
+	}
+	return ""
+}
+
+func mentions(expression string, names map[string]string) bool {
+	return mentioned(expression, names) != ""
 }
 
 // narrowed returns the definition without the columns that are left out, and without all that refers to them.
@@ -77,14 +123,14 @@ func (v view) narrowed() (*fairfeedv1.Table, error) {
 	if len(leftOut) == 0 {
 		return v.table, nil
 	}
-	gone := func(name string) bool { return slices.Contains(leftOut, strings.ToLower(name)) }
+	gone := func(name string) bool { return leftOut[strings.ToLower(name)] != "" }
 	partGone := func(part *fairfeedv1.Index_Part) bool { return gone(part.Column) || mentions(part.Expression, leftOut) }
 	columnGone := func(column *fairfeedv1.Column) bool { return gone(column.Name) }
 
 	table := proto.CloneOf(v.table)
 	if table.Handle != fairfeedv1.Table_ROW_ID && len(table.Indexes) > 0 {
 		if i := slices.IndexFunc(table.Indexes[0].Parts, partGone); i >= 0 {
-			return nil, v.errorf("--columns cannot leave out %q, which is in its clustered primary key and so in every row's key", table.Indexes[0].Parts[i].Column)
+			return nil, v.errorf("--columns cannot leave out %q, which is in its clustered primary key and so in every row's key; list it by name", table.Indexes[0].Parts[i].Column)
 		}
 	}
 	table.Columns, table.VirtualColumns = slices.DeleteFunc(table.Columns, columnGone), slices.DeleteFunc(table.VirtualColumns, columnGone)
@@ -93,7 +139,7 @@ func (v view) narrowed() (*fairfeedv1.Table, error) {
 	}
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *fairfeedv1.Index) bool { return slices.ContainsFunc(index.Parts, partGone) })
 	columns := view{table: table}.allColumns()
-	slices.SortFunc(columns, func(a, b *fairfeedv1.Column) int { return cmp.Compare(a.Position, b.Position) })
+	slices.SortFunc(columns, byPosition)
 	for i, column := range columns {
 		if column.Position = uint32(i); mentions(column.GeneratedExpression, leftOut) {
 			column.GeneratedExpression = ""

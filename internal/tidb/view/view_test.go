@@ -34,7 +34,16 @@ func users(t testing.TB, edits ...string) *fairfeedv1.Table {
 func parse(text string) (*Rules, error) {
 	split := func(s string) []string { return strings.FieldsFunc(s, func(r rune) bool { return r == ';' }) }
 	columns, where, _ := strings.Cut(text, "|")
-	return Parse(split(columns), split(where), false)
+	return Parse(split(columns), split(where), false, nil)
+}
+
+// listing returns the first step of a trail.
+func listing(tables ...*fairfeedv1.Table) Step {
+	step := Step{TS: 1}
+	for _, table := range tables {
+		step.Changes = append(step.Changes, &fairfeedv1.TableChange{After: table})
+	}
+	return step
 }
 
 func open(t testing.TB, text string, table *fairfeedv1.Table) (*Stream, *fairfeedv1.Table) {
@@ -42,8 +51,8 @@ func open(t testing.TB, text string, table *fairfeedv1.Table) (*Stream, *fairfee
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := NewStream(rules)
-	created, err := s.Alter([]*fairfeedv1.TableChange{{After: table}})
+	s := NewStream(rules, false)
+	created, err := s.Alter(1, listing(table).Changes)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,7 +63,7 @@ func TestNothingInADefinitionRefersToAColumnThatIsLeftOut(t *testing.T) {
 	whole := users(t, "handle:", `partitioning {method: LIST columns: "SSN" partitions {id: 8 values: "IN ('a')"}} handle:`, "position: 3", `position: 3 generated_expression: "ssn"`)
 	want := users(t, "handle:", `partitioning {partitions {id: 8}} handle:`, "position: 3", "position: 1")
 	want.Columns, want.VirtualColumns, want.Indexes = append(want.Columns[:1], want.Columns[2]), nil, want.Indexes[:1]
-	for _, text := range []string{"!ssn", "id, AGE", "id;age", "shop.users: *, !s?n", "!/^s/;*, ssn", "`shop`.u*:`id`,a*;other.users: !age"} {
+	for _, text := range []string{"*, age, !ssn", "id, AGE", "id;age", "shop.users: *, age, !s?n", "!/^s/;*, age, ssn", "`shop`.u*:`id`,a*,age;other.users: !age"} {
 		if _, got := open(t, text, whole); !proto.Equal(got, want) {
 			t.Errorf("%s gave %v", text, got)
 		}
@@ -62,9 +71,11 @@ func TestNothingInADefinitionRefersToAColumnThatIsLeftOut(t *testing.T) {
 }
 
 func TestRulesThatAreWrongOrDoNotSuitAreRefused(t *testing.T) {
-	former, _ := parse("shop.gone: !old")
+	former, _ := parse("shop.gone: !old;!old")
 	for text, want := range map[string]string{
 		"!sn": `no table of theirs has a column "sn"`, "shop.user: !ssn": "names no table", "!sn*;shop.user*: !x*;!old;shop.gone: a": "<nil>",
+		"shpo.*: !ssn": "names no table", "*.usres: !ssn": "names no table", "|shpo.*: age = 1": "names no table", "shpo.u*: id": "names no table",
+		"shop./^user$/: id": "names no table", "!*_ssn": `has a column "*_ssn"`, "shop.users: !old": `has a column "old"`, "later*.t*: !x": "<nil>",
 		"age": "clustered primary key", "id,": "expected a name", "id age": "expected a comma", "shop.users.id": "DATABASE.TABLE and a colon", "\xff": "UTF-8",
 		"|": "<nil>", "| ": "at the end", "|age": "expected a comparison", "|age + 1 > 2": `at "+ 1 > 2"`, "|ssn LIKE 'a'": `at "LIKE`, "|age BETWEEN 1 AND 2": `at "BETWEEN`,
 		"|abs(age) = 1": `at "(age)`, "|age IN (SELECT 1)": "expected )", "|age IN ()": "a column or a constant", "|(age = 1": "expected )", "|age = 1 -- x": "or the end",
@@ -74,7 +85,7 @@ func TestRulesThatAreWrongOrDoNotSuitAreRefused(t *testing.T) {
 	} {
 		rules, err := parse(text)
 		if err == nil {
-			err = rules.Check([]*fairfeedv1.Table{users(t)}, former)
+			err = rules.Accept([]Step{listing(users(t))}, []string{"shop.*"}, former)
 		}
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%.50s: got %v, want %s", text, err, want)
@@ -89,22 +100,26 @@ func TestWhatADDLDoesToAView(t *testing.T) {
 	}{
 		{"!ssn", "no longer be left out", []string{"SSN", "tax"}},
 		{"!ssn", "no longer be left out", []string{"SSN", "tax", "id: 2", "id: 9"}},
-		{"shop.users: !ssn", "no longer be left out", []string{"users", "old"}},
+		{"shop.users: !ssn", "altered", []string{"users", "old"}},
 		{"id, age", "left out from now on", []string{"age", "years"}},
 		{"id, age, years", "altered", []string{"age", "years"}},
 		{"id, age, !years", "altered", []string{"age", "years"}},
 		{"id, age", "unseen", []string{"SSN", "tax"}},
 		{"id, age, tax", "scanned", []string{"SSN", "tax"}},
-		{"|shop.users: age > 1", "scanned", []string{"users", "old"}},
+		{"|shop.users: age > 1", "altered", []string{"users", "old"}},
+		{"|shop.new: age > 1", "scanned", []string{"users", "new"}},
+		{"shop.new: id", "altered", []string{"users", "new"}},
+		{"id;shop.new: *", "no longer be left out", []string{"users", "new"}},
 		{"|age > 1", "altered", []string{"users", "old"}},
 		{"|age > 1", "scanned", []string{`"age"`, `"id"`, `"id"`, `"age"`}},
 		{"|ssn = 'A'", "scanned", []string{"ENUM", `ENUM collation: "utf8_general_ci"`}},
 	} {
 		s, _ := open(t, c.rules, users(t))
 		ddl := &fairfeedv1.TableChange{Before: users(t), After: users(t, c.edits...)}
-		s.rules.Amend(ddl)
+		s.rules.Retrace([]Step{listing(ddl.Before), {2, []*fairfeedv1.TableChange{ddl}}})
+		s.rules.At(2).Amend(ddl)
 		got := "unseen"
-		if changes, err := s.Alter([]*fairfeedv1.TableChange{ddl}); err != nil {
+		if changes, err := s.Alter(2, []*fairfeedv1.TableChange{ddl}); err != nil {
 			got = err.Error()
 		} else if len(changes) > 0 {
 			got = map[bool]string{true: "scanned", false: "altered"}[changes[0].Emptied && changes[0].Snapshot]
@@ -130,7 +145,7 @@ func TestAnErrorHasNoValueOfAColumnThatIsLeftOut(t *testing.T) {
 func FuzzRules(f *testing.F) {
 	f.Add("shop.users: id, !s*|age IN (1, '2', NULL) AND NOT (ssn <=> x'61' OR id >= -1.5e3)")
 	f.Fuzz(func(t *testing.T, text string) {
-		if rules, err := parse(text); err == nil && rules.Check([]*fairfeedv1.Table{users(t)}, rules) == nil {
+		if rules, err := parse(text); err == nil && rules.Accept([]Step{listing(users(t))}, nil, rules) == nil {
 			s, _ := open(t, text, users(t))
 			if _, err := s.Narrow(put(1, 2)); err != nil {
 				t.Error(err)

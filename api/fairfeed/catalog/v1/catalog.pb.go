@@ -843,7 +843,10 @@ type Head struct {
 	// What the destination had been given before this acceptance. A part's own receipt replaces its entry.
 	SinkReceipts *v1.SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	// The latest topics that the sink has left. One that it returns to keeps its shape and its keys' partitions.
-	LeftTopics    []*v1.SinkIdentity `protobuf:"bytes,60,rep,name=left_topics,json=leftTopics,proto3" json:"left_topics,omitempty"`
+	LeftTopics []*v1.SinkIdentity `protobuf:"bytes,60,rep,name=left_topics,json=leftTopics,proto3" json:"left_topics,omitempty"`
+	// A compressed Lineage, which goes with the spec's columns and where.
+	Lineage       []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Stop          *Stop  `protobuf:"bytes,121,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1210,90 @@ func (x *Head) GetLeftTopics() []*v1.SinkIdentity {
 	return nil
 }
 
+func (x *Head) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Head) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+// Why a subscription's columns or where let a part's stream go no further than ts.
+type Stop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Head that it belongs to.
+	AcceptTs      uint64 `protobuf:"varint,1,opt,name=accept_ts,json=acceptTs,proto3" json:"accept_ts,omitempty"`
+	Part          uint32 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
+	Ts            uint64 `protobuf:"varint,3,opt,name=ts,proto3" json:"ts,omitempty"`
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Stop) GetAcceptTs() uint64 {
+	if x != nil {
+		return x.AcceptTs
+	}
+	return 0
+}
+
+func (x *Stop) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Stop) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *Stop) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // What does not change within an acceptance, and may be large.
 type Shape struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1230,7 +1317,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1329,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1342,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -1333,7 +1420,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1432,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1445,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -1413,7 +1500,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1512,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1525,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -1524,7 +1611,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1623,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1636,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1614,7 +1701,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1713,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1726,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -1694,7 +1781,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[18]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1793,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[18]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1806,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -1739,7 +1826,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1838,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1851,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -1793,7 +1880,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1892,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1905,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -1924,7 +2011,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xaa\x0f\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xf3\x0f\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1982,11 +2069,18 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fno_empty_values\x18/ \x01(\bR\rnoEmptyValues\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceipts\x12:\n" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
-	"leftTopics\x1a>\n" +
+	"leftTopics\x12\x18\n" +
+	"\alineage\x18x \x01(\fR\alineage\x12-\n" +
+	"\x04stop\x18y \x01(\v2\x19.fairfeed.catalog.v1.StopR\x04stop\x1a>\n" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
-	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\xf7\x03\n" +
+	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"_\n" +
+	"\x04Stop\x12\x1b\n" +
+	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x12\n" +
+	"\x04part\x18\x02 \x01(\rR\x04part\x12\x0e\n" +
+	"\x02ts\x18\x03 \x01(\x04R\x02ts\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xf7\x03\n" +
 	"\x05Shape\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x12\n" +
 	"\x04cuts\x18\x02 \x03(\fR\x04cuts\x123\n" +
@@ -2054,7 +2148,7 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                      // 0: fairfeed.catalog.v1.Meta
 	(*Claim)(nil),                     // 1: fairfeed.catalog.v1.Claim
@@ -2066,71 +2160,73 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Served)(nil),                    // 7: fairfeed.catalog.v1.Served
 	(*Settings)(nil),                  // 8: fairfeed.catalog.v1.Settings
 	(*Head)(nil),                      // 9: fairfeed.catalog.v1.Head
-	(*Shape)(nil),                     // 10: fairfeed.catalog.v1.Shape
-	(*Census)(nil),                    // 11: fairfeed.catalog.v1.Census
-	(*Progress)(nil),                  // 12: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),                 // 13: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                      // 14: fairfeed.catalog.v1.Hold
-	nil,                               // 15: fairfeed.catalog.v1.Sighting.ClaimsEntry
-	nil,                               // 16: fairfeed.catalog.v1.Served.EpochsEntry
-	nil,                               // 17: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),           // 18: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),               // 19: fairfeed.catalog.v1.Census.Mark
-	nil,                               // 20: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),            // 21: fairfeed.catalog.v1.Census.Section
-	(*v1.KeyRange)(nil),               // 22: fairfeed.v1.KeyRange
-	(*v1.SubscriptionSpec)(nil),       // 23: fairfeed.v1.SubscriptionSpec
-	(v1.SubscriptionSpec_Priority)(0), // 24: fairfeed.v1.SubscriptionSpec.Priority
-	(*v11.EndedSessions)(nil),         // 25: fairfeed.puller.v1.EndedSessions
-	(*v1.SinkIdentity)(nil),           // 26: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),              // 27: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),           // 28: fairfeed.v1.SinkReceipts
-	(*v1.Edit)(nil),                   // 29: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),            // 30: fairfeed.v1.SinkReceipt
+	(*Stop)(nil),                      // 10: fairfeed.catalog.v1.Stop
+	(*Shape)(nil),                     // 11: fairfeed.catalog.v1.Shape
+	(*Census)(nil),                    // 12: fairfeed.catalog.v1.Census
+	(*Progress)(nil),                  // 13: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),                 // 14: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                      // 15: fairfeed.catalog.v1.Hold
+	nil,                               // 16: fairfeed.catalog.v1.Sighting.ClaimsEntry
+	nil,                               // 17: fairfeed.catalog.v1.Served.EpochsEntry
+	nil,                               // 18: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),           // 19: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),               // 20: fairfeed.catalog.v1.Census.Mark
+	nil,                               // 21: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),            // 22: fairfeed.catalog.v1.Census.Section
+	(*v1.KeyRange)(nil),               // 23: fairfeed.v1.KeyRange
+	(*v1.SubscriptionSpec)(nil),       // 24: fairfeed.v1.SubscriptionSpec
+	(v1.SubscriptionSpec_Priority)(0), // 25: fairfeed.v1.SubscriptionSpec.Priority
+	(*v11.EndedSessions)(nil),         // 26: fairfeed.puller.v1.EndedSessions
+	(*v1.SinkIdentity)(nil),           // 27: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),              // 28: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),           // 29: fairfeed.v1.SinkReceipts
+	(*v1.Edit)(nil),                   // 30: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),            // 31: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	22, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
-	22, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
+	23, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
+	23, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
 	2,  // 2: fairfeed.catalog.v1.Claim.replays:type_name -> fairfeed.catalog.v1.Replay
 	2,  // 3: fairfeed.catalog.v1.Claim.restarts:type_name -> fairfeed.catalog.v1.Replay
-	22, // 4: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
+	23, // 4: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
 	4,  // 5: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
 	0,  // 6: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
 	7,  // 7: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
 	5,  // 8: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
-	15, // 9: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
+	16, // 9: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
 	6,  // 10: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
-	16, // 11: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	23, // 12: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	24, // 13: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	17, // 14: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	25, // 15: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	25, // 16: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
-	26, // 17: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	27, // 18: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	28, // 19: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	26, // 20: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	22, // 21: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	11, // 22: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	18, // 23: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	29, // 24: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	22, // 25: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	22, // 26: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	20, // 27: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	19, // 28: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	21, // 29: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	22, // 30: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	30, // 31: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	22, // 32: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	22, // 33: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	25, // 34: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	1,  // 35: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
-	22, // 36: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	17, // 11: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	24, // 12: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	25, // 13: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	18, // 14: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	26, // 15: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	26, // 16: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
+	27, // 17: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	28, // 18: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	29, // 19: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	27, // 20: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	10, // 21: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
+	23, // 22: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	12, // 23: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	19, // 24: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	30, // 25: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	23, // 26: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	23, // 27: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	21, // 28: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	20, // 29: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	22, // 30: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	23, // 31: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	31, // 32: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	23, // 33: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	23, // 34: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	26, // 35: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	1,  // 36: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
+	23, // 37: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -2145,7 +2241,7 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

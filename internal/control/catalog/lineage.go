@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
+)
+
+// KeepLineage adds what was traced under sub's rules to their lineage.
+func (c *Catalog) KeepLineage(ctx context.Context, sub *Subscription, traced *view.Rules) error {
+	lineage, err := traced.Lineage()
+	if err != nil {
+		return refused("subscription %q: %v", sub.Name, err)
+	}
+	_, err = c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) (err error) {
+		if current.ID != sub.ID || !current.Rules().equal(sub.Rules()) {
+			return position.Changed()
+		}
+		if head.Lineage, err = view.MergeLineages(head.Lineage, lineage); err != nil {
+			return refused("subscription %q: %v", sub.Name, err)
+		}
+		return nil
+	})
+	return err
+}
+
+// NoteStop records why sub's rules let a stream of one part go no further than ts.
+func (c *Catalog) NoteStop(ctx context.Context, sub *Subscription, part uint32, ts uint64, reason string) error {
+	_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
+		// Each retry of each part stops again, and must not cost a write.
+		if current.sameAcceptance(sub) && current.Stopped(c.Progress(current)) == "" {
+			head.Stop = &catalogv1.Stop{AcceptTs: head.AcceptTs, Part: part, Ts: ts, Reason: strings.ToValidUTF8(reason, "?")}
+		}
+		return nil
+	})
+	return err
+}
+
+// Stopped says why s's rules have stopped one of its streams, unless that part has since gone further, or s has been changed or sought.
+func (s *Subscription) Stopped(acked Progress) string {
+	stop := s.head.Stop
+	if stop.GetAcceptTs() != s.head.AcceptTs || int(stop.GetPart()) >= len(acked) || acked[stop.GetPart()].TS > stop.GetTs() {
+		return ""
+	}
+	return stop.GetReason()
+}
+
+// Inherited is view.Rules.Inherited.
+func (s *Subscription) Inherited() []string {
+	if s.inherited == nil {
+		return nil
+	}
+	return s.inherited()
+}
+
+// inheritedBy spares each status the parsing of the rules.
+func inheritedBy(head *catalogv1.Head) func() []string {
+	if len(head.Lineage) == 0 {
+		return nil
+	}
+	return sync.OnceValue(func() []string {
+		rules, err := rulesIn(head).View()
+		if err != nil {
+			return nil // Its streams say why.
+		}
+		return rules.Inherited()
+	})
+}

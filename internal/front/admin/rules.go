@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/front/monitor"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
+)
+
+// acceptRules refuses rules that do not suit the tables, or that would leave out less than was meant. It returns
+// their lineage, for streams that begin at ts, or now if that is 0.
+func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, ts uint64) (lineage []byte, _ error) {
+	parsed, err := rules.View()
+	if err == nil {
+		err = s.checkExclusions(ctx, rules.Tables, former.Tables, ts)
+	}
+	if err != nil || !rules.Narrow() {
+		return rules.Lineage, err
+	}
+	earlier, err := former.View()
+	if err != nil {
+		return nil, err
+	}
+	trail, err := s.trail(ctx, rules.Tables, ts)
+	if err != nil {
+		return nil, err
+	}
+	if err = parsed.Accept(trail, rules.Tables, earlier); err == nil {
+		lineage, err = parsed.Lineage()
+	}
+	return lineage, invalidIf(err)
+}
+
+func invalidIf(err error) error {
+	if err == nil {
+		return nil
+	}
+	return status.Error(codes.InvalidArgument, err.Error())
+}
+
+func (s *Service) checkExclusions(ctx context.Context, rules, former []string, ts uint64) error {
+	exclusions := filter.NewExclusions(rules, former)
+	if len(exclusions) == 0 {
+		return nil
+	}
+	if _, err := filter.Parse(rules); err != nil {
+		return invalidIf(err)
+	}
+	trail, err := s.trail(ctx, []string{"*.*"}, ts)
+	if err != nil {
+		return err
+	}
+	names := view.NamesOn(trail, rules)
+	if names.CheckExclusions(exclusions) == nil {
+		return nil
+	}
+	// A database may have no table yet, as TiDB's own `test`.
+	databases, err := s.cfg.Tables.Databases(ctx, trail[len(trail)-1].TS)
+	for _, database := range databases {
+		names.Add(database, "")
+	}
+	return cmp.Or(err, invalidIf(names.CheckExclusions(exclusions)))
+}
+
+// trail leads up to now, from the earliest of starts whose history the store still has.
+func (s *Service) trail(ctx context.Context, rules []string, starts ...uint64) ([]view.Step, error) {
+	now, err := s.cfg.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, from := range slices.Sorted(slices.Values(starts)) {
+		if from == 0 || from > now {
+			continue
+		}
+		if trail, err := s.cfg.Tables.Trail(ctx, rules, from, now); status.Code(err) != codes.OutOfRange {
+			return trail, err
+		}
+	}
+	return s.cfg.Tables.Trail(ctx, rules, now, now)
+}
+
+// resumeTS returns where sub's streams may begin, or 0 if none can.
+func (s *Service) resumeTS(sub *catalog.Subscription) uint64 {
+	if sub.Failure != "" {
+		return 0
+	}
+	return s.cfg.Catalog.Progress(sub).Slowest().TS
+}
+
+// retrace has sub's rules follow the renames that a seek to ts skips or undoes.
+func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uint64) error {
+	rules := sub.Rules()
+	parsed, err := rules.View()
+	if err != nil || len(rules.Columns)+len(rules.Where) == 0 {
+		return err
+	}
+	trail, err := s.trail(ctx, rules.Tables, ts, s.resumeTS(sub))
+	if err != nil {
+		return err
+	}
+	parsed.Retrace(trail)
+	return s.cfg.Catalog.KeepLineage(ctx, sub, parsed)
+}
+
+// addNarrowing says where a subscription's rules have stopped it, and what they leave out under other names.
+func addNarrowing(out *fairfeedv1.Subscription, standing catalog.Standing) {
+	if reason := standing.Subscription.Stopped(standing.Progress); reason != "" && out.State < fairfeedv1.Subscription_PAUSED {
+		out.State, out.StateReason = fairfeedv1.Subscription_FAILED, "its stream has stopped: "+reason
+	}
+	if inherited := standing.Subscription.Inherited(); len(inherited) > 0 {
+		out.StateReason = join(out.StateReason, "its rules for columns and rows take "+monitor.Some(inherited))
+	}
+}

@@ -1,0 +1,85 @@
+package filter
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Advice ends the refusal of a name that matches nothing.
+const Advice = "to name one that is yet to come, put * after it"
+
+// Names is some tables that exist, and those that rules spell out.
+type Names struct {
+	// tables is by database, in lower case.
+	tables map[string]map[string]bool
+}
+
+// NewNames begins with the databases and tables that valid rules accept by name. A name that is spelt alike twice is no slip.
+func NewNames(rules []string) *Names {
+	n := &Names{make(map[string]map[string]bool)}
+	for _, text := range rules {
+		if database, table, excludes, ok := split(text); ok && !excludes && database.Plain != "" {
+			n.Add(database.Plain, table.Plain)
+		}
+	}
+	return n
+}
+
+// Add takes one more table.
+func (n *Names) Add(database, table string) {
+	if n.tables[Fold(database)] == nil {
+		n.tables[Fold(database)] = make(map[string]bool)
+	}
+	n.tables[Fold(database)][Fold(table)] = true
+}
+
+// MayCome reports whether the patterns match one of the tables, but for the names that a * marks as yet to come.
+func (n *Names) MayCome(database, table Pattern) bool {
+	for name, tables := range n.tables {
+		if !database.Matches(name) {
+			continue
+		}
+		if table.IsOpen() || table.Plain != "" && tables[table.Plain] {
+			return true
+		}
+		for name := range tables {
+			if table.Plain != "" {
+				break
+			} else if table.Matches(name) {
+				return true
+			}
+		}
+	}
+	return database.IsOpen() && table.IsOpen()
+}
+
+// NewExclusions returns those of valid rules that leave tables out, and that former has neither with nor without the !.
+func NewExclusions(rules, former []string) (exclusions []string) {
+	known := make(map[string]bool)
+	for _, text := range former {
+		known["!"+strings.TrimPrefix(strings.TrimSpace(text), "!")] = true
+	}
+	for _, text := range rules {
+		if text = strings.TrimSpace(text); strings.HasPrefix(text, "!") && !known[text] {
+			exclusions = append(exclusions, text)
+		}
+	}
+	return exclusions
+}
+
+// CheckExclusions refuses one that matches no table, since the table that was meant would be sent.
+func (n *Names) CheckExclusions(exclusions []string) error {
+	for _, text := range exclusions {
+		if database, table, _, ok := split(text); ok && !isSystem(database.Plain) && !n.MayCome(database, table) {
+			return fmt.Errorf("the rule %.100q leaves out no table, since none has that name; %s", text, Advice)
+		}
+	}
+	return nil
+}
+
+// split is not ok for a comment, nor for a rule that Parse refuses.
+func split(text string) (database, table Pattern, excludes, ok bool) {
+	text, excludes = strings.CutPrefix(strings.TrimSpace(text), "!")
+	database, table, rest, err := CutTable(text + ":")
+	return database, table, excludes, err == nil && rest == ""
+}

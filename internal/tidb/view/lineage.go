@@ -1,0 +1,138 @@
+package view
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+)
+
+const (
+	// MaxLineageBytes leaves room for the rules beside it, in one record of etcd.
+	MaxLineageBytes = 768 << 10
+	maxDecodedBytes = 64 << 20
+	// keptGone is how many tables are remembered once they are gone, for a replay, a RECOVER or a rename back into the rules.
+	keptGone = 1000
+)
+
+// lineage only gains aliases, each with its timestamp. So streams that are at different positions can share it.
+type lineage struct {
+	mu sync.RWMutex
+	*catalogv1.Lineage
+}
+
+func decodeLineage(encoded []byte) (*lineage, error) {
+	l := &lineage{Lineage: &catalogv1.Lineage{Tables: make(map[int64]*catalogv1.TableLineage)}}
+	if len(encoded) == 0 {
+		return l, nil
+	}
+	data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(encoded)), maxDecodedBytes))
+	if err := cmp.Or(err, proto.UnmarshalOptions{Merge: true}.Unmarshal(data, l.Lineage)); err != nil {
+		return nil, fmt.Errorf("its lineage is damaged: %w", err)
+	}
+	return l, nil
+}
+
+func (l *lineage) encode() ([]byte, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	kept := &catalogv1.Lineage{RulesTs: l.RulesTs, TracedTs: l.TracedTs, HighestId: l.HighestId, Tables: maps.Clone(l.Tables), Awaited: l.Awaited}
+	gone := slices.DeleteFunc(slices.Sorted(maps.Keys(l.Tables)), func(id int64) bool { return !l.Tables[id].Gone })
+	slices.SortStableFunc(gone, func(a, b int64) int { return cmp.Compare(l.Tables[a].SeenTs, l.Tables[b].SeenTs) })
+	for _, id := range gone[:max(len(gone)-keptGone, 0)] {
+		delete(kept.Tables, id)
+	}
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(kept)
+	if err != nil {
+		return nil, err
+	}
+	var encoded bytes.Buffer
+	compressor, _ := flate.NewWriter(&encoded, flate.DefaultCompression) // The level is valid.
+	_, err = compressor.Write(data)
+	if err = cmp.Or(err, compressor.Close()); encoded.Len() > MaxLineageBytes {
+		return nil, fmt.Errorf("the names of its %d narrowed tables take over the limit of %d bytes; share them among several subscriptions", len(kept.Tables), MaxLineageBytes)
+	}
+	return encoded.Bytes(), err
+}
+
+func (l *lineage) table(id int64) *catalogv1.TableLineage {
+	if l.Tables[id] == nil {
+		l.Tables[id] = new(catalogv1.TableLineage)
+	}
+	return l.Tables[id]
+}
+
+// add reports whether the alias is new to that table, or older than was known. A name that is taken again has its rules again.
+func (l *lineage) add(id int64, alias *catalogv1.Alias) bool {
+	table := l.table(id)
+	for _, known := range table.Aliases {
+		same := known.ColumnId == alias.ColumnId && known.Database == alias.Database && known.Name == alias.Name
+		if same && (len(known.ReplacedBy) == 0 || alias.SinceTs <= l.RulesTs) {
+			older := alias.SinceTs < known.SinceTs
+			known.SinceTs = min(known.SinceTs, alias.SinceTs)
+			return older
+		}
+	}
+	table.Aliases = append(table.Aliases, proto.CloneOf(alias))
+	return true
+}
+
+// Lineage returns what Parse needs in order to follow the renames that these rules have seen.
+func (r *Rules) Lineage() ([]byte, error) {
+	if len(r.all)+len(r.lineage.Tables) == 0 { // Former rules need it too, until every stream has heard that they are gone.
+		return nil, nil
+	}
+	return r.lineage.encode()
+}
+
+// MergeLineages returns all that two lineages of the same rules know.
+func MergeLineages(stored, traced []byte) ([]byte, error) {
+	l, storedErr := decodeLineage(stored)
+	other, err := decodeLineage(traced)
+	if err := cmp.Or(storedErr, err); err != nil {
+		return nil, err
+	}
+	l.TracedTs, l.HighestId = max(l.TracedTs, other.TracedTs), max(l.HighestId, other.HighestId)
+	for name := range l.Awaited {
+		l.Awaited[name] = l.Awaited[name] || other.Awaited[name]
+	}
+	for id, theirs := range other.Tables {
+		for _, alias := range theirs.Aliases {
+			l.add(id, alias)
+		}
+		if ours := l.table(id); theirs.SeenTs > ours.SeenTs {
+			theirs.Aliases, l.Tables[id] = ours.Aliases, theirs
+		}
+	}
+	return l.encode()
+}
+
+// Inherited names the tables and columns that are narrowed only because of another name than their own.
+func (r *Rules) Inherited() (names []string) {
+	r.lineage.mu.RLock()
+	defer r.lineage.mu.RUnlock()
+	for _, table := range r.lineage.Tables {
+		if table.Gone || table.Outline == nil {
+			continue
+		}
+		v := r.ofLocked(table.Outline, r.ts)
+		if len(v.aliases) > 0 {
+			names = append(names, fmt.Sprintf("%s.%s as %s.%s", v.table.Database, v.table.Name, v.aliases[0].Database, v.aliases[0].Name))
+		}
+		for _, column := range v.table.Columns {
+			if as := v.leftOutAs(column); as != "" && v.keeps(column.Name) {
+				names = append(names, fmt.Sprintf("%s.%s.%s as %s", v.table.Database, v.table.Name, column.Name, as))
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
+}

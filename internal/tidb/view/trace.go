@@ -1,0 +1,287 @@
+package view
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// Step is what one commit does to the followed tables. The first step of a trail creates those that it begins with.
+type Step struct {
+	TS      uint64
+	Changes []*fairfeedv1.TableChange
+}
+
+// Tracer adds what it learns from a trail to the lineage of its rules.
+type Tracer struct {
+	rules     *Rules
+	originals originals
+	// ts is that of the last step, and learned says that the lineage has gained by it.
+	start, ts uint64
+	learned   bool
+}
+
+// NewTracer returns one that awaits a trail that begins at start.
+func NewTracer(rules *Rules, start uint64) *Tracer {
+	return &Tracer{rules: rules, start: start, originals: originals{make(map[string]*family), make(map[int64]string)}}
+}
+
+// Take reports whether the lineage has gained by a step. It must then be stored before any position passes that.
+func (t *Tracer) Take(step Step) (learned bool) {
+	l := t.rules.lineage
+	if len(t.rules.all) == 0 {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t.ts, t.learned = step.TS, false; step.TS == t.start {
+		t.begin(step.Changes)
+	} else {
+		t.follow(step.Changes)
+	}
+	for _, c := range step.Changes {
+		if len(t.originals.families) > 0 && c.After.GetId() > l.HighestId {
+			l.HighestId, t.learned = c.After.Id, true
+		}
+	}
+	l.TracedTs = max(l.TracedTs, step.TS)
+	return t.learned
+}
+
+// begin makes up for the DDLs that no trail has had, as when their history is gone: it compares the tables with those last seen.
+func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
+	l := t.rules.lineage
+	byID, unknown := make(map[int64]*fairfeedv1.Table), make(map[[2]string]*fairfeedv1.Table)
+	for _, c := range created {
+		if byID[c.After.Id] = c.After; l.Tables[c.After.Id] == nil && t.ts > l.TracedTs {
+			unknown[namesOf(c.After)] = c.After
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.Tables)) {
+		last := l.Tables[id]
+		if t.ts <= l.TracedTs || last.Outline == nil || last.Gone && byID[id] == nil {
+			continue
+		}
+		if successor := cmp.Or(byID[id], unknown[namesOf(last.Outline)]); successor != nil {
+			t.carry(last.Outline, successor, last.HighestColumnId)
+			delete(unknown, namesOf(successor))
+		}
+		if byID[id] == nil {
+			t.noteGone(id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		if l.HighestId != 0 && id > l.HighestId && unknown[namesOf(byID[id])] != nil {
+			t.adopt(byID[id])
+		}
+		t.note(byID[id])
+	}
+}
+
+func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
+	owners := make(map[int64]*fairfeedv1.Table)
+	for _, c := range changes {
+		for _, id := range schema.PhysicalIDs(c.Before) {
+			owners[id] = c.Before
+		}
+	}
+	for _, c := range changes {
+		switch last := t.rules.lineage.Tables[c.After.GetId()]; {
+		case c.After == nil:
+		case c.Before != nil:
+			t.carry(c.Before, c.After, 0)
+		case last.GetGone() && last.SeenTs < t.ts && last.Outline != nil: // It is back, and may have been altered meanwhile.
+			t.carry(last.Outline, c.After, last.HighestColumnId)
+			fallthrough
+		default:
+			t.adopt(c.After)
+		}
+		for _, id := range schema.PhysicalIDs(c.After) {
+			if owner := owners[id]; owner != nil && owner != c.Before { // EXCHANGE PARTITION has brought it that table's rows.
+				t.borrow(owner, c.After)
+			}
+		}
+	}
+	for _, c := range changes {
+		if c.Before != nil && c.Before.Id != c.After.GetId() {
+			t.noteGone(c.Before.Id)
+		}
+	}
+	for _, c := range changes {
+		if c.After != nil {
+			t.note(c.After)
+		}
+	}
+}
+
+// carry gives a table the aliases of another version of it. See origins for highestColumnID.
+func (t *Tracer) carry(from, to *fairfeedv1.Table, highestColumnID int64) {
+	l := t.rules.lineage
+	fresh := l.Tables[to.Id] == nil
+	for _, alias := range l.Tables[from.Id].GetAliases() {
+		if alias.ColumnId == 0 && fresh {
+			table := l.table(to.Id)
+			table.Aliases, t.learned = append(table.Aliases, proto.CloneOf(alias)), true
+		} else if alias.ColumnId == 0 {
+			t.add(to, alias)
+		}
+	}
+	t.carryColumns(from, to, highestColumnID)
+}
+
+func (t *Tracer) carryColumns(from, to *fairfeedv1.Table, highestColumnID int64) {
+	aliases := t.rules.lineage.Tables[from.Id].GetAliases()
+	for origin, column := range origins(from, to, highestColumnID) {
+		for _, alias := range aliases {
+			if alias.ColumnId == origin.Id {
+				t.add(to, &catalogv1.Alias{ColumnId: column.Id, Name: alias.Name, SinceTs: alias.SinceTs})
+			}
+		}
+	}
+}
+
+// adopt puts a new table under the rules of those that it may be a copy of.
+func (t *Tracer) adopt(table *fairfeedv1.Table) {
+	for _, original := range t.originals.of(t.rules.ofLocked(table, 0)) {
+		t.borrow(original, table)
+	}
+}
+
+// borrow puts a table under the rules of another, from now on.
+func (t *Tracer) borrow(from, to *fairfeedv1.Table) {
+	own := t.rules.named(namesOf(to))
+	for _, alias := range append(t.rules.ofLocked(from, t.ts).aliases, t.aliasOf(from)) {
+		if !within(t.rules.named([2]string{alias.Database, alias.Name}), own) {
+			t.add(to, &catalogv1.Alias{Database: alias.Database, Name: alias.Name, SinceTs: t.ts})
+		}
+	}
+	t.carryColumns(from, to, 0)
+}
+
+func (t *Tracer) aliasOf(table *fairfeedv1.Table) *catalogv1.Alias {
+	names := namesOf(table)
+	return &catalogv1.Alias{Database: names[0], Name: names[1], SinceTs: t.ts}
+}
+
+func (t *Tracer) add(table *fairfeedv1.Table, alias *catalogv1.Alias) {
+	t.learned = t.rules.lineage.add(table.Id, alias) || t.learned
+}
+
+// note records the names by which a table is narrowed now.
+func (t *Tracer) note(table *fairfeedv1.Table) {
+	v := t.rules.ofLocked(table, t.ts)
+	t.originals.put(v)
+	t.noteAwaited(v)
+	if slices.ContainsFunc(t.rules.named(namesOf(table)), (*rule).picksTables) {
+		t.add(table, t.aliasOf(table))
+	}
+	leftOut, listed := v.leftOut(), v.keepsOnlyListed()
+	for _, column := range table.Columns {
+		if as := leftOut[strings.ToLower(column.Name)]; as != "" && (!listed || v.excludes(as)) {
+			t.add(table, &catalogv1.Alias{ColumnId: column.Id, Name: as, SinceTs: t.ts})
+		}
+	}
+	last := t.rules.lineage.Tables[table.Id]
+	if last == nil || last.SeenTs > t.ts {
+		return
+	}
+	outline, highest := &fairfeedv1.Table{Id: table.Id, Database: table.Database, Name: table.Name}, int64(0)
+	for _, column := range table.Columns {
+		if highest = max(highest, column.Id); slices.ContainsFunc(last.Aliases, func(a *catalogv1.Alias) bool { return a.ColumnId == column.Id }) {
+			outline.Columns = append(outline.Columns, &fairfeedv1.Column{Id: column.Id, Name: column.Name})
+		}
+	}
+	if len(outline.Columns) == 0 {
+		highest = 0
+	}
+	if last.Gone || last.HighestColumnId != highest || !proto.Equal(last.Outline, outline) {
+		last.SeenTs, last.Gone, last.Outline, last.HighestColumnId, t.learned = t.ts, false, outline, highest, true
+	}
+}
+
+func (t *Tracer) noteGone(id int64) {
+	t.originals.remove(id)
+	if last := t.rules.lineage.Tables[id]; last != nil && !last.Gone && last.SeenTs <= t.ts {
+		last.SeenTs, last.Gone, t.learned = t.ts, true, true
+	}
+}
+
+// Retrace learns all that a trail says, in both directions, for the streams that will begin anywhere on it.
+func (r *Rules) Retrace(trail []Step) {
+	t := NewTracer(r, trail[0].TS)
+	for _, step := range trail {
+		t.Take(step)
+	}
+	r.lineage.mu.Lock()
+	defer r.lineage.mu.Unlock()
+	// displaced has, by the id of a table, the one whose name it took. An online schema change may have renamed a column on the way.
+	displaced := make(map[int64]*fairfeedv1.Table)
+	for _, step := range slices.Backward(trail) {
+		if step.TS > r.lineage.RulesTs {
+			continue
+		}
+		holders := make(map[[2]string]*fairfeedv1.Table)
+		for _, c := range step.Changes {
+			if c.Before != nil {
+				holders[namesOf(c.Before)] = c.Before
+			}
+		}
+		for _, c := range slices.DeleteFunc(slices.Clone(step.Changes), func(c *fairfeedv1.TableChange) bool { return c.After == nil }) {
+			if holder := holders[namesOf(c.After)]; holder != nil && holder != c.Before {
+				displaced[c.After.Id] = holder
+			}
+			if holder := displaced[c.After.Id]; holder != nil {
+				t.carryColumns(c.After, holder, 0)
+			}
+			if c.Before != nil {
+				t.carry(c.After, c.Before, 0)
+			}
+		}
+	}
+}
+
+// replace takes r to be set in the place of former, at the end of a trail. A new list or condition
+// that names one table says what holds for it, so that it no longer inherits one.
+func (r *Rules) replace(former *Rules, trail []Step) {
+	l := r.lineage
+	l.RulesTs, l.HighestId = trail[len(trail)-1].TS, 0 // The tables that are added now are not new.
+	r.Retrace(trail)
+	for _, table := range present(trail) {
+		names := namesOf(table)
+		for _, own := range r.plain[names] {
+			if own.where == nil && own.kept.empty() || slices.ContainsFunc(former.plain[names], func(old *rule) bool { return old.text == own.text }) {
+				continue
+			}
+			for _, alias := range l.Tables[table.Id].GetAliases() {
+				if alias.ColumnId == 0 && names != [2]string{alias.Database, alias.Name} && !slices.Contains(alias.ReplacedBy, own.hash) {
+					alias.ReplacedBy = append(alias.ReplacedBy, own.hash)
+				}
+			}
+		}
+	}
+}
+
+// present returns the tables at the end of a trail, by id.
+func present(trail []Step) []*fairfeedv1.Table {
+	tables := make(map[int64]*fairfeedv1.Table)
+	for _, step := range trail {
+		for _, c := range step.Changes {
+			delete(tables, c.Before.GetId())
+		}
+		for _, c := range step.Changes {
+			if c.After != nil {
+				tables[c.After.Id] = c.After
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(tables), byID)
+}
+
+func byID(a, b *fairfeedv1.Table) int { return cmp.Compare(a.Id, b.Id) }

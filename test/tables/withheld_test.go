@@ -1,0 +1,107 @@
+package tables
+
+import (
+	"strings"
+	"testing"
+)
+
+// onlineAlter is what pt-online-schema-change and gh-ost do, under names that neither would choose.
+func onlineAlter(table, columns, alteration string) string {
+	return strings.NewReplacer("$t", table, "$c", columns).Replace(`CREATE TABLE next LIKE $t; ALTER TABLE next ` + alteration + `;
+		INSERT INTO next ($c) SELECT $c FROM $t; RENAME TABLE $t TO former, next TO $t; DROP TABLE former`)
+}
+
+// narrowed is a subscription to the database of its own name, in which all that says SECRET is to be withheld.
+type narrowed struct {
+	*session
+	lab *lab
+}
+
+func (n narrowed) commit(statements string) {
+	n.t.Helper()
+	n.run(statements)
+	n.landed()
+}
+
+// expect runs a script in which $n is the name, and consume prints the stream so far, or fails if that has a secret.
+func (n narrowed) expect(script string, want ...string) {
+	n.t.Helper()
+	n.lab.expect(n.t, "n="+n.database+`; sub() { fairfeed subscription $1 $n "${@:2}"; }; create() { sub create --table "$n.*" "$@"; }
+		consume() { s=0; fairfeed consume $n --ack --take-over --until now >$n.out 2>&1 || s=$?; cat $n.out; if grep SECRET $n.out; then exit 1; fi; return $s; }
+		`+script, want...)
+}
+
+func TestWhatIsWithheldStaysSo(t *testing.T) {
+	t.Parallel()
+	f := startFront(t)
+	for name, play := range map[string]func(narrowed){
+		"online": func(n narrowed) {
+			n.expect(`create --columns "$n.users: id, name" --where "$n.users: tenant = 1"; consume`, "ann")
+			for _, column := range []string{"a", "b"} {
+				n.commit(onlineAlter("users", "id, tenant, name, ssn", "ADD "+column+" INT") + "; UPDATE users SET name = '" + column + "' WHERE id = 1")
+				n.expect(`consume`, `{"id":1,"name":"`+column+`"}`)
+			}
+			n.commit("CREATE TABLE notes (id INT PRIMARY KEY, tenant INT, note TEXT); INSERT INTO notes VALUES (1, 2, 'whole')")
+			n.expect(`consume`, "whole")
+		},
+		"renamed": func(n narrowed) {
+			n.expect(`create --columns "$n.users: !ssn" --where "$n.users: tenant = 1"`)
+			n.commit("RENAME TABLE users TO people; INSERT INTO people VALUES (3, 3, 'cy', 'SECRET')")
+			n.expect(`consume; sub describe`, "take renamed.people as renamed.users")
+			n.commit("UPDATE people SET id = id + 10")
+			n.expect(`consume`, `{"id":11,"tenant":1,"name":"ann"}`)
+			n.expect(`sub change --force --where "$n.users: tenant = 1" --where "$n.people: tenant = 3"; consume`, "cy")
+			n.commit("UPDATE people SET name = 'bo' WHERE tenant = 2")
+			n.expect(`consume; sub change --force --where "$n.users: tenant = 1" --where "$n.people: TRUE"; consume`, `"bo"`)
+		},
+		"lagging": func(n narrowed) {
+			n.expect(`create --columns id; consume`)
+			n.commit("UPDATE users SET tenant = 7 WHERE id = 1; ALTER TABLE users RENAME COLUMN ssn TO tax; TRUNCATE users")
+			n.expect(`sub change --force --columns '!tax, !name'; consume`, `{"id":1,"tenant":7}`)
+		},
+		"back": func(n narrowed) {
+			before := n.query("CALL sys.landed()")[0][0]
+			n.commit("ALTER TABLE users RENAME COLUMN ssn TO tax; RENAME TABLE users TO people")
+			n.expect(`create --columns '!tax' --where "$n.people: tenant = 1"; sub seek --force --snapshot --to `+before+`; consume`, "ann")
+			n.expect(`sub delete --force; create --columns '!tax' --where "$n.people: tenant = 1" --snapshot --start `+before+`; consume`, "ann")
+		},
+		"forward": func(n narrowed) {
+			n.expect(`create --columns '!ssn' --where 'tenant = 1'`)
+			n.commit("CREATE TABLE later (id INT PRIMARY KEY, tenant INT, ssn TEXT); INSERT INTO later VALUES (8, 1, 'SECRET'); ALTER TABLE later RENAME COLUMN ssn TO tax")
+			n.expect(`! consume; sub describe`, "failed", `its stream has stopped: table "forward"."later": its column "tax"`)
+			n.expect(`sub seek --force --snapshot --to now; consume; sub describe`, `{"id":8,"tenant":1}`, "running")
+			n.commit("UPDATE later SET tax = 'public'")
+			n.expect(`consume; sub change --force --columns '*, !ssn, tax'; consume`, "public")
+		},
+		"computed": func(n narrowed) {
+			n.commit("CREATE TABLE cards (id INT PRIMARY KEY, ssn TEXT, v TEXT AS (UPPER(ssn)), whole TEXT AS (v) STORED, tail TEXT AS (RIGHT(ssn, 2)) STORED);" +
+				"INSERT INTO cards (id, ssn) VALUES (1, 'SECRET')")
+			n.expect(`create --columns '*, !ssn, !name, tail'; consume`, `{"id":1,"tail":"ET"}`)
+		},
+		"misspelt": func(n narrowed) {
+			n.expect(`! create --table "!$n.usres"`, "leaves out no table")
+			n.commit("CREATE DATABASE vacant; CREATE TABLE a (id INT PRIMARY KEY); INSERT INTO a VALUES (77)")
+			n.expect(`create --table "!$n.later*" --table '!mysql.*' --table '!vacant.*'; ! sub change --force --remove-table "$n.usres"`, "leaves out no table")
+			n.expect(`sub change --force --remove-table "$n.*" --add-table $n.a; consume`, `{"id":77}`)
+		},
+		"early": func(n narrowed) {
+			n.expect(`sub create --table "$n.staff" --columns '!pasword'`)
+			n.commit("CREATE TABLE staff (id INT PRIMARY KEY, password TEXT); INSERT INTO staff VALUES (5, 'SECRET')")
+			n.expect(`! consume`, `"pasword" of the rule "!pasword" has matched nothing`)
+			n.expect(`sub change --force --columns '!password'; consume`, `{"id":5}`)
+		},
+		"unsuited": func(n narrowed) {
+			n.expect(`create --columns '!ssn' --where 'tenant = 1'`)
+			n.commit("CREATE TABLE logs (id INT PRIMARY KEY); INSERT INTO logs VALUES (6)")
+			n.expect(`! consume; sub describe`, "failed", "a --where that suits it")
+			n.expect(`sub change --force --where "$n.users: tenant = 1"; consume`, `{"id":6}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := narrowed{f.createDatabase(t, name), f.lab}
+			n.commit("CREATE TABLE users (id INT PRIMARY KEY, tenant INT, name TEXT, ssn TEXT); INSERT INTO users VALUES (1, 1, 'ann', 'SECRET'), (2, 2, 'SECRET', 'SECRET')")
+			play(n)
+		})
+	}
+}
