@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"slices"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -11,6 +13,7 @@ func isDelete(c *change.Change) bool { return c.Op == fairfeedv1.Change_DELETE }
 
 // apply writes changes, which are each to a different key. A snapshot's rows among them are sorted by key.
 func (w *writer) apply(changes []*change.Change) error {
+	w.loading = w.loading || slices.ContainsFunc(changes, func(c *change.Change) bool { return c.Op == fairfeedv1.Change_SNAPSHOT })
 	w.gaps.overwrite(changes)
 	if err := w.unmark(changes); err != nil {
 		return err

@@ -46,6 +46,8 @@ type constraintTrouble struct {
 	traced bool
 	// deadlocked says that parts have waited for each other's rows. They take turns for a while.
 	deadlocked bool
+	// load says how a snapshot is committed.
+	load loadMode
 	// since is when a constraint first ended a transaction, and latest when one last was in the way.
 	since, latest time.Time
 }
@@ -75,6 +77,8 @@ func (c *constraintTrouble) afterCommit(err error, watermark uint64, waiting boo
 	case err == nil && tso.Time(watermark).After(c.latest): // An earlier commit may come at each try, before the one that fails.
 		c.since = time.Time{}
 	case faultOf(err) == replica.Passing:
+	case c.load == atOnce:
+		c.load = inPiecesAgain
 	case faultOf(err) != replica.InRow && !c.traced:
 		c.traced, c.latest = true, time.Now()
 	case c.lasts():
@@ -101,6 +105,8 @@ func (w *writer) hold(c *change.Change, refused *replica.Refusal) (held bool, _ 
 	case len(g.waiting) < maxWaitingRows && g.waitingBytes < maxWaitingBytes:
 		g.wait(next)
 		return true, nil
+	case w.trouble.load == inPieces && w.loading && w.part.Count == 1 && refused.Fault == replica.InReference:
+		w.trouble.load = atOnce
 	case w.trouble.lasts():
 		return false, nil
 	}

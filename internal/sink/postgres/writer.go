@@ -12,7 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// writer is a destination.Committer. All that comes between two flushes goes into one transaction.
+// writer is a destination.Lazy. All that comes between two flushes goes into one transaction.
 type writer struct {
 	*postgres
 	*session
@@ -28,6 +28,9 @@ type writer struct {
 	inTransaction bool
 	committed     destination.Checkpoint
 	gaps          *gaps
+	// loading says that a snapshot is under way. postponed, unless nil, is closed once the flushes that left the transaction open are committed.
+	loading   bool
+	postponed chan struct{}
 	// nextSettling is when the waiting changes may be tried again, and lastReport when one was named.
 	nextSettling, lastReport time.Time
 	// shape is the table's, which the transaction's lock keeps from changing.
@@ -91,7 +94,7 @@ func (w *writer) start(work func() error) error {
 				if w.shape, err = w.table.begin(w.ctx, w.conn, w.part, w.committed, w.trouble.deadlocked || len(w.gaps.waiting) > 0); err != nil {
 					return err
 				}
-				if w.inTransaction = true; w.trouble.traced {
+				if w.inTransaction = true; w.trouble.traced && w.trouble.load != atOnce {
 					err = w.table.checkAtOnce(w.ctx, w.conn)
 				}
 			}
@@ -129,6 +132,9 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 }
 
 func (w *writer) commit(checkpoint destination.Checkpoint) error {
+	if w.postponesCommit(checkpoint) {
+		return nil
+	}
 	w.inTransaction, w.committed = false, checkpoint
 	scope, err := w.part.Scope()
 	if err == nil && checkpoint.Watermark != 0 {
@@ -143,7 +149,10 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 	if err != nil {
 		return err
 	}
-	return w.trouble.afterCommit(w.table.commit(w.ctx, w.conn, w.part, checkpoint), w.committed.Watermark, len(w.gaps.waiting) > 0)
+	if err = w.table.commit(w.ctx, w.conn, w.part, checkpoint); err == nil {
+		w.endLoad()
+	}
+	return w.trouble.afterCommit(err, w.committed.Watermark, len(w.gaps.waiting) > 0)
 }
 
 func (w *writer) Close() {
