@@ -130,3 +130,14 @@ func TestATablesOwnerCanTruncateItWithTheManualsGrants(t *testing.T) {
 	db.exec(fmt.Sprintf(`SET LOCAL ROLE "%s owner"; TRUNCATE orders`, db.name))
 	db.expectWatermarks()
 }
+
+func TestAFunctionInADefaultCannotChangeAnotherSinksRows(t *testing.T) {
+	db := newDatabase(t)
+	other := sinktest.Part(1)
+	other.ID++
+	customers := db.open(customersSink, other)
+	sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=ann"))
+	db.exec(`CREATE FUNCTION purge() RETURNS int LANGUAGE sql AS 'DELETE FROM orders; SELECT 1'; ALTER TABLE customers ADD own int DEFAULT purge()`)
+	sinktest.Stops(t, commit(customers, 1, "ann=1"), "only its fairfeed sink may change the rows of orders")
+	db.expectRows("a=ann")
+}

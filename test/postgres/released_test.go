@@ -1,8 +1,10 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -114,4 +116,25 @@ func TestAnUpgradeKeepsEveryonesRights(t *testing.T) {
 	}
 	db.exec("SET ROLE " + db.name + "_owner; TRUNCATE orders")
 	db.expectWatermarks()
+}
+
+// A new reader has begun before each try.
+func TestAnUpgradeGetsPastReadersThatOverlap(t *testing.T) {
+	db := newDatabase(t)
+	part, table := db.restoreLastRelease(), db.sink(asText)
+	reading, stop := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop()
+	for range 12 {
+		reader := db.connect()
+		_, err := reader.Exec(t.Context(), "BEGIN; SELECT FROM orders_fairfeed")
+		sinktest.Must(t, err)
+		readers.Go(func() { _, _ = reader.Exec(reading, "SELECT pg_sleep(1.5); COMMIT") })
+		if w, err := table.Open(t.Context(), db.env, part); err == nil {
+			w.Close()
+			return
+		}
+	}
+	t.Error("the upgrade never waits for as long as one reader lasts")
 }

@@ -17,20 +17,20 @@ const claimLimits = "SET LOCAL lock_timeout = '10s'; SET LOCAL idle_in_transacti
 const adoptRemedy = "add adopt=true to the URI to have a snapshot replace them, TRUNCATE it, or choose another table"
 
 // beginAlone begins a transaction, of which only one is open for a table at a time. Any progress has the present format in it.
-func (t table) beginAlone(ctx context.Context, conn *pgx.Conn) error {
+func (p *postgres) beginAlone(ctx context.Context, conn *pgx.Conn) error {
 	if _, err := conn.Exec(ctx, "BEGIN; "+claimLimits); err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", t.view()); err != nil {
+	if _, err := conn.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", p.table.view()); err != nil {
 		return err
 	}
-	return t.migrate(ctx, conn)
+	return p.table.migrate(ctx, conn, &p.migration)
 }
 
 // prepare begins a transaction in which the tables exist, have the right shape, and are source's or nobody's.
 // It returns the parts' progress, of which a table that is nobody's has none.
 func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destination.Source) ([]progress, error) {
-	if err := p.table.beginAlone(ctx, conn); err != nil {
+	if err := p.beginAlone(ctx, conn); err != nil {
 		return nil, err
 	}
 	found, err := p.findOrCreate(ctx, conn)
@@ -158,8 +158,9 @@ func (t table) displace(ctx context.Context, conn *pgx.Conn, part destination.Pa
 }
 
 // makeWay commits what must last even if the claim is then refused.
-func (t table) makeWay(ctx context.Context, conn *pgx.Conn, part destination.Part) error {
-	if err := t.beginAlone(ctx, conn); err != nil {
+func (p *postgres) makeWay(ctx context.Context, conn *pgx.Conn, part destination.Part) error {
+	t := p.table
+	if err := p.beginAlone(ctx, conn); err != nil {
 		return err
 	}
 	if _, err := conn.Exec(ctx, "COMMIT"); err != nil {
@@ -174,7 +175,7 @@ func (t table) makeWay(ctx context.Context, conn *pgx.Conn, part destination.Par
 // claim stores the part's session in its row, after which no former owner can commit.
 func (w *writer) claim() error {
 	ctx, conn, t, part := w.ctx, w.conn, w.table, w.part
-	if err := t.makeWay(ctx, conn, part); err != nil {
+	if err := w.makeWay(ctx, conn, part); err != nil {
 		return err
 	}
 	earlier, err := w.prepare(ctx, conn, part.Source)

@@ -22,6 +22,7 @@ type postgres struct {
 	createTable, adopts bool
 	flushInterval       time.Duration
 	trouble             constraintTrouble
+	migration           lockWait
 }
 
 // Parse reads postgres://USER@HOST:PORT/DATABASE, which is a replica, or that with ?table=NAME, which takes raw keys.

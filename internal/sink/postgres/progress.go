@@ -127,7 +127,7 @@ var errDisplaced = errors.New("the part has another owner, or the table was trun
 // begin starts a writer's transaction. The lock on the part's row keeps a successor's claim from coming in the middle of it.
 // Of the transactions that are inTurn, one runs at a time.
 func (t table) begin(ctx context.Context, conn *pgx.Conn, part destination.Part, last destination.Checkpoint, inTurn bool) (*shape, error) {
-	if _, err := conn.Exec(ctx, "BEGIN"); err != nil {
+	if _, err := conn.Exec(ctx, "BEGIN; SELECT set_config('"+tableSetting+"', '"+t.tag()+"', true)"); err != nil {
 		return nil, err
 	}
 	found, err := t.lock(ctx, conn)

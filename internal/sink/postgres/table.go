@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,7 +21,9 @@ const (
 	viewSuffix, progressSuffix, marksSuffix = "_fairfeed", "_ff_parts", "_ff_stale"
 	// writerSetting is on in a sink's sessions, and lets them past the guard.
 	writerSetting = "fairfeed.sink"
-	guardMessage  = "only its fairfeed sink may change the rows of"
+	// tableSetting says which table such a session writes.
+	tableSetting = "fairfeed.table"
+	guardMessage = "only its fairfeed sink may change the rows of"
 )
 
 // columnTypes has the SQL type for each key-format and value-format.
@@ -213,18 +216,22 @@ func (t table) guardFunction() string {
 }
 
 // guardTrigger lets only a sink's own statements pass. What a foreign key or a trigger does runs in the sink's session too, but deeper.
+// A function in a default or a check runs at no depth, and so another table's sink must not pass.
 func (t table) guardTrigger() string {
 	return fmt.Sprintf(`CREATE OR REPLACE TRIGGER %s BEFORE INSERT OR UPDATE OF %s OR DELETE OR TRUNCATE ON %s
-		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0) EXECUTE FUNCTION %s()`,
-		pgx.Identifier{t.name + viewSuffix}.Sanitize(), strings.Join(t.columnNames(), ", "), t.rows(), writerSetting, t.view())
+		WHEN (current_setting('%s', true) IS DISTINCT FROM 'on' OR pg_trigger_depth() > 0 OR nullif(current_setting('%s', true), '') <> '%s') EXECUTE FUNCTION %s()`,
+		pgx.Identifier{t.name + viewSuffix}.Sanitize(), strings.Join(t.columnNames(), ", "), t.rows(), writerSetting, tableSetting, t.tag(), t.view())
 }
 
-// renewGuard replaces an earlier release's trigger, which let all of any sink's session pass. It commits by
+// tag stands for the table's name, and needs no quoting.
+func (t table) tag() string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(t.rows()))) }
+
+// renewGuard replaces a trigger that lets other sinks pass, or that is from before a rename. It commits by
 // itself, because a table that is then refused for its foreign key needs the guard most.
 func (t table) renewGuard(ctx context.Context, conn *pgx.Conn) error {
 	var outdated bool
 	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass($1) AND tgname = $2 AND tgenabled IN ('O', 'A')
-		AND pg_get_triggerdef(oid) NOT LIKE '%pg_trigger_depth()%')`, t.rows(), t.name+viewSuffix).Scan(&outdated)
+		AND strpos(pg_get_triggerdef(oid), $3) = 0)`, t.rows(), t.name+viewSuffix, t.tag()).Scan(&outdated)
 	if err == nil && outdated {
 		_, err = conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; "+t.guardTrigger())
 	}
