@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+	"github.com/fairfeed/fairfeed/lab/pgserver"
 )
 
 // A subscription starts at startTS, and is created at createdTS.
@@ -27,6 +28,7 @@ type replica struct {
 	database string
 	// via, user and params make its URI.
 	via, user, params string
+	env               destination.Environment
 	part              destination.Part
 	skipped           bool
 
@@ -37,10 +39,10 @@ type replica struct {
 }
 
 func (s *server) newReplica(t *testing.T) *replica {
-	r := &replica{T: t, server: s, via: s.address, user: "root", part: sinktest.Part(0), fromTS: startTS}
+	r := &replica{T: t, server: s, via: s.address, part: sinktest.Part(0), fromTS: startTS}
 	r.part.ID = s.replicas.Add(1)
 	r.database = fmt.Sprint("shop", r.part.ID)
-	r.part.Name = r.database
+	r.part.Name, r.user = r.database, r.either("root", pgserver.User)
 	r.part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: r.skipped}, nil }
 	r.exec("CREATE SCHEMA @")
 	drop := "DROP SCHEMA " + r.database + r.either("", " CASCADE")
@@ -96,10 +98,10 @@ type writer interface {
 func (r *replica) resume() (writer, error) {
 	uri := "mysql://" + r.user + "@" + r.via + "/"
 	if r.kind == postgreSQL {
-		uri = "postgres://" + r.via + "/postgres"
+		uri = "postgres://" + r.user + "@" + r.via + "/postgres"
 	}
 	r.part.Session++
-	opened, err := must(sink.Parse(uri+"?sslmode=disable&"+r.params)).Open(r.Context(), destination.Environment{}, r.part)
+	opened, err := must(sink.Parse(uri+"?sslmode=disable&"+r.params)).Open(r.Context(), r.env, r.part)
 	if err != nil {
 		return nil, err
 	}
@@ -239,4 +241,11 @@ func (r *replica) caseless() string {
 // retype changes the column s of the table t behind the sink's back.
 func (r *replica) retype(sqlType string) {
 	r.exec("ALTER TABLE @.t " + r.either("MODIFY s ", "ALTER s TYPE ") + sqlType)
+}
+
+// demote gives the sink a user with no more privileges than the manual asks for.
+func (r *replica) demote() {
+	r.exec(r.either("CREATE USER @ IDENTIFIED BY 'guest'; GRANT ALL ON @.* TO @; GRANT ALL ON fairfeed.* TO @",
+		"CREATE USER @ PASSWORD 'guest'; GRANT CREATE ON DATABASE postgres TO @; GRANT ALL ON SCHEMA @, fairfeed TO @; GRANT ALL ON ALL TABLES IN SCHEMA fairfeed TO @"))
+	r.user, r.params, r.env = r.database, "password=secret:password", sinktest.Environment(r, map[string]string{"password": "guest"})
 }

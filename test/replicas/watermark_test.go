@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"strings"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -133,8 +134,36 @@ var serverCases = map[string]func(*replica){
 		r.expectWhole("")
 	},
 
+	"a partition that goes does not cascade": func(r *replica) {
+		t, parent := r.plain(1, "t"), r.plain(2, "parent").hashed()
+		r.demote()
+		r.load([]table{t, parent}, t.put(1, 2), parent.put(2, 2))
+		r.exec("ALTER TABLE @.t ADD FOREIGN KEY (n) REFERENCES @.parent (id) ON DELETE CASCADE")
+		next := parent.edit(func(t *fairfeedv1.Table) { t.Partitioning.Partitions[0].Id = 50 })
+		if err := r.try(ddl(20, parent, next)); r.kind == postgreSQL {
+			sinktest.Stops(r, err, "would cascade")
+			r.exec("GRANT SET ON PARAMETER session_replication_role TO @")
+		}
+		r.deliver()
+		r.expectWhole("1:2")
+	},
+
+	"a table that the user may not see is waited for": func(r *replica) {
+		t := r.plain(1, "t")
+		r.demote()
+		r.load([]table{t}, t.put(1, 1))
+		r.exec(r.either("REVOKE ALL ON @.* FROM @", "ALTER TABLE @.t OWNER TO fairfeed"))
+		if err := r.try(ddl(20, t, t.with(number("m")))); err == nil || destination.IsPermanent(err) {
+			r.Errorf("the attempt ends with %v", err)
+		}
+		r.exec(r.either("GRANT ALL ON @.* TO @", "ALTER TABLE @.t OWNER TO @"))
+		r.deliver()
+		r.expectWhole("1:1:")
+	},
+
 	"what may be acknowledged outlasts a crash": func(r *replica) {
 		t := r.plain(1, "t")
+		r.demote()
 		r.load([]table{t})
 		w := r.running()
 		sinktest.Must(r, r.goOn(w, at(20, t.put(1, 1))))

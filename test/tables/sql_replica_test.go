@@ -55,6 +55,10 @@ func TestReplicas(t *testing.T) {
 			play("a snapshot replaces adopted rows", rig.adoptWithASnapshot)
 			play("an empty member and an invalid one are two keys", rig.deleteAnInvalidMember)
 			play("an adopted table is converted before the sink catches up", rig.adoptBeforeAConversion)
+			play("a table that somebody has emptied is filled again", rig.emptyATable)
+			if kind == mySQL {
+				play("an index over an expression needs no primary key", rig.indexAnExpressionWithNoKey)
+			}
 			if kind == postgreSQL {
 				play("names and added columns that only seem not to fit", rig.meetWhatPostgreSQLCanHold)
 				play("values and names that do not fit", rig.meetWhatPostgreSQLCannotHold)

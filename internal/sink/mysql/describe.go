@@ -38,7 +38,7 @@ func (d dialect) Describe(name replica.Name) replica.Describing {
 	index := `concat(lower(index_name), ' (', group_concat(
 		coalesce(convert(lower(column_name) USING utf8mb4), convert(` + expression + ` USING utf8mb4)), coalesce(concat('(', sub_part, ')'), '') ORDER BY seq_in_index), ')')`
 	return replica.Describing{
-		Flaws: "SELECT 'it is not a plain table of the engine InnoDB' FROM information_schema.tables" + its + " AND NOT (table_type = 'BASE TABLE' AND engine = 'InnoDB')",
+		Flaws: "SELECT 'it lacks the engine InnoDB' FROM information_schema.tables" + its + " AND NOT (engine <=> 'InnoDB')",
 		Columns: `SELECT lower(column_name), column_type, concat_ws(' ', collation_name, lower(extra) LIKE '%on update%'), is_nullable = 'NO',
 			generation_expression, extra LIKE '%VIRTUAL%', concat_ws(' ', hex(column_default), extra, hex(column_comment))
 			FROM information_schema.columns` + its + " ORDER BY ordinal_position",

@@ -22,12 +22,15 @@ const (
 
 // passing has the errors about the server's state.
 var passing = slices.Concat(
-	[]uint16{1040, 1053, 1152, 1158, 1159, 1160, 1161, 1203, 1226, 1317, 1927, 1969, 3024, 4031}, // the connection or the statement was ended
-	[]uint16{1205, 1206, 1213, 1412, 1614, 1020, 1047, 1180, 3100, 3101},                         // locks, and a cluster's conflicts
-	[]uint16{3, 1021, 1026, 1030, 1037, 1038, 1041, 1114, 1197, 1598, 1637, 1878, 3675},          // disk and memory
-	[]uint16{1036, 1290, 1792, 1836, 1874},                                                       // read-only
-	[]uint16{1044, 1045, 1095, 1142, 1143, 1227},                                                 // privileges
+	[]uint16{1040, 1053, 1152, 1158, 1159, 1160, 1161, 1203, 1226, 1317, 1927, 1969, 3024, 3169, 4031},          // the connection or the statement was ended
+	[]uint16{1205, 1206, 1213, 1412, 1614, 1020, 1047, 1180, 3100, 3101},                                        // locks, and a cluster's conflicts
+	[]uint16{3, 1006, 1016, 1021, 1026, 1030, 1034, 1037, 1038, 1041, 1114, 1197, 1598, 1637, 1878, 3675, 3680}, // disk and memory
+	[]uint16{1036, 1290, 1792, 1836, 1874},                                                                      // read-only
+	[]uint16{1044, 1045, 1095, 1142, 1143, 1227},                                                                // privileges
 )
+
+// lacksRoom matches a table that cannot be created for want of disk or files. The same error has other causes.
+var lacksRoom = regexp.MustCompile(`^Error 1005\b.*\(errno: (23|24|28)\b`)
 
 // inRow has the errors that a row may cause, each with what stands in for its message, which may quote the row.
 var inRow = map[uint16]string{
@@ -64,7 +67,7 @@ var ofDefinitions = slices.Concat(
 	[]uint16{1901, 1903, 1906, 3102, 3105, 3106, 3107, 3108, 3109, 3753, 3757, 3758, 3763, 3837, 3959},             // expressions
 	[]uint16{1217, 1451, 1452, 1553, 1701, 1828, 1829, 1832, 1833, 3730, 3780},                                     // foreign keys
 	[]uint16{1481, 1486, 1491, 1493, 1499, 1503, 1505, 1506, 1507, 1508, 1512, 1517, 1564, 1659, 1735},             // partitions
-	[]uint16{1005, 1006, 1010, 1016, 1025, 1153, 3680},                                                             // files and packets
+	[]uint16{1005, 1010, 1025, 1153}, // files and packets
 )
 
 // fullMessage begins the form of an error that may quote a row.
@@ -88,7 +91,7 @@ func classify(err error) error {
 	switch code := number(err); {
 	case errors.Is(err, driver.ErrPktTooLarge):
 		return &replica.Refusal{Err: errors.New("it is larger than the server's max_allowed_packet; raise that, and `resume`"), Fault: replica.InRow}
-	case code == 0 || slices.Contains(passing, code):
+	case code == 0 || slices.Contains(passing, code) || lacksRoom.MatchString(err.Error()):
 		return withholdValues(err)
 	case code == errDuplicate || code == errOverflow:
 		return &replica.Refusal{Err: withholdValues(err), Fault: replica.InRival}

@@ -39,9 +39,6 @@ func (d dialect) indexName(t *replica.Table, index replica.Index) string {
 }
 
 func (d dialect) AdoptIndex(t *replica.Table, index replica.Index, found string) []string {
-	if found == d.IndexName(t, index) {
-		return nil
-	}
 	return []string{"ALTER INDEX " + d.Quote(t.Database) + "." + d.Quote(found) + " RENAME TO " + d.indexName(t, index)}
 }
 

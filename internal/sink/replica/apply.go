@@ -137,13 +137,6 @@ func (p *part) apply(all []*work) error {
 	return nil
 }
 
-func (w *writer) explainWrite(t *Table, err error) error {
-	if faultOf(err) == Passing || destination.IsPermanent(err) {
-		return err
-	}
-	return destination.Permanentf("%s cannot be written: %w; undo what was done to the table at the replica and `resume`, or drop it and %s", t.Name, err, w.reloadRemedy())
-}
-
 func (p *part) applyTo(w *work) error {
 	err := p.touch(w.Table)
 	if err == nil {

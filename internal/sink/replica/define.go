@@ -96,6 +96,11 @@ func (w *writer) settle() error {
 			}
 		}
 	}
+	if w.rewoundTS != 0 { // The other parts may commit rows before the lead stores its position.
+		if err := w.step(intent{}); err != nil {
+			return err
+		}
+	}
 	if err := w.dropUnwanted(due); err != nil {
 		return err
 	}
@@ -129,22 +134,6 @@ func (w *writer) settle() error {
 	clear(w.unlisted)
 	maps.DeleteFunc(w.progress.Filled, func(id int64, _ bool) bool { return w.owned[id] == nil })
 	return w.markCleared()
-}
-
-func (w *writer) reloadRemedy() string {
-	return fmt.Sprintf("run `fairfeed subscription seek %s --to now --snapshot --force`", w.turn.Name)
-}
-
-func (w *writer) leaveOutRemedy(name Name) string {
-	return fmt.Sprintf("leave the table out with `fairfeed subscription change %s --remove-table %s`", w.turn.Name, name)
-}
-
-func (w *writer) explainDDL(name Name, err error) error {
-	if faultOf(err) == Passing {
-		return err
-	}
-	return destination.Permanentf("%s cannot be made as the source has it: %w; remove the obstacle at the replica and `resume`, or change the table at the source and %s, or %s",
-		name, err, w.reloadRemedy(), w.leaveOutRemedy(name))
 }
 
 // reloads reports whether all of a table's rows are about to come.

@@ -41,6 +41,7 @@ func (w *writer) fit(t *Table, found description, source *fairfeedv1.Table) (sta
 	for _, index := range t.Indexes {
 		need := needed.index(w.conn.IndexName(t, index))
 		switch i := slices.IndexFunc(found.indexes, func(has describedIndex) bool { return has.shape == need.shape }); {
+		case found.index(need.name) == need:
 		case i >= 0:
 			statements, found.indexes[i].shape = append(statements, w.conn.AdoptIndex(t, index, found.indexes[i].name)...), ""
 		case index.Unique && slices.ContainsFunc(found.indexes, func(has describedIndex) bool { return has.constraint == need.constraint }):
@@ -95,8 +96,4 @@ func (w *writer) checkDerived(t *Table, found description, source *fairfeedv1.Ta
 		return nil
 	}
 	return w.needsSnapshot(t, why)
-}
-
-func (w *writer) needsSnapshot(t *Table, why string) error {
-	return destination.Permanentf("%s %s; %s, or %s", t.Name, why, w.reloadRemedy(), w.leaveOutRemedy(t.Name))
 }

@@ -53,8 +53,9 @@ func (w *writer) reportLack() {
 	}
 	if source := w.sources[slices.Min(slices.Collect(maps.Keys(w.progress.Lacking)))]; source != nil && source != w.reported {
 		w.reported = source
-		w.turn.Report(fmt.Errorf("the replica has no watermark, because %[1]s.%[2]s was emptied there or never got all its rows; run `fairfeed subscription change %[3]s --rescan-table %[1]s.%[2]s`",
-			source.Database, source.Name, w.turn.Name))
+		name := Name{source.Database, source.Name}
+		w.turn.Report(fmt.Errorf("the replica has no watermark, because %s was emptied there or never got all its rows; run `fairfeed subscription change %s --rescan-table %s`",
+			name, w.turn.Name, asRule(name)))
 	}
 }
 

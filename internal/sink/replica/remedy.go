@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+var plainRule = regexp.MustCompile(`^\w+\.\w+$`)
+
+// asRule returns the shell's word for a rule that picks just this table of the source.
+func asRule(name Name) string {
+	if plainRule.MatchString(name.String()) {
+		return name.String()
+	}
+	escape := strings.NewReplacer(`"`, `""`, `'`, `'\''`).Replace
+	return `'"` + escape(name.Database) + `"."` + escape(name.Table) + `"'`
+}
+
+func (w *writer) reloadRemedy() string {
+	return fmt.Sprintf("run `fairfeed subscription seek %s --to now --snapshot --force`", w.turn.Name)
+}
+
+func (w *writer) leaveOutRemedy(name Name) string {
+	for _, source := range w.wanted {
+		if nameOf(w.conn, source) == name {
+			name = Name{source.Database, source.Name}
+			break
+		}
+	}
+	return fmt.Sprintf("leave the table out with `fairfeed subscription change %s --remove-table %s`", w.turn.Name, asRule(name))
+}
+
+func (w *writer) explainDDL(name Name, err error) error {
+	if faultOf(err) == Passing {
+		return err
+	}
+	return destination.Permanentf("%s cannot be made as the source has it: %w; remove the obstacle at the replica and `resume`, or change the table at the source and %s, or %s",
+		name, err, w.reloadRemedy(), w.leaveOutRemedy(name))
+}
+
+func (w *writer) needsSnapshot(t *Table, why string) error {
+	return destination.Permanentf("%s %s; %s, or %s", t.Name, why, w.reloadRemedy(), w.leaveOutRemedy(t.Name))
+}
+
+func (w *writer) explainWrite(t *Table, err error) error {
+	if faultOf(err) == Passing || destination.IsPermanent(err) {
+		return err
+	}
+	return destination.Permanentf("%s cannot be written: %w; undo what was done to the table at the replica and `resume`, or drop it and %s", t.Name, err, w.reloadRemedy())
+}
