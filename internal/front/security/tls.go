@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/url"
 )
@@ -14,6 +15,17 @@ func (g *Guard) ServerTLS() *tls.Config {
 		MinVersion:     tls.VersionTLS12,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.presented.Load(), nil },
 	}
+}
+
+// CheckCertificate refuses to start at an address at which the other pullers would refuse the certificate.
+func (g *Guard) CheckCertificate(address string) error {
+	if !g.Encrypts() || g.noPeers {
+		return nil
+	}
+	if err := g.verifyAsPeer(g.presented.Load(), address); err != nil {
+		return fmt.Errorf("pullers would refuse --tls-cert at %s: %w; it must name the host of --advertise-addr, and --tls-ca must have its authority", address, err)
+	}
+	return nil
 }
 
 // reviewCertificate puts the files' certificate in force, unless the other pullers would refuse it and

@@ -83,7 +83,10 @@ func Listen(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}
-	if config.Advertise, err = advertised(config, listener.Addr().(*net.TCPAddr)); err != nil {
+	if config.Advertise, err = advertised(config, listener.Addr().(*net.TCPAddr)); err == nil {
+		err = config.Guard.CheckCertificate(config.Advertise)
+	}
+	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return &Server{config: config, listener: listener}, nil
