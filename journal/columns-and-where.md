@@ -18,11 +18,9 @@ Copying what is kept, and not removing what is not, also drops the hidden twin t
 On a backlog of 600,000 changes of eight columns, read by `consume`, a puller spent 0.7 to 0.8 s with no rules, 1.1 to 1.4 s to keep two columns, and 2.2 to 2.3 s with a condition that keeps every row.
 The last was 2.5 to 2.8 s while the output began at half of the input's size and grew. Old rows are narrowed even where nobody reads them, which is the next thing to save.
 
-## Names, not ids
+## Names, and then ids
 
-Pinning rules to column ids at `create` would follow renames. But a DDL would then need a write to the catalog, since a conversion changes the id, and a table that appears later has no ids yet.
-So a view is a function of the rules and one definition, and any stream at any position agrees on it. The price is that `!ssn` says nothing of `tax_id`.
-A stream that passes such a rename sees both definitions, and stops. One that is sought past it cannot, so the manual asks for a list of the kept columns where that matters.
+The first design made a view a function of the rules and one definition, so that no DDL needed a write to the catalog. The price was that `!ssn` said nothing of `tax_id`, and it let columns and rows out in four ways. [The lineage](lineage.md) replaced it.
 
 A condition that no longer suits its table fails at the next row, and not at the DDL. The first design failed at the DDL, and had no way out: the position is then before the rename, where the corrected condition does not suit.
 The test of that way out failed too, since `consume --ack` dropped its last acknowledgement at an error, and so replayed rows from before the rename. It now stores it.
@@ -32,5 +30,6 @@ A change in place uses the edit of `--add-table`, which is resolved at each stre
 ## Comparing
 
 Each family of types gives its values keys whose bytes compare alike, so there is one comparison, and `IN` is a map. TiDB's own expression code could not be used.
+The weights of the three collations that ignore case are [MySQL's own](bugs/where-differs-on-common-letters.md).
 `tables.TestConditionsPickTheRowsThatMySQLDoes` compares 3,000 random conditions with MySQL 8.4. Its first run differed in two ways, both for `TIME`, and the test now avoids them:
 MySQL finds no time in an `IN` list that has `NULL`, and it rounds a constant to the column's digits. fairfeed compares the constant as written.

@@ -289,11 +289,14 @@ func (r *run) load(ctx context.Context) error {
 func (r *run) startTiDB(ctx, faults context.Context) (stop func() error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	var err error
+	starting, started := context.WithCancel(ctx)
 	stopWriting := background(ctx, func(writing context.Context) {
+		defer started()
 		if r.Extras.Has(extras.Tables) {
-			err = tidb.Run(ctx, writing, faults, tidb.Config{Seed: r.Seed, Store: r.store, Rig: r.rig, Labels: !r.losesEtcd(), Note: r.note}, &r.history)
+			err = tidb.Run(ctx, writing, faults, tidb.Config{Seed: r.Seed, Store: r.store, Rig: r.rig, Labels: !r.losesEtcd(), Note: r.note, Started: started}, &r.history)
 		}
 	})
+	<-starting.Done() // A rule that leaves out an unknown database is refused.
 	return func() error {
 		defer giveUp()
 		defer time.AfterFunc(patience, giveUp).Stop()

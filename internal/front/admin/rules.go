@@ -39,6 +39,8 @@ func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, 
 	return lineage, invalidIf(err)
 }
 
+func checkSize(rules ...[]string) error { return invalidIf(filter.CheckSize(slices.Concat(rules...))) }
+
 func invalidIf(err error) error {
 	if err == nil {
 		return nil
@@ -63,7 +65,11 @@ func (s *Service) checkExclusions(ctx context.Context, rules, former []string, t
 		return nil
 	}
 	// A database may have no table yet, as TiDB's own `test`.
-	databases, err := s.cfg.Tables.Databases(ctx, trail[len(trail)-1].TS)
+	now, err := s.cfg.Catalog.Now(ctx)
+	if err != nil {
+		return err
+	}
+	databases, err := s.cfg.Tables.Databases(ctx, now)
 	for _, database := range databases {
 		names.Add(database, "")
 	}
@@ -106,6 +112,7 @@ func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uin
 	if err != nil {
 		return err
 	}
+	parsed.Date(max(sub.ID, sub.Edition))
 	parsed.Retrace(trail)
 	return s.cfg.Catalog.KeepLineage(ctx, sub, parsed)
 }

@@ -16,6 +16,9 @@ import (
 
 // CreateSubscription replies with what is known at acceptance.
 func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.CreateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	if err := checkSize(req.GetSpec().GetTables(), req.GetSpec().GetColumns(), req.GetSpec().GetWhere()); err != nil {
+		return nil, s.refuse(err)
+	}
 	s.handPartsToReplica(ctx, req.GetSpec())
 	spec, err := catalog.ParseSpec(req.GetSpec())
 	if err != nil {

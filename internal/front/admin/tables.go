@@ -31,6 +31,9 @@ type Tables interface {
 
 // resolveTables puts keys in place of the tables that a change names.
 func (s *Service) resolveTables(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) error {
+	if err := checkSize(req.GetAddTables(), req.GetRescanTables(), req.GetColumns().GetRules(), req.GetWhere().GetRules()); err != nil {
+		return err
+	}
 	sub, err := s.cfg.Catalog.Get(ctx, req.GetName())
 	switch {
 	case err != nil:

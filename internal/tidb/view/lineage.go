@@ -93,6 +93,9 @@ func (r *Rules) Lineage() ([]byte, error) {
 	return r.lineage.encode()
 }
 
+// Date says when the rules were set, if they were stored with no lineage. It must precede any other use of them.
+func (r *Rules) Date(ts uint64) { r.lineage.RulesTs = cmp.Or(r.lineage.RulesTs, ts) }
+
 // MergeLineages returns all that two lineages of the same rules know.
 func MergeLineages(stored, traced []byte) ([]byte, error) {
 	l, storedErr := decodeLineage(stored)
@@ -100,7 +103,7 @@ func MergeLineages(stored, traced []byte) ([]byte, error) {
 	if err := cmp.Or(storedErr, err); err != nil {
 		return nil, err
 	}
-	l.TracedTs, l.HighestId = max(l.TracedTs, other.TracedTs), max(l.HighestId, other.HighestId)
+	l.RulesTs, l.TracedTs, l.HighestId = cmp.Or(l.RulesTs, other.RulesTs), max(l.TracedTs, other.TracedTs), max(l.HighestId, other.HighestId)
 	for name := range l.Awaited {
 		l.Awaited[name] = l.Awaited[name] || other.Awaited[name]
 	}

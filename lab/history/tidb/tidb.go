@@ -41,6 +41,8 @@ type Config struct {
 	Seed  uint64
 	Store *writers.Store
 	Rig   *rig.Rig
+	// Started is called once its databases exist.
+	Started func()
 	// Labels adds imports that only PD's etcd tells of.
 	Labels bool
 	// Note logs a DDL.
@@ -74,6 +76,7 @@ func Run(ctx, writing, faults context.Context, config Config, h *record.History)
 		all[i] = &session{server: srv, index: i, random: chance.New(config.Seed, fmt.Sprint("DDL ", i)), dml: chance.New(config.Seed, fmt.Sprint("DML ", i))}
 	}
 	all[0].bootstrap()
+	config.Started()
 	var running sync.WaitGroup
 	for _, s := range all {
 		running.Go(func() { s.run(writing, faults) })

@@ -1,0 +1,36 @@
+# Rules that follow renames
+
+`--columns` and `--where` go by names, and names move. A rename, a shadow table, a seek past a rename and a replay from before one each sent what was withheld. Only the last option below was built.
+
+| Option | Why not |
+|---|---|
+| Refuse a rule for one table beside a wildcard | It breaks the manual's own example, and does nothing for columns |
+| Stop at every new table | Ordinary SQL would stop streams |
+| Refuse a seek or a change that passes a rename | It needs history, which is gone just when a seek is most needed. A consumer's own older position gets round it |
+| Pin what is withheld by id at `create` | `TRUNCATE` and conversions change ids, and later tables have none. A change of rules could not tell which pins to drop |
+| **Store the other names by id** | The rules stay the only word on what is withheld: remove `!ssn`, and the column that was `ssn` comes |
+
+## How it works
+
+A table's or a column's *aliases* are the names under which the rules have narrowed it. Its view is what all of its names allow.
+
+- Each alias has the timestamp of its DDL, and counts only from then. Otherwise a part that reconnected before a rename would see no difference at it, and not scan the table again.
+- The exception is the names that it had when the rules were set, which hold for all its past. Whoever wrote `!tax_id` meant that column. A copy that is behind such a rename is scanned again, since nothing says what the former rules knew.
+- Tracing a DDL twice gives the same aliases, and two lineages merge by union. So parts, peeks and seeks store theirs in any order. A stream stores what it has learned before it passes the DDL on.
+- A list or a condition that a change writes for one table replaces what that table has inherited. It is remembered by the rule's hash. A timestamp would not do: a position can pass it before the change is heard, and the copy would miss its scan.
+
+## Copies
+
+The store does not say where an `INSERT … SELECT` got its rows, and the tools' names for shadow tables can be set. But both tools create the table with the original's columns before they alter it. So a new table with a narrowed one's columns inherits its rules.
+That narrows a twin that was meant to come whole, which is the safe mistake: `describe` names it, and a change brings its rows. A table with a rule that the other lacks is no copy of it, or shards with a condition each would get them all.
+
+## What it does not do
+
+- A stream that meets a column's rename still stops if the two names disagree. `!*_new` may be waiting for `total_new` to become `total`, and dropping that column in silence would be wrong too.
+- `--table` rules go by present names. A rename into them is how tables are swapped in, so `!shop.secrets` does not follow a rename or a shadow table.
+- It cannot see values that a statement copies to another column or to a table of another shape, a copy that is older than the rule, or a column that is both added and renamed in history that is gone.
+
+## Cost
+
+Each batch of DDLs that teaches a stream something is one write of the subscription's record, and the stream waits for etcd there. Under a rule that picks tables, that includes any new table.
+50,000 tables with a name and a withheld column each take 367 KB (`view.TestTheLineageOfManyTablesFits`).
