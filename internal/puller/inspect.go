@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"strings"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -124,7 +125,7 @@ func (p *Puller) status(standby *standbyState) *fairfeedv1.PullerStatus {
 		LogMemoryBytes: uint64(log.MemoryBytes), LogDiskBytes: uint64(log.DiskBytes),
 	}
 	if log.DiskError != nil {
-		status.DiskError = log.DiskError.Error()
+		status.DiskError = strings.ToValidUTF8(log.DiskError.Error(), "?") // It quotes a path.
 	}
 	return status
 }

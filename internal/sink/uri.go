@@ -120,7 +120,7 @@ func parseDeadLetters(text string) (*files.DeadLetters, error) {
 func parseSafe(text string) (*url.URL, error) {
 	uri, err := parseURL(text)
 	switch {
-	case err != nil || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
+	case err != nil || !utf8.ValidString(text) || !utf8.ValidString(uri.Host) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
 		return nil, errors.New("it is not SCHEME://HOST:PORT/PATH?NAME=VALUE")
 	case kinds[uri.Scheme] == nil:
 		return nil, errors.New("it must begin with kafka://, mysql://, postgres://, https://, http://, file: or s3://")

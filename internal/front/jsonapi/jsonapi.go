@@ -8,8 +8,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"path"
 	"reflect"
+	"unicode/utf8"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
@@ -85,6 +87,10 @@ func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, e
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ContentLength > limit {
 			write(w, r, http.StatusRequestEntityTooLarge, tooLarge(limit))
+			return
+		}
+		if query, _ := url.QueryUnescape(r.URL.RawQuery); !utf8.ValidString(r.URL.Path) || !utf8.ValidString(query) {
+			WriteError(w, r, status.Error(codes.InvalidArgument, "the path and the query must be text in UTF-8"))
 			return
 		}
 		if r.Method != http.MethodGet && r.URL.RawQuery != "" && !isConditionalDelete(r) {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // checkExposure refuses to serve other machines unprotected, unless told to.
@@ -32,7 +33,7 @@ func checkExposure(addr *net.TCPAddr, config Config) error {
 func advertised(config Config, bound *net.TCPAddr) (string, error) {
 	if config.Advertise != "" {
 		host, port, _ := net.SplitHostPort(config.Advertise)
-		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
+		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" || !utf8.ValidString(host) || net.ParseIP(host).IsUnspecified() {
 			return "", fmt.Errorf("--advertise-addr %q is not a HOST:PORT that others can connect to", config.Advertise)
 		}
 		return config.Advertise, nil

@@ -40,6 +40,8 @@ func TestJSONCalls(t *testing.T) {
 		{"POST /v1/subscriptions/a/events", `{"title":"a"}`, 400, "title", nil},
 		{"GET /v1/subscriptions/events", "", 501, "DescribeSubscription", nil},
 		{"POST /v1/subscriptions/a/seek?ts=5", "", 400, "takes no query", nil},
+		{"GET /v1/subscriptions/caf%E9", "", 400, "UTF-8", nil},
+		{"GET /v1/export?after=caf%E9", "", 400, "UTF-8", nil},
 		{"POST /v1/cluster", "", 405, "has no POST", nil},
 		{"GET /v1/nothing", "", 404, "has no GET", nil},
 		// The fake leaves these out, and its error names the method that was reached.

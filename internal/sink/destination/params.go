@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 
@@ -56,6 +57,10 @@ func (p *Params) Text(name string) string {
 	}
 	if len(p.values[name]) > 1 {
 		p.Failf("%s is given twice", name)
+	}
+	if !utf8.ValidString(p.values.Get(name)) {
+		p.Failf("%s must be text in UTF-8", name)
+		return ""
 	}
 	return p.values.Get(name)
 }

@@ -31,7 +31,8 @@ func (f *files) identify(ctx context.Context, p place, mayName bool) (destinatio
 	if errors.Is(err, fs.ErrNotExist) {
 		name, err = []byte("missing"), nil
 	}
-	return destination.Identity{Place: fmt.Sprintf("a folder whose %s is %.40s", nameFile, strings.TrimSpace(string(name))), Shape: f.shape()}, err
+	text := strings.ToValidUTF8(strings.TrimSpace(string(name)), "?")
+	return destination.Identity{Place: fmt.Sprintf("a folder whose %s is %.40s", nameFile, text), Shape: f.shape()}, err
 }
 
 func (f *files) shape() string {
