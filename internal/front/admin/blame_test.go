@@ -56,6 +56,9 @@ func TestAnOutageOfEtcdIsNamedInPlaceOfTheConsumer(t *testing.T) {
 
 	w.reports["a"] = &peerv1.InspectResponse{}
 	_ = w.etcd.Close()
+	if got := w.show("orders").EtcdError; !strings.Contains(got, "from the puller's cache") {
+		t.Errorf("the first answer without etcd says %q", got)
+	}
 	for deadline := time.Now().Add(time.Minute); w.cfg.Catalog.EtcdError() == "" && time.Now().Before(deadline); {
 		time.Sleep(100 * time.Millisecond)
 	}

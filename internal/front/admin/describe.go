@@ -17,7 +17,7 @@ const (
 	maxSlowest     = 1000
 )
 
-// DescribeSubscription answers from the cache while etcd does not.
+// DescribeSubscription answers from the cache while etcd does not, and says so.
 func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.DescribeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
 	if req.GetSlowest() > maxSlowest {
 		return nil, status.Errorf(codes.InvalidArgument, "%d slowest shards is over the limit of %d", req.Slowest, maxSlowest)
@@ -25,17 +25,22 @@ func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.Desc
 	reading, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	sub, err := s.cfg.Catalog.Refresh(reading, req.GetName())
-	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
+	cached := status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
+	if cached {
 		sub, err = s.cfg.Catalog.Get(ctx, req.Name)
 	}
 	if err != nil {
 		return nil, err
 	}
-	slowest := cmp.Or(req.Slowest, defaultSlowest)
+	describe := s.describe
 	if req.WithoutKeys {
-		return s.describeWithoutKeys(ctx, sub, slowest), nil
+		describe = s.describeWithoutKeys
 	}
-	return s.describe(ctx, sub, slowest), nil
+	out := describe(ctx, sub, cmp.Or(req.Slowest, defaultSlowest))
+	if cached {
+		out.EtcdError = cmp.Or(out.EtcdError, "etcd did not answer in time") + "; this answer is from the puller's cache, and may be old"
+	}
+	return out, nil
 }
 
 // ListSubscriptions answers from the cache, by name.

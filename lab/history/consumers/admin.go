@@ -245,6 +245,9 @@ func (s *subscription) update(ctx context.Context, random *rand.Rand, request *f
 func (s *subscription) describe(ctx context.Context) (answer *fairfeedv1.Subscription, _ error) {
 	if _, err := s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) (err error) {
 		answer, err = api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: s.name})
+		if strings.Contains(answer.GetEtcdError(), "from the puller's cache") {
+			return status.Error(codes.Unavailable, answer.EtcdError)
+		}
 		return err
 	}); err != nil {
 		return nil, fmt.Errorf("describe: %w", err)
@@ -257,7 +260,6 @@ func (s *subscription) noteLastNumber(ctx context.Context) {
 	if len(s.generations) == 0 || !s.current().Retried {
 		return
 	}
-	// A puller's answer may come from its cache, but the run has long been calm.
 	answer, _ := s.describe(ctx)
 	s.current().LastNumber = answer.GetGeneration()
 }
