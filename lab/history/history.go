@@ -203,16 +203,18 @@ func (r *run) disturb(ctx, faults context.Context, fleet *consumers.Fleet) {
 	}
 	r.rig.Disturb(ctx, faults, r.FaultGap, r.note)
 	disturbing.Wait()
-	r.history.Outages = r.rig.Outages()
 }
 
 // letFaultsLast returns when faults are to end. The time that a loss of etcd takes does not count.
-func (r *run) letFaultsLast(ctx, faults context.Context, fleet *consumers.Fleet) error {
+func (r *run) letFaultsLast(ctx, faults context.Context, endFaults func(), fleet *consumers.Fleet) error {
 	if !r.losesEtcd() {
 		chance.Sleep(ctx, r.Duration)
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.Duration+2*patience)
+	// Operators may wait for a snapshot that the faults starve. So those end first, and what still waits long after has hung.
+	defer time.AfterFunc(r.Duration+2*patience, endFaults).Stop()
+	defer time.AfterFunc(r.Duration+3*patience+r.LongestFault, fleet.Abort).Stop()
+	ctx, cancel := context.WithTimeout(ctx, r.Duration+3*patience+r.LongestFault)
 	defer cancel()
 	chance.Sleep(ctx, r.Duration/3)
 	fleet.BackUp(ctx, r.rig.BackUpEtcd)
@@ -247,19 +249,19 @@ func (r *run) load(ctx context.Context) error {
 
 	recovery, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	var lossErr error
+	lossErr := make(chan error, 1)
 	stopTiming := background(ctx, func(ctx context.Context) {
-		lossErr = r.letFaultsLast(ctx, faults, fleet)
+		lossErr <- r.letFaultsLast(ctx, faults, endFaults, fleet)
 		endFaults()
 		chance.Sleep(ctx, max(r.LongestFault-rig.UsualLongestFault, 0)+patience)
 		giveUp()
 	})
 	defer stopTiming()
 	r.disturb(recovery, faults, fleet)
-	if <-faults.Done(); ctx.Err() == nil && lossErr != nil {
-		return fmt.Errorf("the loss of etcd: %w", lossErr)
+	if err := <-lossErr; ctx.Err() == nil && err != nil {
+		return fmt.Errorf("the loss of etcd: %w", err)
 	}
-	r.history.LedgerKept = r.rig.LedgerKept()
+	r.history.Outages, r.history.LedgerKept = r.rig.Outages(), r.rig.LedgerKept()
 	await(recovery, func() bool { return fleet.Progress().Calm })
 	r.log.Info("the last fault is over", "at", record.Now())
 	calm := time.Now()

@@ -4,6 +4,7 @@ package consumers
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -283,6 +284,12 @@ func (f *Fleet) Progress() Progress {
 		p.Calm, p.Watermark = p.Calm && s.calm.Load(), min(p.Watermark, s.watermark())
 	}
 	return p
+}
+
+// Abort fails the run, and ends every stream and call, so that nobody waits for one that has hung.
+func (f *Fleet) Abort() {
+	f.mishap("the loss of etcd", errors.New("an operator was still waiting, long after the last fault"))
+	f.cancel()
 }
 
 // Stop ends every stream, and fills in the consumers' half of h. It returns how often each of the rarer cases came about.

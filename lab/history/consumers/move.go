@@ -31,7 +31,7 @@ func (s *sink) move(ctx, faults context.Context, changesOnly *acknowledged) erro
 	s.mu.Lock()
 	s.recorded.Left = true
 	s.former = append(s.former, formerPlace{s.destination, s.recorded})
-	s.destination, s.recorded.Left, s.recorded.Reread, s.recorded.Epochs = next, false, false, nil
+	s.destination, s.recorded.Left, s.recorded.Acknowledged, s.recorded.Reread, s.recorded.Epochs = next, false, false, false, nil
 	s.mu.Unlock()
 	return s.beginGeneration(ctx, record.Moved, s.keys(), ackedTS, func(g *record.Generation) error {
 		for {

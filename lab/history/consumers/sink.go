@@ -194,6 +194,7 @@ func (s *sink) recoverIfFailed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.recorded.Acknowledged = s.recorded.Acknowledged || answer.CheckpointTs > answer.StartTs
 	if reason := demandForSnapshot(answer); reason != "" && s.role == extras.Restores {
 		return s.refill(ctx, reason)
 	}

@@ -2,12 +2,14 @@ package destinations
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/history/record"
@@ -18,6 +20,7 @@ import (
 const readGap = 100 * time.Millisecond
 
 const (
+	undefinedTable = "42P01"
 	// progressQuery allows for earlier releases, which lack partial_watermark.
 	progressQuery = `SELECT part, coalesce(watermark, 0), coalesce((to_jsonb(p)->>'partial_watermark')::bigint, 0), generation, division FROM %s AS p ORDER BY part`
 	// rowsQuery shortens a long value as record.ValueOf does, so that megabytes are not sent with every read.
@@ -40,7 +43,9 @@ func OpenTable(server *pgserver.Server, name string) *Destination {
 	t.stop = func() {
 		cancel()
 		reading.Wait()
-		if len(t.reads) == 0 {
+		failure, _ := errors.AsType[*pgconn.PgError](t.lastErr)
+		neverMade := t.mayBeUnused && failure != nil && failure.Code == undefinedTable
+		if len(t.reads) == 0 && !neverMade {
 			t.reject(fmt.Errorf("the table could never be read: %w", t.lastErr))
 		}
 	}

@@ -22,6 +22,8 @@ type Sink struct {
 	// Left says that the destination was owed nothing more in the end: the sink had moved to another,
 	// or was deleted and its export had become too old to import, or the folder was restored.
 	Left bool
+	// Acknowledged says that a status has shown a position past the start, while the sink was here.
+	Acknowledged bool
 	// Reread says that it is the last record's folder, read again from the start after a restore.
 	Reread bool
 	// Partitions is the number that a Kafka topic has, and 1 for any other destination.

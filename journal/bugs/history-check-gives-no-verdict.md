@@ -1,0 +1,13 @@
+# The history check hangs, or fails a sink that never ran
+
+**Found by** its own seeds 10002 and 98008, with `--extras all`. An independent model-run test took the dump that explains the first.
+
+**The hang.** Before etcd is lost, each consumer is retired, which waits for its stream's first event. A batched consumer has none before its first batch. With two scan slots the faults starved its snapshot, and the faults went on until the loss was over. The wait did not heed its deadline.
+
+Now the faults end at that deadline. Whatever still waits two minutes after the last of them has hung, and the run fails with that. A run that passed before is played as before.
+
+**The false failure.** A table that could never be read failed the run, though its sink had been moved away after 0.15 s. It is now excused only if the sink has left, no status showed it acknowledge anything there, and PostgreSQL's last answer was that there is no such table.
+
+Waiting for the table before each move was rejected, since it would take the quick moves out of the workload.
+
+**Tests.** The two seeds; see [the runs](../history-runs.md).
