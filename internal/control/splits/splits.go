@@ -6,24 +6,18 @@ package splits
 
 import (
 	"context"
-	"fmt"
-	"slices"
+	"errors"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/proto"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 const (
-	key = "/fairfeed/splits"
-	// maxBytes bounds the record. Keys that do not fit are left out, so their loss is noticed only by a puller that follows them.
-	maxBytes, rangeOverheadBytes = 16 << 10, 8
-	syncInterval                 = time.Second
+	syncInterval = time.Second
 	// pausePerByte spaces the writes of a large record.
 	pausePerByte = time.Millisecond
 	callTimeout  = 5 * time.Second
@@ -49,13 +43,14 @@ type Record struct {
 	// followed is the keys that the feed has now at a shard past version 1. It has no news of them
 	// when they are subscribed anew, or when etcd loses the record, so they are offered at every exchange.
 	followed keys.Set
+	pages    pages
 }
 
 // Run exchanges news between the feed and etcd until ctx ends, and once more then.
 func (r *Record) Run(ctx context.Context) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		written, _ := r.Sync(ctx, nil) // What fails is tried again, and others report an outage of etcd.
-		pause = syncInterval + time.Duration(written)*pausePerByte
+		pause = syncInterval + time.Duration(min(written, pageBytes))*pausePerByte
 	}
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncInterval)
 	defer cancel()
@@ -71,60 +66,20 @@ func (r *Record) Sync(ctx context.Context, rebuilt keys.Set) (writtenBytes int, 
 	r.followed = r.followed.Union(r.Feed.TakeSplit()).Subtract(rebuilt)
 	r.followed = r.followed.Subtract(r.Feed.Unfollowed(r.followed))
 	for {
-		stored, revision, err := r.read(ctx)
-		if err != nil {
-			return 0, err
+		if err := r.pages.read(ctx, r.Etcd); err != nil {
+			return writtenBytes, err
 		}
-		next := stored.Subtract(rebuilt)
+		next := r.pages.keys().Subtract(rebuilt)
 		if subscribed := r.Subscribed(); subscribed != nil {
-			next = shorten(next.Union(r.followed).Intersect(*subscribed))
+			next = next.Union(r.followed).Intersect(*subscribed)
 		}
-		if !slices.Equal(next, stored) {
-			if writtenBytes, err = r.write(ctx, next, revision); err != nil {
-				return 0, err
-			} else if writtenBytes == 0 {
-				continue
-			}
+		written, err := r.pages.write(ctx, r.Etcd, next)
+		if writtenBytes += written; errors.Is(err, errOvertaken) {
+			continue
 		}
-		r.Feed.SetSplit(next)
-		return writtenBytes, nil
-	}
-}
-
-func (r *Record) read(ctx context.Context) (_ keys.Set, revision int64, _ error) {
-	response, err := r.Etcd.Get(ctx, key)
-	if err != nil {
-		return nil, 0, fmt.Errorf("read %s from etcd: %w", key, err)
-	}
-	if len(response.Kvs) == 0 {
-		return nil, 0, nil
-	}
-	stored := new(fairfeedv1.Keys)
-	if proto.Unmarshal(response.Kvs[0].Value, stored) != nil {
-		stored.Reset() // It is learned again.
-	}
-	return keys.SetFromProto(stored.Ranges), response.Kvs[0].ModRevision, nil
-}
-
-// write returns 0 if the record has changed since revision.
-func (r *Record) write(ctx context.Context, set keys.Set, revision int64) (bytes int, _ error) {
-	value, err := proto.Marshal(&fairfeedv1.Keys{Ranges: set.Proto()})
-	if err != nil {
-		return 0, err
-	}
-	response, err := r.Etcd.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", revision)).Then(clientv3.OpPut(key, string(value))).Commit()
-	if err != nil || !response.Succeeded {
-		return 0, err
-	}
-	return len(key) + len(value), nil
-}
-
-func shorten(set keys.Set) keys.Set {
-	size := 0
-	for i, r := range set {
-		if size += len(r.Start) + len(r.EndBytes()) + rangeOverheadBytes; size > maxBytes {
-			return set[:i]
+		if err == nil {
+			r.Feed.SetSplit(next)
 		}
+		return writtenBytes, err
 	}
-	return set
 }

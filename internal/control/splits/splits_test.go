@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -38,13 +40,35 @@ func TestPullersShareWhatIsSplitOfTheSubscribedKeys(t *testing.T) {
 	sync(second, set("a", "c"), set("c", "x"))
 	subscribed = set("a", "p")
 	sync(first, nil, set("c", "p"))
+}
 
-	for i := range 10_000 {
-		first.news = append(first.news, keys.Prefix(fmt.Appendf(nil, "a%05d/", i)))
+func TestALargeRecordIsWholeAndItsNewsIsASmallWrite(t *testing.T) {
+	etcd, subscribed, f := catalogtest.Etcd(t), set("a", "z"), new(feed)
+	record := Record{Etcd: etcd, Feed: f, Subscribed: func() *keys.Set { return &subscribed }}
+	sync := func(rebuilt, want keys.Set) (written int) {
+		t.Helper()
+		written, restarted := catalogtest.Must(record.Sync(t.Context(), rebuilt)), new(feed)
+		rewritten := catalogtest.Must((&Record{Etcd: etcd, Feed: restarted, Subscribed: record.Subscribed}).Sync(t.Context(), nil))
+		if !slices.Equal(restarted.known, want) || rewritten > 0 {
+			t.Fatalf("a new puller is told of %d ranges, and writes %d bytes; want %d ranges", len(restarted.known), rewritten, len(want))
+		}
+		return written
 	}
-	record := Record{Etcd: etcd, Feed: first, Subscribed: func() *keys.Set { return &subscribed }}
-	if written, err := record.Sync(t.Context(), nil); err != nil || written == 0 || written > maxBytes+len(key) {
-		t.Fatalf("it wrote %d bytes, with error %v", written, err)
+	var all keys.Set
+	for i := range 3000 {
+		all = append(all, keys.Prefix(fmt.Appendf(nil, "a%05d/", i)))
+	}
+	f.news = all[1000:2000]
+	sync(nil, all[1000:2000])
+	f.news = all
+	sync(nil, all)
+	if written := sync(all[1500:1501], all.Subtract(all[1500:1501])); written == 0 || written > pageBytes+len(prefix) {
+		t.Errorf("it wrote %d bytes for one range", written)
+	}
+	subscribed = nil
+	sync(nil, nil)
+	if left := catalogtest.Must(etcd.Get(t.Context(), prefix, clientv3.WithPrefix())).Count; left > 1 {
+		t.Errorf("%d empty pages are left", left)
 	}
 }
 
