@@ -22,6 +22,8 @@ Creates, seeks, changes and imports wait while a puller that has just started aw
 
 At first every puller that had just started waited the 75 s. A scenario then stopped all streams for that long: two pullers restarted, and the third stopped while PD was down.
 
+A puller with no recent memory now also [awaits those that had stopped](bugs/empty-puller-serves-restored-pd.md), and one with an empty disk awaits any witness.
+
 ## Options
 
 | Option | Why not |

@@ -54,6 +54,7 @@ func startPuller(h *history, m *machine, pd *etcdServer, shards int) (*puller, e
 	p, quiet := &puller{clock: h.clock, beatTS: h.tick()}, slog.New(slog.DiscardHandler)
 	p.life, p.end = context.WithCancelCause(h.ctx)
 	p.etcd, p.pd = m.cluster.connect(p.intercept), pd.connect(p.intercept)
+	h.clock.TimeLeases(p.pd)
 	store := &placement{h.clock, shardMap{Shards: shards, Nodes: 1, RowsPerShard: 1, Start: func(i int) string { return key(i).String() }}}
 	var err error
 	p.catalog, err = catalog.Open(p.life, catalog.Config{Etcd: p.etcd, Ledger: p.pd, Store: store, Witness: scratch.NewNotebook(m.dataDir), Self: m.name, Logger: quiet})

@@ -63,6 +63,7 @@ func (w *world) openOn(etcd *clientv3.Client) *Catalog { return w.start(etcd, Co
 // start opens a puller's catalog on w's store. It does not run.
 func (w *world) start(etcd *clientv3.Client, config Config) *world {
 	config.Etcd, config.Store, config.Ledger, config.Logger = etcd, w.fake, cmp.Or(config.Ledger, w.pd), slog.New(slog.DiscardHandler)
+	w.fake.TimeLeases(cmp.Or(config.Ledger, etcd))
 	return &world{must(Open(w.ctx, config)), w.t, w.ctx, w.fake, w.pd}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // A heartbeat is written to the catalog and then to the ledger, so a catalog that is behind the ledger's was restored.
@@ -53,7 +52,7 @@ func (l *ledger) running(revision int64, catalogs ...uint64) (address string) {
 		return ""
 	}
 	for listed, r := range l.dirs[pullersDir] {
-		if r.isLive() && r.Heeded < revision && slices.Contains(catalogs, r.CatalogId) && tso.Sub(l.now, r.Stamp) < listedFor {
+		if r.isLive() && r.Heeded < revision && slices.Contains(catalogs, r.CatalogId) && !l.hasLapsed(r) {
 			address = min(cmp.Or(address, listed), listed)
 		}
 	}
@@ -187,10 +186,14 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 		ops = append(ops, checked.put(&catalogv1.Claim{Stamp: l.now, Term: l.term}))
 	}
 	if c.config.Self != "" {
-		ops = append(ops, l.get(pullersDir+c.config.Self).put(&catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Heeded: next.heeded, RollCallTs: roll.ts}))
+		if err := l.renewLease(ctx); err != nil {
+			return err
+		}
+		listing := &catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Heeded: next.heeded, RollCallTs: roll.ts, Lease: int64(l.lease)}
+		ops = append(ops, l.get(pullersDir+c.config.Self).put(listing))
 	}
 	for address, r := range l.dirs[pullersDir] { // A rollback would bring a lapsed listing back.
-		if r.isLive() && address != c.config.Self && tso.Sub(l.now, r.Stamp) >= listedFor && !roll.isOpen && len(ops) < batchWrites {
+		if r.isLive() && address != c.config.Self && l.hasLapsed(r) && !roll.isOpen && len(ops) < batchWrites {
 			ops = append(ops, clientv3.OpTxn(conditions(r.unchanged()), []clientv3.Op{r.release(l.now)}, nil))
 		}
 	}

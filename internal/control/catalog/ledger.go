@@ -80,6 +80,9 @@ type ledger struct {
 	stopWatch context.CancelFunc
 	witness   witnessState
 	pulse     pulse
+	// lease is that of its own listing, and expired has those of others that have run out.
+	lease   clientv3.LeaseID
+	expired map[int64]bool
 }
 
 // withLedger calls do with a mirror that has every earlier write. Callers that wait together share one read.
@@ -116,11 +119,12 @@ func (c *Catalog) readLedger(ctx context.Context) (err error) {
 	case l.watch == nil || resp.Header.RaftTerm != l.term || l.catchUp(ctx, firstKV(resp, 0)) != nil:
 		err = l.reload(ctx)
 	}
-	if err == nil {
-		l.term = resp.Header.RaftTerm
-		c.callRoll(false)
+	if err != nil {
+		return err
 	}
-	return err
+	l.term = resp.Header.RaftTerm
+	c.callRoll(false)
+	return l.findExpired(ctx)
 }
 
 // firstKV returns what a transaction's read of one key found, or an empty record.

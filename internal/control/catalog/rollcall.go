@@ -26,8 +26,8 @@ type rollCall struct {
 	isOpen bool
 	// wasAway says that the process has just started, or has not been listed for a while.
 	wasAway bool
-	// knowsNothing says that it has no recent memory of the ledger either.
-	knowsNothing bool
+	// knowsNothing says that it has no recent memory of the ledger either, and isBlank that it has none at all.
+	knowsNothing, isBlank bool
 	// ledgerTerm and catalogTerm are those of the two etcds' leaders. elected says that the latter's has changed.
 	ledgerTerm, catalogTerm uint64
 	elected                 bool
@@ -47,22 +47,27 @@ func (c *Catalog) callRoll(mayEnd bool) {
 		lapsed := tso.Sub(l.now, l.pulse.ts) >= listedFor
 		remembers := l.witness.count > 0 && tso.Sub(l.now, l.get(pullersDir+c.config.Self).GetStamp()) < listedFor
 		wasAway, knowsNothing := lapsed || roll.isOpen && roll.wasAway, lapsed && !remembers || roll.stopsAll && roll.knowsNothing
-		roll = rollCall{ts: l.now, isOpen: true, wasAway: wasAway, knowsNothing: knowsNothing, ledgerTerm: l.term, elected: elected, mayBeClone: roll.mayBeClone}
+		roll = rollCall{
+			ts: l.now, isOpen: true, wasAway: wasAway, knowsNothing: knowsNothing, isBlank: l.witness.count == 0 || roll.stopsAll && roll.isBlank,
+			ledgerTerm: l.term, elected: elected, mayBeClone: roll.mayBeClone,
+		}
 	}
 	roll.catalogTerm, roll.awaited = catalogTerm, ""
 	roll.mayBeClone = roll.mayBeClone && !mayEnd
-	for address, r := range l.dirs[pullersDir] {
-		// A listing with no roll call was put back by a witness, and is not its process's own word.
-		if roll.isOpen && r.isLive() && address != c.config.Self && (r.Stamp < roll.ts || r.RollCallTs == 0) {
-			roll.awaited = min(cmp.Or(roll.awaited, address), address)
-			roll.mayBeClone = roll.mayBeClone || roll.wasAway && r.CatalogId == c.meta.GetCatalogId()
-		}
-	}
 	checked := l.get(checkedKey)
 	mayBeRestored := checked.Claim != nil && checked.Term != l.term
+	// A restored ledger does not know who has run since its backup: one that had stopped then, or one that it never listed.
+	needsWitness := mayBeRestored && roll.knowsNothing
+	for address, r := range l.dirs[pullersDir] {
+		// A listing with no roll call was put back by a witness, and is not its process's own word.
+		if roll.isOpen && (r.isLive() || needsWitness && r.Claim != nil) && address != c.config.Self && (r.Stamp < roll.ts || r.RollCallTs == 0) {
+			roll.awaited = min(cmp.Or(roll.awaited, address), address)
+			roll.mayBeClone = roll.mayBeClone || r.isLive() && roll.wasAway && r.CatalogId == c.meta.GetCatalogId()
+		}
+	}
 	var patience time.Duration
 	switch {
-	case roll.awaited != "" && mayBeRestored && roll.knowsNothing:
+	case needsWitness && (roll.awaited != "" || roll.isBlank):
 		patience = listedFor
 	case roll.awaited != "" || mayBeRestored || roll.elected:
 		patience = shortRollCall
@@ -76,8 +81,11 @@ func (c *Catalog) callRoll(mayEnd bool) {
 func (r *rollCall) delays(sub *Subscription) bool { return r.isOpen && sub.ID < r.ts }
 
 func (r *rollCall) String() string {
-	if r.awaited == "" || !r.stopsAll || !r.knowsNothing {
+	switch {
+	case !r.stopsAll || !r.knowsNothing || r.awaited == "" && !r.isBlank:
 		return fmt.Sprintf("waiting up to %s for other pullers to confirm that etcd was not restored", shortRollCall)
+	case r.awaited == "":
+		return fmt.Sprintf("waiting up to %s for a puller that has kept its --data-dir to confirm that PD's etcd was not restored", listedFor)
 	}
 	return fmt.Sprintf("waiting until puller %s has confirmed that PD's etcd was not restored, or is silent for %s", r.awaited, listedFor)
 }

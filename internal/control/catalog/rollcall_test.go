@@ -60,6 +60,38 @@ func TestAfterPDIsRestoredNoPullerServesBeforeItsListedPeersHaveLooked(t *testin
 	w.restorePD(backup, w.config.Witness).wantWithheld("orders", "")
 }
 
+func TestAfterPDIsRestoredAPullerWaitsForPeersThatTheBackupDoesNotListAsRunning(t *testing.T) {
+	for name, test := range map[string]struct {
+		keepsDisk, hadPeer bool
+		want               string
+	}{
+		"an empty disk, and a peer that had stopped": {false, true, "until puller stopped has confirmed"},
+		"an old disk, and a peer that had stopped":   {true, true, "until puller stopped has confirmed"},
+		"an empty disk, and peers that came later":   {false, false, "for a puller that has kept its --data-dir"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pd, elect := electing(t, catalogtest.Etcd(t))
+			w := newListedWorld(t, pd)
+			if w.consume("orders"); test.hadPeer {
+				w.start(pd, Config{Self: "stopped"}).unlist(w.ctx)
+			}
+			w.unlist(w.ctx)
+			w.fake.Advance(2 * listedFor)
+			elect()
+			config := Config{Self: "peer"}
+			if test.keepsDisk {
+				config.Witness = w.config.Witness
+			}
+			w = w.start(pd, config)
+			w.fake.Advance(listedFor - shortRollCall)
+			w.beat()
+			w.wantTakeoverWaits(test.want)
+			w.fake.Advance(shortRollCall)
+			w.wantGoesOn("orders", 0, false)
+		})
+	}
+}
+
 func TestAPullerThatWaitedForItsWitnessOpensTheCatalogAgain(t *testing.T) {
 	w := newListedWorld(t, catalogtest.Etcd(t))
 	w.consume("orders")

@@ -25,6 +25,8 @@ const (
 	witnessesPrefix = "/claimed-by-fairfeed-witnesses/"
 	// The claims are spread over several notes, so that news of one is a small write.
 	witnessNotes = 64
+	// checksumBytes is the length of that field, with its tag.
+	checksumBytes = 5
 
 	rollbackMessage = "PD's etcd was restored from a backup, or lost, so every copy gets its rows again"
 )
@@ -70,6 +72,11 @@ func (w *witnessState) see(key string, claim *catalogv1.Claim) {
 	w.seen[note][key] = claim
 }
 
+func sealed(note *catalogv1.Sighting) []byte {
+	body := marshal(&catalogv1.Testimony{Ledger: note})
+	return append(marshal(&catalogv1.Testimony{Checksum: crc32.ChecksumIEEE(body)}), body...)
+}
+
 // readWitness returns the notes, of whichever release. It does without those that it cannot read: a puller must start with a bad disk too.
 func (c *Catalog) readWitness(ctx context.Context) (all []*catalogv1.Testimony) {
 	w := &c.ledger.witness
@@ -83,7 +90,8 @@ func (c *Catalog) readWitness(ctx context.Context) (all []*catalogv1.Testimony) 
 	}
 	for _, note := range notes {
 		seen := new(catalogv1.Testimony)
-		if proto.Unmarshal(note, seen) != nil {
+		if proto.Unmarshal(note, seen) != nil || seen.Checksum != 0 && seen.Checksum != crc32.ChecksumIEEE(note[checksumBytes:]) {
+			c.logger.Warn("ignoring a damaged note in the data directory")
 			continue
 		}
 		if all = append(all, seen); seen.Ledger.GetClusterId() == c.store.ClusterID() {
@@ -95,7 +103,10 @@ func (c *Catalog) readWitness(ctx context.Context) (all []*catalogv1.Testimony) 
 			}
 		}
 	}
-	clear(w.unsaved[:])
+	// Notes with no checksum are written again.
+	if !slices.ContainsFunc(all, func(seen *catalogv1.Testimony) bool { return seen.Ledger != nil && seen.Checksum == 0 }) {
+		clear(w.unsaved[:])
+	}
 	return all
 }
 
@@ -118,7 +129,7 @@ func (c *Catalog) tellWitness(ctx context.Context) error {
 		if unsaved && c.config.Witness != nil {
 			saving.Go(func() error {
 				note := &catalogv1.Sighting{ClusterId: c.store.ClusterID(), WitnessId: w.id, Count: w.count, Claims: w.seen[i]}
-				err := c.config.Witness.PutNote(ctx, fmt.Sprintf("ledger-%02x", i), marshal(&catalogv1.Testimony{Ledger: note}))
+				err := c.config.Witness.PutNote(ctx, fmt.Sprintf("ledger-%02x", i), sealed(note))
 				w.unsaved[i] = err != nil
 				return err
 			})

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -197,4 +199,32 @@ func TestAnEtcdThatHasLostTheCatalogIsReportedAndGivesUpNoName(t *testing.T) {
 	wantError(t, err, codes.Unavailable, "has lost the subscriptions")
 	_, err = w.withNewEtcd().Create(w.ctx, spec("orders", 1, span("a", "z")), admission.Census{})
 	wantError(t, err, codes.FailedPrecondition, "--claim")
+}
+
+// oneNote is a data directory that cannot be written.
+type oneNote []byte
+
+func (n oneNote) Notes(context.Context) ([][]byte, error)       { return [][]byte{n}, nil }
+func (n oneNote) PutNote(context.Context, string, []byte) error { return nil }
+
+func TestNoFlippedBitOfANoteIsBelieved(t *testing.T) {
+	w := newWitnessedWorld(t)
+	w.consume("orders")
+	read := func(note []byte) witnessState {
+		c := &Catalog{config: Config{Witness: oneNote(note)}, store: w.fake, logger: w.logger, ledger: new(ledger)}
+		c.readWitness(w.ctx)
+		return c.ledger.witness
+	}
+	note := must(w.config.Witness.Notes(w.ctx))[0]
+	want := read(note)
+	if unsealed := read(note[checksumBytes:]); want.count == 0 || unsealed.count != want.count {
+		t.Fatalf("it counts %d writes, and %d with no checksum", want.count, unsealed.count)
+	}
+	for bit := range 8 * len(note) {
+		damaged := slices.Clone(note)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if got := read(damaged); got.count != 0 && (got.count != want.count || got.id != want.id) {
+			t.Fatalf("with bit %d flipped, it counts %d writes of %q, and not %d of %q", bit, got.count, got.id, want.count, want.id)
+		}
+	}
 }

@@ -156,6 +156,8 @@ type Claim struct {
 	Heeded int64 `protobuf:"varint,14,opt,name=heeded,proto3" json:"heeded,omitempty"`
 	// For a process, when it last asked the others to look at the ledger.
 	RollCallTs uint64 `protobuf:"varint,16,opt,name=roll_call_ts,json=rollCallTs,proto3" json:"roll_call_ts,omitempty"`
+	// For a process, a lease of PD's etcd that it renews before each heartbeat.
+	Lease int64 `protobuf:"varint,30,opt,name=lease,proto3" json:"lease,omitempty"`
 	// For the record of the last roll call, the term of the leader of PD's etcd.
 	Term uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
 	// Every recent seek and change of parts. One that went behind no acknowledged position may still have gone behind a stored one.
@@ -313,6 +315,13 @@ func (x *Claim) GetRollCallTs() uint64 {
 	return 0
 }
 
+func (x *Claim) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
 func (x *Claim) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -391,8 +400,10 @@ func (x *Replay) GetCleared() []*v1.KeyRange {
 
 // A note in a data directory.
 type Testimony struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Ledger *Sighting              `protobuf:"bytes,7,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is there, it comes first, and is the CRC-32 of the bytes after it.
+	Checksum uint32    `protobuf:"fixed32,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Ledger   *Sighting `protobuf:"bytes,7,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// Release 9638e84 wrote these, to PD's etcd too: how far a catalog had come, or else served or ceilings.
 	Meta *Meta `protobuf:"bytes,1,opt,name=meta,proto3" json:"meta,omitempty"`
 	// The revisions of etcd at which a subscription, and the record of the GC hold, were last written.
@@ -432,6 +443,13 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Testimony) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 func (x *Testimony) GetLedger() *Sighting {
@@ -1945,7 +1963,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\x9b\x05\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xb1\x05\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
@@ -1969,14 +1987,16 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05holds\x18\r \x03(\x04R\x05holds\x12\x16\n" +
 	"\x06heeded\x18\x0e \x01(\x03R\x06heeded\x12 \n" +
 	"\froll_call_ts\x18\x10 \x01(\x04R\n" +
-	"rollCallTs\x12\x12\n" +
+	"rollCallTs\x12\x14\n" +
+	"\x05lease\x18\x1e \x01(\x03R\x05lease\x12\x12\n" +
 	"\x04term\x18\x11 \x01(\x04R\x04term\x127\n" +
 	"\brestarts\x18\x12 \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\brestarts\"h\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x17\n" +
 	"\afrom_ts\x18\x02 \x01(\x04R\x06fromTs\x12/\n" +
-	"\acleared\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\acleared\"\xb1\x02\n" +
-	"\tTestimony\x125\n" +
+	"\acleared\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\acleared\"\xcd\x02\n" +
+	"\tTestimony\x12\x1a\n" +
+	"\bchecksum\x18\b \x01(\aR\bchecksum\x125\n" +
 	"\x06ledger\x18\a \x01(\v2\x1d.fairfeed.catalog.v1.SightingR\x06ledger\x12-\n" +
 	"\x04meta\x18\x01 \x01(\v2\x19.fairfeed.catalog.v1.MetaR\x04meta\x12#\n" +
 	"\rhead_revision\x18\x02 \x01(\x03R\fheadRevision\x12#\n" +

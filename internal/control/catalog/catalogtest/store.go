@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -28,6 +30,9 @@ type Store struct {
 	heedless  bool
 	holdCalls int
 	down      bool
+	// elapsed is the sum of all that Advance was given, and leases says when each ends by that count.
+	elapsed time.Duration
+	leases  map[clientv3.LeaseID]time.Duration
 }
 
 type hold struct{ ts, expiry uint64 }
@@ -37,7 +42,7 @@ func NewStore() *Store { return NewStoreAt(tso.FromTime(time.Date(2027, 1, 1, 0,
 
 // NewStoreAt is NewStore with its clock at now.
 func NewStoreAt(now uint64) *Store {
-	return &Store{ID: 7, now: now, safepoint: tso.Add(now, -time.Hour), holds: map[string]hold{}}
+	return &Store{ID: 7, now: now, safepoint: tso.Add(now, -time.Hour), holds: map[string]hold{}, leases: map[clientv3.LeaseID]time.Duration{}}
 }
 
 // ClusterID returns ID.
@@ -120,9 +125,16 @@ func (s *Store) SetDown(down bool) {
 func (s *Store) Advance(d time.Duration) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.now, s.readings = tso.Add(s.now, d), 0
+	s.now, s.readings, s.elapsed = tso.Add(s.now, d), 0, s.elapsed+d
 	maps.DeleteFunc(s.holds, func(_ string, h hold) bool { return h.expiry <= s.now })
 	return s.now
+}
+
+// Step moves the clock, though no time passes.
+func (s *Store) Step(d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now = tso.Add(s.now, d)
 }
 
 // Collect moves the safepoint to ts, whatever is held.
