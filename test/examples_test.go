@@ -218,3 +218,23 @@ func TestPythonConsumerOutlastsASlowLinkAndAFullEtcd(t *testing.T) {
 	defer server.Stop()
 	sh.start(tail + "slow " + listener.Addr().String()).await("at last")
 }
+
+func TestTheGoExamplesRefuseWhatTheyCannotCopy(t *testing.T) {
+	sh := newShell(t)
+	for name, flags := range map[string]string{"typed": "--table larkspur.orders", "bare": "--prefix bare/ --keys-only", "halved": "--prefix halved/ --parts 2"} {
+		sh.ok(`fairfeed subscription create uncopied-` + name + ` ` + flags)
+		sh.fails(`timeout 60 replica -file replica.db -subscription uncopied-`+name, "needs one part of raw keys")
+		sh.fails(`timeout 60 cache -listen 127.0.0.1:0 -subscription uncopied-`+name, "needs one part of raw keys")
+		if sub := sh.describe("uncopied-" + name); sub.Generation != 1 || sub.CheckpointTs > sub.StartTs {
+			t.Errorf("%s was sought or acknowledged: %v", name, sub)
+		}
+	}
+}
+
+func TestPythonConsumerPrintsTheRowsOfTables(t *testing.T) {
+	sh, tail := newPythonShell(t)
+	sh.ok(`fairfeed subscription create python-tables --table larkspur.orders --start now`)
+	consumer := sh.start(tail + `python-tables "$FAIRFEED_SERVER"`)
+	consumer.await(`"name": "orders"`)
+	consumer.await(`ROWS {`)
+}

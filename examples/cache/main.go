@@ -49,6 +49,9 @@ func (c *cache) follow(ctx context.Context, name string) error {
 		return err
 	}
 	defer api.Close()
+	if err := connect.CheckRawRows(ctx, api, name); err != nil {
+		return err
+	}
 	// An empty cache needs every row, whatever was acknowledged before.
 	if _, err := api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: name, Rolling: true}); err != nil {
 		return err

@@ -3,6 +3,7 @@ package connect
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"flag"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"strings"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 )
 
@@ -42,4 +44,13 @@ func Client() (*client.Client, error) {
 		}
 	}
 	return client.New(config)
+}
+
+// CheckRawRows fails unless one stream of the subscription has every key with its value, and no schema changes.
+func CheckRawRows(ctx context.Context, api *client.Client, name string) error {
+	sub, err := api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: name, WithoutKeys: true})
+	if err == nil && (len(sub.Spec.Tables) > 0 || sub.Spec.KeysOnly || len(sub.Parts) > 1) {
+		return fmt.Errorf("subscription %q has tables, only keys or several parts; this program needs one part of raw keys and values, as with --prefix", name)
+	}
+	return err
 }

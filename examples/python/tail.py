@@ -20,6 +20,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import grpc
+from google.protobuf import json_format
 
 import fairfeed_pb2 as pb
 
@@ -131,6 +132,11 @@ def follow(channel: grpc.Channel, request: pb.SubscribeRequest) -> None:
             if time.monotonic() - acked_at >= ACK_INTERVAL_S:
                 acknowledge(channel, request.name, request.position)
                 acked_at = time.monotonic()
+        elif kind is None:
+            sys.exit("the stream has an event of an unknown kind; run protoc again")
+        elif kind not in ("heartbeat", "snapshot_finished", "rewind"):
+            # Tables have their definitions, rows and schema changes here.
+            print(kind.upper(), json_format.MessageToJson(getattr(event, kind), preserving_proto_field_name=True, indent=None))
 
 
 def read_from(channel: grpc.Channel, request: pb.SubscribeRequest) -> str:

@@ -58,6 +58,9 @@ func replicate(ctx context.Context, name, file string, once bool) error {
 		return err
 	}
 	for reload := position == nil; ; reload = true {
+		if err := connect.CheckRawRows(ctx, api, name); err != nil {
+			return err
+		}
 		if reload {
 			if _, err := api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: name, Snapshot: true}); err != nil {
 				return err

@@ -67,7 +67,7 @@ class Place:
         return found
 
     def rows(self, database: str, name: str) -> DataFrame:
-        """Returns a table's current rows. A query fails if it comes to one that the sink has left out."""
+        """Returns a table's current rows. It fails if the sink has left one out."""
         table = self.tables[database, name]
         columns = table["columns"]
         alike: dict[tuple[int, Layout], list[str]] = defaultdict(list)
@@ -83,7 +83,10 @@ class Place:
         if changes:
             by_version = Window.partitionBy(KEY).orderBy(F.desc("epoch"), F.desc(COMMIT_TS), F.col(OP) == "left out")
             newest = self._delete_cleared(newest.withColumn("rank", F.row_number().over(by_version)).where("rank = 1"))
-            newest = newest.where(F.when(F.col(OP) == "left out", F.raise_error("a row was refused; write or delete it")).otherwise(F.col(OP) != "delete"))
+            # An error inside the query would not do, since a filter or a limit can skip it.
+            if left_out and not newest.where(F.col(OP) == "left out").isEmpty():
+                raise RowsMayBeMissing(f"a row of {database}.{name} was refused; write or delete it")
+            newest = newest.where(F.col(OP) != "delete")
         return newest.select(*(F.col(f"c{c['id']}").alias(c["name"]) for c in columns))
 
     def _changes(self, columns: list[Json], epoch: int, layout: Layout, paths: list[str]) -> DataFrame:

@@ -1,0 +1,31 @@
+package files
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+func TestNoFilterHidesARefusedRowFromSpark(t *testing.T) {
+	t.Parallel()
+	f, part := parquetFixture(t, ""), tablesPart(t, 1, 1<<30)
+	sinktest.PassRefused(&part)
+	w, damaged := f.openTables(part, sinktest.Table(1, "t")), sinktest.Row(1, 2, "second", 3)
+	damaged.Value = damaged.Value[:5]
+	must(t, w.writeRows(sinktest.Row(1, 1, "first", 2), damaged), w.Flush(whole))
+
+	here, err := os.Getwd()
+	must(t, err)
+	spark := exec.CommandContext(t.Context(), testtool.Find(t, "spark-submit"), "--master", "local[1]", "--conf", "spark.ui.enabled=false",
+		"--conf", "spark.sql.shuffle.partitions=1", "--py-files", filepath.Join(here, "../../../examples/spark/tables.py"),
+		filepath.Join(here, "testdata/filter_rows.py"), f.path(""))
+	spark.Dir, spark.Env = t.TempDir(), append(os.Environ(), "SPARK_LOCAL_IP=127.0.0.1", "PYTHONDONTWRITEBYTECODE=1")
+	if output, err := spark.CombinedOutput(); err == nil || !strings.Contains(string(output), "RowsMayBeMissing: a row of shop.t was refused") {
+		t.Errorf("Spark ended with %v, and printed:\n%s", err, output[max(0, len(output)-3000):])
+	}
+}
