@@ -35,6 +35,8 @@ func TestAFirstClearIsPrintedWhereACopyIsKept(t *testing.T) {
 	sh.equals(read, "snapshot")
 	sh.ok(`fairfeed subscription update copied --copy shared`)
 	sh.equals(read, "reassigned", "clear", "snapshot")
+	sh.ok(`for name in begun continued; do fairfeed subscription create anew-$name --prefix anew/; fairfeed consume anew-$name --ack --until now >> rows; done`)
+	sh.equals(`cut -f3 rows`, "snapshot", "reassigned", "clear", "snapshot")
 	sh.ok(`fairfeed subscription create owned --prefix copied/ --copy own`)
 	sh.equals(`fairfeed consume owned --until now | cut -f3- | tr '\t' , | grep -v reassigned`, "clear,,", "snapshot,copied/a,1")
 }
@@ -49,7 +51,7 @@ func TestOnlyWrittenRowsAreAcknowledged(t *testing.T) {
 	sh.fails(`fairfeed consume acks --ack > /dev/full`, "no space left")
 	// A closed pipe is no error. A note that the stream waits only says that the machine is busy.
 	sh.equals(`mkfifo unread; exec 4<>unread 3>unread 4<&-; fairfeed consume acks --ack 2>&1 >&3 | sed '/^Waiting for /d'`)
-	sh.equals(`fairfeed consume acks --ack -n 1 | cut -f4`, "acks/1")
+	sh.equals(`fairfeed consume acks --ack -n 1 | cut -f3,4`, "reassigned\tacks/", "clear\tacks/", "snapshot\tacks/1")
 	sh.prints(unread, "acks/2")
 
 	consumer := sh.start(`exec fairfeed consume acks --ack`)
@@ -58,6 +60,14 @@ func TestOnlyWrittenRowsAreAcknowledged(t *testing.T) {
 	consumer.succeeds()
 	sh.ok(`put acks/3 c`)
 	sh.equals(unread, "acks/3")
+}
+
+// After the loss of etcd and of every disk, a name that has a copy looks new.
+func TestAConsumerOfANewNameIsToldToClear(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`put anew/1 a; fairfeed subscription create anew --prefix anew/`)
+	sh.equals(`fairfeed consume anew --until now | cut -f3`, "snapshot")
+	sh.equals(`fairfeed consume anew --ack --until now | cut -f3`, "reassigned", "clear", "snapshot")
 }
 
 func TestSecondConsumerTakesOverButAPeekDoesNot(t *testing.T) {
@@ -84,7 +94,7 @@ func TestRepeatedBatchesGetThroughEveryRowOnce(t *testing.T) {
 	sh.ok(`for i in 1 2 3; do put batch/$i old; done; fairfeed subscription create batch --prefix batch/
 		for i in 6 5 4; do put batch/$i new; done`)
 	const batch = `fairfeed consume batch --ack -n 2 | cut -f4`
-	sh.equals(batch, "batch/1", "batch/2")
+	sh.equals(batch, "batch/", "batch/", "batch/1", "batch/2") // A snapshot begins with its reassigned and its clear.
 	sh.equals(batch, "batch/3", "batch/6")
 	sh.equals(batch+`; fairfeed consume batch --until now`, "batch/5", "batch/4")
 }
@@ -177,7 +187,7 @@ func TestRowsThatAPipeStillHoldsAreNotAcknowledged(t *testing.T) {
 	sh := newShell(t)
 	sh.ok(`put piped/1 a; fairfeed subscription create piped --prefix piped/`)
 	sh.ok(`fairfeed consume piped --ack | sleep 4`)
-	sh.equals(`fairfeed consume piped --ack --until now | cut -f4`, "piped/1")
+	sh.equals(`fairfeed consume piped --ack --until now | cut -f3,4`, "reassigned\tpiped/", "clear\tpiped/", "snapshot\tpiped/1")
 }
 
 func TestAFullDiskLeavesOnlyWholeLines(t *testing.T) {

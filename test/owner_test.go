@@ -17,7 +17,7 @@ func TestASubscriptionMovesBetweenRunningClustersAndBack(t *testing.T) {
 	const read = `fairfeed consume orders --ack --until now | cut -f3- | grep -v opened`
 	second := "FAIRFEED_SERVER=" + address + " "
 	sh.ok(`put a/1 v; fairfeed subscription create orders --prefix a/`)
-	sh.equals(read, "snapshot\ta/1\tv")
+	sh.equals(read, "reassigned\ta/\ta0", "clear\ta/\ta0", "snapshot\ta/1\tv")
 	sh.ok(`fairfeed subscription export orders.json`)
 	sh.fails(second+`fairfeed subscription create orders --prefix b/`, "give --claim")
 	sh.fails(second+`fairfeed subscription import orders.json`, "give --claim")

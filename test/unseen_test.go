@@ -14,7 +14,7 @@ import (
 func TestAConsumerHearsOfARangeDelete(t *testing.T) {
 	sh := newShell(t)
 	sh.ok(`put dropped/1 a; fairfeed subscription create dropped --prefix dropped/`)
-	sh.equals(`fairfeed consume dropped --ack --until now | cut -f4`, "dropped/1")
+	sh.equals(`fairfeed consume dropped --ack --until now | cut -f3,4`, "reassigned\tdropped/", "clear\tdropped/", "snapshot\tdropped/1")
 
 	store, err := txnkv.NewClient([]string{demo.pd})
 	check(t, err)

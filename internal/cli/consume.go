@@ -43,8 +43,8 @@ type consumer struct {
 	openedTS uint64
 	// typed says that the subscription follows tables.
 	typed bool
-	// isNew says that the subscription is the first of its name, and was never changed or sought. hasCopy says that it was given a --copy.
-	isNew, hasCopy bool
+	// isNew says that the subscription was never changed or sought, and that no earlier one of its name is known.
+	isNew, mayKeepCopy bool
 	// kept is what the Reassigned events so far leave the part. Its lines are printed as one list.
 	kept *client.Keys
 	// oldest is set if only some rows are wanted and they are to be acknowledged.
@@ -141,7 +141,7 @@ func (c *consumer) open(in *invocation, name string) error {
 	}
 	c.printer = printer.New(c.cmd.OutOrStdout(), format)
 	c.printer.StopWith(c.cmd.Context())
-	c.hasCopy = sub.GetSpec().GetCopy() != fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED
+	c.mayKeepCopy = c.ack && !isEmptyFile(c.cmd.OutOrStdout()) || c.watermarks || sub.GetSpec().GetCopy() != fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED
 	c.options.Peek = !c.ack
 	// A sink cannot be displaced, and the puller's refusal says so better than "a consumer is connected".
 	c.options.UnlessConnected = c.ack && !c.takeOver && sub.GetSpec().GetSink() == ""
@@ -294,8 +294,8 @@ func (c *consumer) printOldest(event client.Event) (client.Event, error) {
 
 func (c *consumer) handle(event client.Event) {
 	c.enter(transaction{})
-	if c.isNew && !c.hasCopy && !c.watermarks && (event.Kind == client.Clear && event.TS == 0 || event.Kind == client.Reassigned) {
-		return // A pipeline that wants only rows would trip over them.
+	if c.isNew && !c.mayKeepCopy && (event.Kind == client.Clear && event.TS == 0 || event.Kind == client.Reassigned) {
+		return // Neither a look at the rows nor a file that begins here has anything to clear.
 	}
 	if c.kept != nil && event.Kind != client.Reassigned {
 		c.printer.Keys("reassigned", c.kept, c.openedTS)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
+	"os"
 	"text/tabwriter"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -56,4 +58,13 @@ func marshalJSON(message proto.Message) ([]byte, error) {
 	var text bytes.Buffer
 	err = json.Indent(&text, compact, "", "  ")
 	return append(text.Bytes(), '\n'), err
+}
+
+func isEmptyFile(out io.Writer) bool {
+	file, ok := out.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular() && info.Size() == 0
 }

@@ -11,7 +11,6 @@ The same holds if only `9d9df55` ever ran on the lost etcd, since it left no tes
 
 **Open** for a restore. What is left is to refill every copy whenever all pullers have stopped. That empties copies that are right, at every such restart, and was rejected. Seek each subscription with a snapshot.
 A directory whose puller stays away beyond the [roll call](../roll-call.md) is as good as lost until it returns.
-Also, `consume` prints a new name's first `Clear` only with `--watermarks` or for a subscription that has a `--copy`, and after such a loss every name is new. Always printing it would break pipelines that read a first snapshot as rows only.
 
 No further witness closes it:
 
