@@ -225,7 +225,7 @@ func TestTheGoExamplesRefuseWhatTheyCannotCopy(t *testing.T) {
 		sh.ok(`fairfeed subscription create uncopied-` + name + ` ` + flags)
 		sh.fails(`timeout 60 replica -file replica.db -subscription uncopied-`+name, "needs one part of raw keys")
 		sh.fails(`timeout 60 cache -listen 127.0.0.1:0 -subscription uncopied-`+name, "needs one part of raw keys")
-		if sub := sh.describe("uncopied-" + name); sub.Generation != 1 || sub.CheckpointTs > sub.StartTs {
+		if sub := sh.describe("uncopied-" + name); sub.Generation != 1 || sub.CheckpointTS > sub.StartTS {
 			t.Errorf("%s was sought or acknowledged: %v", name, sub)
 		}
 	}
