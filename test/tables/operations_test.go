@@ -35,37 +35,59 @@ func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 	for number := range *operators {
 		all = append(all, newOperator(ctx, lab, source, number))
 	}
-	for range rounds {
-		quietFrom := source.now()
-		source.alterAlone(10)
-		quietTo := source.now()
-		for range 40 {
-			source.step()
-		}
+	each := func(play func(*operator) error) {
 		var working sync.WaitGroup
 		for _, o := range all {
 			working.Go(func() {
-				o.quietFrom, o.quietTo = quietFrom, quietTo
-				if err := o.play(operationsInARound); err != nil {
+				if err := play(o); err != nil {
 					t.Errorf("%s, with -seed %d: %v\nafter:\n%s", o.name, *seed, err, strings.Join(o.log, "\n"))
 				}
 			})
 		}
 		if working.Wait(); t.Failed() {
-			return
+			t.FailNow()
 		}
+	}
+	each(func(o *operator) error {
+		if o.random.IntN(4) == 0 { // Its first snapshot is unfinished.
+			return nil
+		}
+		return o.catchUp()
+	})
+	for range rounds {
+		quietFrom := source.now()
+		source.alterAlone(10)
+		quietTo := source.now()
+		for range 8 {
+			source.alterAlone(1)
+			for range 5 {
+				source.step()
+			}
+		}
+		each(func(o *operator) error {
+			o.quietFrom, o.quietTo = quietFrom, quietTo
+			return o.play(operationsInARound)
+		})
 	}
 }
 
 func (s *source) now() uint64 { return must(s.store.GetTimestamp(s.t.Context())) }
 
-// alterAlone runs DDLs, and changes no row.
+// alterAlone runs DDLs, mostly on tables that have rows, and changes no row.
 func (s *source) alterAlone(count int) {
 	for range count {
 		if len(s.tables) < 3 {
 			s.create()
 		}
-		s.alter(s.random.IntN(len(s.tables)))
+		i := s.random.IntN(len(s.tables))
+		for tries := 0; len(s.tables[i].rows) == 0 && tries < 9; tries++ {
+			i = s.random.IntN(len(s.tables))
+		}
+		if t := s.tables[i]; s.random.IntN(4) == 0 {
+			t.database = shop + attic - t.database
+		} else {
+			s.alter(i)
+		}
 		s.commit()
 	}
 }
@@ -132,6 +154,10 @@ func (o *operator) play(count int) error {
 			return err
 		}
 	}
+	return o.catchUp()
+}
+
+func (o *operator) catchUp() error {
 	end := o.source.now()
 	for part := range o.parts {
 		if err := o.read(part, end, true, true); err != nil {

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -122,9 +123,11 @@ func (g replicaRig) changeAdoptedRules(t *testing.T) {
 func (g replicaRig) importBehindADDL(t *testing.T) {
 	s, r := g.start(t, "imported", "CREATE TABLE users (id INT PRIMARY KEY, points INT); INSERT users VALUES (1, 1)")
 	r.create(g.uri(""), "").mustEqual()
+	g.awaitSink(t, r.name, s.landed())
 	export := must(exportOf(t.Context(), g.api, r.name))
-	s.run("ALTER TABLE users MODIFY points BIGINT; INSERT users VALUES (2, 5000000000)")
+	s.run("UPDATE users SET points = 2; ALTER TABLE users MODIFY points BIGINT; INSERT users VALUES (2, 5000000000)")
 	g.operate(t, r.name, "change --rescan-table imported.users --force")
+	s.run("UPDATE users SET points = points + 1")
 	r.mustEqual()
 	g.operate(t, r.name, "delete --force")
 	must(g.api.ImportSubscriptions(t.Context(), export))
@@ -175,7 +178,10 @@ func TestRawKeysAreRightAfterASeekPastDDLs(t *testing.T) {
 	}
 	must(lab.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "keys", Prefixes: [][]byte{[]byte("t")}}}))
 	catchUp()
-	source.alterAlone(20)
+	source.alterAlone(10)
+	fullest := slices.MaxFunc(source.tables, func(a, b *table) int { return len(a.rows) - len(b.rows) })
+	source.tables = slices.DeleteFunc(source.tables, func(t *table) bool { return t == fullest })
+	source.commit()
 	must(lab.api.SeekSubscription(t.Context(), &fairfeedv1.SeekSubscriptionRequest{Name: "keys"}))
 	source.step()
 	catchUp()
