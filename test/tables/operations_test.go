@@ -23,7 +23,7 @@ var operators = flag.Int("operators", 16, "that each run random operations on a 
 // In each round the source runs DDLs alone, and then DDLs among rows. Each operator then finds its parts at different places among those.
 func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 	t.Parallel()
-	const rounds, operationsInARound = 3, 4
+	const rounds, operationsInARound = 5, 3
 	lab := startLab(t)
 	source := newSource(t, lab.store, *seed)
 	for range 40 {
@@ -33,7 +33,7 @@ func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 	defer cancel()
 	var all []*operator
 	for number := range *operators {
-		all = append(all, newOperator(ctx, lab, source, number))
+		all = append(all, newOperator(ctx, lab, source, number, uint32(1+number%3), number%2 == 0))
 	}
 	each := func(play func(*operator) error) {
 		var working sync.WaitGroup
@@ -115,12 +115,12 @@ type operator struct {
 	createdTS, quietFrom, quietTo uint64
 }
 
-func newOperator(ctx context.Context, lab *lab, source *source, number int) *operator {
+func newOperator(ctx context.Context, lab *lab, source *source, number int, parts uint32, storesPositions bool) *operator {
 	o := &operator{
 		ctx: ctx, api: lab.api, source: source, random: rand.New(rand.NewPCG(*seed, uint64(number))), name: fmt.Sprint("operator-", number),
-		parts: uint32(1 + number%3), rules: chosenRules{follows: [3]bool{shop: true}}, copy: keyedCopy{},
+		parts: parts, rules: chosenRules{follows: [3]bool{shop: true}}, copy: keyedCopy{}, rescanned: map[int64]uint64{},
 	}
-	if number%2 == 0 {
+	if storesPositions {
 		o.stored, o.byEpoch = map[uint32][]byte{}, map[[2]uint64][]byte{}
 	}
 	spec := &fairfeedv1.SubscriptionSpec{Name: o.name, Tables: []string{"shop.*", "other.*"}, Parts: o.parts, Copy: fairfeedv1.SubscriptionSpec_OWN}
@@ -134,7 +134,7 @@ func (o *operator) logf(format string, args ...any) {
 }
 
 func (o *operator) play(count int) error {
-	o.rescanned = map[int64]uint64{}
+	clear(o.rescanned)
 	operations := []func() error{o.changeTables, o.changeTables, o.changeView, o.changeParts, o.changeParts, o.rescan, o.seekBack, o.skipDDLs, o.exportOrImport}
 	if o.random.IntN(3) == 0 {
 		if err := o.skipDDLs(); err != nil {
@@ -215,8 +215,10 @@ func (o *operator) change(request *fairfeedv1.ChangeSubscriptionRequest) error {
 	return err
 }
 
-func (o *operator) changeTables() error {
-	database := []int{shop, attic, attic}[o.random.IntN(3)]
+func (o *operator) changeTables() error { return o.toggle([]int{shop, attic, attic}[o.random.IntN(3)]) }
+
+// toggle adds or removes a database's tables.
+func (o *operator) toggle(database int) error {
 	rule := databaseNames[database] + ".*"
 	if o.rules.follows[database] = !o.rules.follows[database]; !o.rules.follows[database] {
 		rule = "!" + rule
@@ -243,8 +245,12 @@ func (o *operator) changeView() error {
 }
 
 func (o *operator) changeParts() error {
-	o.parts = 1 + (o.parts+o.random.Uint32N(2))%3
-	return o.change(&fairfeedv1.ChangeSubscriptionRequest{Parts: o.parts, ChangesOnly: o.random.IntN(2) == 0})
+	return o.divide(1+(o.parts+o.random.Uint32N(2))%3, o.random.IntN(2) == 0)
+}
+
+func (o *operator) divide(parts uint32, changesOnly bool) error {
+	o.parts = parts
+	return o.change(&fairfeedv1.ChangeSubscriptionRequest{Parts: parts, ChangesOnly: changesOnly})
 }
 
 func (o *operator) rescan() error {
@@ -252,7 +258,10 @@ func (o *operator) rescan() error {
 	if len(followed) == 0 {
 		return nil
 	}
-	t := followed[o.random.IntN(len(followed))]
+	return o.rescanTable(followed[o.random.IntN(len(followed))])
+}
+
+func (o *operator) rescanTable(t *table) error {
 	for _, id := range t.physical() {
 		o.rescanned[id] = o.source.now()
 	}
