@@ -28,14 +28,16 @@ func TestACopyIsRightAfterOneOperationBehindADDL(t *testing.T) {
 		})
 	}
 	play("a truncated table is scanned again", func(t *testing.T, o *operator, fresh *table) {
-		fresh.id, fresh.partitions = source.newID(), nil
-		fresh.name += "-loaded"
+		fresh.id = source.newID()
+		for i := range fresh.partitions {
+			fresh.partitions[i] = source.newID()
+		}
 		source.commit()
 		source.fill(fresh)
 		check(t, o.rescanTable(fresh))
 	})
 	play("a table is added after the copy has dropped it", func(t *testing.T, o *operator, fresh *table) {
-		fresh.database = attic
+		o.stored, fresh.database = nil, attic
 		source.commit()
 		check(t, o.read(0, source.now(), false, false))
 		check(t, o.toggle(attic))

@@ -31,13 +31,14 @@ func TestSinksKeepTheirRowsThroughOperationsAmongDDLs(t *testing.T) {
 	g.front = k.front
 	var playing sync.WaitGroup
 	for name, test := range map[string]func(*testing.T){
-		"a topic is sought past DDLs":             k.seekPastDDLs,
-		"a topic gets another key":                k.changeTheKey,
-		"a replica is sought past DDLs":           g.seekPastDDLs,
-		"an adopted replica gets other rules":     g.changeAdoptedRules,
-		"a replica is imported from before a DDL": g.importBehindADDL,
-		"files get a condition after a seek back": func(t *testing.T) { k.narrowFilesAfterASeek(t, dir) },
-		"a webhook moves to another receiver":     k.moveToAnotherReceiver,
+		"a topic is sought past DDLs":              k.seekPastDDLs,
+		"a topic gets another key":                 k.changeTheKey,
+		"a replica is sought past DDLs":            g.seekPastDDLs,
+		"an adopted replica gets other rules":      g.changeAdoptedRules,
+		"a replica is imported from before a DDL":  g.importBehindADDL,
+		"files get a condition after a seek back":  func(t *testing.T) { k.narrowFilesAfterASeek(t, dir) },
+		"a move of files is undone and made again": k.redoAMove,
+		"a webhook moves to another receiver":      k.moveToAnotherReceiver,
 	} {
 		playing.Go(func() { t.Run(name, test) })
 	}
@@ -146,6 +147,24 @@ func (f *front) narrowFilesAfterASeek(t *testing.T, dir string) {
 	f.operate(t, "lake", fmt.Sprint("seek --force --to ", before), "change --where 'paid = 1' --force", "resume")
 	s.run("DELETE FROM orders WHERE paid = 0")
 	folder.await(t, s.landed()).mustEqualInDuckDB(t, s.selectWhere("table_schema = DATABASE()"))
+}
+
+func (f *front) redoAMove(t *testing.T) {
+	const name, move = "archive", "update --sink 'file:archive-new?" + quick + "'"
+	s := f.createDatabase(t, name)
+	s.run("CREATE TABLE events (id INT PRIMARY KEY AUTO_INCREMENT)")
+	deliver := func(command ...string) {
+		f.operate(t, name, command...)
+		s.run("INSERT events VALUES ()")
+		f.awaitSink(t, name, s.landed())
+	}
+	deliver("create --table 'archive.*' --snapshot=no --sink 'file:archive-old?" + quick + "'")
+	export := must(exportOf(t.Context(), f.api, name))
+	deliver(move)
+	f.operate(t, name, "delete --force")
+	must(f.api.ImportSubscriptions(t.Context(), export))
+	deliver()
+	f.expect(t, "! fairfeed subscription "+move+" "+name+" 2>&1", "would leave a hole")
 }
 
 func (f *front) moveToAnotherReceiver(t *testing.T) {

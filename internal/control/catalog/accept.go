@@ -144,6 +144,7 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	for part, progress := range a.positions {
 		progress.advanceTS = acceptTS
 		stored := progress.encode(acceptTS, sub.Parts[part])
+		stored.Owed = a.shape.publishable(part, progress.Owed).Proto()
 		ops = append(ops, putOp(partKey(a.name, part), stored))
 		updates = append(updates, update{name: a.name, part: part, progress: stored})
 	}

@@ -173,7 +173,11 @@ func (c *cache) advanceLocked(revision int64, updates []update) (headBytes, posi
 		case u.absent:
 			c.deleteLocked(u.name, u.revision)
 		case u.progress != nil:
-			if c.ackLocked(u) {
+			switch {
+			case !c.ackLocked(u):
+			case c.entries[u.name].sub.revision == u.revision: // It was admitted with that head.
+				headBytes += writeCost(u.name, u.progress)
+			default:
 				positionBytes += writeCost(u.name, u.progress)
 			}
 		case u.hold != nil && u.revision > c.holdRevision:

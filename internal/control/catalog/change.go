@@ -312,7 +312,7 @@ func (s *Subscription) partsMeeting(set keys.Set) (meeting []int) {
 // head returns e's head after the change.
 func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit edit) *catalogv1.Head {
 	head := e.sub.reaccept(staged)
-	head.HasStrays, head.SinkReceipts = e.hasStrays(), e.receipts(head.AcceptTs)
+	head.HasStrays, head.SinkReceipts, head.PlacedTs = e.hasStrays(), e.receipts(head.AcceptTs), e.sub.placedTS()
 	if edit.divided || change.OfRules() || !slices.Equal(shape.ranges, e.sub.Ranges) {
 		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // These keys, rules and parts are the latest word.
 	}
@@ -338,7 +338,7 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 func (s *Subscription) reaccept(staged *catalogv1.Head) *catalogv1.Head {
 	head := proto.CloneOf(s.head)
 	head.AcceptTs, head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.AcceptTs, staged.Shape, staged.ShapeChunks, 0
-	head.EmptyChangeTs = 0
+	head.EmptyChangeTs, head.PlacedTs = 0, 0
 	return head
 }
 

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func TestAnExportNamesTheTakeoversBeforeIt(t *testing.T) {
@@ -37,4 +39,17 @@ func TestAfterARestoreAnImportTakesOnlyTheSettingsOfOneThatWasOnceImported(t *te
 		t.Errorf("its priority is %s", sub.Priority)
 	}
 	restored.wantGoesOn("orders", 0, false)
+}
+
+func TestAnImportLeavesALaterMoveAlone(t *testing.T) {
+	w := newWorld(t)
+	w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
+	monday := must(w.Export(w.ctx))
+	w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "b")}})
+	tuesday := must(w.Export(w.ctx))
+	check(t, w.Delete(w.ctx, "orders"))
+	moved := must(w.MoveSink(w.ctx, must(w.Import(w.ctx, monday, noCensus))[0], "file:new", "", true, true, admission.Census{}))
+	if sub := must(w.Import(w.ctx, tuesday, noCensus))[0]; sub.Epoch != moved.Epoch {
+		t.Errorf("it has gone back to %s", sub.Options().Sink)
+	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -109,7 +110,7 @@ func (c *Catalog) tryRelease(ctx context.Context, id uint64) {
 
 // need returns the history that e needs. A subscription whose data the store has lost needs none.
 func (e entry) need() gchold.Need {
-	need := gchold.Need{AcceptTS: e.sub.head.AcceptTs}
+	need := gchold.Need{AcceptTS: e.sub.head.AcceptTs, PlacedTS: e.sub.placedTS()}
 	if !e.sub.Lost {
 		for _, p := range e.progress {
 			need.Positions = append(need.Positions, gchold.Position{TS: p.TS, AdvanceTS: p.advanceTS})
@@ -117,6 +118,9 @@ func (e entry) need() gchold.Need {
 	}
 	return need
 }
+
+// placedTS leaves out changes, or a run of them would hold history for ever.
+func (s *Subscription) placedTS() uint64 { return cmp.Or(s.head.PlacedTs, s.head.AcceptTs) }
 
 // holdStore bounds each call about a hold, and gives its failure a gRPC code.
 type holdStore struct{ store Store }

@@ -139,7 +139,7 @@ func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscrip
 	var resumedTS uint64
 	sub, err := c.modify(ctx, request.GetName(), func(sub *Subscription, head *catalogv1.Head) (err error) {
 		if resumedTS = 0; request.Paused != nil && !*request.Paused {
-			if _, err = c.require(ctx, sub, awaitsOwner, needsEpoch); err == nil && head.Paused {
+			if _, err = c.require(ctx, sub, awaitsOwner, needsEpoch); err == nil {
 				resumedTS, err = c.Now(ctx)
 			}
 			if err != nil {

@@ -28,9 +28,10 @@ import (
 // positionOwing returns a part's position at some edition of s, owing at's rows and whatever the edits add to them.
 func (s *shape) positionOwing(part int, at position.Position, edition uint64) PartProgress {
 	at = s.editions.advance(at, edition)
+	owed := s.parts[part].owedSpans(at.Unscanned, keys.Set{keys.Everything}, s.census)
 	return PartProgress{
 		TS: at.TS, Rows: at.Rows, Bytes: at.Bytes, edition: edition,
-		Owed: s.parts[part].owedSpans(at.Unscanned, keys.Set{keys.Everything}, s.census),
+		Owed: s.publishable(part, owed).Intersect(s.parts[part].Territory.Bounds()),
 	}
 }
 

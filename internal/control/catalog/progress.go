@@ -117,6 +117,19 @@ func (p Part) owedSpans(unscanned, before keys.Set, census admission.Census) key
 	return summarize(p.Ranges.Outline(unscanned), before, p.Ranges, census).Intersect(p.Territory.Bounds())
 }
 
+// publishable returns spans that cover owed, and that are short enough for all the parts' positions to fit one write to etcd.
+func (s *shape) publishable(part int, owed keys.Set) keys.Set {
+	spans, budget := s.parts[part].Territory.Bounds().Outline(owed), chunkBytes/len(s.parts)
+	if keyBytes(spans)+spanOverhead*len(spans) <= budget {
+		return spans
+	}
+	span, longest := spans.Span(), (budget-spanOverhead)/2
+	if span.Start = span.Start[:min(len(span.Start), longest)]; span.End != keys.Infinity && len(span.End) > longest {
+		span.End = keys.Prefix([]byte(span.End[:longest])).End
+	}
+	return keys.Set{span}
+}
+
 // summarize returns spans that cover unscanned, within the budget if it can.
 // They never cover a key of part that is outside before, so no range that was
 // once stored as scanned is owed again.

@@ -49,6 +49,7 @@ func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, plac
 	place = placeFor(uri, place)
 	return c.seek(ctx, checked, seek{place: place, toReplica: checked.isReplicaAt(uri), snapshot: snapshot, rolling: rolling, census: census, move: func(head *catalogv1.Head) error {
 		leaveTopic(head)
+		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // This destination is the latest word.
 		head.SinkIdentity, head.SinkPlace, head.SinkReceipts = nil, place, &fairfeedv1.SinkReceipts{Epoch: head.AcceptTs, MovedAt: head.AcceptTs}
 		return checked.setSink(head, uri)
 	}})

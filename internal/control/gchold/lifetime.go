@@ -20,7 +20,9 @@ type Position struct {
 // Need is the history that one subscription needs.
 type Need struct {
 	// AcceptTS is when the subscription was last created, sought or changed. It names the provisional hold of that moment.
-	AcceptTS  uint64
+	AcceptTS uint64
+	// PlacedTS is when its positions were last chosen. One that was old by then ages from there.
+	PlacedTS  uint64
 	Positions []Position
 }
 
@@ -35,7 +37,7 @@ func (h *Holds) RenewEvery() time.Duration { return min(RenewInterval, h.ttl/8) 
 
 // expiry returns when a position stops counting towards the cluster's hold.
 func (h *Holds) expiry(need Need, p Position) uint64 {
-	return min(tso.Add(p.AdvanceTS, h.ttl), tso.Add(max(p.TS, need.AcceptTS), h.MaxAge()))
+	return min(tso.Add(p.AdvanceTS, h.ttl), tso.Add(max(p.TS, need.PlacedTS), h.MaxAge()))
 }
 
 // KeptUntil returns the timestamp until which the store keeps all that need asks for. It promises

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -132,7 +133,7 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 	samePlace := catalog.IsAt(known, found.Place, found.Mark) && !sub.LeavesReceiver(uri)
 	written := sub.LeftTopic(found.Place, found.Mark)
 	// A folder that has lost its name, as to a bucket's rule of expiry, still has the markers that show it to be the present one.
-	present := found.Delivered && known != nil && found.Epoch >= sub.MovedAt()
+	present := found.Delivered && known != nil && found.Epoch >= sub.MovedAt() && !s.wentOnWithout(sub, found.Epoch)
 	if samePlace || present {
 		written = known
 	}
@@ -149,6 +150,12 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 		return status.Error(codes.FailedPrecondition, "the subscription has been delivered elsewhere since it was delivered there, which would leave a hole; choose an empty destination")
 	}
 	return s.moveSink(ctx, sub, uri, found.Place, changesOnly)
+}
+
+// wentOnWithout reports whether sub has delivered since an import, and a destination that has come as far as epoch has had none of that.
+// The import may have undone the move that led there.
+func (s *Service) wentOnWithout(sub *catalog.Subscription, epoch uint64) bool {
+	return sub.ImportedAfter(epoch) && (sub.Epoch > sub.ImportTS() || slices.ContainsFunc(s.cfg.Catalog.Progress(sub), catalog.PartProgress.Acknowledged))
 }
 
 // moveSink gives the new destination the kind of snapshot that the subscription was created with, or has had since.

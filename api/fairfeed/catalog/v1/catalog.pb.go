@@ -784,7 +784,9 @@ type Head struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A timestamp of its own, taken when this generation was accepted, imported or changed.
 	// It names the provisional GC hold and the shape's chunks.
-	AcceptTs     uint64 `protobuf:"varint,3,opt,name=accept_ts,json=acceptTs,proto3" json:"accept_ts,omitempty"`
+	AcceptTs uint64 `protobuf:"varint,3,opt,name=accept_ts,json=acceptTs,proto3" json:"accept_ts,omitempty"`
+	// The accept_ts at which its positions were last created, sought or imported, if changes have followed.
+	PlacedTs     uint64 `protobuf:"varint,130,opt,name=placed_ts,json=placedTs,proto3" json:"placed_ts,omitempty"`
 	CreateUnixMs int64  `protobuf:"varint,4,opt,name=create_unix_ms,json=createUnixMs,proto3" json:"create_unix_ms,omitempty"`
 	// As created, without name and keys.
 	Spec              *v1.SubscriptionSpec         `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -916,6 +918,13 @@ func (x *Head) GetGeneration() uint64 {
 func (x *Head) GetAcceptTs() uint64 {
 	if x != nil {
 		return x.AcceptTs
+	}
+	return 0
+}
+
+func (x *Head) GetPlacedTs() uint64 {
+	if x != nil {
+		return x.PlacedTs
 	}
 	return 0
 }
@@ -2031,13 +2040,14 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xf3\x0f\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x91\x10\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
-	"\taccept_ts\x18\x03 \x01(\x04R\bacceptTs\x12$\n" +
+	"\taccept_ts\x18\x03 \x01(\x04R\bacceptTs\x12\x1c\n" +
+	"\tplaced_ts\x18\x82\x01 \x01(\x04R\bplacedTs\x12$\n" +
 	"\x0ecreate_unix_ms\x18\x04 \x01(\x03R\fcreateUnixMs\x121\n" +
 	"\x04spec\x18\x05 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x19\n" +
 	"\bstart_ts\x18\x06 \x01(\x04R\astartTs\x12\x1a\n" +
