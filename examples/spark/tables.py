@@ -12,7 +12,8 @@ import base64
 import json
 import sys
 from collections import defaultdict
-from functools import reduce
+from collections.abc import Callable
+from functools import cache, reduce
 from typing import Any
 
 from pyspark.sql import Column, DataFrame, SparkSession, Window
@@ -43,6 +44,7 @@ class Place:
         self.files: dict[str, dict[tuple[int, Layout], list[str]]] = defaultdict(lambda: defaultdict(list))
         by_part: dict[int, dict[str, Json]] = defaultdict(dict)
         layouts: dict[str, Layout] = {}
+        is_emptied = emptied_later(self.markers)
         definitions = self._read_definitions()
         for marker in self.markers:
             tables = by_part[marker["part"]]
@@ -53,7 +55,7 @@ class Place:
                     tables[table["id"]] = table
                     for physical_id in table.get("physical_ids", []):
                         layouts[physical_id] = tuple((c["id"], c["type"]) for c in table["columns"])
-            for file in marker["files"]:
+            for file in (file for file in marker["files"] if not is_emptied(marker, file)):
                 self.files[file["physical_id"]][int(marker["epoch"]), layouts[file["physical_id"]]].append(f"{self.path}/{file['path']}")
         others = [by_part[part] for part in range(1, current(self.markers)[0]["parts"])]
         # A table is left out while some parts have come to a change of it, and others have not.
@@ -149,6 +151,27 @@ def needed(markers: list[Json]) -> list[Json]:
         if int(ended["epoch"]) >= epoch and ended["sequence"] >= following.get(ended["part"], 1):
             raise RowsMayBeMissing(f"marker {ended['sequence']} of part {ended['part']} is missing")
     return markers
+
+
+def emptied_later(markers: list[Json]) -> Callable[[Json, Json], bool]:
+    """Returns a test of whether a DDL has emptied a marker's file. It may then be another table's, whose columns have the same ids."""
+    ddls = [m for m in markers if not m.get("schema", {}).get("whole", True)]
+    passed: dict[tuple[str, str], set[int]] = defaultdict(set)
+    for m in ddls:
+        passed[m["epoch"], m["schema"]["ts"]].add(m["part"])
+    clears = [(m, base64.b64decode(r["start"]), base64.b64decode(r["end"])) for m in ddls for r in m.get("clear", []) if r["before_ts"] == m["schema"]["ts"]]
+
+    @cache
+    def emptying(physical_id: str) -> list[Json]:
+        prefix = b"t" + (int(physical_id) | 1 << 63).to_bytes(8, "big")
+        return [m for m, start, end in clears if start < prefix + b"_s" and end > prefix + b"_r"]
+
+    def follows(ddl: Json, marker: Json) -> bool:
+        if ddl["epoch"] == marker["epoch"]:
+            return bool(ddl["part"] == marker["part"] and ddl["sequence"] > marker["sequence"])
+        return int(ddl["epoch"]) > int(marker["epoch"]) and len(passed[ddl["epoch"], ddl["schema"]["ts"]]) == ddl["parts"]
+
+    return lambda marker, file: any(follows(ddl, marker) for ddl in emptying(file["physical_id"]))
 
 
 def check_chains(markers: list[Json]) -> None:
