@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
@@ -193,7 +196,7 @@ func (p *pump) events(stream interface {
 		event, err := stream.Next(ctx)
 		switch {
 		case err != nil:
-			return waitError(ctx, err)
+			return p.waitError(ctx, err)
 		case event.Kind == client.Opened:
 			p.reachedTS = event.TS
 			return p.enter(event.Epoch)
@@ -220,7 +223,7 @@ func (p *pump) batches(batches interface {
 	return func(ctx context.Context) error {
 		batch, err := batches.Next(ctx)
 		if err != nil {
-			return waitError(ctx, err)
+			return p.waitError(ctx, err)
 		}
 		if batch.Position == nil && !p.split {
 			// This is the last chance for what came before.
@@ -272,9 +275,13 @@ func (p *pump) write(changes iter.Seq[client.Change]) error {
 }
 
 // waitError tells the end of a wait from the end of the stream.
-func waitError(ctx context.Context, err error) error {
+func (p *pump) waitError(ctx context.Context, err error) error {
 	if errors.Is(err, ctx.Err()) {
 		return errNothingCame
+	}
+	// The stream will stop there at every try. A change of rules mends that only once all that precedes it is acknowledged.
+	if status.Code(err) == codes.FailedPrecondition {
+		return cmp.Or(p.flush(), err)
 	}
 	return err
 }

@@ -56,10 +56,9 @@ func (e *RowEncoder) AppendJSON(dst []byte, c *change.Change) ([]byte, error) {
 	dst = base64.StdEncoding.AppendEncode(append(dst, `","key":"`...), r.Key)
 	dst = row.AppendObject(append(dst, `","row":`...), r.Table, r.Values)
 	switch {
-	case r.PreviousValues == nil:
-	case c.OmitPrevious:
+	case c.OmitPrevious && (r.PreviousValues != nil || r.Op == fairfeedv1.Row_DELETE):
 		dst = append(dst, `,"previous_row_omitted":true`...)
-	default:
+	case r.PreviousValues != nil:
 		dst = row.AppendObject(append(dst, `,"previous_row":`...), r.Table, r.PreviousValues)
 	}
 	return append(dst, '}'), nil

@@ -122,3 +122,17 @@ func TestATopicIsMadeAtBrokersThatBoundTheLagOfCompaction(t *testing.T) {
 		t.Errorf("its min.compaction.lag.ms is %s", got)
 	}
 }
+
+func TestARequestIsLittleLargerThanTheTopicsLimit(t *testing.T) {
+	f := newFixture(t, kfake.NumBrokers(1))
+	must(t, f.CreateTopic("orders", 12, nil))
+	f.ControlKey(kmsg.Produce.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		if size := len(request.AppendTo(nil)); size > 1<<20+2*requestSlackBytes {
+			t.Errorf("a request has %d bytes", size)
+		}
+		time.Sleep(50 * time.Millisecond) // Batches gather behind a distant broker.
+		return nil, nil, false
+	})
+	w := f.begin("compression=none", 8, func(part *destination.Part) { part.Pace.Start(bufferedBytes, bufferedBytes) })
+	must(t, deliver(w, numbered("k%d="+strings.Repeat("x", 10_000), 600)...))
+}

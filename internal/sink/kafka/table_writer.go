@@ -217,15 +217,11 @@ func (w *tableWriter) deleteAndInsert(t *table, c *change.Change, previous, valu
 	if err := try(t.encoder, previous); !isTooLarge(err) {
 		return err
 	}
-	lenient, bare := proto.CloneOf(t.Table), make([]row.Value, len(previous))
+	lenient := proto.CloneOf(t.Table)
 	for i, column := range lenient.Columns {
-		if slices.Contains(t.keyColumns, i) {
-			bare[i] = previous[i]
-		} else {
-			column.Nullable = true
-		}
+		column.Nullable = column.Nullable || !slices.Contains(t.keyColumns, i)
 	}
-	return try(w.protocolOf(w.register.topics[t.topic]).Table(lenient), bare)
+	return try(w.protocolOf(w.register.topics[t.topic]).Table(lenient), row.OnlyKey(t.Table, previous))
 }
 
 // withTombstones appends one for each delete, if the URI asks for them.

@@ -20,6 +20,8 @@ type batch struct {
 	hasTables bool
 	// more says that the last row's transaction goes on in the next batch.
 	more bool
+	// doubt is the last failure after which the receiver may have taken it all the same.
+	doubt error
 }
 
 // divisible reports whether smaller batches could say the same.

@@ -80,7 +80,7 @@ func (s *sender) offer(b *batch, rows []byte) error {
 				return err
 			}
 		}
-		return s.send(s.numbered(b))
+		return s.sendNumbered(b)
 	}, func(err error) bool { return b.rows == 1 && errors.As(err, new(refusal)) })
 }
 
@@ -94,5 +94,5 @@ func (s *sender) refuseFirst(rows []byte, reason error) ([]byte, error) {
 	// Later watermarks would otherwise say that the copy has this change, and its transaction might never end.
 	b := emptyBatch(s.notice.LeavingOut(&c))
 	b.more = continues(&c, rows[size:])
-	return rows[size:], s.send(s.numbered(b))
+	return rows[size:], s.sendNumbered(b)
 }

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 
@@ -37,11 +38,17 @@ func (s *sender) sendInOrder(changes iter.Seq[change.Change]) error {
 	return s.sendAll(rows)
 }
 
-// numbered adds the fields by which a receiver puts transactions together, and tells a late request from the next.
-func (s *sender) numbered(b *batch) *batch {
-	if s.transactions {
-		s.sequence++
-		b.body = fmt.Appendf(b.body[:len(b.body)-1], `,"sequence":%d,"more":%t}`, s.sequence, b.more)
+// sendNumbered adds the fields by which a receiver puts transactions together, and tells a late request from the next.
+// Rows that it may have taken must not come under another number, so only a new session can cut them differently.
+func (s *sender) sendNumbered(b *batch) error {
+	if !s.transactions {
+		return s.send(b)
 	}
-	return b
+	s.sequence++
+	b.body = fmt.Appendf(b.body[:len(b.body)-1], `,"sequence":%d,"more":%t}`, s.sequence, b.more)
+	err := s.send(b)
+	if b.doubt != nil && (errors.Is(err, errCut) || errors.As(err, new(refusal))) {
+		return fmt.Errorf("%w; the receiver may have taken that request, so its transactions come again in a new session", b.doubt)
+	}
+	return err
 }

@@ -237,6 +237,9 @@ func (w *writer) try(b *batch) (retryAfter time.Duration, err error) {
 		w.bulk.succeeded(b.rows, time.Since(began))
 		w.tookRowsAt.Store(new(time.Now()))
 	}
+	if err != nil && !errors.As(err, new(refusal)) && !errors.As(err, new(throttled)) {
+		b.doubt = err
+	}
 	if until := time.Now().Add(retryAfter); err != nil && until.After(*w.quietUntil.Load()) {
 		w.quietUntil.Store(&until)
 	}

@@ -72,7 +72,19 @@ func (t *Tables) Decode(r *Row, b *Buffer, c *change.Change) error {
 	if err == nil {
 		r.Values, err = d.Decode(b, c.Key, value)
 	}
+	if err == nil && c.OmitPrevious && r.Op == fairfeedv1.Row_DELETE {
+		r.Values = OnlyKey(d.table, r.Values)
+	}
 	return err
+}
+
+// OnlyKey returns values with NULL outside the table's key, for the delete of a row that its destination cannot take.
+func OnlyKey(table *fairfeedv1.Table, values []Value) []Value {
+	bare := make([]Value, len(values))
+	for _, i := range schema.KeyColumns(table) {
+		bare[i] = values[i]
+	}
+	return bare
 }
 
 // Tracker keeps up with a stream's tables. The zero value knows none.
