@@ -51,6 +51,9 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 		if err != nil || before == nil || after == nil {
 			continue
 		}
+		if a.byAddress {
+			commit.SpareUnseen(effect, a.view.Narrowed(before), a.view.Narrowed(after))
+		}
 		if a.view.Amend(effect); a.byAddress {
 			effect.Before, effect.After = a.view.Narrowed(before), a.view.Narrowed(after)
 			schema.SpellOut(effect, a.wantsRows)

@@ -200,6 +200,7 @@ func (w *writer) send(b *batch) error {
 			w.part.Pace.RowFailed(len(b.body))
 		}
 		switch {
+		case w.transactions && failures == 0: // A cut would begin the transaction again, so a stray timeout must not bring one.
 		case b.divisible() && errors.Is(err, errTimeout):
 			w.part.Pace.TimedOut(len(b.body))
 			return errCut

@@ -65,6 +65,17 @@ func SpellOut(effect *fairfeedv1.TableChange, wantsRows bool) {
 	effect.Emptied, effect.EmptiedPartitions, effect.Snapshot = true, nil, true
 }
 
+// SpareUnseen keeps the rows that an effect would replace only for converting a column that its copy does not see.
+func (c Commit) SpareUnseen(effect *fairfeedv1.TableChange, seenBefore, seenAfter *fairfeedv1.Table) {
+	if effect.Replaced || !rewritten(effect.Before, effect.After) || rewritten(seenBefore, seenAfter) {
+		return
+	}
+	seen := &fairfeedv1.TableChange{Before: seenBefore, After: seenAfter}
+	c.findRows(seen)
+	c.findImports(seen)
+	effect.Emptied, effect.EmptiedPartitions, effect.Snapshot = seen.Emptied, seen.EmptiedPartitions, seen.Snapshot
+}
+
 // recoded returns the places of the columns that stay, and have their values written in another form.
 func recoded(before, after *fairfeedv1.Table) (places []int) {
 	earlier := make(map[int64]*fairfeedv1.Column)
