@@ -94,7 +94,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen: of 16 simultaneous deletes or moves of sinks with the same keys at one receiver, some are refused and must be repeated. No copy was wrong.
 - Seen: with 300 sinks at one receiver and frequent updates, a puller takes up to 0.2 more cores, perhaps in `Voided`.
 - In mid-upgrade, an old puller that runs a newly created Debezium sink ignores how its topic has its keys: their schema's name, or their spaces.
-- Simultaneous requests, imports and other clusters get past the refusal of overlaps in a topic. Only the sweep's sparing protects them.
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.
 - A leftover row stays if another sink follows its key and the store has deleted it.
 - A delete and a create in another shape, at the same topic, are not refused.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Test.** `files.TestAnExchangedPartitionIsNotReadWithItsFormerTablesFiles`.
+**Test.** `files.TestAnExchangedPartitionIsNotReadWithItsFormerTablesFiles`, and for Spark `exchange-partition.sql`.
+A first draft of that kept the row with the dropped column's bytes. Every sink then refused it, since the store itself has those under the new column's id. We do not know what TiDB makes of such a row.

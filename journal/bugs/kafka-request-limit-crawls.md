@@ -8,6 +8,6 @@
 
 **Fix.** A request is at most a little larger than a batch may be, which is about 1 MB by default, as with Java's producer. Nothing is learned, so a limit below the topic's own still does this.
 
-**Cost.** More requests for a topic of many partitions. It was not timed.
+**Cost.** More requests for a topic of many partitions. The reproduction took 5 s, once, as it had with no limit. Long round trips were not timed.
 
 **Test.** `kafka.TestARequestIsLittleLargerThanTheTopicsLimit`.

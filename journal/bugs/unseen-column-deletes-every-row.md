@@ -6,7 +6,7 @@
 
 **Cause.** The whole definition said that the rows must come again. The narrowed one had not changed, so the sink did not take them for overwritten.
 
-**Fix.** The stream decides once, on the definitions that the reader sees, and the change says whether its rows are `overwritten`. The sink no longer guesses.
+**Fix.** The stream decides once, on the definitions that the reader sees, and the change says whether its rows are `overwritten`. The sink no longer guesses. Nor does the conversion of such a column empty the topic.
 
 **Cost.** None.
 
