@@ -16,9 +16,9 @@ type refillCase struct {
 }
 
 func (c refillCase) ask(verb, flags string) {
-	c.session.t.Helper()
+	c.t.Helper()
 	c.landed()
-	c.expect(c.session.t, fmt.Sprint("fairfeed subscription --timeout 2m ", verb, " ", c.database, " ", flags))
+	c.expect(c.t, fmt.Sprint("fairfeed subscription --timeout 2m ", verb, " ", c.database, " ", flags))
 }
 
 func (c refillCase) begin(rest string) {
@@ -26,7 +26,7 @@ func (c refillCase) begin(rest string) {
 	c.same()
 }
 
-func (c refillCase) same() { c.topics.mustEqual(c.session, c.database) }
+func (c refillCase) same() { c.mustEqual(c.session, c.database) }
 
 func TestNoPurgeGoesWithoutItsScan(t *testing.T) {
 	t.Parallel()
@@ -51,7 +51,7 @@ func TestNoPurgeGoesWithoutItsScan(t *testing.T) {
 		"events": func(_ *testing.T, c refillCase) {
 			c.begin("{table}?readers=events")
 			c.run("TRUNCATE a; INSERT a VALUES (40, 1); RENAME TABLE b TO c")
-			c.awaitSink(c.session.t, c.database, c.landed())
+			c.awaitSink(c.t, c.database, c.landed())
 			c.ask("update", "--sink "+c.uri("events.{table}"))
 			c.same()
 		},

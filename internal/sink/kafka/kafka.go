@@ -64,10 +64,11 @@ type kafka struct {
 
 	timeout, flushInterval time.Duration
 
-	tallyBytes int
-	bookmarks  bookmarks
-	keySearch  keySearch
-	nameSearch nameSearch
+	tallyBytes  int
+	bookmarks   bookmarks
+	keySearch   keySearch
+	nameSearch  nameSearch
+	rivalSearch rivalSearch
 	// ours has, by name, the ids of the topics that are known to have committed records in this encoding.
 	ours sync.Map
 	// batches sizes those that the brokers take, as the part's pace does transactions.
@@ -198,7 +199,7 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	}
 	if err == nil && part.Identity.Place == "" {
 		err = w.withTimeout(func() (err error) {
-			if err := w.checkLatestRows(); err != nil {
+			if err := w.checkNoRivals(); err != nil {
 				return err
 			}
 			w.identity.RecordKeys, err = w.findRecordKeys()

@@ -44,9 +44,15 @@ func (r rivals) include(recordKey []byte, h headers) bool {
 	return slices.ContainsFunc(readings, in(r.followed)) && !slices.ContainsFunc(readings, in(r.others))
 }
 
-// checkLatestRows is for a sink that is new to a topic. One with no snapshot has no clear, which would judge them all.
-func (w *writer) checkLatestRows() error {
-	if scope, err := w.part.Scope(); err != nil || !scope.Skipped {
+// rivalSearch is how far a search for them has come. It outlives its writer, as a bookmark does.
+type rivalSearch struct {
+	survey
+	place string
+}
+
+// checkNoRivals is for a sink that is new to a topic, and has no snapshot whose clear would find them.
+func (w *writer) checkNoRivals() error {
+	if scope, err := w.part.Scope(); err != nil || !scope.Skipped || w.eventsOnly {
 		return err
 	}
 	followed, others, err := w.part.Followed(w.ctx)
@@ -58,25 +64,26 @@ func (w *writer) checkLatestRows() error {
 		return err
 	}
 	defer r.close()
-	r.glances = true
-	judge := w.newRivals(followed, others)
-	for partition, end := range r.ends {
-		live := map[string]bool{}
-		// It waits for no open transaction.
-		for next, before := max(r.starts[partition], end-searchOffsets), int64(-1); before < next && next < end; {
-			before = next
-			err := r.readSome(int32(partition), &next, func(record *kgo.Record) {
-				if h := readHeaders(record); h.isChange() && h.op != deleteOp && judge.include(record.Key, h) {
-					live[string(record.Key)] = true
-				} else {
-					delete(live, string(record.Key))
-				}
-			})
-			if err != nil {
-				return err
-			}
-		}
-		if len(live) > 0 {
+	if w.rivalSearch.place != w.identity.Place {
+		w.rivalSearch.endPass()
+		w.rivalSearch = rivalSearch{place: w.identity.Place}
+	}
+	return w.rivalSearch.finish(r, w.newRivals(followed, others))
+}
+
+func (r rivals) note(record *kgo.Record) {
+	switch h, tally := readHeaders(record), r.rivalSearch.pass.tally; {
+	case !h.isChange():
+	case h.op != deleteOp && r.include(record.Key, h):
+		tally.Add(string(record.Key), history{last: isRow})
+	case tally.MayHave(record.Key):
+		tally.Add(string(record.Key), history{})
+	}
+}
+
+func (rivals) judge(histories map[string]history) error {
+	for _, h := range histories {
+		if h.last.has(isRow) {
 			return errRivals
 		}
 	}
