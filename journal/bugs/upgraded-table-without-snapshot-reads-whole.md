@@ -24,3 +24,7 @@ The first leaves only a higher version of the sink, as every `resume` does. The 
 **Last fix.** The inference is gone. A subscription with no record lacks rows until a seek with a snapshot. What `9638e84` inferred and then stored, at an `update` or a change, cannot be told from its own record, so its changelog's list of tables to rebuild still holds.
 
 **Test.** `catalog.TestACopyOfAReleaseThatKeptNoRecordIsWholeOnlyAfterASnapshot`.
+
+**Open.** The stored guess is the same field, with the same value, as a true record. The catalog does say whether `9d9df55` made it, so a new field could distrust every subscription of such a catalog until its next snapshot.
+That was not built: it would take the watermark from all their sound tables, also those that were rebuilt as the changelog said. `verify` tells whether a table lacks rows.
+`catalog.TestACopyThatAReleaseWronglyRecordedAsWholeIsNot` is expected to fail.

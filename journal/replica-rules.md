@@ -1,0 +1,75 @@
+# Four rules for replicas
+
+Independent model-run tests lost rows from replicas in over a dozen ways. Nearly all came from trusting the server to mean what the source means, or memory to outlast a crash. The fixes follow four rules, and `test/replicas` holds MySQL, MariaDB and PostgreSQL to them.
+
+1. A row is deleted or overwritten only if it is provably that row of the source.
+2. A table that the sink takes must hold the source's rows exactly.
+3. A step of several commits is recorded first, and destroys nothing unless it can finish.
+4. Only what is durable is acknowledged.
+
+Unless a result is given, an option below was reasoned about and not built.
+
+## Who gives way
+
+In a replay, a row may meet a *rival*: another that has its unique value.
+
+| Option | Outcome |
+|---|---|
+| Delete the rival, which is from later in the stream and will come again | What we had. It is also deleted if it only looks equal: by a collation, an added index or a made-up value |
+| Delete it only if the values are identical | A made-up value is identical |
+| Delete it, and withhold the watermark until it has come again | Never wrong under a watermark, but the row is gone by the time that is known |
+| Keep the rival, and let the new row wait. **Chosen** | If the rival is truly later, the new row must change before the rival gets the value, so its wait ends by itself. Nobody need find the rival, so prefixes and expressions work too |
+
+The waiting changes are stored whole. With only their keys, `resume` and dead letters could not work, as their position is long acknowledged.
+We first found each such row by halving. A replay in which all of 20,000 rows collide then took 41 s in MySQL and 17 s in PostgreSQL, against 1.7 and 2.0 s with eviction. A row that waits needlessly does no harm, so up to 64 now wait together: 2.2 and 2.1 s. Each figure is of one run.
+
+After a seek forward a rival may be out of date for good. It gives way if it has identical values in one of the source's indexes. Otherwise the row is refused, which is new for an index over a prefix or an expression.
+
+## Whether a DDL has run
+
+| Option | Outcome |
+|---|---|
+| Any change of `SHOW CREATE TABLE` | What we had. The operator's index passed for it |
+| Set a mark in the table's comment, in the same `ALTER` | Exact, but every DDL needs a second to remove it, and MySQL may then no longer add a column instantly |
+| Compare the columns or indexes that the DDL changes with empty models of the table before and after. **Chosen** | Costs nothing without a crash |
+
+We ran the comparison after every DDL of `TestReplicas` and of other SQL files. It recognised 693 of 695. The two others only gave a column its own definition again, which may be repeated.
+
+## Durability
+
+With `innodb_flush_log_at_trx_commit=0`:
+
+| Option | Outcome |
+|---|---|
+| Refuse the server | The setting is common for replicas, and cannot be changed for one session |
+| `FLUSH ENGINE LOGS` | Took 2 ms in MySQL, but needs `RELOAD`. In MariaDB it did nothing |
+| Truncate a small table, since a DDL syncs the log | Seemed to work in both. Five DDLs a second would break `mysqldump --single-transaction` |
+| Wait in each flush until the log is synced | The sink would mostly wait |
+| Let only the acknowledgement wait. **Chosen** | Needs no privilege |
+
+We assumed that MySQL's `Innodb_redo_log_current_lsn` is current. It stayed the same over five commits, as a background thread copies it. So the goal is the first value that differs from the one after the commit, or any that is read a second later.
+
+## Readers across a DDL
+
+The view must tell that a reader's snapshot is older than a rename or a truncation.
+
+| Option | Outcome |
+|---|---|
+| Compare with `information_schema` | Current in MariaDB, but MySQL showed it as of the snapshot too |
+| Compare with a `MEMORY` table | Group replication and many hosted servers allow none |
+| Compare with a named lock of the sink | Gone whenever the sink is |
+| Truncate `fairfeed.parts` | Other sinks would queue behind a reader too |
+| Truncate a table that only the view reads. **Chosen** | Works alike in all three. It also protects a reader who does not look at the watermark again |
+
+## What it costs
+
+`TestReplicaRates` with 100,000 rows and one part, in thousands of rows a second. The versions ran alternately, on four cores of a busy machine. The runs differ by more than the versions do.
+
+| | `f4bab5e9` | With the rules |
+|---|---|---|
+| MySQL, snapshot | 35, 36, 48 | 35, 35, 38 |
+| MySQL, changes | 17, 21, 23 | 18, 22, 19 |
+| PostgreSQL, snapshot | 64, 55, 66 | 61, 75, 66 |
+| PostgreSQL, changes | 29, 29, 22 | 30, 37, 37 |
+
+An index over an expression, in a table with no primary key, crashes [the SQL front's own replica](sql-front.md). A sink's replica is not affected, and `TestReplicas` has the case.
