@@ -52,12 +52,14 @@ func TestACopyFollowsAFlashbackOverADDL(t *testing.T) {
 }
 
 // lock leaves a transaction open on key.
-func (im *importer) lock(key string) {
+func (im *importer) lock(key string) (rollBack func() error) {
 	open := must(im.store.Begin())
 	check(im, open.Set([]byte(key), []byte("locked")))
 	committer := must(transaction.TxnProbe{KVTxn: open}.NewCommitter(1))
 	committer.SetLockTTL(uint64(patience.Milliseconds()))
+	committer.SetUseAsyncCommit() // No read can push its way past such a lock.
 	check(im, committer.PrewriteAllMutations(im.Context()))
+	return func() error { return committer.CleanupMutations(im.Context()) }
 }
 
 func TestAStoreWithoutTiDBNeedsNoShardOfDefinitions(t *testing.T) {
@@ -67,6 +69,16 @@ func TestAStoreWithoutTiDBNeedsNoShardOfDefinitions(t *testing.T) {
 	created := must(im.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec})).NowTs
 	im.await("the subscription to age", func() bool { return tso.Sub(im.now(), created) > 4*time.Second })
 	im.subscribe(spec).passes(im.now())
+}
+
+func TestAStreamLetsGoOfTheDefinitionsOnceThereProveToBeNone(t *testing.T) {
+	im := startImporter(t)
+	im.lock("messages/1")
+	rollBack := im.lock("mDB")
+	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "around", Ranges: []*fairfeedv1.KeyRange{{Start: []byte(tableKeys(busy))}}})
+	f.until("wait for them", func() bool { return strings.Contains(f.waitingFor, "definitions") })
+	check(t, rollBack())
+	f.passes(im.now())
 }
 
 func TestAStatusSaysWhenTheDefinitionsAreHeldUp(t *testing.T) {

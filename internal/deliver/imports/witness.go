@@ -2,8 +2,10 @@ package imports
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +19,8 @@ const (
 	leastRest, restFactor = 30 * time.Second, 50
 	// No table is emptied, and filled by an import, within proofStep. A task whose start is less sure than longestDoubt gets no proof.
 	proofStep, longestDoubt = time.Second, time.Minute
+	// proofReads is how many tables a proof reads at once.
+	proofReads = 4
 )
 
 // witness is a row that was in the store before PD's etcd passed revision.
@@ -85,15 +89,24 @@ func (w *Watcher) occupied(ctx context.Context, r *Record, goneTS *atomic.Uint64
 		return nil, err
 	}
 	queue := slices.DeleteFunc(slices.Sorted(maps.Keys(witnesses)), func(id int64) bool { return witnesses[id].revision >= r.Revision })
-	for ; len(queue) > 0 && ctx.Err() == nil; queue = queue[1:] {
-		stayed, err := w.config.stayed(ctx, witnesses[queue[0]].key, r.From, now)
-		if err != nil && goneTS.Load() != 0 {
-			break
+	for len(queue) > 0 && ctx.Err() == nil {
+		var reading sync.WaitGroup
+		var stayed [proofReads]bool
+		var errs [proofReads]error
+		some := queue[:min(len(queue), proofReads)]
+		for i, id := range some {
+			reading.Go(func() { stayed[i], errs[i] = w.config.stayed(ctx, witnesses[id].key, r.From, now) })
 		}
-		if stayed {
-			ids = append(ids, queue[0])
-		} else if err != nil {
-			queue = append(queue, queue[0])
+		reading.Wait()
+		for i, id := range some {
+			if stayed[i] {
+				ids = append(ids, id)
+			} else if errs[i] != nil {
+				queue = append(queue, id)
+			}
+		}
+		if queue = queue[len(some):]; errors.Join(errs[:]...) != nil && goneTS.Load() != 0 {
+			break
 		}
 	}
 	return ids, ctx.Err()
