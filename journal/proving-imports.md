@@ -43,3 +43,6 @@ The format stays 1. A record is stored as surveyed from the start, so that a pul
 | A shard does not answer for 15 s at a task's end | The tables from there on that are not proved occupied |
 
 Each of those is one rolling snapshot of the table for each subscription that follows it, with no watermark meanwhile.
+
+With 2,000 tables that had rows, on the stand-in and four shared cores, a puller's look took 13.3 to 13.9 s, and with 10,000 it took 70 s. That is one read at a time, and it then rests 50 times as long.
+Among the 2,000, an instant restore was mended 13.9 to 14.2 s after it began, in three runs, and a table with rows beside it was not scanned. Five of those seconds are the notice, and the rest is the proof, which a longer import hides.

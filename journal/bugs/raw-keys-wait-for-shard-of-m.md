@@ -10,4 +10,4 @@
 
 **Cost.** One more read when a puller first looks.
 
-**Test.** `TestAStoreWithoutTiDBNeedsNoShardOfDefinitions` and `TestAStatusSaysWhenTheDefinitionsAreHeldUp` in `test/tables`.
+**Test.** `TestAStoreWithoutTiDBNeedsNoShardOfDefinitions`, `TestAStreamLetsGoOfTheDefinitionsOnceThereProveToBeNone` and `TestAStatusSaysWhenTheDefinitionsAreHeldUp` in `test/tables`.

@@ -18,6 +18,11 @@ Where an import's only sign is late, the copy is mended when the import ends, bu
 | Compare checksums with the store | That reads every row. It could find a difference hours after the watermark, but not before it |
 | Pose as a TiCDC changefeed under `/tidb/cdc/` in PD's etcd | Lightning and `IMPORT INTO` would then refuse to run. That stops users' imports, and could confuse a real TiCDC |
 
+**No fix is possible where there is no sign.** An ingest may carry any timestamp, also one below a watermark that was sent before the ingest was thought of. Only a stream that sends no watermark could be right about that. `IMPORT INTO … FROM SELECT` is such a case, since it picks its timestamp before it leaves its label.
+
+**Lightning's key does come in time, and holding for it was tried.** With every table held while that key lasts, the second test below passed. But no subscription to any table then had a watermark during any import, and each was reloaded afterwards. `TestAnImportHoldsAndRefillsOnlyTheTableThatItNames` and `TestALateSignMendsTheCopy` failed at that, so it trades this limit for the promises of lag and of isolation.
+Holding only the empty tables was not built. It would do the same to nearly every subscription to a whole database. Watching those for their first row cannot help, since Lightning picks its timestamp long before it ingests.
+
 A rescan of the keys mends a copy, but somebody must know to ask for it.
 
 **Test.** `TestAConsumerHearsOfARangeDelete` in `test`, and `TestNoWatermarkPassesAnImportThatNamesNoTable` in `test/tables`, are expected to fail. `TestIngestsAndRangeDeletesMissTheLiveFeed` shows that the stand-in's feed lacks both kinds, and `scenarios/store/imports.yaml` plays them.
