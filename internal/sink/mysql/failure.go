@@ -30,7 +30,7 @@ var passing = slices.Concat(
 )
 
 // lacksRoom matches a table that cannot be created for want of disk or files. The same error has other causes.
-var lacksRoom = regexp.MustCompile(`^Error 1005\b.*\(errno: (23|24|28)\b`)
+var lacksRoom = regexp.MustCompile(`^Error 1005\b.*\(errno: (23|24|28|122|135|189)\b`)
 
 // inRow has the errors that a row may cause, each with what stands in for its message, which may quote the row.
 var inRow = map[uint16]string{
