@@ -196,5 +196,5 @@ func TestAFullDiskLeavesOnlyWholeLines(t *testing.T) {
 	const consume = `fairfeed consume torn --ack --until now --json --encoding text >> rows`
 	sh.fails(`ulimit -f 1; `+consume, "file too large")
 	sh.ok(consume)
-	sh.equals(`jq -r .key rows | sort -u`, "torn/1", "torn/2", "torn/3")
+	sh.equals(`jq -r '.key // empty' rows | sort -u`, "torn/1", "torn/2", "torn/3")
 }

@@ -97,7 +97,7 @@ func TestWaitAsksForAConsumerAndEndsWithTheSnapshot(t *testing.T) {
 func TestImportRestoresTheAcknowledgedPosition(t *testing.T) {
 	sh := newShell(t)
 	sh.ok(`fairfeed subscription create saved --prefix saved/; put saved/1 read`)
-	sh.equals(`fairfeed consume saved --ack --until now | cut -f3-`, "reassigned\tsaved/\tsaved0", "clear\tsaved/\tsaved0", "snapshot\tsaved/1\tread")
+	sh.equals(`fairfeed consume saved --ack --until now | cut -f3-`, "reassigned\tsaved/\tsaved0", "clear\tsaved/\tsaved0", "put\tsaved/1\tread")
 	acknowledged := sh.describe("saved")
 	sh.ok(`put saved/2 unread; fairfeed subscription export all.json; fairfeed subscription delete saved --force`)
 
