@@ -10,4 +10,6 @@ Now the faults end at that deadline. Whatever still waits two minutes after the 
 
 Waiting for the table before each move was rejected, since it would take the quick moves out of the workload.
 
+**A third, in one run of seed 9101.** A peek was said never to have been cut off. A seek had ended its stream, and 0.3 s later a delete and an import brought its generation back, so that it reconnected rightly. The check allowed that only with no seek in between. It now asks that the peek opened again after the delete, whichever generation that ended.
+
 **Tests.** The two seeds; see [the runs](../history-runs.md).

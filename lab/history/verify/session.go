@@ -220,8 +220,10 @@ func (s *stream) reopenedAfterImport() bool {
 		all = append(all, g.Generation)
 	}
 	all = slices.Concat(all, []*record.Generation{s.g.Generation}, s.g.later)
-	return s.Peek && s.g.Deleted && len(s.g.later) > 0 && record.Original(all, all[len(all)-1]) == record.Original(all, s.g.Generation) &&
-		slices.ContainsFunc(s.Events, func(e record.Event) bool { return e.Kind == record.Opened && e.At > s.g.Superseded })
+	since := all[len(s.g.earlier):]
+	deleted := slices.IndexFunc(since, func(g *record.Generation) bool { return g.Deleted }) // A seek may have come just before.
+	return s.Peek && deleted >= 0 && len(s.g.later) > 0 && record.Original(all, all[len(all)-1]) == record.Original(all, s.g.Generation) &&
+		slices.ContainsFunc(s.Events, func(e record.Event) bool { return e.Kind == record.Opened && e.At > since[deleted].Superseded })
 }
 
 func (s *stream) checkEnd() {
