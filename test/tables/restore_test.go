@@ -85,7 +85,12 @@ func TestAStatusSaysWhenTheDefinitionsAreHeldUp(t *testing.T) {
 	im := startTiDB(t)
 	im.follow(busy, "busy")
 	im.lock("messages/1")
-	im.awaitReason("busy-keys", "TiDB's definitions")
+	for _, name := range []string{"busy", "busy-keys"} {
+		im.await("the true reason", func() bool {
+			reason := im.reason(im.api, name)
+			return strings.Contains(reason, "TiDB's definitions of its tables, which wait for transaction") && !strings.Contains(reason, "consumer")
+		})
+	}
 }
 
 func TestRawKeysUnderAnIDOfNoTableAreRefusedOrDelivered(t *testing.T) {

@@ -212,7 +212,11 @@ func (l *leg) waitingFor() string {
 }
 
 func (l *leg) addReport(to *peerv1.SubscriptionReport) {
-	if l.request.Leg.Reader.Session == 0 || l.request.Leg.GetSelection().GetSchemas() {
+	if l.request.Leg.Reader.Session == 0 {
+		return
+	}
+	if l.request.Leg.GetSelection().GetSchemas() {
+		to.SchemaLegs = append(to.SchemaLegs, &peerv1.LegReport{Part: l.request.Leg.Reader.Part, SentTs: l.progress().TS, WaitingFor: l.waitingFor()})
 		return
 	}
 	if len(l.request.Leg.Spans) == 0 {

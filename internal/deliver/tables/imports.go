@@ -6,18 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
-
-// stalledAfter is how far the definitions lag before a status says so.
-const stalledAfter = 10 * time.Second
 
 // update returns what is to be applied at ts.
 func (f *follower) update(ts uint64) *schema.Update {
@@ -140,19 +135,5 @@ func (s *Service) Imports(sub *catalog.Subscription) (awaited string, tasks []st
 	return awaited, tasks
 }
 
-// Stalled says what keeps this puller from following the definitions and imports that sub needs, if anything.
-func (s *Service) Stalled(sub *catalog.Subscription) string {
-	if len(sub.Tables) == 0 && !s.hasTiDB() && s.looked.Load() {
-		return ""
-	}
-	if err := s.config.Imports.Trouble(s.config.Now()); err != nil {
-		return "the records of imports in PD's etcd: " + err.Error()
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	keepsUp := func(f *follower) bool { return tso.Sub(s.config.Now(), f.history.To) < stalledAfter }
-	if len(s.followers) == 0 || slices.ContainsFunc(s.followers, keepsUp) {
-		return ""
-	}
-	return fmt.Sprintf("TiDB's definitions, in the shard of the key %q", schema.Keys.Start)
-}
+// ImportTrouble returns what keeps this puller's records of imports from being up to date, if anything.
+func (s *Service) ImportTrouble() error { return s.config.Imports.Trouble(s.config.Now()) }

@@ -63,6 +63,7 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 	var resolved keys.Timeline
 	var exhausted []string
 	var relays []*peerv1.RelayReport
+	var schemaLegs []*peerv1.LegReport
 	for _, m := range in.members {
 		report := m.subscriptions[sub.Name]
 		owner := overlap(m.owned, sub.Ranges)
@@ -78,7 +79,7 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 		if owner || len(report.GetLegs())+len(report.GetRelays()) > 0 {
 			o.etcdError = cmp.Or(o.etcdError, m.etcdError())
 		}
-		relays = append(relays, report.GetRelays()...)
+		relays, schemaLegs = append(relays, report.GetRelays()...), append(schemaLegs, report.GetSchemaLegs()...)
 		counts := report.GetShards()
 		o.shards.Total += counts.GetTotal()
 		o.shards.Live += counts.GetLive()
@@ -98,6 +99,7 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 	}
 	o.overCapacity = phrase(overCapacityIntroduction, exhausted)
 	o.blameRelays(relays)
+	o.blameSchemas(schemaLegs)
 	// A silent puller has got at least as far as the consumers have acknowledged.
 	for _, span := range o.unseen {
 		resolved.Raise(span, progress.Slowest().TS)
@@ -125,6 +127,20 @@ func (o *observation) blameRelays(relays []*peerv1.RelayReport) {
 		}
 		for _, leg := range o.legs[relay.Part] {
 			leg.WaitingFor, leg.HeldBack, leg.ConsumerKeepsUp, leg.SecondsBlocked = relay.WaitingFor, relay.HeldBack, true, 0
+		}
+	}
+}
+
+// blameSchemas corrects the legs that are well ahead of their leg of schemas. Their stream holds back what they count as sent.
+func (o *observation) blameSchemas(schemaLegs []*peerv1.LegReport) {
+	for _, schemas := range schemaLegs {
+		if int(schemas.Part) >= len(o.legs) {
+			continue
+		}
+		for _, leg := range o.legs[schemas.Part] {
+			if tso.Sub(leg.SentTs, schemas.SentTs) > HeldAfter {
+				leg.SentTs, leg.WaitingFor = schemas.SentTs, "TiDB's definitions of its tables, which wait for "+schemas.WaitingFor
+			}
 		}
 	}
 }

@@ -25,7 +25,7 @@ type Tables interface {
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
-	Stalled(sub *catalog.Subscription) string
+	ImportTrouble() error
 	CheckKeys(ctx context.Context, set keys.Set, ts uint64) error
 }
 
@@ -87,8 +87,8 @@ func (s *Service) addImports(out *fairfeedv1.Subscription, sub *catalog.Subscrip
 	if awaited != "" {
 		out.WatermarkTs, out.StateReason = 0, join(waitingFor(awaited), out.StateReason)
 	}
-	if stalled := s.cfg.Tables.Stalled(sub); stalled != "" {
-		out.StateReason = join(waitingFor(stalled), out.StateReason)
+	if err := s.cfg.Tables.ImportTrouble(); err != nil {
+		out.StateReason = join(waitingFor("the records of imports in PD's etcd: "+err.Error()), out.StateReason)
 	}
 	if len(tasks) > 0 {
 		out.StateReason = join(out.StateReason, "an import or restore is running, whose key in PD's etcd names no table: "+monitor.Some(tasks))

@@ -360,7 +360,9 @@ type SubscriptionReport struct {
 	// The legs that its consumers, peeks aside, have open here.
 	Legs []*LegReport `protobuf:"bytes,5,rep,name=legs,proto3" json:"legs,omitempty"`
 	// The streams that it merges for such consumers, if they wait for something here.
-	Relays        []*RelayReport `protobuf:"bytes,7,rep,name=relays,proto3" json:"relays,omitempty"`
+	Relays []*RelayReport `protobuf:"bytes,7,rep,name=relays,proto3" json:"relays,omitempty"`
+	// Its legs of schemas, with only their part, sent_ts and waiting_for.
+	SchemaLegs    []*LegReport `protobuf:"bytes,8,rep,name=schema_legs,json=schemaLegs,proto3" json:"schema_legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,13 @@ func (x *SubscriptionReport) GetLegs() []*LegReport {
 func (x *SubscriptionReport) GetRelays() []*RelayReport {
 	if x != nil {
 		return x.Relays
+	}
+	return nil
+}
+
+func (x *SubscriptionReport) GetSchemaLegs() []*LegReport {
+	if x != nil {
+		return x.SchemaLegs
 	}
 	return nil
 }
@@ -1005,14 +1014,16 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	" \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\x06slices\x12'\n" +
 	"\x0fstandby_pending\x18\v \x01(\bR\x0estandbyPending\x121\n" +
 	"\x14registration_seconds\x18\f \x01(\x01R\x13registrationSeconds\x12%\n" +
-	"\x0elayout_version\x18\r \x01(\x04R\rlayoutVersion\"\xc1\x02\n" +
+	"\x0elayout_version\x18\r \x01(\x04R\rlayoutVersion\"\xff\x02\n" +
 	"\x12SubscriptionReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\bresolved\x18\x06 \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\bresolved\x120\n" +
 	"\x06shards\x18\x03 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\x12?\n" +
 	"\x0eslowest_shards\x18\x04 \x03(\v2\x18.fairfeed.v1.ShardStatusR\rslowestShards\x12/\n" +
 	"\x04legs\x18\x05 \x03(\v2\x1b.fairfeed.peer.v1.LegReportR\x04legs\x125\n" +
-	"\x06relays\x18\a \x03(\v2\x1d.fairfeed.peer.v1.RelayReportR\x06relaysJ\x04\b\x02\x10\x03\"\x80\x01\n" +
+	"\x06relays\x18\a \x03(\v2\x1d.fairfeed.peer.v1.RelayReportR\x06relays\x12<\n" +
+	"\vschema_legs\x18\b \x03(\v2\x1b.fairfeed.peer.v1.LegReportR\n" +
+	"schemaLegsJ\x04\b\x02\x10\x03\"\x80\x01\n" +
 	"\vRelayReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -1121,23 +1132,24 @@ var file_fairfeed_peer_v1_peer_proto_depIdxs = []int32{
 	17, // 8: fairfeed.peer.v1.SubscriptionReport.slowest_shards:type_name -> fairfeed.v1.ShardStatus
 	8,  // 9: fairfeed.peer.v1.SubscriptionReport.legs:type_name -> fairfeed.peer.v1.LegReport
 	6,  // 10: fairfeed.peer.v1.SubscriptionReport.relays:type_name -> fairfeed.peer.v1.RelayReport
-	18, // 11: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
-	16, // 12: fairfeed.peer.v1.Resolved.shards:type_name -> fairfeed.v1.ShardCounts
-	18, // 13: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
-	0,  // 14: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
-	19, // 15: fairfeed.peer.v1.LegReport.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	12, // 16: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
-	3,  // 17: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
-	10, // 18: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
-	1,  // 19: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
-	4,  // 20: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
-	11, // 21: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
-	2,  // 22: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 11: fairfeed.peer.v1.SubscriptionReport.schema_legs:type_name -> fairfeed.peer.v1.LegReport
+	18, // 12: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
+	16, // 13: fairfeed.peer.v1.Resolved.shards:type_name -> fairfeed.v1.ShardCounts
+	18, // 14: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
+	0,  // 15: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
+	19, // 16: fairfeed.peer.v1.LegReport.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	12, // 17: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
+	3,  // 18: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
+	10, // 19: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
+	1,  // 20: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
+	4,  // 21: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
+	11, // 22: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
+	2,  // 23: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_peer_proto_init() }
