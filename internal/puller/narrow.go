@@ -4,9 +4,14 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/pipeline"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // noteStopTimeout is how long a consumer's error waits for etcd.
@@ -29,8 +34,33 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 		}
 	}}
 	n.KeepLineage = func(ctx context.Context) error { return p.catalog.KeepLineage(ctx, sub, n.Rules) }
-	if n.Rules, err = sub.Rules().View(); err == nil && len(plan.Where) > 0 {
+	if n.Rules, err = sub.Rules().View(); err != nil {
+		return nil, err
+	}
+	if err = p.traceUnacknowledged(ctx, sub, plan, n); err == nil && len(plan.Where) > 0 {
 		n.ComparesBytes, err = p.tables.ComparesBytes(ctx, plan.ResumeTs)
 	}
 	return n, err
+}
+
+// traceUnacknowledged follows the DDLs up to a consumer's own position. After an import or a restore, the stored lineage may lack them.
+func (p *Puller) traceUnacknowledged(ctx context.Context, sub *catalog.Subscription, plan *pullerv1.Plan, n *pipeline.Narrowing) error {
+	acked := p.catalog.Progress(sub)
+	if len(plan.Columns)+len(plan.Where) == 0 || int(plan.Reader.Part) >= len(acked) || acked[plan.Reader.Part].TS >= plan.ResumeTs {
+		return nil
+	}
+	trail, err := p.tables.Trail(ctx, sub.Tables, acked[plan.Reader.Part].TS, plan.ResumeTs)
+	if status.Code(err) == codes.OutOfRange { // The stream's first list of tables must do.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	tracer, learned := view.NewTracer(n.Rules, trail[0].TS), false
+	for _, step := range trail {
+		learned = tracer.Take(step) || learned
+	}
+	if learned {
+		return n.KeepLineage(ctx)
+	}
+	return nil
 }

@@ -3,6 +3,8 @@ package tables
 import (
 	"strings"
 	"testing"
+
+	"github.com/fairfeed/fairfeed/client"
 )
 
 // onlineAlter is what pt-online-schema-change and gh-ost do, under names that neither would choose.
@@ -103,5 +105,34 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.commit("CREATE TABLE users (id INT PRIMARY KEY, tenant INT, name TEXT, ssn TEXT); INSERT INTO users VALUES (1, 1, 'ann', 'SECRET'), (2, 2, 'SECRET', 'SECRET')")
 			play(n)
 		})
+	}
+}
+
+// The consumer keeps its own position, which is past DDLs that the export knows nothing of.
+func TestAnOldExportFollowsTheRenamesThatItsConsumerHasPassed(t *testing.T) {
+	t.Parallel()
+	f, saved := startFront(t), t.TempDir()+"/saved.json"
+	n := narrowed{f.createDatabase(t, "shop"), f.lab}
+	n.landed()
+	n.expect(`create --snapshot=no --where 'shop.later*: tenant = 1'; fairfeed subscription export ` + saved)
+	var position []byte
+	read := func() (notes []string) {
+		end, stream := n.landed(), must(f.api.Subscribe(t.Context(), "shop", client.Options{Position: position}))
+		defer stream.Close()
+		for event := (client.Event{}); event.Watermark < end; position = event.Position {
+			event = must(stream.Next(t.Context()))
+			for row, err := range event.Rows() {
+				check(t, err)
+				notes = append(notes, row.Values[2].String())
+			}
+		}
+		return notes
+	}
+	n.run("CREATE TABLE later (id INT PRIMARY KEY, tenant INT, note TEXT); RENAME TABLE later TO other")
+	read()
+	n.expect(`sub delete --force; fairfeed subscription import ` + saved)
+	n.run("INSERT INTO other VALUES (1, 1, 'ours'), (2, 2, 'SECRET')")
+	if got := strings.Join(read(), " "); strings.Contains(got, "SECRET") || !strings.Contains(got, "ours") {
+		t.Errorf("it got %q", got)
 	}
 }
