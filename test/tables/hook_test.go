@@ -178,6 +178,8 @@ type tableHook struct {
 	applied jsonRow
 	// schemaTS is that of the last schema.
 	schemaTS uint64
+	// lateRows counts those that came after a request of a later epoch.
+	lateRows int
 }
 
 type hookRequest struct {
@@ -207,6 +209,9 @@ func newTableHook(t *testing.T) *tableHook {
 func (h *tableHook) take(request hookRequest) {
 	if request.Epoch > h.epoch {
 		h.epoch, h.schemaTS, h.newest = request.Epoch, 0, map[int]hookRequest{}
+	}
+	if request.Epoch < h.epoch {
+		h.lateRows += len(request.Payload)
 	}
 	last := h.newest[request.Part]
 	if request.Epoch == 0 || request.Epoch < h.epoch || request.Session < last.Session {

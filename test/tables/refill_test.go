@@ -79,7 +79,6 @@ func TestNoPurgeGoesWithoutItsScan(t *testing.T) {
 	}
 }
 
-// The receiver fails the test at any row of a table that it has been told to drop.
 func removeTableFromStalledPart(t *testing.T, c refillCase) {
 	hook := newTableHook(t)
 	c.ask("create", fmt.Sprintf("--table 'webhook.*' --parts 2 --sink '%s'", hook.url))
@@ -97,4 +96,9 @@ func removeTableFromStalledPart(t *testing.T, c refillCase) {
 	hook.awaitEpoch(epoch)
 	hook.stalled[1].Store(false)
 	hook.mustEqualAt(c.landed(), "the receiver", c.selectWhere("table_schema = DATABASE() AND table_name = 'a'"))
+	hook.mu.Lock()
+	defer hook.mu.Unlock()
+	if hook.lateRows > 0 {
+		t.Errorf("%d rows came after the schema that drops their table", hook.lateRows)
+	}
 }
