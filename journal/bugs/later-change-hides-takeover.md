@@ -10,11 +10,11 @@
 One mark for each part, of the last session that was taken over, was rejected. It would have stopped a consumer that had rightly subscribed again, when a late answer for its old session came.
 
 At first only the last four records were kept, and none outlasted a delete. Now the older ones are merged into such a mark, which is safe there: a late answer would have to come four changes after its consumer had subscribed again.
-A part that had no consumer in between sets no mark, so one that was merely away is still told to subscribe again. A tombstone carries the records to an import.
+A part that had no consumer in between sets no mark, so one that was merely away is still told to subscribe again. A tombstone carries the records to an import, and so does the export.
 
 **Cost.** Up to about 160 bytes in the head of a subscription that has had such changes, and 6 or more for each part.
 
-**Open** for a consumer that is away until an import that finds no tombstone: after a loss of etcd, or over a day after a delete. It is told to subscribe again, and so displaces its successor. Nothing is lost.
-If the takeover came after the export, nothing that is left tells it from a history in which there was none, where that answer is right. One from before the export could be carried in the export. That was not built.
+**Open** for a consumer that is taken over after the export, and is away until an import that finds no tombstone: after a loss of etcd, or over a day after a delete. It is told to subscribe again, and so displaces its successor. Nothing is lost.
+Nothing that is left tells that from a history with no takeover, where that answer is right. The ledger could, if every takeover wrote to it, but then no consumer could start while PD is away.
 
-**Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart` and `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, whose case with a loss of etcd is expected to fail.
+**Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt` and `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, whose case with a loss of etcd is expected to fail.

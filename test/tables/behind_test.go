@@ -50,6 +50,16 @@ func TestACopyIsRightAfterOneOperationBehindADDL(t *testing.T) {
 		source.commit()
 		check(t, o.seek(source.now()))
 	})
+	play("a seek back is taken back", func(t *testing.T, o *operator, fresh *table) {
+		before := source.now()
+		fresh.columns = append(fresh.columns, source.newID())
+		source.createFilled()
+		source.fill(fresh)
+		check(t, o.catchUp())
+		check(t, o.seek(before))
+		check(t, o.read(0, before, false, false))
+		check(t, o.seek(source.now()))
+	})
 	for name, changesOnly := range map[string]bool{"parts change": false, "parts change with no scan": true} {
 		play(name, func(t *testing.T, o *operator, fresh *table) {
 			fresh.columns = append(fresh.columns, source.newID())

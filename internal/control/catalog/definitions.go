@@ -66,6 +66,20 @@ func (c *Catalog) ApplyRules(ctx context.Context, sub *Subscription, part uint32
 	return start, nil
 }
 
+// RewoundFrom returns the time of the last seek, import or change of parts that may have taken a copy of whole tables back, or 0.
+func (s *Subscription) RewoundFrom() uint64 {
+	switch {
+	case !s.WantsRows() && !s.mayHaveTakenOver():
+		return 0
+	case s.Generation > 1 || s.ImportTS() != 0:
+		return max(s.Division, s.placedTS())
+	}
+	return s.Division
+}
+
+// mayHaveTakenOver reports whether s's sink may keep whole tables although it has had no snapshot, as after TiCDC.
+func (s *Subscription) mayHaveTakenOver() bool { return s.SinkKind().Mirrors || s.SinkKind().ByAddress }
+
 // owedByDefinitions returns the rows that a generation which begins at ts owes, although e's positions do not say so yet.
 func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, ts, safepoint uint64) (keys.Set, error) {
 	from, edition := e.progress.Slowest().TS, e.progress.oldestEdition()
@@ -79,7 +93,7 @@ func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, ts, safepoint 
 	if len(unknown) == 0 {
 		return nil, nil
 	}
-	if kind := e.sub.SinkKind(); !kind.Mirrors && !kind.ByAddress {
+	if !e.sub.mayHaveTakenOver() {
 		unknown = unknown.Subtract(e.sub.ChangesOnlyKeys())
 	}
 	if from < safepoint || e.sub.Lost {

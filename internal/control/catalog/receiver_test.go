@@ -101,3 +101,30 @@ func TestAWebhookThatHasYetToAcknowledgeKeepsNoOtherFromItsKeys(t *testing.T) {
 	}))
 	check(t, w.createHook("other", "http://other/", "", span("n", "z")))
 }
+
+func TestAWebhookLeavesItsReceiverByNameOrElseByQuery(t *testing.T) {
+	for move, want := range map[[2]string]bool{
+		{"", "receiver=a"}:                                         false,
+		{"receiver=a", "receiver=b"}:                               true,
+		{"query=secret:a", "query=secret:b"}:                       true,
+		{"query=secret:a&receiver=a", "query=secret:b&receiver=a"}: false,
+	} {
+		sub := &Subscription{head: &catalogv1.Head{Spec: &fairfeedv1.SubscriptionSpec{Sink: "http://one/?" + move[0]}}}
+		if got := sub.LeavesReceiver("http://one/?" + move[1]); got != want {
+			t.Errorf("%q leaves it: %t", move, got)
+		}
+	}
+}
+
+func TestWebhooksOfTablesAreToldToNameTheirReceivers(t *testing.T) {
+	w := newWorld(t)
+	create := func(name, params string) (*Subscription, error) {
+		request := &fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{"shop." + name}, Sink: "http://" + name + params}
+		return w.Create(w.ctx, must(ParseSpec(request)), admission.Census{})
+	}
+	first := must(create("orders", ""))
+	_, err := create("users", "")
+	wantError(t, err, codes.FailedPrecondition, "the other's tables; if the two webhooks fill different copies, give each URI a different receiver=NAME")
+	must(w.SetSink(w.ctx, first, "http://orders?receiver=orders"))
+	must(create("users", "?receiver=users"))
+}

@@ -30,7 +30,7 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 	a.view.Retrace(trailOf(a.wanted, append([]schema.Commit{list}, commits...)...))
 	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
 	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))
-	return a.scannedBy(commits...).Union(asOne).Intersect(keysOf(last)), nil
+	return a.scannedBy(commits...).Union(asOne).Union(a.undoneUpTo(sub.RewoundFrom(), commits)).Intersect(keysOf(last)), nil
 }
 
 // between returns the commits above from, and at or below to.
@@ -49,6 +49,16 @@ func (a audience) scannedBy(commits ...schema.Commit) keys.Set {
 			}
 			ids = append(ids, schema.Scanned(effect)...)
 		}
+	}
+	return row.Ranges(ids)
+}
+
+// undoneUpTo returns the keys whose rows a copy loses if it goes back behind commits from ts. Only the replay would bring those again.
+func (a audience) undoneUpTo(ts uint64, commits []schema.Commit) keys.Set {
+	var ids []int64
+	for i := 0; i < len(commits) && commits[i].TS <= ts; i++ {
+		effects, _ := a.effects(commits[i]) // scannedBy has what cannot be read.
+		ids = append(ids, schema.LostBehind(effects)...)
 	}
 	return row.Ranges(ids)
 }

@@ -1,0 +1,46 @@
+# Debts that follow tables
+
+## The problem
+
+[What a copy is owed](what-a-copy-is-owed.md) is a set of keys, and a DDL gives a table other keys. A rescan took the ids of its own time, a change of rules compared at the position, and a seek carried the old ids.
+Each dropped what it did not know. Thirteen reproductions showed it, most with no fault and under a fresh watermark.
+
+## The rule
+
+A stream that passes a DDL already makes up for it: a new id is either empty, and filled by its changes, or scanned. So a debt need not be translated from id to id. It must only not be dropped, and whatever takes a copy across DDLs by another way must ask what they did.
+
+| Way across a DDL | What is owed | Where |
+|---|---|---|
+| The stream has yet to reach it | Ids that it lacks stay owed until it has passed the last edition | `merge/guide.go` |
+| A seek skips it | What the stream would have scanned, by the function that streams use | `deliver/tables/skipped.go` |
+| The former rules may have passed it | Every table that the rules treat differently at any time up to now | `deliver/tables/compare.go` |
+| The copy goes back behind it | The later changes. `Batches` may not leave them out, and a seek that skips them owes the rows | `tidb/schema/behind.go` |
+
+`publish` refuses a seek or a change that owes fewer rows, clears, rules or changes than its predecessor. It has caught nothing so far. An import is not checked, since its positions come from another history.
+
+## Choices
+
+| Choice | Rejected | Why |
+|---|---|---|
+| Debts stay keys | Debts by name, resolved in the stream | Names swap, and positions, exports and clears would each need a new format |
+| A seek works out its debt as it is made | Recording the skipped times for the stream | The seek gives up the hold on that history |
+| Rules are compared as a stream opens | Storing the keys with the change | A restored position is older than any that the change knew of, and a puller may pass a DDL before it hears |
+| Unknown history owes every table | Refusing the seek | The remedy would have been that snapshot |
+| New columns or conditions bring rows with no snapshot too | Refusing until the command says which | The manual prescribes that command after a DDL has stopped a stream, and a DDL brings such rows already |
+| `Batches` repeats the changes that were undone | Scanning those tables | A puller cannot tell which consumers leave changes out, so all would get the scans. The price is that an added column has changes come twice |
+| A replica's refill skips the replay | Skipping it for all | A topic's or a webhook's readers may want every change |
+| Fields were only added | A new format or protocol | Streams go on through a rolling upgrade. An earlier puller or Go client keeps its bugs until it is replaced |
+
+One wrong guess: I first held that a seek forward owes nothing for a table that was created in the skipped time, since its rows are skipped changes. But after a seek back, the list of tables has dropped rows that the copy had. Taking that seek back lost them all.
+
+## The check
+
+The [model of editions](editions-model.md) has no DDLs. `TestCopiesAreRightAfterRandomOperationsBehindDDLs` runs on real pullers instead. In each round the source makes about 25 DDLs, and then each of 16 operators reads some parts some way, and changes, seeks or imports its subscription.
+
+Its first form was weak. Most DDLs met empty tables, and most snapshots were unfinished, so that every row came again anyway. It still is, for faults that need three steps in one order: with one rule switched off at a time, four seeds caught only one rule of four.
+So `TestACopyIsRightAfterOneOperationBehindADDL` plays those histories by themselves.
+
+## What is left
+
+- A copy that goes by tables' names, or that parts share without the rows' keys, is wrong after a seek. Nothing in a stream can mend that: two tables that swap names differ only in their ids. The tests' copy follows the manual.
+- If a restored copy has no position at all for a part, that part begins at its acknowledgement. The other parts are refused.
