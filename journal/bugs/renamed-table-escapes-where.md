@@ -10,4 +10,4 @@
 
 **Cost.** A write to etcd at the rename.
 
-**Test.** `tables.TestWhatIsWithheldStaysSo` (`renamed`).
+**Test.** `tables.TestWhatIsWithheldStaysSo` (`renamed`), and `tables.TestAnOldExportFollowsTheRenamesThatItsConsumerHasPassed`, which the first version of the fix failed.
