@@ -17,36 +17,49 @@ import (
 
 const (
 	progressInterval = time.Second
-	// runnerSilence is how long a runner may go without a word before another starts afresh.
+	// runnerSilence is how long a runner may go without a word before it is given up.
 	runnerSilence = 10 * time.Second
 )
 
-// Compare asks the runners in turn, until one gives an outcome.
+// Compare asks the runners in turn, until one gives an outcome. Those that start meanwhile count too.
 func (h *Host) Compare(ctx context.Context, request *peerv1.CompareCopyRequest, progress func(*fairfeedv1.Verification) error) (*fairfeedv1.Verification, error) {
-	runners, err := h.roster.Read(ctx)
-	if err != nil {
-		return nil, status.Errorf(codes.Unavailable, "etcd did not answer: %v", err)
-	}
-	err = status.Error(codes.FailedPrecondition, "no process runs sinks, and only those can read a destination")
-	for tried, i := range rand.Perm(len(runners)) {
-		var outcome *fairfeedv1.Verification
-		outcome, err = compareAt(ctx, peerv1.NewSinksClient(h.Peer(runners[i].Address)), tried == len(runners)-1, request, progress)
-		if code := status.Code(err); code != codes.Unavailable && code != codes.Unimplemented && code != codes.ResourceExhausted {
+	failure := status.Error(codes.FailedPrecondition, "no process runs sinks, and only those can read a destination")
+	for tried := make(map[string]bool); ; {
+		runners, err := h.roster.Read(ctx)
+		if err != nil {
+			return nil, status.Errorf(codes.Unavailable, "etcd did not answer: %v", err)
+		}
+		var untried []string
+		for _, runner := range runners {
+			if !tried[runner.Address] {
+				untried = append(untried, runner.Address)
+			}
+		}
+		if len(untried) == 0 {
+			return nil, failure
+		}
+		if err := progress(&fairfeedv1.Verification{Activity: "finding a process that can read the copy"}); err != nil {
+			return nil, err
+		}
+		address := untried[rand.IntN(len(untried))]
+		tried[address] = true
+		switch outcome, err := compareAt(ctx, peerv1.NewSinksClient(h.Peer(address)), request, progress); status.Code(err) {
+		case codes.ResourceExhausted:
+			failure = err
+		case codes.Unavailable: // With that code, the caller would blame the puller that it has asked.
+			failure = status.Errorf(codes.Aborted, "the process at %s could not finish the comparison: %s; verify it again", address, status.Convert(err).Message())
+		default:
 			return outcome, err
 		}
 	}
-	return nil, err
 }
 
-func compareAt(ctx context.Context, runner peerv1.SinksClient, isLast bool, request *peerv1.CompareCopyRequest, progress func(*fairfeedv1.Verification) error) (report *fairfeedv1.Verification, _ error) {
+var errSilent = status.Errorf(codes.Unavailable, "it has been silent for %s", runnerSilence)
+
+func compareAt(ctx context.Context, runner peerv1.SinksClient, request *peerv1.CompareCopyRequest, progress func(*fairfeedv1.Verification) error) (report *fairfeedv1.Verification, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	errSilent := status.Error(codes.Unavailable, "the runner is silent")
-	silence := time.AfterFunc(runnerSilence, func() {
-		if !isLast {
-			cancel(errSilent)
-		}
-	})
+	silence := time.AfterFunc(runnerSilence, func() { cancel(errSilent) })
 	defer silence.Stop()
 	reports, err := runner.CompareCopy(ctx, request)
 	for err == nil {
@@ -119,7 +132,7 @@ func (h *Host) compare(ctx context.Context, request *peerv1.CompareCopyRequest, 
 	defer api.Close()
 	disk := h.Disk.Part(h.Disk.Limit() / 4)
 	return verify.Run(ctx, verify.Config{
-		Subject: subject, API: api, Disk: disk, Progress: progress, Discard: request.Discard, Patience: time.Duration(request.PatienceSeconds) * time.Second,
+		Subject: subject, API: api, Disk: disk, Progress: progress, Repair: request.Repair, Patience: time.Duration(request.PatienceSeconds) * time.Second,
 		Stopped: func() error { return h.stopped(sink) },
 		Freeze: func(ctx context.Context) (destination.Copy, error) {
 			return verifiable.Freeze(ctx, h.Environment, sink.Source, disk)

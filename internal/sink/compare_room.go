@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -11,7 +12,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
-const concurrentComparisons = 2
+const (
+	concurrentComparisons = 2
+	// endingPatience is how long a comparison that was given up may take to free its memory.
+	endingPatience = 10 * time.Second
+)
 
 var errNoRoomToCompare = status.Error(codes.ResourceExhausted,
 	"a comparison needs the memory of one part of a sink, and no process has that to spare; pause a sink, raise --memory-limit, or add a process with --sinks=only")
@@ -21,34 +26,55 @@ type comparisons struct {
 	mu sync.Mutex
 	// room is how many more parts the process could run.
 	room    int
-	running []*context.CancelCauseFunc
+	running []*comparison
 }
 
-// begin waits for other comparisons, but not for sinks. Its context ends if a sink needs the memory back.
+// comparison keeps its memory until it returns, which a call to a file system may never do.
+type comparison struct {
+	cancel context.CancelCauseFunc
+	// givenUp is when its context ended, if it has.
+	givenUp time.Time
+}
+
+// begin waits for other comparisons, but not for sinks, nor for hung ones. Its context ends if a sink needs the memory back.
 func (c *comparisons) begin(ctx context.Context) (_ context.Context, end func(), _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	for !c.admit(&cancel) {
+	next := new(comparison)
+	ctx, next.cancel = context.WithCancelCause(ctx)
+	for !c.admit(next) {
 		if !wait.Sleep(ctx, reviewInterval) {
 			return nil, nil, context.Cause(ctx)
 		}
 	}
-	return ctx, func() {
-		cancel(nil)
+	context.AfterFunc(ctx, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.running = slices.DeleteFunc(c.running, func(other *context.CancelCauseFunc) bool { return other == &cancel })
+		next.givenUp = time.Now()
+	})
+	return ctx, func() {
+		next.cancel(nil)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.running = slices.DeleteFunc(c.running, func(other *comparison) bool { return other == next })
 	}, nil
 }
 
-func (c *comparisons) admit(cancel *context.CancelCauseFunc) bool {
+func (c *comparisons) admit(next *comparison) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.room == 0 {
-		(*cancel)(errNoRoomToCompare)
+	var wanted, hung int
+	for _, other := range c.running {
+		if other.givenUp.IsZero() {
+			wanted++
+		} else if time.Since(other.givenUp) > endingPatience {
+			hung++
+		}
 	}
-	fits := len(c.running) < min(c.room, concurrentComparisons)
+	if c.room <= hung {
+		next.cancel(errNoRoomToCompare)
+	}
+	fits := len(c.running) < c.room && wanted < concurrentComparisons
 	if fits {
-		c.running = append(c.running, cancel)
+		c.running = append(c.running, next)
 	}
 	return fits
 }
@@ -57,7 +83,7 @@ func (c *comparisons) setRoom(parts int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.room = max(parts, 0)
-	for _, cancel := range c.running[min(c.room, len(c.running)):] {
-		(*cancel)(errNoRoomToCompare)
+	for _, late := range c.running[min(c.room, len(c.running)):] {
+		late.cancel(errNoRoomToCompare)
 	}
 }

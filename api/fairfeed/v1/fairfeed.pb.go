@@ -2274,7 +2274,9 @@ type Verification struct {
 	Differences     []*Difference `protobuf:"bytes,7,rep,name=differences,proto3" json:"differences,omitempty"`
 	MoreDifferences bool          `protobuf:"varint,8,opt,name=more_differences,json=moreDifferences,proto3" json:"more_differences,omitempty"`
 	// What a repair found, before the comparison that the other fields describe.
-	Repaired      []*Difference `protobuf:"bytes,9,rep,name=repaired,proto3" json:"repaired,omitempty"`
+	Repaired []*Difference `protobuf:"bytes,9,rep,name=repaired,proto3" json:"repaired,omitempty"`
+	// Set only between pullers: the keys whose rescan mends the copy.
+	Rescan        []*KeyRange `protobuf:"bytes,10,rep,name=rescan,proto3" json:"rescan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2368,6 +2370,13 @@ func (x *Verification) GetMoreDifferences() bool {
 func (x *Verification) GetRepaired() []*Difference {
 	if x != nil {
 		return x.Repaired
+	}
+	return nil
+}
+
+func (x *Verification) GetRescan() []*KeyRange {
+	if x != nil {
+		return x.Rescan
 	}
 	return nil
 }
@@ -7560,7 +7569,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06puller\x18\a \x01(\tR\x06puller\"G\n" +
 	"\x19VerifySubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06repair\x18\x02 \x01(\bR\x06repair\"\xc9\x02\n" +
+	"\x06repair\x18\x02 \x01(\bR\x06repair\"\xf8\x02\n" +
 	"\fVerification\x12\x1a\n" +
 	"\bactivity\x18\x01 \x01(\tR\bactivity\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1d\n" +
@@ -7571,7 +7580,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05equal\x18\x06 \x01(\bR\x05equal\x129\n" +
 	"\vdifferences\x18\a \x03(\v2\x17.fairfeed.v1.DifferenceR\vdifferences\x12)\n" +
 	"\x10more_differences\x18\b \x01(\bR\x0fmoreDifferences\x123\n" +
-	"\brepaired\x18\t \x03(\v2\x17.fairfeed.v1.DifferenceR\brepaired\"\xd7\x01\n" +
+	"\brepaired\x18\t \x03(\v2\x17.fairfeed.v1.DifferenceR\brepaired\x12-\n" +
+	"\x06rescan\x18\n" +
+	" \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06rescan\"\xd7\x01\n" +
 	"\n" +
 	"Difference\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.fairfeed.v1.Difference.KindR\x04kind\x12\x1a\n" +
@@ -8258,125 +8269,126 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	14,  // 25: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
 	29,  // 26: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
 	29,  // 27: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
-	6,   // 28: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
-	17,  // 29: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	18,  // 30: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	2,   // 31: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	1,   // 32: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	15,  // 33: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	15,  // 34: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	15,  // 35: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	37,  // 36: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	37,  // 37: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	43,  // 38: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	17,  // 39: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	86,  // 40: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	49,  // 41: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	47,  // 42: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	46,  // 43: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	21,  // 44: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	46,  // 45: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	14,  // 46: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	14,  // 47: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	1,   // 48: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	44,  // 49: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	45,  // 50: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	7,   // 51: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	14,  // 52: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	14,  // 53: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	14,  // 54: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	14,  // 55: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	14,  // 56: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	48,  // 57: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	15,  // 58: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	82,  // 59: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	14,  // 60: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	14,  // 61: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	52,  // 62: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	53,  // 63: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	57,  // 64: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	58,  // 65: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	59,  // 66: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	60,  // 67: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	16,  // 68: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	16,  // 69: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	16,  // 70: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	61,  // 71: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	64,  // 72: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	65,  // 73: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	55,  // 74: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	16,  // 75: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	54,  // 76: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	8,   // 77: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	56,  // 78: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	54,  // 79: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	62,  // 80: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	14,  // 81: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	62,  // 82: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	9,   // 83: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	63,  // 84: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	63,  // 85: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	67,  // 86: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	66,  // 87: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	67,  // 88: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	67,  // 89: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	68,  // 90: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	68,  // 91: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	69,  // 92: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	10,  // 93: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	70,  // 94: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	11,  // 95: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	63,  // 96: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	83,  // 97: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	12,  // 98: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	84,  // 99: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	77,  // 100: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	79,  // 101: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	80,  // 102: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	81,  // 103: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	76,  // 104: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	13,  // 105: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	24,  // 106: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	78,  // 107: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	25,  // 108: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	24,  // 109: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	85,  // 110: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	14,  // 111: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	31,  // 112: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	32,  // 113: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	34,  // 114: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	35,  // 115: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	36,  // 116: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	38,  // 117: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	27,  // 118: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	39,  // 119: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	41,  // 120: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	42,  // 121: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	30,  // 122: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	50,  // 123: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	71,  // 124: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	73,  // 125: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	74,  // 126: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	18,  // 127: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	33,  // 128: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	18,  // 129: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 130: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 131: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 132: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	28,  // 133: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	40,  // 134: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	42,  // 135: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	33,  // 136: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	33,  // 137: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	51,  // 138: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	72,  // 139: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	75,  // 140: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	75,  // 141: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	127, // [127:142] is the sub-list for method output_type
-	112, // [112:127] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	14,  // 28: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
+	6,   // 29: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
+	17,  // 30: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	18,  // 31: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	2,   // 32: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	1,   // 33: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	15,  // 34: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	15,  // 35: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	15,  // 36: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	37,  // 37: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	37,  // 38: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	43,  // 39: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	17,  // 40: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	86,  // 41: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	49,  // 42: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	47,  // 43: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	46,  // 44: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	21,  // 45: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	46,  // 46: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	14,  // 47: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	14,  // 48: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	1,   // 49: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	44,  // 50: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	45,  // 51: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	7,   // 52: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	14,  // 53: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	14,  // 54: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	14,  // 55: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	14,  // 56: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	14,  // 57: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	48,  // 58: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	15,  // 59: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	82,  // 60: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	14,  // 61: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 62: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	52,  // 63: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	53,  // 64: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	57,  // 65: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	58,  // 66: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	59,  // 67: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	60,  // 68: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	16,  // 69: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	16,  // 70: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	16,  // 71: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	61,  // 72: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	64,  // 73: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	65,  // 74: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	55,  // 75: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	16,  // 76: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	54,  // 77: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	8,   // 78: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	56,  // 79: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	54,  // 80: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	62,  // 81: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	14,  // 82: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	62,  // 83: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	9,   // 84: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	63,  // 85: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	63,  // 86: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	67,  // 87: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	66,  // 88: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	67,  // 89: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	67,  // 90: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	68,  // 91: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	68,  // 92: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	69,  // 93: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	10,  // 94: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	70,  // 95: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	11,  // 96: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	63,  // 97: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	83,  // 98: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	12,  // 99: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	84,  // 100: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	77,  // 101: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	79,  // 102: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	80,  // 103: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	81,  // 104: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	76,  // 105: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	13,  // 106: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	24,  // 107: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	78,  // 108: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	25,  // 109: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	24,  // 110: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	85,  // 111: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	14,  // 112: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	31,  // 113: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	32,  // 114: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	34,  // 115: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	35,  // 116: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	36,  // 117: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	38,  // 118: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	27,  // 119: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	39,  // 120: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	41,  // 121: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	42,  // 122: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	30,  // 123: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	50,  // 124: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	71,  // 125: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	73,  // 126: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	74,  // 127: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	18,  // 128: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	33,  // 129: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	18,  // 130: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 131: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 132: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 133: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	28,  // 134: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	40,  // 135: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	42,  // 136: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	33,  // 137: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	33,  // 138: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	51,  // 139: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	72,  // 140: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	75,  // 141: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	75,  // 142: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	128, // [128:143] is the sub-list for method output_type
+	113, // [113:128] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }

@@ -18,12 +18,12 @@ const (
 // VerifySubscription repairs by a rescan, so that the sink itself writes the rows, in their order among the changes.
 func (s *Service) VerifySubscription(req *fairfeedv1.VerifySubscriptionRequest, stream fairfeedv1.Fairfeed_VerifySubscriptionServer) error {
 	ctx := stream.Context()
-	compare := func(patience uint32, discard bool) (*catalog.Subscription, *fairfeedv1.Verification, error) {
+	compare := func(patience uint32, repair bool) (*catalog.Subscription, *fairfeedv1.Verification, error) {
 		sub, err := s.cfg.Catalog.Refresh(ctx, req.GetName())
 		if err != nil {
 			return nil, nil, err
 		}
-		outcome, err := s.cfg.Sinks.Compare(ctx, &peerv1.CompareCopyRequest{Subscription: sub.Name, Epoch: sub.Epoch, PatienceSeconds: patience, Discard: discard}, stream.Send)
+		outcome, err := s.cfg.Sinks.Compare(ctx, &peerv1.CompareCopyRequest{Subscription: sub.Name, Epoch: sub.Epoch, PatienceSeconds: patience, Repair: repair}, stream.Send)
 		return sub, outcome, err
 	}
 	sub, first, err := compare(verifyPatience, req.GetRepair())
@@ -34,7 +34,7 @@ func (s *Service) VerifySubscription(req *fairfeedv1.VerifySubscriptionRequest, 
 		return stream.Send(first)
 	}
 	s.cfg.Logger.Info("repairing a copy", "subscription", sub.Name, "rows", len(first.Differences))
-	if err := s.rescan(ctx, sub, first.Differences); err != nil {
+	if err := s.rescan(ctx, sub, first.Rescan); err != nil {
 		return err
 	}
 	_, second, err := compare(repairPatience, false)
@@ -45,17 +45,15 @@ func (s *Service) VerifySubscription(req *fairfeedv1.VerifySubscriptionRequest, 
 	return stream.Send(second)
 }
 
-func (s *Service) rescan(ctx context.Context, sub *catalog.Subscription, differences []*fairfeedv1.Difference) error {
-	var ranges []keys.Range
-	for _, d := range differences {
-		if len(d.Key) > 0 {
-			ranges = append(ranges, keys.Range{Start: string(d.Key), End: keys.Next(string(d.Key))})
-		}
-	}
-	followed := keys.NewSet(ranges...).Intersect(sub.Ranges)
+func (s *Service) rescan(ctx context.Context, sub *catalog.Subscription, ranges []*fairfeedv1.KeyRange) error {
+	followed := keys.SetFromProto(ranges).Intersect(sub.Ranges)
 	if len(followed) == 0 {
 		return nil
 	}
-	_, err := s.change(ctx, &fairfeedv1.ChangeSubscriptionRequest{Name: sub.Name, Rescan: &fairfeedv1.Keys{Ranges: followed.Proto()}, IfEpoch: &sub.Epoch})
+	ctx, err := s.cfg.Catalog.If(ctx, sub.Name, &sub.Epoch, nil)
+	if err != nil {
+		return err
+	}
+	_, err = s.change(ctx, &fairfeedv1.ChangeSubscriptionRequest{Name: sub.Name, Rescan: &fairfeedv1.Keys{Ranges: followed.Proto()}})
 	return err
 }

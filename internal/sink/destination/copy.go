@@ -21,7 +21,7 @@ type Verifiable interface {
 	Freeze(ctx context.Context, env Environment, source Source, disk *scratch.Disk) (Copy, error)
 }
 
-// Copy is a destination's rows at one time. Expect and Scan may run side by side.
+// Copy is a destination's rows at one time. It changes nothing there. Expect and Scan may run side by side.
 type Copy interface {
 	// Checkpoints has what each part has stored, with its watermark even if rows were skipped or left out.
 	Checkpoints() []Checkpoint
@@ -29,8 +29,8 @@ type Copy interface {
 	Expect(c *change.Change, table *fairfeedv1.Table, values []row.Value) Entry
 	// Scan visits every row. tableOf gives the table of a key in the store, as of its part's watermark, or nil.
 	Scan(tableOf func(key []byte) *fairfeedv1.Table, visit func(*Entry)) error
-	// Discard deletes rows by their locators, unless they have changed since Scan. The copy can then only be closed.
-	Discard(locators []any) error
+	// NeedsReload reports whether it takes a rescan of all of a table to mend such a row. That of its key does otherwise.
+	NeedsReload(*fairfeedv1.Table, fairfeedv1.Difference_Kind) (bool, error)
 	Close()
 }
 
@@ -42,10 +42,6 @@ type Entry struct {
 	// Row, unless nil, is text by which the copy tells the table's rows apart. Key does otherwise.
 	Row    []byte
 	Digest uint64
-	// Locate is set if Scan knows no Key. It returns a locator, and works only during the visit.
-	Locate func() any
-	// Contested says that the row may have a unique value which another needs. If it is wrong, it must go before the right ones come.
-	Contested bool
 }
 
 var digestSeed = maphash.MakeSeed()

@@ -111,8 +111,9 @@ func errMissing(path string) error {
 	return fmt.Errorf("%s is missing; bring it back, or seek the subscription with a snapshot", path)
 }
 
-// Discard is given none, since every row has its key.
-func (f *frozen) Discard([]any) error { return nil }
+func (*frozen) NeedsReload(*fairfeedv1.Table, fairfeedv1.Difference_Kind) (bool, error) {
+	return false, nil
+}
 
 func (f *frozen) Close() { f.place.Close() }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/parquet-go/jsonlite"
 	"github.com/parquet-go/parquet-go"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -83,7 +84,7 @@ type tableParquet struct {
 
 type readColumn struct {
 	columnType
-	id int
+	source *fairfeedv1.Column
 	// absent is its value in a file that lacks it.
 	absent row.Value
 }
@@ -92,7 +93,7 @@ func (t *tableParquet) columnsOf(table *fairfeedv1.Table) []readColumn {
 	if t.columns[table] == nil {
 		for _, c := range table.GetColumns() {
 			kind, absent := row.Describe(c)
-			t.columns[table] = append(t.columns[table], readColumn{typeOf(c, kind), int(c.Id), absent})
+			t.columns[table] = append(t.columns[table], readColumn{typeOf(c, kind), c, absent})
 		}
 	}
 	return t.columns[table]
@@ -108,15 +109,23 @@ func (t *tableParquet) digest(_ *change.Change, table *fairfeedv1.Table, values 
 }
 
 func (t *tableParquet) addValue(c *readColumn, v *row.Value) {
-	var stored parquet.Value
+	stored, exact := parquet.Value{}, true
 	if t.space = t.space[:0]; !v.IsNull() {
-		stored, _ = c.convert(v, &t.space)
+		stored, exact = c.convert(v, &t.space)
 	}
-	t.addCell(stored)
+	if t.addCell(c, stored); !exact {
+		t.addExact(c, v.AppendJSON(nil))
+	}
 }
 
-// addCell gives a number the same bytes in every width, since a column can be widened with no rewrite.
-func (t *tableParquet) addCell(v parquet.Value) {
+// addExact takes a column's member of _fairfeed_exact.
+func (t *tableParquet) addExact(c *readColumn, text []byte) {
+	text = trimTime(c.source, text)
+	t.content = append(binary.LittleEndian.AppendUint64(append(t.content, 2), uint64(len(text))), text...)
+}
+
+// addCell gives a value the same bytes in every width, since a column can be widened with no rewrite.
+func (t *tableParquet) addCell(c *readColumn, v parquet.Value) {
 	var number uint64
 	var text []byte
 	switch v.Kind() {
@@ -129,7 +138,7 @@ func (t *tableParquet) addCell(v parquet.Value) {
 	case parquet.Double:
 		number = math.Float64bits(v.Double())
 	case parquet.ByteArray, parquet.FixedLenByteArray:
-		text = v.ByteArray()
+		text = trimTime(c.source, v.ByteArray())
 		for v.Kind() == parquet.FixedLenByteArray && len(text) > 1 && int8(text[0]) == int8(text[1])>>7 {
 			text = text[1:]
 		}
@@ -141,27 +150,45 @@ func (t *tableParquet) addCell(v parquet.Value) {
 	t.content = append(binary.LittleEndian.AppendUint64(append(t.content, 1), number), text...)
 }
 
-func (t *tableParquet) read(file openFile, _ map[string]int64, tableOf func([]byte) *fairfeedv1.Table, visit func([]byte, record)) error {
-	opened, at, err := openParquet(file, "_fairfeed_op", "_fairfeed_commit_ts", "_fairfeed_key")
+func (t *tableParquet) read(file openFile, columnIDs map[string]int64, tableOf func([]byte) *fairfeedv1.Table, visit func([]byte, record)) error {
+	opened, at, err := openParquet(file, "_fairfeed_op", "_fairfeed_commit_ts", "_fairfeed_key", "_fairfeed_exact")
 	if err != nil {
 		return err
 	}
-	places := map[int]int{}
+	places, exact := map[int64]int{}, map[int64]string{}
 	for place, column := range opened.Root().Columns() {
-		places[column.ID()] = place
+		places[int64(column.ID())] = place
 	}
 	return eachRow(opened, func(r parquet.Row) bool {
+		if clear(exact); !r[at[3]].IsNull() && !readMembers(string(r[at[3]].ByteArray()), columnIDs, exact) {
+			return false
+		}
 		key := r[at[2]].ByteArray()
 		t.content = t.content[:0]
 		columns := t.columnsOf(tableOf(key))
 		for i := range columns {
-			if place, has := places[columns[i].id]; has {
-				t.addCell(r[place])
+			if place, has := places[columns[i].source.Id]; has {
+				t.addCell(&columns[i], r[place])
 			} else {
 				t.addValue(&columns[i], &columns[i].absent)
+			}
+			if text, has := exact[columns[i].source.Id]; has {
+				t.addExact(&columns[i], []byte(text))
 			}
 		}
 		visit(key, recordOf(r[at[0]], r[at[1]], t.content))
 		return true
 	})
+}
+
+// readMembers adds those of a JSON object, by the ids of the columns that they name.
+func readMembers(text string, columnIDs map[string]int64, into map[int64]string) bool {
+	object, err := jsonlite.Parse(text)
+	if err != nil || object.Kind() != jsonlite.Object {
+		return false
+	}
+	for name, value := range object.Object {
+		into[columnIDs[storedName(name)]] = value.JSON()
+	}
+	return true
 }

@@ -90,13 +90,19 @@ func (t *tableLines) digest(_ *change.Change, table *fairfeedv1.Table, values []
 	return destination.Digest(t.content)
 }
 
-// endValue drops a time's last zeros, since its column can gain digits with no rewrite.
 func (t *tableLines) endValue(c *fairfeedv1.Column, start int) {
-	isTime := c.Type == fairfeedv1.Column_DATETIME || c.Type == fairfeedv1.Column_TIMESTAMP || c.Type == fairfeedv1.Column_TIME
-	if isTime && bytes.IndexByte(t.content[start:], '.') >= 0 {
-		t.content = append(bytes.TrimSuffix(bytes.TrimRight(t.content, `0"`), []byte(".")), '"')
+	t.content = append(t.content[:start+len(trimTime(c, t.content[start:]))], ',')
+}
+
+// trimTime drops a time's last zeros, and any quote after them, since its column can gain digits with no rewrite.
+func trimTime(c *fairfeedv1.Column, text []byte) []byte {
+	if c.Type != fairfeedv1.Column_DATETIME && c.Type != fairfeedv1.Column_TIMESTAMP && c.Type != fairfeedv1.Column_TIME {
+		return text
 	}
-	t.content = append(t.content, ',')
+	if text = bytes.TrimSuffix(text, []byte(`"`)); bytes.IndexByte(text, '.') < 0 {
+		return text
+	}
+	return bytes.TrimSuffix(bytes.TrimRight(text, "0"), []byte("."))
 }
 
 func (t *tableLines) read(file openFile, columnIDs map[string]int64, tableOf func([]byte) *fairfeedv1.Table, visit func([]byte, record)) error {

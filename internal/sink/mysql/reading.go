@@ -1,28 +1,37 @@
 package mysql
 
 import (
+	"bytes"
 	"cmp"
 	"database/sql"
 	"fmt"
+	"regexp"
 	"strconv"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
-// numbers has the expression for each type that is selected as one. A plain SELECT would round a FLOAT to six digits, and pad for ZEROFILL.
-var numbers = map[fairfeedv1.Column_Type]string{
+// members selects an ENUM or a SET by its text, as readers see it. A space, which ends no member, tells an empty one from none.
+const members = "IF(char_length(%[1]s) = 0 AND %[1]s + 0 <> 0, ' ', %[1]s)"
+
+// selections has the types that need an expression. A plain SELECT would round a FLOAT to six digits, and pad for ZEROFILL.
+var selections = map[fairfeedv1.Column_Type]string{
 	fairfeedv1.Column_TINYINT: "%s + 0", fairfeedv1.Column_SMALLINT: "%s + 0", fairfeedv1.Column_MEDIUMINT: "%s + 0", fairfeedv1.Column_INT: "%s + 0",
 	fairfeedv1.Column_BIGINT: "%s + 0", fairfeedv1.Column_DECIMAL: "%s + 0", fairfeedv1.Column_YEAR: "%s + 0",
-	fairfeedv1.Column_BIT: "CAST(%s AS UNSIGNED)", fairfeedv1.Column_ENUM: "CAST(%s AS UNSIGNED)", fairfeedv1.Column_SET: "CAST(%s AS UNSIGNED)",
+	fairfeedv1.Column_BIT: "CAST(%s AS UNSIGNED)", fairfeedv1.Column_ENUM: members, fairfeedv1.Column_SET: "TRIM(LEADING ',' FROM " + members + ")",
 	fairfeedv1.Column_FLOAT: "CAST(%s AS DOUBLE)", fairfeedv1.Column_DOUBLE: "CAST(%s AS DOUBLE)",
 }
 
 func (dialect) Freeze() []string {
-	return []string{"SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION WITH CONSISTENT SNAPSHOT"}
+	return []string{
+		fmt.Sprintf("SET wait_timeout = %[1]v, net_read_timeout = %[1]v, net_write_timeout = %[1]v", replica.LeaseTerm.Seconds()),
+		"SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY",
+	}
 }
 
 func (c *conn) Scan(query string, visit func(cells [][]byte)) error {
@@ -47,13 +56,15 @@ func (c *conn) Scan(query string, visit func(cells [][]byte)) error {
 }
 
 func (dialect) Select(c *fairfeedv1.Column, name string) string {
-	return fmt.Sprintf(cmp.Or(numbers[c.Type], "%s"), name)
+	return fmt.Sprintf(cmp.Or(selections[c.Type], "%s"), name)
 }
 
 func (dialect) AppendSelected(dst []byte, v row.Value) []byte {
 	switch {
-	case v.Kind() == row.Enum || v.Kind() == row.Set:
-		return strconv.AppendUint(dst, v.Uint64(), 10)
+	case (v.Kind() == row.Enum || v.Kind() == row.Set) && len(v.Bytes()) == 0 && v.Uint64() != 0:
+		return append(dst, ' ')
+	case v.Kind() == row.Set: // Not every server puts a comma after an empty member.
+		return append(dst, bytes.TrimLeft(v.Bytes(), ",")...)
 	case v.Kind() != row.Text || utf8.Valid(v.Bytes()):
 		return v.AppendSQL(dst)
 	}
@@ -68,12 +79,13 @@ func (dialect) AppendSelected(dst []byte, v row.Value) []byte {
 	return dst
 }
 
-func (d dialect) Literal(c *fairfeedv1.Column, selected []byte) string {
-	if _, err := strconv.ParseFloat(string(selected), 64); err == nil && numbers[c.Type] != "" {
-		return string(selected)
+var scaled = regexp.MustCompile(`(?i)^(?:float|double)\(\d+, ?(\d+)\)`)
+
+func (dialect) Decimals(c replica.Column) (int, bool) {
+	match := scaled.FindStringSubmatch(c.Type)
+	if match == nil {
+		return 0, false
 	}
-	if !utf8.Valid(selected) {
-		return fmt.Sprintf("x'%x'", selected)
-	}
-	return d.Text(string(selected))
+	decimals, err := strconv.Atoi(match[1])
+	return decimals, err == nil
 }

@@ -12,22 +12,23 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // frozen is the destination.Copy of a table of raw keys.
 type frozen struct {
-	session     *session
+	session     replica.Scanner
 	table       table
 	checkpoints []destination.Checkpoint
 }
 
 func (p *postgres) Freeze(ctx context.Context, env destination.Environment, source destination.Source, _ *scratch.Disk) (destination.Copy, error) {
-	s, err := p.open(ctx, env, "fairfeed verify", func(error) {})
+	s, err := p.open(ctx, env, replica.ComparisonName(), func(error) {})
 	if err != nil {
 		return nil, err
 	}
-	f := &frozen{session: s, table: p.table}
+	f := &frozen{table: p.table}
 	err = s.watch(func() error {
 		// The lock precedes the snapshot, to which a table that was rewritten in between would look empty.
 		if _, err := s.conn.Exec(s.ctx, beginFrozen+"; SET LOCAL bytea_output = 'hex'; LOCK TABLE "+p.table.rows()+" IN ACCESS SHARE MODE"); err != nil {
@@ -42,20 +43,25 @@ func (p *postgres) Freeze(ctx context.Context, env destination.Environment, sour
 		s.Close()
 		return nil, p.explain(err)
 	}
+	f.session = replica.Renew(ctx, s)
 	return f, nil
 }
 
 func (f *frozen) Checkpoints() []destination.Checkpoint { return f.checkpoints }
 
-func (f *frozen) entry(key, value []byte) destination.Entry {
+// entry takes what readers see in the column key too, since in JSON that is not the primary key.
+func (f *frozen) entry(key, shownKey, value []byte) destination.Entry {
 	if f.table.valueType == "jsonb" {
 		value = jsontext.AppendCanonical(nil, value)
+	}
+	if f.table.keyType == "jsonb" {
+		value = append(append(jsontext.AppendCanonical(nil, shownKey), 0), value...)
 	}
 	return destination.Entry{Key: key, Digest: destination.Digest(value)}
 }
 
 func (f *frozen) Expect(c *change.Change, _ *fairfeedv1.Table, _ []row.Value) destination.Entry {
-	return f.entry(c.Key, c.Value)
+	return f.entry(c.Key, c.Key, c.Value)
 }
 
 func (f *frozen) Scan(_ func([]byte) *fairfeedv1.Table, visit func(*destination.Entry)) error {
@@ -65,15 +71,23 @@ func (f *frozen) Scan(_ func([]byte) *fairfeedv1.Table, visit func(*destination.
 		}
 		return cell
 	}
-	key := f.table.primaryKey()
+	key, shownKey := f.table.primaryKey(), "NULL"
+	if f.table.keyType == "jsonb" {
+		shownKey = "key::jsonb"
+	}
 	var entry destination.Entry
-	return f.session.Scan(fmt.Sprintf("SELECT %s, value::%s FROM %s", key.name+"::"+key.sqlType, f.table.valueType, f.table.rows()), func(cells [][]byte) {
-		entry = f.entry(bytesOf(key.sqlType, cells[0]), bytesOf(f.table.valueType, cells[1]))
+	query := fmt.Sprintf("SELECT %s::%s, %s, value::%s FROM %s", key.name, key.sqlType, shownKey, f.table.valueType, f.table.rows())
+	return f.session.Scan(query, func(cells [][]byte) {
+		entry = f.entry(bytesOf(key.sqlType, cells[0]), cells[1], bytesOf(f.table.valueType, cells[2]))
+		if cells[2] == nil { // NULL is not an empty value.
+			entry.Digest++
+		}
 		visit(&entry)
 	})
 }
 
-// Discard is given none, since every row has its key.
-func (f *frozen) Discard([]any) error { return nil }
+func (*frozen) NeedsReload(*fairfeedv1.Table, fairfeedv1.Difference_Kind) (bool, error) {
+	return false, nil
+}
 
 func (f *frozen) Close() { f.session.Close() }

@@ -2,19 +2,26 @@ package postgres
 
 import (
 	"bytes"
+	"fmt"
+	"sync/atomic"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
-const beginFrozen = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+// beginFrozen has the server give up on a client that sends nothing, and on one that takes no more of an answer.
+var beginFrozen = fmt.Sprintf("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "+
+	"SET LOCAL idle_in_transaction_session_timeout = %[1]d; SET LOCAL tcp_user_timeout = %[1]d", replica.LeaseTerm.Milliseconds())
 
 func (dialect) Freeze() []string { return []string{beginFrozen, "SET LOCAL enable_seqscan = on"} }
 
 func (s *session) Scan(query string, visit func(cells [][]byte)) error {
-	return s.watch(func() error {
+	var heard atomic.Bool
+	return s.watchRows(&heard, func() error {
 		result := s.conn.PgConn().ExecParams(s.ctx, query, nil, nil, nil, nil)
 		for result.NextRow() {
+			heard.Store(true)
 			visit(result.Values())
 		}
 		_, err := result.Close()
@@ -47,6 +54,4 @@ func (dialect) AppendSelected(dst []byte, v row.Value) []byte {
 	return plain
 }
 
-func (d dialect) Literal(_ *fairfeedv1.Column, selected []byte) string {
-	return d.Text(string(selected))
-}
+func (dialect) Decimals(replica.Column) (int, bool) { return 0, false }

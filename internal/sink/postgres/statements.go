@@ -13,6 +13,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
 )
 
 // windowKeys is how many neighbouring keys splitByPresence asks about at once.
@@ -73,8 +74,9 @@ func expectCount(ctx context.Context, conn *pgx.Conn, want int, from string, arg
 // upsert sends one array for each column. journal/postgres.md compares it with five other ways.
 func (t table) upsert(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
 	rows, args := t.selectGiven(changes)
-	_, err := conn.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) %s ON CONFLICT (%s) DO UPDATE SET value = excluded.value, commit_ts = excluded.commit_ts",
-		t.rows(), strings.Join(t.columnNames(), ", "), rows, t.primaryKey().name), args...)
+	updates := replica.Join(t.columnNames()[1:], func(name string) string { return name + " = excluded." + name })
+	_, err := conn.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) %s ON CONFLICT (%s) DO UPDATE SET %s",
+		t.rows(), strings.Join(t.columnNames(), ", "), rows, t.primaryKey().name, updates), args...)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -53,10 +54,19 @@ func (d *doubt) noteCommit(watermark uint64) {
 }
 
 // watch runs work, which must end with s.ctx.
-func (s *session) watch(work func() error) error {
+func (s *session) watch(work func() error) error { return s.watchRows(new(atomic.Bool), work) }
+
+// watchRows asks nothing while work keeps setting heard. A server that sends a long answer mostly waits for its client.
+func (s *session) watchRows(heard *atomic.Bool, work func() error) error {
 	var last sighting
 	began := time.Now()
-	return s.server.explain(replica.Watch(s.ctx, s.fail, func(ctx context.Context) error { return s.inquire(ctx, began, &last) }, work))
+	return s.server.explain(replica.Watch(s.ctx, s.fail, func(ctx context.Context) error {
+		if heard.Swap(false) {
+			last, began = sighting{}, time.Now()
+			return nil
+		}
+		return s.inquire(ctx, began, &last)
+	}, work))
 }
 
 // activity is what the server's process for a writer is doing.

@@ -15,43 +15,46 @@ import (
 
 // Reading is what a Conn needs to read its rows back.
 type Reading interface {
-	// Freeze returns the statements that begin a transaction in which the rows stay as they are.
+	Scanner
+	// Freeze returns the statements that begin a transaction in which the rows stay as they are, and to which LeaseTerm applies.
 	Freeze() []string
-	// Scan gives each value as text, and NULL as nil. It keeps no row.
-	Scan(query string, visit func(cells [][]byte)) error
-	// Select returns an expression for a column, whose name is quoted. AppendSelected appends what that gives for a value, and Literal undoes it.
+	// Select returns an expression for a column, whose name is quoted. AppendSelected appends what that gives for a value.
 	Select(c *fairfeedv1.Column, name string) string
 	AppendSelected(dst []byte, v row.Value) []byte
-	Literal(c *fairfeedv1.Column, selected []byte) string
+	// Decimals returns how many a column of floats shows, if it rounds them.
+	Decimals(Column) (_ int, rounds bool)
 }
 
 // frozen is a destination.Copy. It is one transaction, whose locks make the sink's schema changes wait.
 type frozen struct {
-	conn           Conn
-	subscriptionID uint64
-	progress       progress
-	// owned is by the source's ids. Those that somebody has dropped are not present.
-	owned   map[int64]*Table
-	present map[Name]bool
+	conn Conn
+	// session takes conn's queries once the transaction has begun.
+	session  Scanner
+	progress progress
+	// owned is by the source's ids, and so is contested.
+	owned map[int64]*Table
+	// contested says whether a table's rows can take each other's unique values, once that is known.
+	contested map[int64]bool
 	// expected belongs to Expect.
 	expected map[int64]*digester
 }
 
 func (r *replica) Freeze(ctx context.Context, env destination.Environment, source destination.Source, _ *scratch.Disk) (destination.Copy, error) {
-	connect := func() (Conn, error) { return r.server.Connect(ctx, env, "fairfeed verify", func(error) {}) }
+	connect := func() (Conn, error) { return r.server.Connect(ctx, env, ComparisonName(), func(error) {}) }
 	witness, err := connect()
 	if err != nil {
 		return nil, err
 	}
 	defer witness.Close()
-	f := &frozen{subscriptionID: source.ID, owned: map[int64]*Table{}, expected: map[int64]*digester{}}
+	f := &frozen{owned: map[int64]*Table{}, contested: map[int64]bool{}, expected: map[int64]*digester{}}
 	if f.conn, err = connect(); err != nil {
 		return nil, err
 	}
 	if err := f.begin(source.ID, witness); err != nil {
-		f.Close()
+		f.conn.Close()
 		return nil, err
 	}
+	f.session = Renew(ctx, f.conn)
 	return f, nil
 }
 
@@ -76,21 +79,25 @@ func (f *frozen) begin(subscriptionID uint64, witness Conn) (err error) {
 	return err
 }
 
-func (f *frozen) lock(definitions [][]string) (err error) {
-	if f.present, err = listTables(f.conn); err != nil {
+func (f *frozen) lock(definitions [][]string) error {
+	present, err := listTables(f.conn)
+	if err != nil {
 		return err
 	}
 	for _, r := range definitions {
 		t, err := parseTable(r[0])
-		if err == nil && f.present[t.Name] {
-			_, err = Query(f.conn, "SELECT 1 FROM "+t.SQL(f.conn)+" LIMIT 0")
+		switch {
+		case err != nil:
+			return err
+		case t.abandoned():
+			continue
+		case !present[t.Name]:
+			return fmt.Errorf("%s is gone from the replica, or hidden from the sink's user: %w", t.Name, destination.ErrNotWhole)
 		}
-		if err != nil {
+		if _, err := Query(f.conn, "SELECT 1 FROM "+t.SQL(f.conn)+" LIMIT 0"); err != nil {
 			return err
 		}
-		if !t.abandoned() {
-			f.owned[t.ID] = t
-		}
+		f.owned[t.ID] = t
 	}
 	return nil
 }
@@ -118,17 +125,10 @@ func (f *frozen) Scan(tableOf func([]byte) *fairfeedv1.Table, visit func(*destin
 		if source.GetId() != t.ID {
 			return fmt.Errorf("it has the table %s, which the store has not", t.Name)
 		}
-		if !f.present[t.Name] {
-			continue
-		}
 		var entry destination.Entry
-		var cells [][]byte
 		d := newDigester(f.conn, source, t)
-		contested := slices.ContainsFunc(t.Indexes, func(index Index) bool { return index.Unique && index.Name != t.Key })
-		locate := func() any { return locator{d, d.condition(cells), entry.Digest} }
-		err := f.conn.Scan(d.query(), func(next [][]byte) {
-			cells, entry = next, d.ofCells(next)
-			entry.Locate, entry.Contested = locate, contested
+		err := f.session.Scan(d.query(), func(cells [][]byte) {
+			entry = d.ofCells(cells)
 			visit(&entry)
 		})
 		if err != nil {
@@ -138,37 +138,29 @@ func (f *frozen) Scan(tableOf func([]byte) *fairfeedv1.Table, visit func(*destin
 	return nil
 }
 
-type locator struct {
-	*digester
-	where  string
-	digest uint64
+// NeedsReload is true wherever a row may have to go, since only a table's reload proves that. An extra
+// row has no key in the store, and a changed one may have a unique value that another needs.
+func (f *frozen) NeedsReload(source *fairfeedv1.Table, kind fairfeedv1.Difference_Kind) (bool, error) {
+	switch t := f.owned[source.Id]; {
+	case t == nil || f.progress.lacks(t) || kind == fairfeedv1.Difference_EXTRA:
+		return true, nil
+	case kind == fairfeedv1.Difference_CHANGED:
+		return f.isContested(t)
+	}
+	return false, nil
 }
 
-// Discard gives each row a transaction of its own, which cannot deadlock with the sink's.
-func (f *frozen) Discard(locators []any) error {
-	err := execAll(f.conn, "COMMIT")
-	for i := 0; err == nil && i < len(locators); i++ {
-		l := locators[i].(locator)
-		if err = f.discard(l); err != nil {
-			return fmt.Errorf("deleting a wrong row of %s: %w", l.table.Name, err)
+// isContested asks the server, where others may have added an index.
+func (f *frozen) isContested(t *Table) (bool, error) {
+	if _, known := f.contested[t.ID]; !known {
+		found, err := describe(f.session, Describing{Indexes: f.conn.Describe(t.Name).Indexes})
+		if err != nil {
+			return false, err
 		}
+		uniques := slices.DeleteFunc(found.indexes, func(index describedIndex) bool { return index.constraint == "" })
+		f.contested[t.ID] = len(uniques) > 1
 	}
-	return err
+	return f.contested[t.ID], nil
 }
 
-func (f *frozen) discard(l locator) error {
-	if err := execAll(f.conn, "BEGIN"); err != nil {
-		return err
-	}
-	same := false
-	err := f.conn.Scan(l.query()+" WHERE "+l.where+" FOR UPDATE", func(cells [][]byte) { same = l.ofCells(cells).Digest == l.digest })
-	if err == nil && same {
-		err = cmp.Or(execAll(f.conn, "DELETE FROM "+l.table.SQL(f.conn)+" WHERE "+l.where), f.conn.CheckCascades([]Name{l.table.Name}), excuseIfEmpty(f.conn, f.subscriptionID, l.table))
-	}
-	if err != nil {
-		return err
-	}
-	return execAll(f.conn, "COMMIT")
-}
-
-func (f *frozen) Close() { f.conn.Close() }
+func (f *frozen) Close() { f.session.Close() }

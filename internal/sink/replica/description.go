@@ -55,11 +55,14 @@ func first[T any](items []T, matches func(T) bool) (none T) {
 	return none
 }
 
-func (w *writer) describe(name Name) (d description, err error) {
-	queries := w.conn.Describe(name)
+func (w *writer) describe(name Name) (description, error) {
+	return describe(w.conn, w.conn.Describe(name))
+}
+
+func describe(conn Scanner, queries Describing) (d description, err error) {
 	ask := func(query string) (rows [][]string) {
 		if err == nil && query != "" {
-			rows, err = Query(w.conn, query)
+			rows, err = Query(conn, query)
 		}
 		return rows
 	}

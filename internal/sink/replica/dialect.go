@@ -38,7 +38,6 @@ type Conn interface {
 	Hindrances(altered Name, refusal error) (map[Name]string, error)
 	// CheckCascades fails if what the transaction has written to these tables may have changed others.
 	CheckCascades([]Name) error
-	Close()
 }
 
 // WriteMode says what becomes of the rows that are in the way of new ones.
@@ -123,7 +122,7 @@ type Dialect interface {
 type Move struct{ From, To Name }
 
 // Query returns each value as text, and NULL as "".
-func Query(conn Reading, query string) (rows [][]string, _ error) {
+func Query(conn Scanner, query string) (rows [][]string, _ error) {
 	err := conn.Scan(query, func(cells [][]byte) {
 		texts := make([]string, len(cells))
 		for i, cell := range cells {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/jsontext"
@@ -22,16 +21,23 @@ type digester struct {
 	// columns are the source's, and then those of the sink's own that the table has. key has places in it.
 	columns []*fairfeedv1.Column
 	key     []int
+	// decimals is by place, for the floats that the server rounds.
+	decimals map[int]int
 
 	cells               [][]byte
 	text, content, name []byte
 }
 
 func newDigester(conn Conn, source *fairfeedv1.Table, t *Table) *digester {
-	d := &digester{conn: conn, source: source, table: t, columns: slices.Clip(source.Columns), text: []byte{}, name: []byte{}}
+	d := &digester{conn: conn, source: source, table: t, columns: slices.Clip(source.Columns), decimals: map[int]int{}, text: []byte{}, name: []byte{}}
 	for _, id := range []int64{rowIDColumnID, partitionColumnID} {
 		if t.has(id) {
 			d.columns = append(d.columns, ownColumn(id, 0))
+		}
+	}
+	for place, c := range d.columns {
+		if decimals, rounds := conn.Decimals(t.Column(c.Id)); rounds {
+			d.decimals[place] = decimals
 		}
 	}
 	for _, c := range t.KeyColumns() {
@@ -48,14 +54,6 @@ func (d *digester) quoted(c *fairfeedv1.Column) string {
 
 func (d *digester) query() string {
 	return "SELECT " + Join(d.columns, func(c *fairfeedv1.Column) string { return d.conn.Select(c, d.quoted(c)) }) + " FROM " + d.table.SQL(d.conn)
-}
-
-func (d *digester) condition(cells [][]byte) string {
-	var terms []string
-	for _, place := range d.key {
-		terms = append(terms, d.quoted(d.columns[place])+" = "+d.conn.Literal(d.columns[place], cells[place]))
-	}
-	return strings.Join(terms, " AND ")
 }
 
 func (d *digester) ofValues(key []byte, values []row.Value) destination.Entry {
@@ -85,13 +83,13 @@ func (d *digester) ofValues(key []byte, values []row.Value) destination.Entry {
 
 func (d *digester) ofCells(cells [][]byte) destination.Entry {
 	d.content, d.name = d.content[:0], d.name[:0]
-	for i, c := range d.columns {
+	for i := range d.columns {
 		if cells[i] == nil {
 			d.content = binary.LittleEndian.AppendUint32(d.content, math.MaxUint32)
 			continue
 		}
 		start := len(d.content)
-		d.content = appendCanonical(d.content, c, cells[i])
+		d.content = d.appendCanonical(d.content, i, cells[i])
 		d.content = binary.LittleEndian.AppendUint32(d.content, uint32(len(d.content)-start))
 	}
 	digest := destination.Digest(d.content)
@@ -99,7 +97,7 @@ func (d *digester) ofCells(cells [][]byte) destination.Entry {
 		if i > 0 {
 			d.name = append(d.name, ", "...)
 		}
-		d.name, d.content = append(append(d.name, d.columns[place].Name...), '='), appendCanonical(d.content[:0], d.columns[place], cells[place])
+		d.name, d.content = append(append(d.name, d.columns[place].Name...), '='), d.appendCanonical(d.content[:0], place, cells[place])
 		if len(d.content) > 0 && len(bytes.TrimLeft(d.content, "-.0123456789")) == 0 {
 			d.name = append(d.name, d.content...)
 		} else {
@@ -110,12 +108,12 @@ func (d *digester) ofCells(cells [][]byte) destination.Entry {
 }
 
 // appendCanonical gives one spelling to a value that the servers and TiDB print in several ways.
-func appendCanonical(dst []byte, c *fairfeedv1.Column, text []byte) []byte {
-	switch c.Type {
+func (d *digester) appendCanonical(dst []byte, place int, text []byte) []byte {
+	switch d.columns[place].Type {
 	case fairfeedv1.Column_FLOAT:
-		return appendFloat(dst, text, 32)
+		return appendFloat(dst, d.round(place, text, 32), 32)
 	case fairfeedv1.Column_DOUBLE:
-		return appendFloat(dst, text, 64)
+		return appendFloat(dst, d.round(place, text, 64), 64)
 	case fairfeedv1.Column_JSON:
 		return jsontext.AppendCanonical(dst, text)
 	case fairfeedv1.Column_VECTOR:
@@ -133,6 +131,16 @@ func appendCanonical(dst []byte, c *fairfeedv1.Column, text []byte) []byte {
 	default:
 	}
 	return append(dst, text...)
+}
+
+// round drops the digits that no reader sees. MySQL's own rounding leaves other bits there than TiDB's.
+func (d *digester) round(place int, text []byte, bits int) []byte {
+	if decimals, rounds := d.decimals[place]; rounds {
+		if f, err := strconv.ParseFloat(string(text), bits); err == nil {
+			return strconv.AppendFloat(nil, f, 'f', decimals, 64)
+		}
+	}
+	return text
 }
 
 func appendFloat(dst, text []byte, bits int) []byte {

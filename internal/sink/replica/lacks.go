@@ -132,20 +132,3 @@ func (w *writer) glance(t *Table) error {
 	}
 	return nil
 }
-
-// excuseIfEmpty is for a repair's transaction that may have deleted a table's last row. The writer must then read its progress again.
-func excuseIfEmpty(conn Conn, subscriptionID uint64, t *Table) error {
-	if filled, err := hasRows(conn, t.Name); err != nil || filled {
-		return err
-	}
-	lead := fmt.Sprint(" WHERE part = 0 AND subscription_id = ", subscriptionID)
-	if err := execAll(conn, "UPDATE fairfeed.parts SET session = 0"+lead); err != nil {
-		return err
-	}
-	p, err := readProgress(conn, subscriptionID)
-	if err != nil {
-		return err
-	}
-	delete(p.Filled, t.ID)
-	return execAll(conn, "UPDATE fairfeed.parts SET progress = "+asJSON(conn, p)+lead)
-}

@@ -34,14 +34,29 @@ const (
 	sides
 )
 
+func (s side) String() string { return [sides]string{"store", "copy"}[s] }
+
 type sum struct{ digests, bytes uint64 }
 
-// sums has each side's buckets.
-type sums [sides][]sum
+type tableSum struct {
+	table   *fairfeedv1.Table
+	digests uint64
+}
+
+// sums has each side's, by bucket and by the table's id.
+type sums struct {
+	buckets [sides][]sum
+	tables  [sides]map[int64]tableSum
+}
 
 var seed = maphash.MakeSeed()
 
-func newSums() sums { return sums{make([]sum, buckets), make([]sum, buckets)} }
+func newSums() (s sums) {
+	for of := range sides {
+		s.buckets[of], s.tables[of] = make([]sum, buckets), make(map[int64]tableSum)
+	}
+	return s
+}
 
 // name tells a row from the others of its table.
 func name(e *destination.Entry) []byte {
@@ -55,17 +70,24 @@ func hashOfName(e *destination.Entry) uint64 {
 	return maphash.Comparable(seed, [2]uint64{uint64(e.Table.GetId()), maphash.Bytes(seed, name(e))})
 }
 
-// add hashes the name and the digest together, or two rows could swap their values unnoticed.
-func (s sums) add(of side, e *destination.Entry) {
+// term hashes the name and the digest together, or two rows could swap their values unnoticed.
+func term(e *destination.Entry) (bucket, digest uint64) {
 	hash := hashOfName(e)
-	bucket := &s[of][hash%buckets]
-	bucket.digests += maphash.Comparable(seed, [2]uint64{hash, e.Digest})
+	return hash % buckets, maphash.Comparable(seed, [2]uint64{hash, e.Digest})
+}
+
+func (s sums) add(of side, e *destination.Entry) {
+	i, digest := term(e)
+	bucket := &s.buckets[of][i]
+	bucket.digests += digest
 	bucket.bytes += uint64(rowBytes + len(e.Key) + len(name(e)))
+	s.tables[of][e.Table.GetId()] = tableSum{e.Table, s.tables[of][e.Table.GetId()].digests + digest}
 }
 
 // suspects collects the rows of some buckets.
 type suspects struct {
-	buckets map[uint64]bool
+	// buckets has, for each side, what the first reading found and this one has not.
+	buckets map[uint64]*[sides]uint64
 	// more says that others differ too.
 	more bool
 
@@ -79,23 +101,22 @@ type rowName struct {
 }
 
 type suspect struct {
-	table            *fairfeedv1.Table
-	key              string
-	locator          any
-	digests          [sides]uint64
-	counts           [sides]uint16
-	named, contested bool
+	table   *fairfeedv1.Table
+	key     string
+	digests [sides]uint64
+	counts  [sides]uint16
+	named   bool
 }
 
 // suspects chooses as many of the buckets that differ as fit in maxBytes, and at least one.
 func (s sums) suspects(maxBytes uint64) *suspects {
-	found := &suspects{buckets: map[uint64]bool{}, rows: map[rowName]suspect{}}
+	found := &suspects{buckets: map[uint64]*[sides]uint64{}, rows: map[rowName]suspect{}}
 	var taken uint64
 	for i := range uint64(buckets) {
-		switch stored, copied := s[inStore][i], s[inCopy][i]; {
+		switch stored, copied := s.buckets[inStore][i], s.buckets[inCopy][i]; {
 		case stored.digests == copied.digests:
 		case taken < maxBytes:
-			found.buckets[i], taken = true, taken+max(stored.bytes, copied.bytes)
+			found.buckets[i], taken = &[sides]uint64{stored.digests, copied.digests}, taken+max(stored.bytes, copied.bytes)
 		default:
 			found.more = true
 		}
@@ -106,30 +127,38 @@ func (s sums) suspects(maxBytes uint64) *suspects {
 func (s *suspects) any() bool { return len(s.buckets) > 0 }
 
 func (s *suspects) add(of side, e *destination.Entry) {
-	if !s.buckets[hashOfName(e)%buckets] {
+	i, digest := term(e)
+	if s.buckets[i] == nil {
 		return
 	}
+	s.buckets[i][of] -= digest
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	id := rowName{e.Table.GetId(), string(name(e))}
 	r := s.rows[id]
 	r.table, r.key, r.named = e.Table, cmp.Or(r.key, string(e.Key)), e.Row != nil
-	if r.digests[of], r.counts[of] = r.digests[of]+e.Digest, min(r.counts[of]+1, 2); e.Locate != nil {
-		r.locator, r.contested = e.Locate(), e.Contested
-	}
-	if r.counts[inStore] > 0 && (!r.contested || r.digests[inStore] == r.digests[inCopy]) {
-		r.locator = nil
-	}
+	r.digests[of], r.counts[of] = r.digests[of]+e.Digest, min(r.counts[of]+1, 2)
 	s.rows[id] = r
 }
 
-// differences also returns the locators of those that a repair deletes.
-func (s *suspects) differences() (listed []*fairfeedv1.Difference, locators []any, more bool) {
-	type found struct {
-		*fairfeedv1.Difference
-		locator any
+// checkSteady fails unless the second reading has found what the first did. Otherwise its rows would not explain the sums.
+func (s *suspects) checkSteady() error {
+	for _, unread := range s.buckets {
+		for of := range sides {
+			if unread[of] != 0 {
+				return fmt.Errorf("the copy differed from the store, and then the %s gave other rows as of the same watermark; verify it again", of)
+			}
+		}
 	}
-	var all []found
+	return nil
+}
+
+type difference struct {
+	*fairfeedv1.Difference
+	table *fairfeedv1.Table
+}
+
+func (s *suspects) differences() (all []difference, more bool) {
 	size := 0
 	for id, r := range s.rows {
 		if r.counts[inStore] == r.counts[inCopy] && r.digests[inStore] == r.digests[inCopy] {
@@ -139,17 +168,12 @@ func (s *suspects) differences() (listed []*fairfeedv1.Difference, locators []an
 			break
 		}
 		d := r.difference(id.name)
-		all, size = append(all, found{d, r.locator}), size+proto.Size(d)
+		all, size = append(all, difference{d, r.table}), size+proto.Size(d)
 	}
-	slices.SortFunc(all, func(a, b found) int {
+	slices.SortFunc(all, func(a, b difference) int {
 		return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.Table, b.Table), bytes.Compare(a.Key, b.Key), cmp.Compare(a.Row, b.Row))
 	})
-	for _, f := range all {
-		if listed = append(listed, f.Difference); f.locator != nil {
-			locators = append(locators, f.locator)
-		}
-	}
-	return listed, locators, more || s.more
+	return all, more || s.more
 }
 
 func (r suspect) difference(name string) *fairfeedv1.Difference {

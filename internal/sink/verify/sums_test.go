@@ -38,7 +38,7 @@ func TestWhatIsListedDiffersAndIsAllUnlessItSaysOtherwise(t *testing.T) {
 		read(totals.add)
 		found := totals.suspects(test.room)
 		read(found.add)
-		listed, _, more := found.differences()
+		listed, more := found.differences()
 		unlisted := maps.Clone(want)
 		for _, d := range listed {
 			if delete(unlisted, string(d.Key)); d.Kind != want[string(d.Key)] {

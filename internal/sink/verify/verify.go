@@ -47,8 +47,8 @@ type Config struct {
 	Patience time.Duration
 	// Stopped fails if the sink has, so that no watermark will come.
 	Stopped func() error
-	// Discard has the rows deleted that a rescan would not mend.
-	Discard bool
+	// Repair asks for the keys whose rescan mends the copy.
+	Repair bool
 }
 
 // Progress is safe for concurrent use, once it has begun.
@@ -103,13 +103,20 @@ func Run(ctx context.Context, config Config) (*fairfeedv1.Verification, error) {
 			return nil, err
 		}
 	}
-	var locators []any
-	outcome.Differences, locators, outcome.MoreDifferences = found.differences()
-	outcome.Activity, outcome.Done, outcome.Equal = "", true, len(outcome.Differences) == 0 && !outcome.MoreDifferences
-	if c.Discard && len(locators) > 0 {
-		return outcome, c.copy.Discard(locators)
+	if err := found.checkSteady(); err != nil {
+		return nil, err
 	}
-	return outcome, nil
+	listed, more := found.differences()
+	outcome.Activity, outcome.Done, outcome.Equal, outcome.MoreDifferences = "", true, !found.any(), more
+	for _, d := range listed {
+		outcome.Differences = append(outcome.Differences, d.Difference)
+	}
+	if !c.Repair || outcome.Equal {
+		return outcome, nil
+	}
+	rescan, err := c.planRepair(totals, listed, more)
+	outcome.Rescan = rescan.Proto()
+	return outcome, err
 }
 
 func (c *comparison) freeze(ctx context.Context) (err error) {
@@ -136,8 +143,12 @@ func (c *comparison) freeze(ctx context.Context) (err error) {
 func (c *comparison) takeWatermarks() error {
 	c.watermarks = nil
 	for _, checkpoint := range c.copy.Checkpoints() {
-		reader, _, _ := position.Decode(checkpoint.Position)
+		reader, _, err := position.Decode(checkpoint.Position)
 		switch {
+		case len(checkpoint.Position) == 0:
+			return destination.ErrNotWhole
+		case err != nil:
+			return fmt.Errorf("the position that the copy has stored cannot be read: %w", err)
 		case reader.GetEpoch() > c.Reader.Epoch:
 			return ErrChanged
 		case reader.GetEpoch() < c.Reader.Epoch || checkpoint.Watermark == 0:
@@ -153,11 +164,11 @@ func (c *comparison) takeWatermarks() error {
 
 // readBoth visits the rows of the two sides, each side in a goroutine of its own.
 func (c *comparison) readBoth(ctx context.Context, fail context.CancelCauseFunc, visit func(side, *destination.Entry)) error {
-	read := func(s side, what string, scan func(func(*destination.Entry)) error) {
+	read := func(s side, scan func(func(*destination.Entry)) error) {
 		// A damaged file must not take down the sinks and streams beside it.
 		defer func() {
 			if failure := recover(); failure != nil {
-				fail(fmt.Errorf("reading the %s has met a bug in fairfeed: %v", what, failure))
+				fail(fmt.Errorf("reading the %s has met a bug in fairfeed: %v", s, failure))
 			}
 		}()
 		const betweenReports = 1024
@@ -169,13 +180,13 @@ func (c *comparison) readBoth(ctx context.Context, fail context.CancelCauseFunc,
 			visit(s, e)
 		})
 		if c.Progress.rows[s].Store(rows); err != nil {
-			fail(fmt.Errorf("reading the %s: %w", what, err))
+			fail(fmt.Errorf("reading the %s: %w", s, err))
 		}
 	}
 	store := newStoreScan(ctx, c)
 	var reading sync.WaitGroup
-	reading.Go(func() { read(inStore, "store", store.run) })
-	read(inCopy, "copy", func(visit func(*destination.Entry)) error { return c.copy.Scan(store.tableOf, visit) })
+	reading.Go(func() { read(inStore, store.run) })
+	read(inCopy, func(visit func(*destination.Entry)) error { return c.copy.Scan(store.tableOf, visit) })
 	reading.Wait()
 	return context.Cause(ctx)
 }

@@ -31,8 +31,8 @@ type CompareCopyRequest struct {
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How long to wait for the copy to have a watermark.
 	PatienceSeconds uint32 `protobuf:"varint,3,opt,name=patience_seconds,json=patienceSeconds,proto3" json:"patience_seconds,omitempty"`
-	// Deletes the extra rows that have no key in the store, which no clear could reach.
-	Discard       bool `protobuf:"varint,4,opt,name=discard,proto3" json:"discard,omitempty"`
+	// Asks for Verification.rescan. It fails if the sink has stopped, and so could not carry that out.
+	Repair        bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,9 +88,9 @@ func (x *CompareCopyRequest) GetPatienceSeconds() uint32 {
 	return 0
 }
 
-func (x *CompareCopyRequest) GetDiscard() bool {
+func (x *CompareCopyRequest) GetRepair() bool {
 	if x != nil {
-		return x.Discard
+		return x.Repair
 	}
 	return false
 }
@@ -355,12 +355,12 @@ var File_fairfeed_peer_v1_sinks_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x93\x01\n" +
+	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x97\x01\n" +
 	"\x12CompareCopyRequest\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\tR\fsubscription\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
-	"\x10patience_seconds\x18\x03 \x01(\rR\x0fpatienceSeconds\x12\x18\n" +
-	"\adiscard\x18\x04 \x01(\bR\adiscard\"%\n" +
+	"\x10patience_seconds\x18\x03 \x01(\rR\x0fpatienceSeconds\x12\x16\n" +
+	"\x06repair\x18\x05 \x01(\bR\x06repairJ\x04\b\x04\x10\x05\"%\n" +
 	"\x11CheckClearRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\".\n" +
 	"\x12CheckClearResponse\x12\x18\n" +
