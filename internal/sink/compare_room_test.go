@@ -28,3 +28,16 @@ func TestComparisonsGetOnlyTheMemoryThatSinksLeave(t *testing.T) {
 		}
 	})
 }
+
+func TestHungComparisonsHoldUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := comparisons{room: concurrentComparisons + 1}
+		for hung := range c.room + 1 {
+			ctx, giveUp := context.WithTimeout(t.Context(), time.Hour)
+			_, _, err := c.begin(ctx)
+			if giveUp(); hung < c.room && err != nil || hung == c.room && !errors.Is(err, errNoRoomToCompare) {
+				t.Fatalf("beside %d that never end, got %v", hung, err)
+			}
+		}
+	})
+}

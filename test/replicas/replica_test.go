@@ -95,13 +95,17 @@ type writer interface {
 	destination.TableWriter
 }
 
-func (r *replica) resume() (writer, error) {
+func (r *replica) destination() destination.Destination {
 	uri := "mysql://" + r.user + "@" + r.via + "/"
 	if r.kind == postgreSQL {
 		uri = "postgres://" + r.user + "@" + r.via + "/postgres"
 	}
+	return must(sink.Parse(uri + "?sslmode=disable&" + r.params)).Destination
+}
+
+func (r *replica) resume() (writer, error) {
 	r.part.Session++
-	opened, err := must(sink.Parse(uri+"?sslmode=disable&"+r.params)).Open(r.Context(), r.env, r.part)
+	opened, err := r.destination().Open(r.Context(), r.env, r.part)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -31,10 +32,14 @@ func TestRules(t *testing.T) {
 			t.Parallel()
 			s := startServer(t, kind)
 			s.run(t, "upgrade", upgradeCases, false)
+			var waiting sync.WaitGroup
+			waiting.Go(func() { t.Run("frozen comparisons", s.outliveFrozenComparisons) })
+			s.run(t, "verify", verifyCases, true)
 			s.run(t, "rows", rowCases, true)
 			s.run(t, "adoption", adoptionCases, true)
 			s.run(t, "watermarks", watermarkCases, true)
 			t.Run("crashes", s.crashEverywhere)
+			waiting.Wait()
 			s.run(t, "server", serverCases, false)
 		})
 	}

@@ -41,6 +41,12 @@ func TestReplicas(t *testing.T) {
 			play("a repair undoes a swap of unique values", rig.repairSwappedValues)
 			play("repairs and operations amid changes", rig.operateAmidChanges)
 			play("a repair that stops the sink says so", rig.repairADroppedTable)
+			play("a repair mends more rows than are listed", rig.repairMoreThanIsListed)
+			play("a repair leaves a stopped sink's rows alone", rig.repairAStoppedSink)
+			play("a repair brings back an emptied table's watermark", rig.repairAnEmptiedTable)
+			if kind != postgreSQL {
+				play("verify compares what readers see", rig.verifyWhatReadersSee)
+			}
 			play("a delete waits for no other row's lock", rig.deleteBesideALock)
 			play("a replica that is restored catches up", rig.restoreUnderTheSink)
 			play("seeks and rescans", rig.seek)

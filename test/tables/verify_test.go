@@ -57,6 +57,8 @@ func TestVerifyMendsTablesInFiles(t *testing.T) {
 	f := startLab(t, "--set", fmt.Sprintf("pullers.flags=[--sink-dir, %q]", t.TempDir())).addFront(t)
 	s := f.createDatabase(t, "shop")
 	s.run("CREATE TABLE t (id INT PRIMARY KEY, n INT, at DATETIME); INSERT INTO t VALUES (1, 1, NOW()), (2, 2, NOW()), (3, -3, NOW())")
+	s.run(`SET sql_mode = ''; CREATE TABLE odd (id INT PRIMARY KEY, born DATETIME, wakes TIME);
+		INSERT INTO odd VALUES (1, '1970-01-00', '08:30'), (2, NULL, '08:30'), (3, '1970-01-00', '08:30')`)
 	s.landed()
 	each := func(command string, wants ...string) {
 		t.Helper()
@@ -71,11 +73,12 @@ func TestVerifyMendsTablesInFiles(t *testing.T) {
 	}
 	delivered()
 	s.run("ALTER TABLE t ADD d DECIMAL(5,2) DEFAULT 1.5; ALTER TABLE t CHANGE n m BIGINT; ALTER TABLE t MODIFY at DATETIME(3); RENAME TABLE t TO u")
+	s.run("ALTER TABLE odd MODIFY wakes TIME(3); ALTER TABLE odd CHANGE born began DATETIME(3); ALTER TABLE odd ADD ends DATE NOT NULL")
 	delivered()
 	each(`pause $name; while fairfeed subscription describe $name --json | grep '"runner": "[^"]'; do sleep 0.1; done`)
-	s.run("DELETE FROM u WHERE id = 1; UPDATE u SET d = NULL WHERE id = 2; INSERT INTO u (id) VALUES (4)")
+	s.run("DELETE FROM u WHERE id = 1; UPDATE u SET d = NULL WHERE id = 2; INSERT INTO u (id) VALUES (4); UPDATE odd SET began = '1984-05-00' WHERE id < 3")
 	s.landed()
 	each("seek $name --to now --force; fairfeed subscription resume $name")
-	each(`verify $name | tr -s ' '`, "extra shop.u id=1\nchanged shop.u id=2\nmissing shop.u id=4\nAs of")
-	each("verify $name --repair", "equals the store: 3 rows")
+	each(`verify $name | tr -s ' '`, "changed shop.odd id=1\nchanged shop.odd id=2\nextra shop.u id=1\nchanged shop.u id=2\nmissing shop.u id=4\nAs of")
+	each("verify $name --repair", "equals the store: 6 rows")
 }

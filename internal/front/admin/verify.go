@@ -50,10 +50,6 @@ func (s *Service) rescan(ctx context.Context, sub *catalog.Subscription, ranges 
 	if len(followed) == 0 {
 		return nil
 	}
-	ctx, err := s.cfg.Catalog.If(ctx, sub.Name, &sub.Epoch, nil)
-	if err != nil {
-		return err
-	}
-	_, err = s.change(ctx, &fairfeedv1.ChangeSubscriptionRequest{Name: sub.Name, Rescan: &fairfeedv1.Keys{Ranges: followed.Proto()}})
+	_, err := s.change(ctx, &fairfeedv1.ChangeSubscriptionRequest{Name: sub.Name, Rescan: &fairfeedv1.Keys{Ranges: followed.Proto()}})
 	return err
 }

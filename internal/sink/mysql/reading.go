@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
@@ -32,6 +33,17 @@ func (dialect) Freeze() []string {
 		fmt.Sprintf("SET wait_timeout = %[1]v, net_read_timeout = %[1]v, net_write_timeout = %[1]v", replica.LeaseTerm.Seconds()),
 		"SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY",
 	}
+}
+
+// seats has the suffixes of the locks that stand for a shared one, which MySQL lacks.
+var seats = strings.Split("abcdefgh", "")
+
+func (d dialect) Share(name string) string {
+	return "DO coalesce(" + replica.Join(seats, func(seat string) string { return "nullif(get_lock(" + d.Text(name+seat) + ", 0), 0)" }) + ")"
+}
+
+func (d dialect) Shared(name string) string {
+	return "SELECT 1 FROM DUAL WHERE coalesce(" + replica.Join(seats, func(seat string) string { return "is_used_lock(" + d.Text(name+seat) + ")" }) + ")"
 }
 
 func (c *conn) Scan(query string, visit func(cells [][]byte)) error {

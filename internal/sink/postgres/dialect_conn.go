@@ -153,16 +153,14 @@ func (dialect) InsertNew(table, query string) string {
 }
 
 func (c replicaConn) Lock(name string, confirm func() error) error {
-	key := "hashtextextended(" + c.Text(name) + ", 0)"
-	holders, err := replica.Query(c, `SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND granted AND (classid::bigint << 32 | objid::bigint) = `+key+`
-		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`)
+	holders, err := replica.Query(c, c.Shared(name))
 	if err == nil && len(holders) > 0 {
 		if err = confirm(); err == nil {
 			_, err = c.Exec("SELECT pg_terminate_backend(" + holders[0][0] + ")")
 		}
 	}
 	if err == nil {
-		_, err = c.Exec("SELECT pg_advisory_lock(" + key + ")")
+		_, err = c.Exec("SELECT pg_advisory_lock(" + c.lockKey(name) + ")")
 	}
 	return err
 }

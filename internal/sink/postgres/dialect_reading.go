@@ -16,6 +16,18 @@ var beginFrozen = fmt.Sprintf("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; 
 
 func (dialect) Freeze() []string { return []string{beginFrozen, "SET LOCAL enable_seqscan = on"} }
 
+func (d dialect) lockKey(name string) string { return "hashtextextended(" + d.Text(name) + ", 0)" }
+
+func (d dialect) Share(name string) string {
+	return "SELECT pg_advisory_xact_lock_shared(" + d.lockKey(name) + ")"
+}
+
+// Shared gives the holders' processes.
+func (d dialect) Shared(name string) string {
+	return `SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND granted AND (classid::bigint << 32 | objid::bigint) = ` + d.lockKey(name) + `
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
+}
+
 func (s *session) Scan(query string, visit func(cells [][]byte)) error {
 	var heard atomic.Bool
 	return s.watchRows(&heard, func() error {

@@ -18,6 +18,9 @@ type Reading interface {
 	Scanner
 	// Freeze returns the statements that begin a transaction in which the rows stay as they are, and to which LeaseTerm applies.
 	Freeze() []string
+	// Share returns a query that takes a lock which other sessions may have too. The one from Shared has a row while any does.
+	Share(name string) string
+	Shared(name string) string
 	// Select returns an expression for a column, whose name is quoted. AppendSelected appends what that gives for a value.
 	Select(c *fairfeedv1.Column, name string) string
 	AppendSelected(dst []byte, v row.Value) []byte
@@ -25,7 +28,7 @@ type Reading interface {
 	Decimals(Column) (_ int, rounds bool)
 }
 
-// frozen is a destination.Copy. It is one transaction, whose locks make the sink's schema changes wait.
+// frozen is a destination.Copy. It is one transaction, for which the sink's schema changes wait.
 type frozen struct {
 	conn Conn
 	// session takes conn's queries once the transaction has begun.
@@ -60,7 +63,7 @@ func (r *replica) Freeze(ctx context.Context, env destination.Environment, sourc
 
 // begin has a witness outside the transaction, since no snapshot hides a schema change that comes before the locks.
 func (f *frozen) begin(subscriptionID uint64, witness Conn) (err error) {
-	if err = execAll(f.conn, f.conn.Freeze()...); err == nil {
+	if err = execAll(f.conn, append(f.conn.Freeze(), f.conn.Share(comparisonLock(subscriptionID)))...); err == nil {
 		f.progress, err = readProgress(f.conn, subscriptionID)
 	}
 	if p := f.progress; err != nil || p.Watermark == 0 || p.Watermark < p.AheadTS || p.Intent != nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -17,6 +18,25 @@ const (
 
 // ComparisonName returns a new name for a comparison's session. A slow session is looked up by its name.
 func ComparisonName() string { return "fairfeed verify " + newSerial() }
+
+func comparisonLock(subscriptionID uint64) string {
+	return fmt.Sprint("fairfeed verify ", subscriptionID)
+}
+
+var errCompared = errors.New("a schema change waits for `verify` to end")
+
+// awaitComparisons comes before a DDL, while there is no watermark at which another could begin.
+// Their tables' locks would hold it up too, but then all readers would queue behind it.
+func (w *writer) awaitComparisons() error {
+	for {
+		if rows, err := Query(w.conn, w.conn.Shared(comparisonLock(w.turn.ID))); err != nil || len(rows) == 0 {
+			return err
+		}
+		if w.turn.Report(errCompared); !wait.Sleep(w.ctx, renewInterval) {
+			return context.Cause(w.ctx)
+		}
+	}
+}
 
 // Scanner is a session that answers queries.
 type Scanner interface {

@@ -40,7 +40,10 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 		delete(w.progress.Filled, it.shrinks.ID)
 	}
 	w.progress.AheadTS, w.progress.RewoundTS = max(w.progress.AheadTS, w.schemaTS), w.rewoundTS
-	if err = w.lead.commit(w.progress, 0); err == nil && it.misleads {
+	if err = w.lead.commit(w.progress, 0); err == nil && len(it.Removed) > 0 && len(statements) > 0 {
+		err = w.awaitComparisons()
+	}
+	if err == nil && it.misleads {
 		err = w.guardSnapshots()
 	}
 	if err != nil {

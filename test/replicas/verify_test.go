@@ -1,0 +1,90 @@
+package replicas
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+	"github.com/fairfeed/fairfeed/lab/proxy"
+)
+
+func (r *replica) freeze() (destination.Copy, error) {
+	return r.destination().(destination.Verifiable).Freeze(r.Context(), r.env, r.part.Source, nil)
+}
+
+func (t table) scanIn(copied destination.Copy, visit func()) error {
+	return copied.Scan(func([]byte) *fairfeedv1.Table { return t.Table }, func(*destination.Entry) { visit() })
+}
+
+var verifyCases = map[string]func(*replica){
+	"a table that is gone counts though it had no rows": func(r *replica) {
+		r.load([]table{r.plain(1, "t")})
+		r.exec("DROP TABLE @.t")
+		if _, err := r.freeze(); !strings.Contains(fmt.Sprint(err), ".t is gone") {
+			r.Fatalf("got %v", err)
+		}
+	},
+	"no reader queues behind a schema change that waits for a comparison": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(1, 1))
+		end := sync.OnceFunc(must(r.freeze()).Close)
+		defer end()
+		var waited bool
+		r.part.Report = func(why error) {
+			if waited = strings.Contains(why.Error(), "waits for `verify`"); waited {
+				r.expect(allRows, "1:1")
+			}
+			end()
+		}
+		r.deliver(ddl(20, t, t.with(number("m"))))
+		if r.expectWhole("1:1:"); !waited {
+			r.Error("the sink asked the server for the table's lock")
+		}
+	},
+}
+
+// outliveFrozenComparisons has one that hears nothing, one that stops amid an answer, and one that is only slow.
+func (s *server) outliveFrozenComparisons(t *testing.T) {
+	slow, r := s.newReplica(t), s.newReplica(t)
+	small := slow.plain(1, "t")
+	slow.load([]table{small}, small.put(1, 1))
+	patient := must(slow.freeze())
+	defer patient.Close()
+
+	long := text("s", "utf8mb4_bin")
+	long.Length = new(uint32(16_000))
+	large := r.table(1, "t", 1, number("id"), long)
+	r.load([]table{large}, large.put(0, strings.Repeat("x", 16_000)))
+	for rows := 1; rows < 4096; rows *= 2 { // That is more than a connection buffers.
+		r.exec(fmt.Sprintf("INSERT INTO @.t SELECT id + %d, s FROM @.t", rows))
+	}
+	stopped, thawed, stuck := make(chan struct{}), make(chan struct{}), must(r.freeze())
+	defer close(thawed)
+	go func() {
+		defer stuck.Close()
+		stop := sync.OnceFunc(func() { close(stopped) })
+		defer stop()
+		_ = large.scanIn(stuck, func() {
+			stop()
+			<-thawed
+		})
+	}()
+	<-stopped
+
+	network, front := proxy.NewNetwork(), testtool.Listen(t)
+	network.Forward(front, s.address, proxy.Endpoint{}, func(net.Conn) proxy.Endpoint { return proxy.Endpoint{} })
+	r.via = front.Addr().String()
+	defer must(r.freeze()).Close()
+	defer network.Close()
+	network.Stall(func(_, _ proxy.Endpoint) bool { return true })
+
+	r.via = s.address
+	r.deliver(ddl(20, large, large.with(number("n"))))
+	sinktest.Must(t, small.scanIn(patient, func() {}))
+}
