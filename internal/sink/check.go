@@ -117,5 +117,5 @@ func (c checker) CheckSink(ctx context.Context, request *peerv1.CheckSinkRequest
 	if err != nil {
 		return &peerv1.CheckSinkResponse{Problem: describe(err)}, nil
 	}
-	return &peerv1.CheckSinkResponse{Place: found.Place, Shape: found.Shape, Delivered: found.Delivered, Epoch: found.Epoch, Mark: found.Mark}, nil
+	return &peerv1.CheckSinkResponse{Place: found.Place, Shape: found.Shape, Delivered: found.Delivered, Epoch: found.Epoch, Mark: found.Mark, ResumeTs: found.ResumeTS}, nil
 }

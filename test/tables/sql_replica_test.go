@@ -50,6 +50,7 @@ func TestReplicas(t *testing.T) {
 			play("a delete waits for no other row's lock", rig.deleteBesideALock)
 			play("a replica that is restored catches up", rig.restoreUnderTheSink)
 			play("seeks and rescans", rig.seek)
+			play("a seek to the replica's own watermark skips nothing", rig.seekToTheWatermark)
 			play("a reload empties no table", rig.reloadUnderReaders)
 			play("no row gives way to an added unique index", rig.meetAnAddedUniqueIndex)
 			play("each stop's remedy works", rig.meetObstacles)

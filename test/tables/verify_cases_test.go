@@ -82,3 +82,10 @@ func (g replicaRig) verifyWhatReadersSee(t *testing.T) {
 	r.run("UPDATE seen.t SET e = 'a', rate = 1.15 WHERE id = 1; UPDATE seen.t SET s = 'a' WHERE id = 2")
 	r.command("verify", patiently+" | tr -s ' '", "changed seen.t id=1\nAs of")
 }
+
+func (g replicaRig) seekToTheWatermark(t *testing.T) {
+	_, r := g.start(t, "reached", "CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)")
+	r.create(g.uri(""), "").reach("watermark")
+	r.command("seek", fmt.Sprint("--force --to ", r.watermark()))
+	r.mustEqual()
+}

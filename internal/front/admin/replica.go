@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 )
 
@@ -49,6 +51,26 @@ func (s *Service) changeReplicasParts(ctx context.Context, req *fairfeedv1.Chang
 		return nil, s.refuse(err)
 	}
 	return s.describe(ctx, sub, defaultSlowest), nil
+}
+
+// awaitReached comes before a seek to ts with no snapshot. A replica shows rows before they are durable and acknowledged, and
+// a seek to what it shows must not count as skipping them. Its word is not enough, since a crash could still take them back.
+func (s *Service) awaitReached(ctx context.Context, sub *catalog.Subscription, ts uint64) {
+	const patience, poll = 10 * time.Second, 100 * time.Millisecond
+	skips := func() bool { return s.cfg.Catalog.Progress(sub).Slowest().TS < ts }
+	if uri, _ := sub.Sink(); uri == "" || s.cfg.Sinks.OwnParts(uri) == 0 || !skips() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if found, err := s.cfg.Sinks.Check(ctx, sub.Options(), sub.ID); err != nil || found.ResumeTs < ts {
+		return // A seek must work while the replica is down.
+	}
+	for skips() {
+		if !wait.Sleep(ctx, poll) {
+			return
+		}
+	}
 }
 
 func (s *Service) warnOfSplits(out *fairfeedv1.Subscription) {

@@ -80,6 +80,9 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	if err == nil && sub.Options().Sink != "" && sub.Failure != "" && !sub.Paused {
 		err = s.cfg.Sinks.CheckRoom(ctx, sub)
 	}
+	if err == nil && !req.Snapshot && !req.Rolling {
+		s.awaitReached(ctx, sub, req.Ts)
+	}
 	if err == nil {
 		err = s.checkClear(ctx, sub.Options().Sink, req.Snapshot || req.Rolling || len(s.cfg.Catalog.OwedAt(sub, req.Ts)) > 0)
 	}

@@ -30,4 +30,6 @@ type Finding struct {
 	Delivered bool
 	// Epoch is that of the newest of them.
 	Epoch uint64
+	// ResumeTS is how far all its parts have come in that epoch, or 0 if that is not known.
+	ResumeTS uint64
 }

@@ -53,5 +53,5 @@ func (r *replica) Check(ctx context.Context, env destination.Environment, source
 		return destination.Finding{}, err
 	}
 	stored, err := readProgress(conn, source.ID)
-	return destination.Finding{Delivered: stored.Position != nil, Epoch: stored.holdings().Epoch()}, err
+	return destination.Finding{Delivered: stored.Position != nil, Epoch: stored.holdings().Epoch(), ResumeTS: stored.ResumeTS}, err
 }

@@ -274,7 +274,9 @@ type CheckSinkResponse struct {
 	// The epoch of the newest of them, or 0 if that is not known.
 	Epoch uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Tells apart topics of one place, where brokers give them no ids. Empty if that is not known.
-	Mark          string `protobuf:"bytes,16,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark string `protobuf:"bytes,16,opt,name=mark,proto3" json:"mark,omitempty"`
+	// How far all its parts have come in that epoch, or 0 if that is not known.
+	ResumeTs      uint64 `protobuf:"varint,17,opt,name=resume_ts,json=resumeTs,proto3" json:"resume_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *CheckSinkResponse) GetMark() string {
 	return ""
 }
 
+func (x *CheckSinkResponse) GetResumeTs() uint64 {
+	if x != nil {
+		return x.ResumeTs
+	}
+	return 0
+}
+
 var File_fairfeed_peer_v1_sinks_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
@@ -371,14 +380,15 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x0fsubscription_id\x18\x03 \x01(\x04R\x0esubscriptionId\x12\x16\n" +
 	"\x06tables\x18\x04 \x01(\bR\x06tables\x12\x1b\n" +
 	"\tkeys_only\x18\n" +
-	" \x01(\bR\bkeysOnly\"\xa1\x01\n" +
+	" \x01(\bR\bkeysOnly\"\xbe\x01\n" +
 	"\x11CheckSinkResponse\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
 	"\x05shape\x18\x03 \x01(\tR\x05shape\x12\x1c\n" +
 	"\tdelivered\x18\x04 \x01(\bR\tdelivered\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04mark\x18\x10 \x01(\tR\x04mark2\x88\x02\n" +
+	"\x04mark\x18\x10 \x01(\tR\x04mark\x12\x1b\n" +
+	"\tresume_ts\x18\x11 \x01(\x04R\bresumeTs2\x88\x02\n" +
 	"\x05Sinks\x12T\n" +
 	"\tCheckSink\x12\".fairfeed.peer.v1.CheckSinkRequest\x1a#.fairfeed.peer.v1.CheckSinkResponse\x12W\n" +
 	"\n" +
