@@ -103,7 +103,8 @@ func (a *acceptance) checkOwed(previous *Subscription) error {
 	before, after := entry{sub: previous, progress: a.replaces}, entry{sub: newSubscription(a.name, a.head, a.shape, 0), progress: a.positions}
 	_, rulesBefore := previous.shape.editions.splitTables(before.progress.oldestEdition())
 	_, rulesAfter := a.shape.editions.splitTables(after.progress.oldestEdition())
-	isSeek, dropped := after.sub.Generation != previous.Generation, ""
+	isSeek := after.sub.Generation != previous.Generation
+	var dropped string
 	switch {
 	case len(before.allOwedRows().Union(a.owedByDefinitions).Intersect(after.sub.Ranges).Subtract(after.allOwedRows())) > 0:
 		dropped = "rows"
