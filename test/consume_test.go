@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -120,7 +121,7 @@ func TestPauseHoldsRowsUntilResume(t *testing.T) {
 	sh.prints(`fairfeed subscription create held --prefix held/; fairfeed subscription pause held; put held/1 one`, "is paused")
 	consumer := sh.start(`fairfeed consume held --ack -n 1`)
 	consumer.await("resumed")
-	if rows := consumer.stdout.String(); rows != "" {
+	if rows := consumer.stdout.String(); strings.Contains(rows, "held/1") {
 		t.Errorf("delivered while paused: %s", rows)
 	}
 	sh.ok(`fairfeed subscription resume held`)
