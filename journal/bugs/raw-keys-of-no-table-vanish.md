@@ -6,7 +6,7 @@
 
 **Cause.** A stream of raw keys leaves out what SQL cannot see, since TiDB deletes such keys by range, unannounced.
 
-**Fixed where nothing else is asked for.** `create` and `change` refuse keys that lie only under such ids. That also catches a mistyped id. A wider subscription, such as to `t`, must be accepted, and still leaves them out.
+**Fixed where nothing else is asked for.** `create` and `change` refuse keys that lie only under such ids. That also catches a mistyped id. It goes by the ids that the puller has heard of, so it misses one from the last moment, and any while a first look at the definitions takes over 2 s. A wider subscription, such as to `t`, must be accepted, and still leaves them out.
 
 **No rule for the rest was found.** A dropped table's rows stay until GC, and TiDB's other servers write to it for a moment after the drop. Once its definition is gone, the store holds the same bytes for those as for another program's keys. One must be delivered, and the other must not.
 

@@ -21,17 +21,20 @@ import (
 // backupTS is long before any watermark.
 const backupTS = 1 << 50
 
-func (im *importer) reason(api *client.Client, name string) string {
-	sub, _ := api.DescribeSubscription(im.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})
-	return sub.GetStateReason()
+func (im *importer) awaitReason(name, text string) {
+	im.Helper()
+	im.awaitStatus(name, "show "+text, func(sub *fairfeedv1.Subscription) bool { return strings.Contains(sub.GetStateReason(), text) })
 }
 
-// awaitReason asks every puller, since a sign in PD's etcd reaches each by itself.
-func (im *importer) awaitReason(name, text string) {
+// awaitStatus asks every puller, since a definition or a sign in PD's etcd reaches each by itself.
+func (im *importer) awaitStatus(name, what string, done func(*fairfeedv1.Subscription) bool) {
 	im.Helper()
 	for _, puller := range im.pullers {
 		api := must(client.New(client.Config{Addrs: []string{puller}}))
-		im.await(name+" to show "+text, func() bool { return strings.Contains(im.reason(api, name), text) })
+		im.await(name+" to "+what, func() bool {
+			sub, err := api.DescribeSubscription(im.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})
+			return err == nil && done(sub)
+		})
 		check(im, api.Close())
 	}
 }
@@ -52,7 +55,7 @@ var namedImports = map[string]func(*importer) (ts uint64, end func()){
 		im.awaitReason("target", "labelled")
 		return im.now(), func() {
 			check(im, end())
-			im.await("the task to end", func() bool { return !strings.Contains(im.reason(im.api, "target"), "/lightning/") })
+			im.awaitStatus("target", "lose the task", func(sub *fairfeedv1.Subscription) bool { return !strings.Contains(sub.StateReason, "/lightning/") })
 			check(im, remove())
 		}
 	},

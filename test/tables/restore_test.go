@@ -86,8 +86,8 @@ func TestAStatusSaysWhenTheDefinitionsAreHeldUp(t *testing.T) {
 	im.follow(busy, "busy")
 	im.lock("messages/1")
 	for _, name := range []string{"busy", "busy-keys"} {
-		im.await("the true reason", func() bool {
-			reason := im.reason(im.api, name)
+		im.awaitStatus(name, "show the true reason", func(sub *fairfeedv1.Subscription) bool {
+			reason := sub.StateReason
 			return strings.Contains(reason, "TiDB's definitions of its tables, which wait for transaction") && !strings.Contains(reason, "consumer")
 		})
 	}
@@ -96,6 +96,8 @@ func TestAStatusSaysWhenTheDefinitionsAreHeldUp(t *testing.T) {
 func TestRawKeysUnderAnIDOfNoTableAreRefusedOrDelivered(t *testing.T) {
 	const unused = busy - 1
 	im := startTiDB(t)
+	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "named", Tables: []string{"shop.busy"}}).gets(busy, "busy", 1)
+	im.awaitStatus("named", "have its table", func(sub *fairfeedv1.Subscription) bool { return sub.GetTableCount() == 1 })
 	stray := [][]byte{[]byte(tableKeys(unused))}
 	_, err := im.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "stray", Prefixes: stray}})
 	if status.Code(err) != codes.InvalidArgument || !strings.Contains(fmt.Sprint(err), "TIDB_TABLE_ID") {
