@@ -54,3 +54,27 @@ What a fix costs in availability is on [its page](bugs/README.md). The largest: 
 A file sink's successor [fills the numbers that were reserved](bugs/unacknowledged-markers-reused.md), so with a bucket 50 ms away it recovers from a crash in 10 s, where it took 7.
 After a restore of etcd, the store [collects no garbage](bugs/restore-releases-history-of-later-export.md) until an import, or for `--hold-ttl`. The [witnesses](witnesses.md#what-it-costs) take a few small reads and writes, and each update takes one more round trip.
 A puller that is cut off from a storage node [is left sooner](bugs/pullers-fail-in-scan.md), so a partition of 1 to 2 s now makes its heirs register its slices.
+
+## Since `f4bab5e9`
+
+Each bug's page has its own cost. These are the ones that users can notice. Only those with figures were measured, on a busy machine.
+
+| Area | Cost |
+|---|---|
+| [Seeks and changes](debts-follow-tables.md) | They wait for TiDB's present definitions. A seek scans the tables whose DDLs it skips, or all if that history is gone. A narrowing change fails for up to a minute while a puller is silent |
+| [Imports](proving-imports.md) | More tables are scanned at an import's end. Each puller reads one key of each table in the background, for at most 2% of the time: a pass took 13.3 to 13.9 s for 2,000 tables, and 70 s for 10,000. All tables wait while an import cannot be recorded |
+| [Narrowed streams](lineage.md) | They write their record at DDLs, and cannot pass those without etcd. 50,000 narrowed tables add 367 KB |
+| [Replicas](replica-rules.md) | A MySQL that does not sync each commit is acknowledged 1 to 2 s later. A long reader of `fairfeed.replicas` delays DDLs, and other readers then queue for up to 32 s |
+| [Kafka](partitions-across-keys.md) | About 30 bytes a record. After a table's key changes, its records go to every partition. Requests are about 1 MB |
+| Webhooks and topics of several parts | A change or seek waits for each part, for up to 15 s |
+| [The ledger](bugs/empty-puller-serves-restored-pd.md) | After PD has restarted with no puller running, streams can wait 75 s where they waited 3 |
+| Formats | Kafka's register 2 and replicas' progress 2, at which `f4bab5e9` stops. The catalog, exports, import records, the ledger and its notes gain fields |
+
+`TestReplicaRates` with 100,000 rows, in thousands of rows a second, alternating. It was run before the fixes of single values.
+
+| | `f4bab5e9` | With the replicas' rules |
+|---|---|---|
+| MySQL: snapshot | 35, 36, 48 | 35, 35, 38 |
+| Changes | 17, 21, 23 | 18, 22, 19 |
+| PostgreSQL: snapshot | 64, 55, 66 | 61, 75, 66 |
+| Changes | 29, 29, 22 | 30, 37, 37 |

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -40,7 +42,12 @@ func TestACrawlingSnapshotDoesNotPinHistory(t *testing.T) {
 
 	sh.ok(`fairfeed subscription create rolling --prefix k --scan-rate 20 --snapshot=rolling`)
 	rolling := sh.start(`fairfeed consume rolling --ack > /dev/null`)
-	sh.ok(`fairfeed subscription create crawl --prefix k; fairfeed subscription update crawl --scan-rate 20`)
+	var silence error
+	sh.ok(`fairfeed subscription create crawl --prefix k`)
+	if !strings.Contains(sh.ok(`fairfeed subscription update crawl --scan-rate 20 2>&1`), "--hold-ttl") {
+		silence = errors.New("the update does not say that the snapshot will outlast its hold")
+	}
+	testtool.KnownIssue(t, "lowered-rate-outlasts-hold", silence)
 	start := sh.describe("crawl").StartTS
 	sh.start(`fairfeed consume crawl --ack > /dev/null`)
 	rolling.until("collected past the snapshot", func() bool {

@@ -9,6 +9,7 @@ import (
 
 var (
 	expectedFailure = regexp.MustCompile(`KnownIssue\([\w.]+, "([\w-]+)"`)
+	indexedBug      = regexp.MustCompile(`\]\(([\w-]+)\.md\)`)
 	listedBug       = regexp.MustCompile(`journal/bugs/([\w-]+)\.md\)`)
 )
 
@@ -21,16 +22,15 @@ func TestKnownIssuesAreThoseThatTestsExpectToFail(t *testing.T) {
 		return slices.Compact(found)
 	}
 	// No test asserts a speed.
-	untimed, _, _ := strings.Cut(readPage(t, "docs/known-issues.md"), "## Timing")
+	_, all, _ := strings.Cut(readPage(t, "README.md"), "## Known issues")
+	untimed, _, _ := strings.Cut(all, "### Timing")
 	listed := names(listedBug, untimed)
 	tested := names(expectedFailure, shell{t: t, dir: repository}.ok(`grep -rh --include='*_test.go' KnownIssue .`))
 	if !slices.Equal(listed, tested) {
-		t.Errorf("docs/known-issues.md lists\n%v\nand tests expect to fail on\n%v", listed, tested)
+		t.Errorf("the README lists\n%v\nand tests expect to fail on\n%v", listed, tested)
 	}
-	all := names(listedBug, readPage(t, "docs/known-issues.md"))
-	for _, name := range names(listedBug, readPage(t, "README.md")) {
-		if !slices.Contains(all, name) {
-			t.Errorf("the README lists %s, and docs/known-issues.md does not", name)
-		}
+	open, _, _ := strings.Cut(readPage(t, "journal/bugs/README.md"), "## Fixed")
+	if listed, indexed := names(listedBug, all), names(indexedBug, open); !slices.Equal(listed, indexed) {
+		t.Errorf("the README lists\n%v\nand the journal has these open:\n%v", listed, indexed)
 	}
 }

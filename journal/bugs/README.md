@@ -16,7 +16,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After random faults, streams can take over 30 s to be fresh](slow-recovery-after-random-faults.md)
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
-- [Five times Larkspur lags 11 s with a puller lost](lag-at-five-times-larkspur.md)
+- [Five times Larkspur lags 11 to 46 s with a puller lost](lag-at-five-times-larkspur.md)
 - [A brief lag on nearly full links](brief-lag-on-tight-links.md)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
@@ -25,6 +25,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A heavy stream that the puller merges is the first to fall behind](merged-stream-starves-first.md)
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
 - [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md)
+- [A distant PostgreSQL lags 25 s, where `9638e84` lagged 10](distant-postgres-lags-more.md)
+- [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
+- [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md)
+- [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
 
 ### Streams that hold up others
 
@@ -45,10 +49,12 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
+- [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md)
 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
+- [A clear never got past aborted records that took longer than `write-timeout` to read](clear-stuck-behind-aborted-records.md)
 
 ### PostgreSQL, files and their readers
 
@@ -56,11 +62,30 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
+- [An upgraded table that began with no snapshot read as whole once some keys had been scanned](upgraded-table-without-snapshot-reads-whole.md)
 
 ### Statuses and alerts
 
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
 - [A consumer in a crash loop fired no alert](restarting-consumer-fires-no-alert.md) (partly fixed)
+- [A status can miss a scan, or misjudge its wait](scans-have-false-statuses.md)
+
+### GC holds
+
+- [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md)
+
+### The cluster
+
+- [A panic in one request or stream ends the whole puller](a-panic-ends-the-puller.md)
+
+### Security
+
+- [A shadow table that is older than the rules is sent whole](earlier-shadow-table-is-sent-whole.md)
+- [A table that `--table '!…'` leaves out is sent once it has another name](excluded-table-is-sent-after-rename.md)
+
+### What a copy is owed
+
+- [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 
 ## Fixed
 
@@ -107,6 +132,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [One transaction that could not be pushed stopped the other held shards too](unpushable-transaction-stops-other-shard.md)
 - [One large commit beside an open transaction stopped a polled shard's changes](large-commit-stops-held-polled-shard.md)
 - [A shard on an unreachable node kept another shard's transaction from being pushed](absent-node-keeps-held-shard-unpushed.md)
+- [Another subscription's many ranges hide an emptied shard](many-ranges-hide-lost-shard.md)
 
 ### Lag and the scan cap
 
@@ -123,6 +149,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A puller that was refused for a duplicate address stopped the running one's sinks for good](refused-twin-unlists-sink-runner.md)
 - [Two sink processes with one address kept fencing each other](sink-processes-share-an-address.md)
 - [The systemd unit did not restart a puller that had crashed](unit-never-restarts-after-a-crash.md)
+- [A puller whose record has lapsed takes itself for an earlier release](lapsed-puller-calls-itself-old.md)
+- [A Latin-1 byte in a sink's URI kills the puller](uri-kills-the-puller.md)
 
 ### Streams that hold up others
 
@@ -147,6 +175,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Consumers that had kept up fall behind once they count as slow](slow-share-starves-current-consumers.md)
 - [A stream waited over two minutes for a small puller's memory](stream-waited-for-memory.md)
 - [A Go consumer on a slow link never got a large row](go-consumer-on-slow-link-gets-no-row.md)
+- [One subscription's changes stalled all acknowledgements](change-of-parts-stalls-all-acks.md)
+- [Raw keys waited for definitions in a store without TiDB](raw-keys-wait-for-shard-of-m.md)
 
 ### Memory
 
@@ -165,14 +195,17 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [The project's own test of the memory limit now and then passed it](stalled-readers-pass-memory-limit.md)
 - [Reading a compressed topic back took a puller to over twice its memory limit](sweep-passes-memory-limit.md)
 - [A plain consumer that took a second over each large row never caught up](steady-reader-evicted-for-its-own-claims.md)
+- [Regular expressions within the limits took gigabytes](rules-compile-to-any-size.md)
+- [A long `--where` over many tables filled the memory](where-list-is-copied-for-each-table.md)
 
 ### GC holds
 
 - [History above the safepoint was refused as gone](hold-below-the-lowest.md)
 - [A new subscription's history was held for 10 minutes, where `create` said 24 hours](hold-lapses-after-quick-stop.md)
 - [One puller's partition from placement ended everyone's hold](keeper-cut-from-placement.md)
-- [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md) (left as it is)
 - [Consumers that came back together did not renew the hold](return-does-not-renew-hold.md)
+- [A run of changes held history for ever](change-holds-history-for-ever.md)
+- [`resume` did not renew the hold of a subscription that was not paused](resume-does-not-renew-hold.md)
 
 ### What a copy is owed
 
@@ -203,6 +236,24 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A late acknowledgement dropped keys that a widened position had cleared](late-ack-drops-cleared-keys.md)
 - [A rebuilt copy kept keys that had changed parts with no scan](rebuilt-copy-keeps-keys-moved-with-no-scan.md)
 - [A seek that asked for an exact snapshot got a rolling one, after a change of parts](change-of-parts-makes-snapshot-roll.md)
+- [A table that was added after its rename came without its rows](add-table-after-rename-loses-rows.md)
+- [An added table missed changes that followed the command](added-table-misses-changes.md)
+- [An adopted replica missed the rows of changed rules](adopted-replica-misses-changed-rules.md)
+- [Batches lost rows after a change of parts](batches-lose-rows-after-change-of-parts.md)
+- [`consume --ack` hides the `Clear` that a copy needs after a total loss](consume-hides-clear-after-total-loss.md)
+- [A change during a DDL's scan made a subscription want all rows](ddl-scan-makes-changes-only-want-rows.md)
+- [A sink whose history was gone could not be moved](failed-sink-cannot-be-moved.md)
+- [An import did not bring back a removed table](import-loses-removed-table.md)
+- [An import undid a later move of a sink](import-undoes-later-move-of-sink.md)
+- [An import undid later rules](import-undoes-later-rules.md)
+- [A table's index entries outlived its rows](index-outlives-rows-in-partition-by.md)
+- [An outdated import stopped a replica](outdated-import-stops-replica.md)
+- [`--remove-table` overrode a later `--add-table`](remove-then-add-drops-the-table.md)
+- [A rescan of a table that was newer than the position was dropped](rescan-of-newer-table-is-dropped.md)
+- [A table got another id, and no rows with it](restart-after-partition-by-drops-rows.md)
+- [A restored copy missed changes after a change of parts](restored-batches-miss-changes.md)
+- [A seek hid the restore of a MySQL replica](seek-hides-mysql-restore.md)
+- [A seek past a reorganization emptied the table](seek-past-reorganization-empties-table.md)
 
 ### Exports, imports and etcd
 
@@ -298,6 +349,11 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a restore, a puller that had just started exited and asked to be restarted](waiting-puller-exits-at-its-witness.md)
 - [A consumer that took over during the scan that a DDL or an import brings outdated every export and backup](takeover-in-a-ddls-scan-outdates-exports.md)
 - [A restored etcd took acknowledgements from consumers that it should have fenced](restored-catalog-takes-late-acks.md)
+- [After a step of PD's clock, two clusters serve one name](clock-step-gives-two-owners.md)
+- [One flipped bit in a data directory refills every copy](damaged-note-refills-every-copy.md)
+- [A puller with no memory serves a restored PD before its peers have looked](empty-puller-serves-restored-pd.md)
+- [An import after a restore refilled every subscription that was once imported](import-after-restore-refills-moved-subscription.md)
+- [A subscription with many parts and long keys could not be imported](long-keys-export-cannot-be-imported.md)
 
 ### Consumers, takeovers and gateways
 
@@ -329,7 +385,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A reset connection freed a live consumer's lease](reset-frees-go-clients-lease.md)
 - [After a change of parts, a restart brought watermarks before the copy was exact](restart-after-change-of-parts-gives-false-watermark.md)
 - [A message that took over 3 s to cross a link was sent again for ever](slow-link-stops-stream-for-good.md)
-- [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md)
 - [A puller that got SIGTERM forgot its plain consumers' leases](stopped-puller-frees-plain-lease.md)
 - [`Subscribe` never returned if the list of keys took over 3 s to arrive](subscribe-never-opens-on-slow-link.md)
 - [A successor asked only a dead puller for its turn, and waited a minute](successor-asks-dead-puller-for-its-turn.md)
@@ -374,7 +429,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Batches never grew again at a receiver whose every answer was slow](slow-round-trip-keeps-batches-small.md)
 - [A busy receiver got ever smaller batches](busy-webhook-gets-smaller-batches.md)
 - [Connect's schema did not declare `clear_own`](clear-own-missing-from-schema.md)
-- [A clear never got past aborted records that took longer than `write-timeout` to read](clear-stuck-behind-aborted-records.md)
 - [Dead letters kept a Kafka transaction open until it expired](dead-letters-outlast-transaction.md)
 - [With the documented rights, a topic with a low limit jammed the sink on ordinary rows](documented-acls-hide-topic-limit.md)
 - [Setting a sink again at a topic that had grown moved its keys, and stranded their old rows](grown-topic-moves-keys.md)
@@ -407,6 +461,29 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [One large row hid a webhook's limit for ten minutes](large-row-hides-webhook-limit.md)
 - [After a timeout, a webhook sent the same body under a new id](same-body-new-webhook-id.md)
 - [A webhook never heard a 413 that came before its body was read](early-413-is-never-heard.md)
+- [A topic whose name collided with another's stalled every table](colliding-topic-stalls-every-table.md)
+- [The delete of a large row did not fit its schema](debezium-delete-breaks-its-schema.md)
+- [Dates that no calendar has gave different rows one key](debezium-merges-invalid-date-keys.md)
+- [The delete of a refused row was refused too](delete-of-refused-row-is-refused.md)
+- [A unique index emptied a topic whose key `--columns` leaves out](index-under-columns-empties-topic.md)
+- [A broker's limit on requests made a sink crawl](kafka-request-limit-crawls.md)
+- [The remedy for a deleted topic left the sink stuck](lost-topic-remedy-never-works.md)
+- [A sink that was created again in another encoding left the old rows](new-shape-leaves-rows-in-topic.md)
+- [A partial unique index was taken for a key](partial-unique-index-merges-rows.md)
+- [A topic for events kept truncated rows through a snapshot](rebuilt-topic-keeps-truncated-rows.md)
+- [A refused update deleted its row](refused-update-deletes-row.md)
+- [A removed table's rows outlived its purge](removed-table-outlives-its-purge.md)
+- [A seek past a rename or a new key emptied the topic](seek-past-ddl-empties-topic.md)
+- [A topic that soon drops its tombstones was accepted](short-delete-retention-is-accepted.md)
+- [A reused topic that retention had trimmed stopped the first snapshot](trimmed-ticdc-topic-stops-the-sink.md)
+- [Two stores with one pattern of topics deleted each other's rows](two-stores-empty-each-others-topics.md)
+- [Adding a column that `--columns` leaves out deleted every row for a while](unseen-column-deletes-every-row.md)
+- [A webhook that was moved to another receiver got no rows](webhook-moved-by-query-gets-no-rows.md)
+- [A late answer tore a webhook's transaction](webhook-timeout-tears-transaction.md)
+- [Webhooks of different tables were refused with a remedy that could not work](webhooks-of-different-tables-collide.md)
+- [Rows stayed in a topic once another column took the name that `--where` tests](where-column-replaced-keeps-rows.md)
+- [A finer `DATETIME` left milliseconds beside microseconds](widened-datetime-mixes-units.md)
+- [A wider key lost a third of the rows in Flink](widened-key-changes-partition.md)
 
 ### PostgreSQL, files and their readers
 
@@ -419,7 +496,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [The manual's check said "whole" over no rows under REPEATABLE READ](repeatable-read-sees-no-rows.md)
 - [`rows.sql` gave part of the rows, with no error](files-read-as-whole.md)
 - [A place whose name had expired refused the remedy in its status](expired-place-refuses-its-remedy.md)
-- [An upgraded table that lacks rows can read as whole](upgraded-table-without-snapshot-reads-whole.md)
 - [A file or PostgreSQL sink rolled back again and again at a rescan inside a large debt](split-batch-passes-rescan.md)
 - [After a live backup was restored, a file sink deleted its only marker and stopped](live-backup-loses-sound-marker.md)
 - [A file sink deleted the files of a restore that was still under way](sink-eats-restore-in-progress.md)
@@ -474,6 +550,18 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A reload could make the sink acknowledge commits that a crash lost](synchronous-commit-not-pinned.md)
 - [After the upgrade, one long reader made all readers of the watermark wait](upgrade-holds-up-readers.md)
 - [Good rows were refused when PostgreSQL ran out of transaction ids](wraparound-blames-rows.md)
+- [A function in one table's default could change another sink's rows](default-writes-past-guard.md)
+- [A table with a deferred foreign key to itself never loaded](deferred-foreign-key-stops-snapshot.md)
+- [The readers failed on an exchanged partition's old files](exchanged-files-break-rows-sql.md)
+- [A file sink never came as far as the DDL that stopped it](file-sink-never-reaches-the-ddl.md)
+- [A sink went on from a backup's markers whose files were missing](live-backup-of-tables-is-trusted.md)
+- [Readers that overlapped kept a PostgreSQL sink from upgrading its progress](overlapping-readers-block-upgrade.md)
+- [The Python example acknowledges rows of tables that it never printed](python-example-drops-table-rows.md)
+- [A move that was made twice left a hole in a folder](redone-move-leaves-hole-in-folder.md)
+- [The Go examples accept tables, and ignore their schema changes](replica-example-keeps-truncated-rows.md)
+- [A sink of tables deleted files that a restore had brought](sink-eats-restored-table-files.md)
+- [A filter in Spark hides a row that the sink left out](spark-filter-hides-refused-row.md)
+- [Files kept rows that a new condition left out, after a seek back](where-after-seek-keeps-rows-in-files.md)
 
 ### The command line and HTTP
 
@@ -508,6 +596,11 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A snapshot that a seek had passed was not announced as queued](seek-passes-snapshots-unannounced.md)
 - [A sink blamed `--disk-limit` for a disk that had failed](failed-disk-blamed-on-its-limit.md)
 - [A healthy sink with a long flush interval paged as stalled](healthy-sink-pages-as-stalled.md)
+- [`describe` answers from the cache without saying so](cached-describe-is-unmarked.md)
+- [A replica refused its predecessor's table although that was empty](emptied-table-still-refused.md)
+- [Held definitions were blamed on the consumer](held-definitions-blame-the-consumer.md)
+- [A stopped stream read "running", and its remedy was refused](online-alter-remedy-fails.md)
+- [Leaving a table out failed at the view that had made it necessary](remove-table-remedy-fails-under-view.md)
 
 ### Security
 
@@ -518,6 +611,18 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [By default the PostgreSQL sink sent rows to other hosts in plain text](postgres-default-is-plain-text.md)
 - [PostgreSQL's errors put a row's value in the log and before a monitor](postgres-error-leaks-value.md)
 - [A typo in the access file kept the tokens that the same edit revoked](wrong-access-file-keeps-tokens.md)
+- [A column that was left out came under its former name](excluded-column-leaves-under-former-name.md)
+- [A seek past a rename let the column out](known-column-out-after-seek.md)
+- [A misspelt restriction was accepted, and restricted nothing](misspelt-table-lets-column-out.md)
+- [MySQL's errors put a row's value in the log and before a monitor](mysql-error-shows-row-value.md)
+- [`--where` ignored case where TiDB compares bytes](old-collations-change-where.md)
+- [An online schema change sent every withheld column and row](online-alter-lets-columns-out.md)
+- [A puller joined with a certificate that the others refuse](refused-certificate-joins-at-start.md)
+- [A renamed table was sent with every tenant's rows](renamed-table-escapes-where.md)
+- [During a restore, `*.*` sent the accounts' hashes](restore-lets-accounts-out.md)
+- [A typo kept a narrowed token an administrator](typo-keeps-an-administrator.md)
+- [`--where` chose other rows than SQL on Ł, ø and ї](where-differs-on-common-letters.md)
+- [In a YAML file, `- ! password` sent the password](yaml-drops-the-exclusion.md)
 
 ### The project's own tests
 
@@ -526,3 +631,44 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A test's process could escape the cut that was meant for it](host-escapes-its-cut.md)
 - [A test of `consume` allowed its snapshot no wait](closed-pipe-test-asserts-speed.md)
 - [The audit of a slow webhook took a late request for a lost change](slow-webhook-audit.md)
+- [The merge's test failed 7 seeds in 1,000, through its fake leg](fake-leg-forgets-what-it-sent.md)
+- [The history check hangs, or fails a sink that never ran](history-check-gives-no-verdict.md)
+
+### Replicas
+
+- [An index that the operator added passed for the sink's own DDL](added-index-passes-for-the-ddl.md)
+- [A table that was taken over lost rows to its collation](adopted-collation-loses-rows.md)
+- [An adopted replica was moved to empty tables under a watermark](adopted-replica-moves-to-empty-tables.md)
+- [An adopted table changed or lost values in five more ways](adopted-table-differs-from-source.md)
+- [A crash while a namesake was adopted kept its old rows](crash-in-adoption-keeps-old-rows.md)
+- [A table that was added while a DDL was stuck kept its old rows](deferred-clear-spares-adopted-rows.md)
+- [Dropping a partition cascaded in PostgreSQL](dropped-partition-cascades.md)
+- [A full disk stopped a MariaDB replica for good](full-mariadb-stops-the-sink.md)
+- [A MySQL that syncs once a second lost acknowledged changes](lazy-mysql-log-loses-acknowledged.md)
+- [A reload in MariaDB deleted the rows whose latin1 key had an accent](mariadb-reload-deletes-accented-keys.md)
+- [A reader saw a swapped table beside an old watermark](mysql-reader-sees-swapped-table.md)
+- [A deleted subscription vouched for its successor's half-loaded table](recreated-replica-reads-whole.md)
+- [A reload emptied a table that had a unique index over a prefix](reload-empties-table-with-prefix-index.md)
+- [A replay deleted a row for a value that the sink had made up](replay-evicts-by-a-made-up-value.md)
+- [A replica kept its watermark after somebody truncated a table](replica-shows-watermark-after-truncate.md)
+- [A lost privilege or a killed session stopped a replica](replica-stops-where-it-should-wait.md)
+- [Leaving out a row deleted the one that it collided with](skipped-row-deletes-its-twin.md)
+- [Two rows of a snapshot became one](snapshot-evicts-colliding-rows.md)
+- [A table was emptied for a definition that the server then refused](table-is-emptied-for-a-refused-ddl.md)
+- [A replica took tables on trust for which nobody had given their word](table-is-taken-on-trust.md)
+- [A seek that was taken back left a table empty](undone-seek-leaves-table-empty.md)
+
+### TiDB's imports, restores and flashbacks
+
+- [One damaged record of an import stopped every table](damaged-import-record-stalls-all-tables.md)
+- [A restore that had ended waited for every shard of the store](ended-restore-waits-for-unrelated-shard.md)
+- [A column that a flashback brought back stayed empty](flashback-leaves-column-empty.md)
+- [A flashback's rows were read under the definition that it brought back](flashback-stops-stream.md)
+- [One import's scan stood in for another's](overlapping-imports-lose-rows.md)
+- [An import's record went with PD's etcd](pd-restore-empties-restored-table.md)
+- [Pullers disagreed on whether an import's end was a schema change](restart-in-import-halves-topic.md)
+- [A stream heard of a change to a table that it had never been told of](restart-in-restore-stops-kafka-sink.md)
+- [A restore that began while the pullers restarted was never scanned](restore-during-restart-is-missed.md)
+- [A second try at a restore was never scanned](retried-restore-loses-rows.md)
+- [A read that failed let watermarks pass a restore](slow-node-lets-watermarks-pass-a-restore.md)
+- [A job of IMPORT INTO that could not be read counted as ended](unreadable-job-counts-as-ended.md)

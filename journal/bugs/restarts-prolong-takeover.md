@@ -19,6 +19,6 @@ The first round does not wait, so that every live puller answers at once. Later 
 Counting 5 s from the takeover would be simpler, and wrong: a former process that had lost etcd may have granted leases until it died.
 There was a second fault in that case. If the new process missed a round, its witnesses were believed for the former one too. That now takes 5 s more.
 
-**What remains.** The limit is for each session. A plain consumer that loses its puller while it waits, and comes back with no position, begins another session and another wait.
+**Open.** The limit is for each session. A plain consumer that loses its puller while it waits, and comes back with no position, begins another session and another wait.
 
 **Tests.** `lease.TestARestartDoesNotBeginASuccessorsWaitAgain`, `TestASuccessorOutwaitsAFormerProcessThatNeverHeardOfIt` and `TestANewProcessesWitnessesDoNotVouchForTheFormerOne`.

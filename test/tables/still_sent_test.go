@@ -1,0 +1,47 @@
+package tables
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+)
+
+// prints returns an error if the script, which must succeed, prints text.
+func (l *lab) prints(t *testing.T, script, text string) error {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "output")
+	l.expect(t, "{ "+script+"; } >'"+file+"'")
+	if strings.Contains(string(must(os.ReadFile(file))), text) {
+		return errors.New("it printed " + text)
+	}
+	return nil
+}
+
+func TestNoRenameOrEarlierShadowTableLetsWithheldDataOut(t *testing.T) {
+	t.Parallel()
+	f := startFront(t)
+	s := f.createDatabase(t, "shop")
+	s.run(`CREATE TABLE cards (number VARCHAR(20) PRIMARY KEY); INSERT INTO cards VALUES ('SECRET-CARD');
+		CREATE TABLE users (id INT PRIMARY KEY, ssn TEXT); CREATE TABLE shadow LIKE users; INSERT INTO shadow VALUES (1, 'SECRET-SSN')`)
+	s.landed()
+	f.expect(t, `fairfeed subscription create s --table 'shop.*' --table '!shop.cards' --columns 'shop.users: id'`)
+	s.run("RENAME TABLE cards TO old_cards")
+	s.landed()
+	testtool.KnownIssue(t, "excluded-table-is-sent-after-rename", f.prints(t, `fairfeed consume s --until now`, "SECRET-CARD"))
+	testtool.KnownIssue(t, "earlier-shadow-table-is-sent-whole", f.prints(t, `fairfeed consume s --until now`, "SECRET-SSN"))
+}
+
+func TestAnAddedTableShowsItsScanAtOnce(t *testing.T) {
+	t.Parallel()
+	testtool.Find(t, "jq")
+	f := startFront(t)
+	s := f.createDatabase(t, "shop")
+	s.run("CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b LIKE a; INSERT INTO b VALUES (1)")
+	s.landed()
+	f.expect(t, `fairfeed subscription create s --table shop.a; fairfeed consume s --ack --until now; fairfeed subscription change s --add-table shop.b`)
+	testtool.KnownIssue(t, "scans-have-false-statuses", f.prints(t, `fairfeed subscription describe s --json | jq -r 'if .scan then "a scan" else "no scan" end'`, "no scan"))
+}
