@@ -23,11 +23,23 @@ A hidden subscription would have needed no flag, but writes to etcd and stays be
 Digests have 64 bits and a seed of the process's own. A row's key is hashed together with its values, so a swap of values shows, which a CRC would miss.
 Files hold every version, so they first go through the tally that [Kafka's clear](kafka-clear.md) had, which is now a package for both.
 
-**Repair is a rescan of single keys.** Writing rows as of the watermark would race with the sink, which is further on. A rescan has the sink itself write them in order.
-A replica's extra row may have no key in the store, since a collation's weights cannot be had from its text. It is deleted if it is still as it was read, and so is [a wrong row that may be in the way](bugs/repair-stops-the-replica.md).
-One race is left: the source inserts the very same row meanwhile. The second comparison reports that row as missing, which is one reason that a repair always ends with one.
+**Repair is a rescan and nothing else.** Writing rows as of the watermark would race with the sink, which is further on. A rescan has the sink itself write them in order.
+Single keys do for most rows. But a replica's extra row may have no key in the store, since a collation's weights cannot be had from its text, and [a wrong row may be in another's way](bugs/repair-stops-the-replica.md).
+
+| For those rows | Outcome |
+|---|---|
+| `verify` deletes them, and then asks for the rescan | Built first. It [lost rows when interrupted](bugs/interrupted-repair-loses-rows.md), and raced with an insert of the very same row. It also made `verify` a second writer, which had to edit the sink's progress |
+| Ask for the rescan first, and then delete | Not built: the right rows could come before the wrong ones have gone |
+| `verify` marks them as stale, for the sink to sweep | Not built: the marks are in the replica and the debt is in etcd, so one can still be stored without the other |
+| Rescan the whole table | Built. One write to etcd records all of it, and the reload already withholds the watermark, evicts and sweeps. One extra row now costs a table's reload |
 
 **The frozen transaction holds up the sink's DDL.** Neither server's snapshot hides a rename or a truncation, so letting one through would end a long comparison, or falsify it.
+
+| If the comparing process freezes | Outcome |
+|---|---|
+| The sink kills every comparison before a DDL | Not built: with frequent DDL, no long one would finish |
+| The sink kills those whose heartbeat has lapsed | Not built: until a DDL came, the snapshot would keep the server from purging, and block its operators |
+| The server's own time limits, and a `SELECT 1` each second | Built. The limit on idling is not enough, since a server that is blocked in sending rows is not idle. That takes `net_write_timeout`, or `tcp_user_timeout` |
 
 ## Measurements
 

@@ -270,5 +270,14 @@ func (c sinkCatalog) Subject(ctx context.Context, name string) (sink.Sink, verif
 	for _, part := range sub.Parts {
 		subject.Territories = append(subject.Territories, part.Territory)
 	}
+	subject.Acknowledged = func(ctx context.Context) ([]verify.Acknowledgement, error) {
+		progress := c.Progress(sub) // The dues must be no older.
+		dues, err := c.Dues(ctx, sub)
+		all := make([]verify.Acknowledgement, len(sub.Parts))
+		for part := range min(len(all), len(progress), len(dues)) {
+			all[part] = verify.Acknowledgement{TS: progress[part].TS, Due: dues[part]}
+		}
+		return all, err
+	}
 	return sinkOf(sub), subject, nil
 }

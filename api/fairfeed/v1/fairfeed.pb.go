@@ -2208,7 +2208,7 @@ func (x *ShardStatus) GetPuller() string {
 type VerifySubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Deletes the extra rows, has the missing and changed ones sent again, and compares once more.
+	// Rescans the rows that differ, or their tables, and compares once more.
 	Repair        bool `protobuf:"varint,2,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -34,6 +34,23 @@ type Subject struct {
 	Territories []keys.Share
 	// HoldHistory blocks until ctx ends.
 	HoldHistory func(ctx context.Context, ts uint64)
+	// Acknowledged is by part.
+	Acknowledged func(context.Context) ([]Acknowledgement, error)
+}
+
+// Acknowledgement says that up to TS a part has had nothing to deliver but what is due.
+type Acknowledgement struct {
+	TS  uint64
+	Due position.Due
+}
+
+// extend returns the last time as of which a copy should be the store. Idle files leave later
+// watermarks unstored, and the store keeps history only from the acknowledged one.
+func (a Acknowledgement) extend(stored destination.Checkpoint) uint64 {
+	if receipt, stamped := position.ReceiptOf(stored.Position); stamped && receipt.Base == a.Due.Base && receipt.TS >= a.Due.TS {
+		return max(stored.Watermark, a.TS)
+	}
+	return stored.Watermark
 }
 
 // Config describes one comparison.
@@ -119,14 +136,10 @@ func Run(ctx context.Context, config Config) (*fairfeedv1.Verification, error) {
 	return outcome, err
 }
 
-func (c *comparison) freeze(ctx context.Context) (err error) {
+func (c *comparison) freeze(ctx context.Context) error {
 	c.Progress.Begin("waiting for the copy's watermark")
 	for began, tries := time.Now(), 1; ; tries++ {
-		if c.copy, err = c.Freeze(ctx); err == nil {
-			if err = c.takeWatermarks(); err != nil {
-				c.copy.Close()
-			}
-		}
+		err := c.tryFreeze(ctx)
 		switch stopped := c.Stopped(); {
 		case !errors.Is(err, destination.ErrNotWhole):
 			return err
@@ -138,6 +151,24 @@ func (c *comparison) freeze(ctx context.Context) (err error) {
 			return fmt.Errorf("%w; try again once `describe` says that the subscription is running, and its sink delivering", err)
 		}
 	}
+}
+
+func (c *comparison) tryFreeze(ctx context.Context) error {
+	acknowledged, err := c.Acknowledged(ctx) // It comes first, so that the copy has every schema change up to there.
+	if err != nil {
+		return err
+	}
+	if c.copy, err = c.Freeze(ctx); err != nil {
+		return err
+	}
+	if err := c.takeWatermarks(); err != nil {
+		c.copy.Close()
+		return err
+	}
+	for part, stored := range c.copy.Checkpoints() {
+		c.watermarks[part] = acknowledged[part].extend(stored)
+	}
+	return nil
 }
 
 func (c *comparison) takeWatermarks() error {
