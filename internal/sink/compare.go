@@ -83,9 +83,10 @@ func (c checker) CompareCopy(request *peerv1.CompareCopyRequest, stream peerv1.S
 	progress, done := new(verify.Progress), make(chan error, 1)
 	progress.Begin("waiting for other comparisons")
 	go func() { // It is not awaited, since a call to a file system may never return.
-		var err error
-		outcome, err = c.host.compare(ctx, request, progress)
-		done <- err
+		done <- destination.Contain(func() (err error) {
+			outcome, err = c.host.compare(ctx, request, progress)
+			return err
+		})
 	}()
 	for {
 		if err := stream.Send(progress.Report()); err != nil {

@@ -63,8 +63,11 @@ func (g replicaRig) repairAStoppedSink(t *testing.T) {
 func (g replicaRig) repairAnEmptiedTable(t *testing.T) {
 	_, r := g.start(t, "drained", "CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1), (2)")
 	r.create(g.uri(""), "").mustEqual()
+	await(t, "the sink has seen rows there", func() bool {
+		return len(r.query("SELECT 1 FROM fairfeed.parts WHERE subscription = 'drained' AND progress LIKE '%Filled%'")) > 0
+	})
 	r.run("DELETE FROM drained.t")
-	r.command("describe", "; until fairfeed subscription describe drained --json | grep 'was emptied'; do sleep 0.1; done")
+	await(t, "the sink misses them", func() bool { return r.watermark() == 0 })
 	r.command("verify", "--repair "+patiently, "was missing", "equals the store")
 	r.mustEqual()
 }

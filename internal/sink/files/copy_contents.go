@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 // contents is what the markers that a reader needs have listed.
@@ -188,7 +189,11 @@ func (d *descent) take(ctx context.Context) marker {
 	for i := range count {
 		reading.Go(func() {
 			name := d.name(m.Sequence - 1 - i)
-			if markers[i], failures[i] = d.read(ctx, name); errors.Is(failures[i], fs.ErrNotExist) {
+			failures[i] = destination.Contain(func() (err error) {
+				markers[i], err = d.read(ctx, name)
+				return err
+			})
+			if errors.Is(failures[i], fs.ErrNotExist) {
 				failures[i] = errMissing(name)
 			}
 		})

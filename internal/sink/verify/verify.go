@@ -196,20 +196,15 @@ func (c *comparison) takeWatermarks() error {
 // readBoth visits the rows of the two sides, each side in a goroutine of its own.
 func (c *comparison) readBoth(ctx context.Context, fail context.CancelCauseFunc, visit func(side, *destination.Entry)) error {
 	read := func(s side, scan func(func(*destination.Entry)) error) {
-		// A damaged file must not take down the sinks and streams beside it.
-		defer func() {
-			if failure := recover(); failure != nil {
-				fail(fmt.Errorf("reading the %s has met a bug in fairfeed: %v", s, failure))
-			}
-		}()
 		const betweenReports = 1024
 		var rows uint64
-		err := scan(func(e *destination.Entry) {
+		count := func(e *destination.Entry) {
 			if rows++; rows%betweenReports == 0 {
 				c.Progress.rows[s].Store(rows)
 			}
 			visit(s, e)
-		})
+		}
+		err := destination.Contain(func() error { return scan(count) })
 		if c.Progress.rows[s].Store(rows); err != nil {
 			fail(fmt.Errorf("reading the %s: %w", s, err))
 		}
