@@ -63,13 +63,21 @@ func (s *Store) PushLocks(ctx context.Context, locks []*Lock, ts uint64) (pushed
 // ScanLocks returns the first locks at or below ts that hold the shard's resolved timestamp, and the
 // keys that it did not get to. From then on the shard lets no new write commit at or below ts.
 func (s *Store) ScanLocks(ctx context.Context, route Route, ts uint64) (locks []*Lock, rest keys.Range, _ error) {
+	span, onlyTiDB := route.Range, s.knownToHaveKeyspaces()
+	if onlyTiDB { // No other key can be scanned, or followed.
+		served := tidbKeys.Clip(span)
+		if len(served) == 0 {
+			return nil, rest, nil
+		}
+		span, rest = served[0], served[1:].Span()
+	}
 	conn, err := s.readConn(ctx, route.Node)
 	if err != nil {
 		return nil, rest, err
 	}
 	response, err := tikvpb.NewTikvClient(conn).KvScanLock(ctx, &kvrpcpb.ScanLockRequest{
 		Context: s.header(route), MaxVersion: ts, Limit: recordsPerScan,
-		StartKey: []byte(route.Range.Start), EndKey: route.Range.EndBytes(),
+		StartKey: []byte(span.Start), EndKey: span.EndBytes(),
 	})
 	switch {
 	case err != nil:
@@ -78,6 +86,9 @@ func (s *Store) ScanLocks(ctx context.Context, route Route, ts uint64) (locks []
 		return nil, rest, regionError(response.RegionError)
 	case response.Error.GetLocked() != nil:
 		return nil, rest, &writeInFlightError{response.Error.Locked.LockVersion}
+	case !onlyTiDB && wrongKeyMode.MatchString(response.Error.GetAbort()):
+		s.hasKeyspaces.Store(new(true))
+		return s.ScanLocks(ctx, route, ts)
 	case response.Error != nil:
 		return nil, rest, fmt.Errorf("the store refused a scan for locks: %v", response.Error)
 	case countHolders(response.Locks) >= recordsPerScan:

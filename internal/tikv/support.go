@@ -49,6 +49,20 @@ func (s *Store) CheckKeys(ctx context.Context, set keys.Set) error {
 	return nil
 }
 
+// PageSpan returns as much of wanted's span as one page can cover. Under API v2 none can reach from TiDB's metadata to its tables.
+func PageSpan(wanted keys.Set) keys.Range {
+	span := wanted.Span()
+	if metadata := tidbKeys[0]; metadata.Contains(span.Start) && len(wanted.Subtract(tidbKeys)) == 0 {
+		return wanted.SpanIn(metadata)
+	}
+	return span
+}
+
+func (s *Store) knownToHaveKeyspaces() bool {
+	known := s.hasKeyspaces.Load()
+	return known != nil && *known
+}
+
 // learnAPIVersion reads one key outside TiDB's from each of several nodes. The
 // first answer decides, since all nodes of a store run one version.
 func (s *Store) learnAPIVersion(ctx context.Context) {

@@ -149,7 +149,7 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 		state.bypass = tikv.Bypass{TS: r.oldest}
 	}
 	var page tikv.Page
-	began, span, maxRows := time.Now(), r.wanted.Span(), s.maxRows(r)
+	began, span, maxRows := time.Now(), tikv.PageSpan(r.wanted), s.maxRows(r)
 	suspected := state.suspect.Contains(span.Start)
 	if suspected {
 		span = state.suspect
