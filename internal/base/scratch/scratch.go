@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 )
@@ -37,6 +39,7 @@ type Disk struct {
 	// whole is the disk that this is a part of, or nil.
 	whole  *Disk
 	device *device
+	evict  atomic.Pointer[func() bool]
 }
 
 // Open removes the files of an earlier run. A directory that cannot be used shows up in Create.
@@ -69,12 +72,36 @@ func (d *Disk) tryTake(bytes int64) bool {
 	if !d.space.TryTake(bytes) {
 		return false
 	}
-	if d.whole != nil && !d.whole.tryTake(bytes) {
-		d.space.Add(-bytes)
-		return false
+	for d.whole != nil && !d.whole.tryTake(bytes) {
+		if !d.whole.evictOwn() {
+			d.space.Add(-bytes)
+			return false
+		}
 	}
 	return true
 }
+
+// SetEvictor makes d's own files a cache, which gives way to its parts. evict removes one of them, and reports whether there was any.
+func (d *Disk) SetEvictor(evict func() bool) { d.evict.Store(&evict) }
+
+func (d *Disk) evictOwn() bool {
+	evict := d.evict.Load()
+	return evict != nil && (*evict)()
+}
+
+// withRoom repeats write for as long as the file system is full and a cache gives way.
+func (d *Disk) withRoom(write func() error) error {
+	err := write()
+	for cache := d.whole; cache != nil; cache = cache.whole {
+		for NoSpace(err) && cache.evictOwn() {
+			err = write()
+		}
+	}
+	return err
+}
+
+// NoSpace reports whether err says that the file system is full.
+func NoSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // Limit returns how many bytes its files may hold.
 func (d *Disk) Limit() int64 { return d.limit }
@@ -149,9 +176,11 @@ func (f *File) AppendPieces(data []byte, ends []int) ([]Extent, error) {
 		start = end
 	}
 	f.length += int64(len(data))
-	return extents, f.disk.device.move(len(data), func() error {
-		_, err := f.file.WriteAt(data, offset)
-		return err
+	return extents, f.disk.withRoom(func() error {
+		return f.disk.device.move(len(data), func() error {
+			_, err := f.file.WriteAt(data, offset)
+			return err
+		})
 	})
 }
 

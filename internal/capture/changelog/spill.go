@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sort"
-	"syscall"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
@@ -34,6 +33,15 @@ func (l *Log) Run(ctx context.Context) {
 	s := spiller{Log: l}
 	ticker := time.NewTicker(trimInterval)
 	defer ticker.Stop()
+	wanted, evicted := make(chan struct{}), make(chan bool)
+	l.config.Disk.SetEvictor(func() bool {
+		select {
+		case wanted <- struct{}{}:
+			return <-evicted
+		case <-ctx.Done():
+			return false
+		}
+	})
 	var checked time.Time
 	for {
 		select {
@@ -42,6 +50,8 @@ func (l *Log) Run(ctx context.Context) {
 				seg.file.Remove()
 			}
 			return
+		case <-wanted:
+			evicted <- s.giveWay()
 		case <-ticker.C:
 		case <-l.crowded:
 		}
@@ -55,6 +65,16 @@ func (l *Log) Run(ctx context.Context) {
 		}
 		s.freeSegments()
 	}
+}
+
+// giveWay frees a file for another user of the disk, and reports whether there was one.
+func (s *spiller) giveWay() bool {
+	if len(s.mu.segments) == 0 {
+		return false
+	}
+	s.evict("disk_limit")
+	s.freeSegments()
+	return true
 }
 
 func (l *Log) checkDisk() {
@@ -105,7 +125,7 @@ func (s *spiller) spillOldest() bool {
 	}
 	chunks, err := s.write(seq, inMemory, sliceEnds)
 	switch {
-	case (errors.Is(err, scratch.ErrFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && anyOnDisk:
+	case (errors.Is(err, scratch.ErrFull) || scratch.NoSpace(err)) && anyOnDisk:
 		s.noteFailure(err)
 		s.evict("disk_full")
 	case err != nil:

@@ -14,7 +14,9 @@ const (
 	// maxStride is the longest usual distance between two watermarks. It is more than any store's resolved interval.
 	maxStride = 3 * time.Second
 	// After a life that got further, a consumer's reach is one part in reachGrowth longer than what that gained.
-	minReach, reachGrowth = time.Second, 8
+	minReach, reachGrowth = time.Millisecond, 8
+	// Once a reach of shortReach has failed, a refill is tried first. Only a puller whose disk cannot take one goes on to shorter ones.
+	shortReach = time.Second
 )
 
 // streamState is what the reader has of the changes that a repair brings. It decides in which order they are sent.
@@ -76,7 +78,7 @@ func nextReach(last refill.Debt, from uint64) (reach time.Duration, promising bo
 	case gained > 0:
 		return max(gained+gained/reachGrowth, minReach), gained > time.Since(last.At)
 	}
-	return max(last.Reach/2, minReach), last.Reach > minReach
+	return max(last.Reach/2, minReach), last.Reach > shortReach
 }
 
 // cut says how the next repair serves a consumer that came back: by a refill, or in key order up to end.
@@ -89,7 +91,7 @@ func (d *debt) cut(from uint64, owed time.Duration) (sorted bool, end uint64) {
 		return true, 0
 	}
 	if d.sortsBelow = 0; d.From == 0 { // If it has no reach yet it may stay up, and then one read is enough.
-		d.Reach, d.From, d.At = cmp.Or(d.Reach, max(owed, minReach)), from, time.Now()
+		d.Reach, d.From, d.At = cmp.Or(d.Reach, max(owed, shortReach)), from, time.Now()
 	}
 	// The reads of one life lengthen ever faster, so a consumer that now stays up costs the store few more.
 	reaches := float64(tso.Sub(max(from, d.From), d.From)) / float64(d.Reach)

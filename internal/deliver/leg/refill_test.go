@@ -160,7 +160,7 @@ func TestAConsumerThatStopsCrashingIsNotHeldToShortStrides(t *testing.T) {
 		r := &reader{model: m, service: service, ts: now()}
 		time.Sleep(5 * time.Minute)
 		known := refill.Reader{Start: subscribed[0].Start}
-		service.config.Refills.NoteDebt(known, refill.Debt{UpTo: now(), Reach: minReach})
+		service.config.Refills.NoteDebt(known, refill.Debt{UpTo: now(), Reach: shortReach})
 		r.readUntil(t, now())
 		m.locked(func() {
 			if reads := m.fetches["a"]; reads < 3 || reads > 7 {
