@@ -3,7 +3,6 @@ package puller
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -95,18 +94,10 @@ func (c gatewayCluster) Read(ctx context.Context, puller string, request *puller
 	// A local leg guards the consumer's connection itself.
 	guard := c.sockets.Guard(ctx)
 	defer guard.Close()
-	return notTheConsumers(c.remote.Read(ctx, puller, request, func(message *pullerv1.ReadResponse) error {
+	return c.remote.Read(ctx, puller, request, func(message *pullerv1.ReadResponse) error {
 		guard.Sending(message, len(message.Changes))
 		return deliver(message)
-	}))
-}
-
-// notTheConsumers keeps a refusal of this puller's token from ending a stream, whose consumer would blame its own.
-func notTheConsumers(err error) error {
-	if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
-		return status.Error(codes.Unavailable, "it refuses this puller's peer token")
-	}
-	return err
+	})
 }
 
 // spare makes a newcomer's changes from other pullers wait for this one's link too. A local leg's have done so.
@@ -123,8 +114,7 @@ func (c gatewayCluster) Probe(ctx context.Context, puller string, l *pullerv1.Le
 	if puller == c.self {
 		return c.local.Probe(ctx, l)
 	}
-	answer, err := c.remote.Probe(ctx, puller, l)
-	return answer, notTheConsumers(err)
+	return c.remote.Probe(ctx, puller, l)
 }
 
 func (c gatewayCluster) Layout(ctx context.Context, _ uint64) (*pullerv1.Layout, error) {

@@ -3,7 +3,6 @@ package puller
 import (
 	"context"
 	"path/filepath"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -28,8 +27,6 @@ const (
 	sinkOnlyShare = 12
 )
 
-const lookupTimeout = 5 * time.Second
-
 // SinkConfig says whether a process runs sinks, and what they may use.
 type SinkConfig struct {
 	Off                bool
@@ -42,22 +39,13 @@ func (p *Puller) newSinkHost(sixteenths int64, disk *scratch.Disk) *sink.Host {
 		sixteenths = 0
 	}
 	return sink.New(sink.Config{
-		Self: config.Advertise, Catalog: sinkCatalog{p.catalog}, Etcd: p.etcd, Connect: p.newClient, Peer: p.peers.Conn, ReadPrevious: p.store.ReadPrevious,
+		Self: config.Advertise, Catalog: sinkCatalog{p.catalog}, Etcd: p.etcd, Peer: p.peers.Conn, ReadPrevious: p.store.ReadPrevious,
+		Pullers: func(ctx context.Context) ([]string, error) { return cluster.Addresses(ctx, p.etcd) }, DialOptions: config.PeerOptions,
 		Environment: destination.Environment{
 			FileDir: config.Sinks.FileDir, SecretDir: config.Sinks.SecretDir, TempDir: filepath.Join(config.DataDir, "sinks"), StoreID: p.store.ClusterID(),
 		},
 		MemoryBytes: p.memoryShare(sixteenths), Disk: disk, Logger: config.Logger, Metrics: config.Metrics,
 	})
-}
-
-func (p *Puller) newClient(ctx context.Context) (*client.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	addresses, err := cluster.Addresses(ctx, p.etcd)
-	if err != nil {
-		return nil, err
-	}
-	return client.New(client.Config{Addrs: addresses, DialOptions: p.config.PeerOptions})
 }
 
 func sinkOf(sub *catalog.Subscription) sink.Sink {

@@ -35,7 +35,7 @@ type delivery struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 	logger *slog.Logger
-	// failures counts the attempts since a position was last acknowledged. It belongs to run.
+	// failures counts the attempts since a new position was last acknowledged. It belongs to run.
 	failures int
 	// gone is a committer's position whose history the store no longer has. It belongs to run too.
 	gone []byte
@@ -173,8 +173,13 @@ func (d *delivery) admit(ctx context.Context, turn Turn, writer destination.Writ
 	return from, cmp.Or(err, checkIdentity(known, found))
 }
 
-func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, turn Turn, from destination.Checkpoint, p *pump) error {
-	api, err := d.host.Connect(ctx)
+func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, turn Turn, from destination.Checkpoint, p *pump) (err error) {
+	ctx, end := context.WithCancelCause(ctx)
+	defer func() {
+		err = cmp.Or(context.Cause(ctx), err)
+		end(nil)
+	}()
+	api, err := d.connect(ctx, end)
 	if err != nil {
 		return err
 	}
@@ -193,20 +198,17 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 		defer syncer.close()
 		ack = syncer.ack
 	}
+	startTS := cmp.Or(from.ResumeTS, turn.AckedTS)
 	flushed := func(checkpoint destination.Checkpoint, changes int) {
 		if checkpoint.Position != nil {
 			ack(checkpoint.Position)
-			d.failures = 0
 			d.pace.Settled()
 		}
 		d.host.written.Of(d.Name).Add(changes)
-		// Positions alone come even while a snapshot is stuck, so they are no sign of health.
-		if changes > 0 || checkpoint.Watermark != 0 {
-			d.record(fairfeedv1.SinkStatus_DELIVERING, nil)
-		}
+		d.noteProgress(startTS, checkpoint, changes)
 	}
 	if d.Tables {
-		p.strays, p.reachedTS = client.Keys{}, cmp.Or(from.ResumeTS, turn.AckedTS)
+		p.strays, p.reachedTS = client.Keys{}, startTS
 		p.tables = d.newTables(ctx, traits, turn, stream, p.writer)
 	}
 	if traits.OrderedWatermarks {
@@ -226,6 +228,18 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk, Split: exact && !inCommitOrder, AllowRepeats: true, InCommitOrder: inCommitOrder})
 	defer batches.Close()
 	return p.run(ctx, p.batches(batches))
+}
+
+// noteProgress follows a flush. Positions alone come even while a snapshot is stuck, and each
+// attempt is sent the watermark that it starts from, so neither is a sign of health.
+func (d *delivery) noteProgress(startTS uint64, checkpoint destination.Checkpoint, changes int) {
+	if changes == 0 && (checkpoint.Watermark == 0 || checkpoint.ResumeTS <= startTS) {
+		return
+	}
+	if checkpoint.Position != nil {
+		d.failures = 0
+	}
+	d.record(fairfeedv1.SinkStatus_DELIVERING, nil)
 }
 
 // stamp puts a stamper between a pump and its committer.

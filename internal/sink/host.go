@@ -94,9 +94,10 @@ type Config struct {
 	Self    string
 	Catalog Catalog
 	Etcd    *clientv3.Client
-	// Connect returns a new client of the pullers, and Peer a connection to another process.
-	Connect func(context.Context) (*client.Client, error)
-	Peer    func(address string) grpc.ClientConnInterface
+	// Pullers returns the addresses of those that are running, which take DialOptions. Peer returns a connection to another process.
+	Pullers     func(context.Context) ([]string, error)
+	DialOptions []grpc.DialOption
+	Peer        func(address string) grpc.ClientConnInterface
 	// ReadPrevious gives changes their previous values, from the store.
 	ReadPrevious func(context.Context, []*client.Change) error
 	destination.Environment

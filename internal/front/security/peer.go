@@ -20,7 +20,7 @@ func (g *Guard) PeerOptions() []grpc.DialOption {
 		options = append(options, peers.Credentials(peerTLS{credentials.NewTLS(nil), g}))
 	}
 	if g.Authenticates() {
-		options = append(options, grpc.WithPerRPCCredentials(peerToken{g}), grpc.WithChainStreamInterceptor(peerToken{g}.outlast))
+		options = append(options, grpc.WithPerRPCCredentials(peerToken{g}), grpc.WithChainUnaryInterceptor(callPeer), grpc.WithChainStreamInterceptor(openPeerStream))
 	}
 	return options
 }
@@ -47,26 +47,32 @@ func (t peerToken) GetRequestMetadata(context.Context, ...string) (map[string]st
 
 func (t peerToken) RequireTransportSecurity() bool { return t.guard.Encrypts() }
 
-// outlast has a stream opened again if it ends for a token that has been replaced since it began.
-func (t peerToken) outlast(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	sent := t.guard.access.get().peerToken
+// blamePeer takes a puller that refuses the peer token for one that is away. Its caller then tries
+// another, or the same with a token that has been replaced since, and no consumer blames its own.
+func blamePeer(conn *grpc.ClientConn, err error) error {
+	if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+		return status.Errorf(codes.Unavailable, "puller %s refuses the peer token: %s", conn.Target(), status.Convert(err).Message())
+	}
+	return err
+}
+
+func callPeer(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	return blamePeer(conn, invoke(ctx, method, request, reply, conn, options...))
+}
+
+func openPeerStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	stream, err := open(ctx, desc, conn, method, options...)
 	if err != nil {
 		return nil, err
 	}
-	return peerStream{stream, t.guard, sent}, nil
+	return peerStream{stream, conn}, nil
 }
 
 type peerStream struct {
 	grpc.ClientStream
-	guard *Guard
-	token string
+	conn *grpc.ClientConn
 }
 
 func (s peerStream) RecvMsg(message any) error {
-	err := s.ClientStream.RecvMsg(message)
-	if status.Code(err) == codes.Unauthenticated && s.guard.access.get().peerToken != s.token {
-		return status.Error(codes.Unavailable, "the peer token has been replaced")
-	}
-	return err
+	return blamePeer(s.conn, s.ClientStream.RecvMsg(message))
 }
