@@ -77,6 +77,9 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	if next.TS > last.TS {
 		next.advanceTS = now
 	}
+	if len(last.Owed) == 0 && len(next.Owed) > 0 {
+		next.ScanBeganTS = now
+	}
 	write := progressWrite(sub, part, next)
 	// A destination that stores its position may be behind when it was only idle, and resumes from there after an import too.
 	isBehind := next.TS < last.TS && !sub.SinkKind().KeepsPositions || next.edition < last.edition

@@ -32,6 +32,8 @@ type PartProgress struct {
 	Owed keys.Set
 	// Rows and Bytes count the snapshot acknowledged so far.
 	Rows, Bytes uint64
+	// ScanBeganTS is when it last came to owe keys after owing none, as after a DDL.
+	ScanBeganTS uint64
 
 	// edition is the last that is acknowledged. The scans of later ones are in Owed already.
 	edition uint64
@@ -72,7 +74,7 @@ func decodeProgress(stored *catalogv1.Progress, part Part, revision int64) PartP
 	return PartProgress{
 		TS: stored.Ts, Owed: keys.SetFromProto(stored.Owed).Intersect(part.Territory.Bounds()), Rows: stored.SnapshotRows, Bytes: stored.SnapshotBytes,
 		edition: stored.Edition, session: stored.Session, advanceTS: stored.AdvanceTs, revision: revision,
-		receipt: position.ReceiptFromProto(stored.Receipt),
+		receipt: position.ReceiptFromProto(stored.Receipt), ScanBeganTS: stored.ScanBeganTs,
 	}
 }
 
@@ -80,7 +82,7 @@ func decodeProgress(stored *catalogv1.Progress, part Part, revision int64) PartP
 func (p PartProgress) encode(acceptTS uint64, part Part) *catalogv1.Progress {
 	return &catalogv1.Progress{
 		AcceptTs: acceptTS, Ts: p.TS, Owed: part.Territory.Bounds().Outline(p.Owed).Proto(), AdvanceTs: p.advanceTS, SnapshotRows: p.Rows, SnapshotBytes: p.Bytes,
-		Edition: p.edition, Session: p.session, Receipt: p.receipt.Proto(),
+		Edition: p.edition, Session: p.session, Receipt: p.receipt.Proto(), ScanBeganTs: p.ScanBeganTS,
 	}
 }
 

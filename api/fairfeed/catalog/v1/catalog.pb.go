@@ -1519,6 +1519,8 @@ type Progress struct {
 	Edition uint64 `protobuf:"varint,7,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The session that acknowledged it, or 0 if that is not known.
 	Session uint64 `protobuf:"varint,8,opt,name=session,proto3" json:"session,omitempty"`
+	// When it last came to owe keys after owing none, as after a DDL. Only statuses read it.
+	ScanBeganTs uint64 `protobuf:"varint,9,opt,name=scan_began_ts,json=scanBeganTs,proto3" json:"scan_began_ts,omitempty"`
 	// What a destination of files or PostgreSQL must hold for this position to be its own.
 	Receipt       *v1.SinkReceipt `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1607,6 +1609,13 @@ func (x *Progress) GetEdition() uint64 {
 func (x *Progress) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *Progress) GetScanBeganTs() uint64 {
+	if x != nil {
+		return x.ScanBeganTs
 	}
 	return 0
 }
@@ -2138,7 +2147,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\aSection\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\x04R\x06shards\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xb5\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xd9\x02\n" +
 	"\bProgress\x12\x1b\n" +
 	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12)\n" +
@@ -2148,7 +2157,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
-	"\asession\x18\b \x01(\x04R\asession\x122\n" +
+	"\asession\x18\b \x01(\x04R\asession\x12\"\n" +
+	"\rscan_began_ts\x18\t \x01(\x04R\vscanBeganTs\x122\n" +
 	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xae\x02\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
