@@ -49,9 +49,9 @@ groups:
         annotations:
           summary: "The watermark of {{ $labels.subscription }} is over five minutes old."
 
+      # A consumer that returns may be sent minutes of its stream at once, so the delay must also have lasted.
       - alert: FairfeedConsumerStalled
-        expr: min without (instance) (fairfeed_consumer_delay_seconds) > 120
-        for: 3m
+        expr: min without (instance) (fairfeed_consumer_delay_seconds) > 120 and min without (instance) (fairfeed_consumer_delay_seconds offset 90s) > 30
         labels: { severity: critical }
         annotations:
           summary: "A consumer of {{ $labels.subscription }} is connected, but does not read or does not acknowledge."

@@ -288,3 +288,14 @@ tests:
           - { labels: '{alertname="FairfeedWatermarkStuck",subscription="ahead-and-late"}', value: 1 }
           - { labels: '{alertname="FairfeedHoldExpiring",subscription="ahead-and-late"}', value: 1 }
           - { labels: '{alertname="FairfeedWatermarkStuck",subscription="still"}', value: 1 }
+
+  - name: a consumer that has just passed two minutes
+    interval: 30s
+    input_series:
+      - { series: 'fairfeed_consumer_delay_seconds{instance="a",subscription="stalled"}', values: 5+30x4 }
+      - { series: 'fairfeed_consumer_delay_seconds{instance="a",subscription="later"}', values: 0 25+30x3 }
+    promql_expr_test:
+      - expr: count by (alertname, subscription) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="FairfeedConsumerStalled",subscription="stalled"}', value: 1 }
