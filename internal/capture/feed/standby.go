@@ -26,7 +26,7 @@ func (f *Feed) unwatchedLocked(set keys.Set) keys.Set {
 	var read []keys.Range
 	for w := range f.watches {
 		if set.Overlaps(w.span) {
-			read = append(read, w.span)
+			read = append(read, w.spans...)
 		}
 	}
 	return set.Subtract(keys.NewSet(read...))
@@ -34,11 +34,12 @@ func (f *Feed) unwatchedLocked(set keys.Set) keys.Set {
 
 // promoteLocked notes that w reads its keys here. The caller reclassifies those for which that is news.
 func (f *Feed) promoteLocked(w *Watch) (changed keys.Set) {
+	read := keys.NewSet(w.spans...)
 	if d := f.duties.Load(); d.unread.Overlaps(w.span) {
-		changed = f.setDutiesLocked(duties{unread: d.unread.Subtract(keys.Set{w.span}), awaited: d.awaited})
+		changed = f.setDutiesLocked(duties{unread: d.unread.Subtract(read), awaited: d.awaited})
 	}
 	if standby := *f.standby.Load(); standby.Overlaps(w.span) {
-		changed = changed.Union(f.setStandbyLocked(standby.Subtract(keys.Set{w.span})))
+		changed = changed.Union(f.setStandbyLocked(standby.Subtract(read)))
 	}
 	return changed
 }
