@@ -29,7 +29,7 @@ A stream that passes a DDL already makes up for it: a new id is either empty, an
 | New columns or conditions bring rows with no snapshot too | Refusing until the command says which | The manual prescribes that command after a DDL has stopped a stream, and a DDL brings such rows already |
 | `Batches` repeats the changes that were undone | Scanning those tables | A puller cannot tell which consumers leave changes out, so all would get the scans. The price is that an added column has changes come twice |
 | A replica's refill skips the replay | Skipping it for all | A topic's or a webhook's readers may want every change |
-| Fields were only added | A new format or protocol | Streams go on through a rolling upgrade. An earlier puller or Go client keeps its bugs until it is replaced |
+| The catalog and positions only gain fields | New formats | Every earlier puller would exit when the first new one started |
 
 One wrong guess: I first held that a seek forward owes nothing for a table that was created in the skipped time, since its rows are skipped changes. But after a seek back, the list of tables has dropped rows that the copy had. Taking that seek back lost them all.
 

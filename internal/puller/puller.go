@@ -187,12 +187,20 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	p.catalog, err = catalog.Open(ctx, catalog.Config{
 		Etcd: p.etcd, EtcdTLS: etcdTLS, CompactEtcd: len(config.Etcd) > 0, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger,
 		Smallest: p.smallestMember, Ledger: p.pdEtcd, Witness: scratch.NewNotebook(config.DataDir), Self: config.Advertise + " on " + host, LeaseTerm: lease.Term,
-		Definitions: func() catalog.Definitions { return p.tables },
+		Definitions: p.definitions,
 	})
 	if err != nil {
 		return err
 	}
 	return p.checkCatalogFits()
+}
+
+// definitions returns nil in a process that only runs sinks.
+func (p *Puller) definitions() catalog.Definitions {
+	if p.tables == nil {
+		return nil
+	}
+	return p.tables
 }
 
 func (p *Puller) connect(ctx context.Context) (now uint64, err error) {

@@ -2,6 +2,7 @@ package puller
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 
 	"google.golang.org/grpc/codes"
@@ -149,7 +150,7 @@ func (c sinkCatalog) Owed(ctx context.Context, s sink.Sink, part int, session ui
 		if err == nil {
 			start, err = c.ApplyRules(ctx, sub, uint32(number), start)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, catalog.ErrNoDefinitions) { // The sink then asks for those rows itself.
 			return nil, err
 		}
 		owed = owed.Subtract(part.Ranges.Subtract(start.At.Unscanned))

@@ -8,4 +8,10 @@
 
 **Fix.** Refusing earlier programs was built first, and taken out. They send nothing with that call that tells them from any other Go program, and the first to be refused was the history check. In `9638e84` a caller that did not name the present protocol got the newer fields twice, the second time packed behind `created_digest`, which every program since `c298870` keeps. An import still unpacks them, but exports are no longer packed. One that lacks its epoch is refused, with a remedy.
 
-**Test.** `catalog.TestAnExportThatAnEarlierProgramSavesImportsWhole` and `TestBadImportChangesNothing`.
+It came back when exports gained the former names of hidden columns, which the command of `f4bab5e9` dropped. Now each of fairfeed's programs names the format of exports that it knows, and one that names an earlier format, or only a protocol, is refused.
+
+**Cost.** Backup jobs fail from the upgrade until their command is replaced.
+
+**Open** for the commands up to `c298870`, which name nothing. To refuse them would be to refuse every plain gRPC client. Their files are refused at import.
+
+**Test.** `protocol.TestAnExportIsRefusedToAProgramThatWouldDropSomeOfIt`, whose case of such a command is expected to fail, `catalog.TestAnExportThatAnEarlierProgramSavesImportsWhole` and `TestBadImportChangesNothing`.

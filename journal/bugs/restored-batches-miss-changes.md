@@ -9,6 +9,8 @@
 **Fix.** A change of parts records each part's last acknowledgement. A position is refused if its part has acknowledged a later one, and `Batches` checks those of the parts that have ended.
 Going back to it would not do: the keys that came from other parts may be further behind still. The code is `FAILED_PRECONDITION`, because consumers answer `ABORTED` by subscribing without their position.
 
+**What failed.** One seed in a hundred of the random operations had a sound position refused. An import had undone its division, and the export's acknowledgement counted as later.
+
 **Cost.** A consumer that acknowledges positions which it does not store must subscribe without its position after such a change.
 
-**Test.** `TestACopyIsRightAfterOneOperationBehindADDL` and `catalog.TestAPositionThatAChangeOfPartsHasLeftBehindIsRefused`.
+**Test.** `TestACopyIsRightAfterOneOperationBehindADDL` and the tests in `catalog/former_division_test.go`.

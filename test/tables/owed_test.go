@@ -31,14 +31,15 @@ func TestSinksKeepTheirRowsThroughOperationsAmongDDLs(t *testing.T) {
 	g.front = k.front
 	var playing sync.WaitGroup
 	for name, test := range map[string]func(*testing.T){
-		"a topic is sought past DDLs":              k.seekPastDDLs,
-		"a topic gets another key":                 k.changeTheKey,
-		"a replica is sought past DDLs":            g.seekPastDDLs,
-		"an adopted replica gets other rules":      g.changeAdoptedRules,
-		"a replica is imported from before a DDL":  g.importBehindADDL,
-		"files get a condition after a seek back":  func(t *testing.T) { k.narrowFilesAfterASeek(t, dir) },
-		"a move of files is undone and made again": k.redoAMove,
-		"a webhook moves to another receiver":      k.moveToAnotherReceiver,
+		"a topic is sought past DDLs":                k.seekPastDDLs,
+		"a topic gets another key":                   k.changeTheKey,
+		"a replica is sought past DDLs":              g.seekPastDDLs,
+		"an adopted replica gets other rules":        g.changeAdoptedRules,
+		"a replica is imported from before a DDL":    g.importBehindADDL,
+		"files get a condition after a seek back":    func(t *testing.T) { k.narrowFilesAfterASeek(t, dir) },
+		"a move of files is undone and made again":   k.redoAMove,
+		"a replica is imported from before a rename": g.importBehindARename,
+		"a webhook moves to another receiver":        k.moveToAnotherReceiver,
 	} {
 		playing.Go(func() { t.Run(name, test) })
 	}
@@ -134,6 +135,23 @@ func (g replicaRig) importBehindADDL(t *testing.T) {
 	must(g.api.ImportSubscriptions(t.Context(), export))
 	s.run("INSERT users VALUES (3, 3)")
 	r.mustEqual()
+}
+
+func (g replicaRig) importBehindARename(t *testing.T) {
+	s, r := g.start(t, "hidden", "CREATE TABLE staff (id INT PRIMARY KEY, ssn INT)")
+	r.create(g.uri(""), "--columns '!ssn'")
+	g.awaitSink(t, r.name, s.landed())
+	export := must(exportOf(t.Context(), g.api, r.name))
+	s.run("CREATE TABLE users (id INT PRIMARY KEY, age INT, ssn CHAR(9)); INSERT users VALUES (1, 2, 'secret'); ALTER TABLE users RENAME COLUMN ssn TO tax_id")
+	s.landed()
+	g.operate(t, r.name, "change --columns '!ssn, !tax_id' --force")
+	g.awaitSink(t, r.name, must(g.store.GetTimestamp(t.Context())))
+	g.operate(t, r.name, "delete --force")
+	must(g.api.ImportSubscriptions(t.Context(), export))
+	r.reach("watermark")
+	if rows := fmt.Sprint(r.query("SELECT * FROM hidden.users")); rows != "[[1 2]]" {
+		t.Errorf("the replica has %s", rows)
+	}
 }
 
 func (f *front) narrowFilesAfterASeek(t *testing.T, dir string) {

@@ -14,6 +14,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 )
 
 // changingCalls have options that an earlier release would ignore, and then do something else than was asked.
@@ -46,7 +47,7 @@ func DialOptions(own int) []grpc.DialOption {
 type client struct{ own int }
 
 func (c *client) named(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, header, strconv.Itoa(c.own))
+	return metadata.AppendToOutgoingContext(ctx, header, strconv.Itoa(c.own), exportHeader, strconv.Itoa(version.ExportFormat))
 }
 
 func (c *client) unary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {

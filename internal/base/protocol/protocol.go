@@ -5,6 +5,7 @@
 //   - Streams are opened, and legs are read, only between equal protocols.
 //   - A client changes subscriptions only through a server that is at least as new as itself.
 //   - A server refuses a public request that has a field it does not know, whoever sent it.
+//   - A server gives an export only to a client that knows its format.
 //
 // The other calls between pullers, such as for the layout, leases and scan slots, must keep working across releases.
 package protocol
@@ -20,7 +21,8 @@ import (
 )
 
 const (
-	header = "fairfeed-protocol"
+	header       = "fairfeed-protocol"
+	exportHeader = "fairfeed-export-format"
 	// unnamed is the last protocol whose programs sent no header.
 	unnamed = 2
 )

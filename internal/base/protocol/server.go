@@ -10,6 +10,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 )
 
 // Cluster is implemented by a server that knows the other pullers.
@@ -51,12 +54,16 @@ func (s server) stream(service any, stream grpc.ServerStream, info *grpc.StreamS
 	return handle(service, stream)
 }
 
-// greet answers a caller's header, and refuses legs to one that speaks another protocol.
+// greet answers a caller's header, and refuses legs and exports to one that would misread them.
 func (s server) greet(ctx context.Context, method string) error {
 	named := metadata.ValueFromIncomingContext(ctx, header)
 	if len(named) > 0 {
 		if err := grpc.SetHeader(ctx, Header(s.own)); err != nil {
 			return err
+		}
+		if method == fairfeedv1.Fairfeed_ExportSubscriptions_FullMethodName && numberIn(metadata.ValueFromIncomingContext(ctx, exportHeader)) < version.ExportFormat {
+			return status.Errorf(codes.FailedPrecondition,
+				"exports have format %d, of which this program would not save all: use a `fairfeed` command from the pullers' release", version.ExportFormat)
 		}
 	}
 	theirs := numberIn(named)

@@ -61,7 +61,7 @@ type Config struct {
 	HoldTTL time.Duration
 	// Smallest, if set, returns the puller with the least memory for subscriptions, and how much that is.
 	Smallest func() (puller string, room int64)
-	// Definitions is nil in a process that neither changes subscriptions nor opens streams. They need the catalog, so they come later.
+	// Definitions need the catalog, and so come later. A process that neither seeks subscriptions nor opens streams has none.
 	Definitions func() Definitions
 	Logger      *slog.Logger
 }

@@ -28,6 +28,13 @@ type Definitions interface {
 	Compare(ctx context.Context, sub *Subscription, former Rules, ts uint64) (Difference, error)
 }
 
+// ErrNoDefinitions says that this process cannot tell what a change of rules owes.
+var ErrNoDefinitions = unavailable("this process does not read TiDB's definitions")
+
+func (c *Catalog) hasDefinitions() bool {
+	return c.config.Definitions != nil && c.config.Definitions() != nil
+}
+
 // Difference has the keys of the tables that new rules treat otherwise than former ones.
 type Difference struct {
 	// A copy may lack some of Added. It must not have Removed as the stream begins.
@@ -39,6 +46,9 @@ type Difference struct {
 // owedByRules returns what the changes of rules after an edition ask of a position at ts: rows, and clears that bring none.
 func (c *Catalog) owedByRules(ctx context.Context, sub *Subscription, edition, ts uint64) (rows, removed keys.Set, _ error) {
 	_, ofRules := sub.shape.editions.splitTables(edition)
+	if len(ofRules) > 0 && !c.hasDefinitions() {
+		return nil, nil, ErrNoDefinitions
+	}
 	for _, edit := range ofRules {
 		difference, err := c.config.Definitions().Compare(ctx, sub, edit.formerRules, ts)
 		if err != nil {
@@ -84,7 +94,7 @@ func (s *Subscription) mayHaveTakenOver() bool { return s.SinkKind().Mirrors || 
 func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, ts, safepoint uint64) (keys.Set, error) {
 	from, edition := e.progress.Slowest().TS, e.progress.oldestEdition()
 	_, ofRules := e.sub.shape.editions.splitTables(edition)
-	if c.config.Definitions == nil || ts <= from && len(ofRules) == 0 {
+	if !c.hasDefinitions() || ts <= from && len(ofRules) == 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -104,6 +105,14 @@ func TestNewRulesBringTheRowsThatWereAskedForAlsoAcrossASeek(t *testing.T) {
 			}
 			w.wantRowsOf(append(test.want, skippedID)...)
 		})
+	}
+}
+
+func TestAProcessWithNoDefinitionsSaysThatItCannotApplyRules(t *testing.T) {
+	w := newShopWorld(t, fairfeedv1.SubscriptionSpec_NOW, "")
+	sub, sinksOnly := w.changeShop(Change{Where: paidOnly}), w.start(w.etcd, Config{Definitions: func() Definitions { return nil }})
+	if _, err := sinksOnly.ApplyRules(w.ctx, sub, 0, must(w.Resume(sub, 0, nil, 0))); !errors.Is(err, ErrNoDefinitions) {
+		t.Errorf("the error is %v", err)
 	}
 }
 

@@ -111,6 +111,8 @@ func (e entry) acknowledgedBeyond(issued *pullerv1.Reader, at position.Position)
 		case former.edition == issued.Division:
 			last := former.acked[issued.Part]
 			return last.GetTs() > at.TS || last.GetTs() == at.TS && last.GetSnapshotRows() > at.Rows
+		case former.edition < issued.Division: // An import has undone the position's division.
+			return former.acked[issued.Part].GetTs() > e.sub.ImportTS()
 		case former.acked[issued.Part].GetTs() != 0:
 			return true
 		}

@@ -31,3 +31,18 @@ func TestAPositionThatAChangeOfPartsHasLeftBehindIsRefused(t *testing.T) {
 	check(t, resume(1, last)) // It has been away, so no position of its own says anything.
 	wantError(t, resume(0, last), codes.FailedPrecondition, "seek with a snapshot")
 }
+
+func TestAPositionOfADivisionThatAnImportHasUndoneIsNoBackup(t *testing.T) {
+	w := newWorld(t)
+	w.consume("orders")
+	w.settle("orders")
+	export := must(w.Export(w.ctx))
+	w.change(Change{Name: "orders", Parts: 3, ChangesOnly: true})
+	undone := w.settle("orders")
+	at := w.Acked(undone, 0)
+	check(t, w.Delete(w.ctx, "orders"))
+	must(w.Import(w.ctx, export, noCensus))
+	if must(w.OutlastsDivision(w.change(Change{Name: "orders", Parts: 2, ChangesOnly: true}), reader(undone, 0), at)) {
+		t.Error("the part resumes from it")
+	}
+}

@@ -169,9 +169,6 @@ func (in *imported) makeGood(now uint64) {
 		owing := shape.positionOwing(part, acked.position(shape.parts[part].Ranges), acked.edition)
 		p := &in.positions[part]
 		p.Owed, p.Rows, p.Bytes = owing.Owed, owing.Rows, owing.Bytes
-		if refills && sinkKindOf(head).Mirrors { // A replay would only have it undo DDLs, which its present rows may not allow.
-			p.TS = now
-		}
 	}
 	shape.noteScansIn(head, in.positions)
 }

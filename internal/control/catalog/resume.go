@@ -72,6 +72,10 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	owed := start.surelyOwed(editions, acked).Intersect(share.Ranges)
 	cleared = cleared.Union(sub.unbegun(owed, *from, edition))
 	stale, staleUntil := sub.staleKeys(owed)
+	if start.At.TS < staleUntil && sub.SinkKind().Mirrors && len(share.Ranges.Subtract(stale)) == 0 {
+		// All its rows are about to be replaced. A replay would only have it undo DDLs, which those rows may not allow.
+		start.From.TS, start.From.Unscanned, start.At.TS = staleUntil, start.At.Unscanned, staleUntil
+	}
 	if start.At.TS < staleUntil {
 		// A change from before staleUntil would bring a stale row back, so the stream replays those first.
 		start.ReplanTS, start.MinPageTS = staleUntil, math.MaxUint64

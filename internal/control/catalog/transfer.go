@@ -14,6 +14,7 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -22,7 +23,7 @@ import (
 )
 
 // Each format of an export only adds to the last.
-const exportVersion = 4
+const exportVersion = version.ExportFormat
 
 // maxTakeoverBytes has room for every record of Head.Ended, with the longest sessions.
 const maxTakeoverBytes = (maxEnded + 1) * (MaxParts + 8) * binary.MaxVarintLen64
