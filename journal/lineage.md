@@ -24,6 +24,8 @@ A table's or a column's *aliases* are the names under which the rules have narro
 The store does not say where an `INSERT … SELECT` got its rows, and the tools' names for shadow tables can be set. But both tools create the table with the original's columns before they alter it. So a new table with a narrowed one's columns inherits its rules.
 That narrows a twin that was meant to come whole, which is the safe mistake: `describe` names it, and a change brings its rows. A table with a rule that the other lacks is no copy of it, or shards with a condition each would get them all.
 
+An independent test showed that this mistake is not safe enough: it [emptied a table](bugs/online-alter-empties-table.md), [narrowed an old one](bugs/seek-back-narrows-older-table.md) and [stopped a stream](bugs/new-audit-table-stops-stream.md). A guess now ends when a swap refutes it.
+
 ## What it does not do
 
 - A stream that meets a column's rename still stops if the two names disagree. `!*_new` may be waiting for `total_new` to become `total`, and dropping that column in silence would be wrong too.

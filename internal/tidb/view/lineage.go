@@ -74,7 +74,8 @@ func (l *lineage) table(id int64) *catalogv1.TableLineage {
 func (l *lineage) add(id int64, alias *catalogv1.Alias) bool {
 	table := l.table(id)
 	for _, known := range table.Aliases {
-		same := known.ColumnId == alias.ColumnId && known.Database == alias.Database && known.Name == alias.Name
+		same := known.ColumnId == alias.ColumnId && known.Database == alias.Database && known.Name == alias.Name &&
+			known.Succeeded == alias.Succeeded && slices.Equal(known.CopyOf, alias.CopyOf)
 		if same && (len(known.ReplacedBy) == 0 || alias.SinceTs <= l.RulesTs) {
 			older := alias.SinceTs < known.SinceTs
 			known.SinceTs = min(known.SinceTs, alias.SinceTs)

@@ -212,9 +212,10 @@ func (r *Rules) asOf(table *fairfeedv1.Table, ts uint64) view {
 func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
 	own := r.named(namesOf(table))
 	v := view{table: table, rules: slices.Clone(own), groups: [][]*rule{own}, keysOnly: r.keysOnly}
-	for _, alias := range r.lineage.Tables[table.Id].GetAliases() {
+	aliases := r.lineage.Tables[table.Id].GetAliases()
+	for _, alias := range aliases {
 		switch {
-		case alias.SinceTs > ts:
+		case alias.SinceTs > ts || isRefuted(alias, aliases, ts):
 		case alias.ColumnId != 0:
 			if v.columnAliases == nil {
 				v.columnAliases = make(map[int64][]string)

@@ -26,11 +26,14 @@ type Tracer struct {
 	// ts is that of the last step, and learned says that the lineage has gained by it.
 	start, ts uint64
 	learned   bool
+	// Of the tables from before rulesTS, only the transient are taken for copies.
+	rulesTS   uint64
+	transient map[int64]bool
 }
 
 // NewTracer returns one that awaits a trail that begins at start.
 func NewTracer(rules *Rules, start uint64) *Tracer {
-	return &Tracer{rules: rules, start: start, originals: originals{make(map[string]*family), make(map[int64]string)}}
+	return &Tracer{rules: rules, start: start, rulesTS: rules.lineage.RulesTs, originals: originals{make(map[string]*family), make(map[int64]string)}}
 }
 
 // Take reports whether the lineage has gained by a step. It must then be stored before any position passes that.
@@ -86,7 +89,7 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 }
 
 func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
-	owners := make(map[int64]*fairfeedv1.Table)
+	owners, holders := make(map[int64]*fairfeedv1.Table), formerHolders(changes)
 	for _, c := range changes {
 		for _, id := range schema.PhysicalIDs(c.Before) {
 			owners[id] = c.Before
@@ -95,6 +98,7 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 	for _, c := range changes {
 		switch last := t.rules.lineage.Tables[c.After.GetId()]; {
 		case c.After == nil:
+			continue
 		case c.Before != nil:
 			t.carry(c.Before, c.After, 0)
 		case last.GetGone() && last.SeenTs < t.ts && last.Outline != nil: // It is back, and may have been altered meanwhile.
@@ -103,9 +107,10 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 		default:
 			t.adopt(c.After)
 		}
+		t.succeed(c, holders[namesOf(c.After)])
 		for _, id := range schema.PhysicalIDs(c.After) {
 			if owner := owners[id]; owner != nil && owner != c.Before { // EXCHANGE PARTITION has brought it that table's rows.
-				t.borrow(owner, c.After)
+				t.borrow(owner, c.After, nil)
 			}
 		}
 	}
@@ -119,6 +124,17 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 			t.note(c.After)
 		}
 	}
+}
+
+// formerHolders returns the tables as they were before changes, by name.
+func formerHolders(changes []*fairfeedv1.TableChange) map[[2]string]*fairfeedv1.Table {
+	holders := make(map[[2]string]*fairfeedv1.Table)
+	for _, c := range changes {
+		if c.Before != nil {
+			holders[namesOf(c.Before)] = c.Before
+		}
+	}
+	return holders
 }
 
 // carry gives a table the aliases of another version of it. See origins for highestColumnID.
@@ -147,19 +163,12 @@ func (t *Tracer) carryColumns(from, to *fairfeedv1.Table, highestColumnID int64)
 	}
 }
 
-// adopt puts a new table under the rules of those that it may be a copy of.
-func (t *Tracer) adopt(table *fairfeedv1.Table) {
-	for _, original := range t.originals.of(t.rules.ofLocked(table, 0)) {
-		t.borrow(original, table)
-	}
-}
-
-// borrow puts a table under the rules of another, from now on.
-func (t *Tracer) borrow(from, to *fairfeedv1.Table) {
+// borrow puts a table under the rules of another, from now on. copyOf has that one's names if this is a guess.
+func (t *Tracer) borrow(from, to *fairfeedv1.Table, copyOf []string) {
 	own := t.rules.named(namesOf(to))
 	for _, alias := range append(t.rules.ofLocked(from, t.ts).aliases, t.aliasOf(from)) {
 		if !within(t.rules.named([2]string{alias.Database, alias.Name}), own) {
-			t.add(to, &catalogv1.Alias{Database: alias.Database, Name: alias.Name, SinceTs: t.ts})
+			t.add(to, &catalogv1.Alias{Database: alias.Database, Name: alias.Name, SinceTs: t.ts, CopyOf: copyOf})
 		}
 	}
 	t.carryColumns(from, to, 0)
@@ -214,8 +223,11 @@ func (t *Tracer) noteGone(id int64) {
 }
 
 // Retrace learns all that a trail says, in both directions, for the streams that will begin anywhere on it.
-func (r *Rules) Retrace(trail []Step) {
+func (r *Rules) Retrace(trail []Step) { r.retrace(trail, r.lineage.RulesTs) }
+
+func (r *Rules) retrace(trail []Step, rulesTS uint64) {
 	t := NewTracer(r, trail[0].TS)
+	t.rulesTS, t.transient = rulesTS, transientBy(trail, rulesTS)
 	for _, step := range trail {
 		t.Take(step)
 	}
@@ -227,12 +239,7 @@ func (r *Rules) Retrace(trail []Step) {
 		if step.TS > r.lineage.RulesTs {
 			continue
 		}
-		holders := make(map[[2]string]*fairfeedv1.Table)
-		for _, c := range step.Changes {
-			if c.Before != nil {
-				holders[namesOf(c.Before)] = c.Before
-			}
-		}
+		holders := formerHolders(step.Changes)
 		for _, c := range slices.DeleteFunc(slices.Clone(step.Changes), func(c *fairfeedv1.TableChange) bool { return c.After == nil }) {
 			if holder := holders[namesOf(c.After)]; holder != nil && holder != c.Before {
 				displaced[c.After.Id] = holder
@@ -250,9 +257,9 @@ func (r *Rules) Retrace(trail []Step) {
 // replace takes r to be set in the place of former, at the end of a trail. A new list or condition
 // that names one table says what holds for it, so that it no longer inherits one.
 func (r *Rules) replace(former *Rules, trail []Step) {
-	l := r.lineage
+	l, formerTS := r.lineage, r.lineage.RulesTs
 	l.RulesTs, l.HighestId = trail[len(trail)-1].TS, 0 // The tables that are added now are not new.
-	r.Retrace(trail)
+	r.retrace(trail, formerTS)
 	for _, table := range present(trail) {
 		names := namesOf(table)
 		for _, own := range r.plain[names] {

@@ -192,7 +192,11 @@ type Alias struct {
 	Name     string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	SinceTs  uint64 `protobuf:"varint,4,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
 	// FNV-1a hashes of rules that were written for the table under another name. While one stands, it replaces this name's rules of its kind.
-	ReplacedBy    []uint64 `protobuf:"fixed64,5,rep,packed,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	ReplacedBy []uint64 `protobuf:"fixed64,5,rep,packed,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	// If the table has it only for looking like another, that one's database and name.
+	CopyOf []string `protobuf:"bytes,6,rep,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	// The table took this name from one that it looks like. From then on it is a copy of no other.
+	Succeeded     bool `protobuf:"varint,7,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +266,20 @@ func (x *Alias) GetReplacedBy() []uint64 {
 	return nil
 }
 
+func (x *Alias) GetCopyOf() []string {
+	if x != nil {
+		return x.CopyOf
+	}
+	return nil
+}
+
+func (x *Alias) GetSucceeded() bool {
+	if x != nil {
+		return x.Succeeded
+	}
+	return false
+}
+
 var File_fairfeed_catalog_v1_lineage_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
@@ -285,14 +303,16 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\aseen_ts\x18\x02 \x01(\x04R\x06seenTs\x12,\n" +
 	"\aoutline\x18\x03 \x01(\v2\x12.fairfeed.v1.TableR\aoutline\x12*\n" +
 	"\x11highest_column_id\x18\x04 \x01(\x03R\x0fhighestColumnId\x12\x12\n" +
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"\x90\x01\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xc7\x01\n" +
 	"\x05Alias\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\x03R\bcolumnId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x19\n" +
 	"\bsince_ts\x18\x04 \x01(\x04R\asinceTs\x12\x1f\n" +
 	"\vreplaced_by\x18\x05 \x03(\x06R\n" +
-	"replacedByB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
+	"replacedBy\x12\x17\n" +
+	"\acopy_of\x18\x06 \x03(\tR\x06copyOf\x12\x1c\n" +
+	"\tsucceeded\x18\a \x01(\bR\tsucceededB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
 
 var (
 	file_fairfeed_catalog_v1_lineage_proto_rawDescOnce sync.Once
