@@ -36,6 +36,7 @@ func TestRules(t *testing.T) {
 			waiting.Go(func() { t.Run("frozen comparisons", s.outliveFrozenComparisons) })
 			s.run(t, "verify", verifyCases, true)
 			s.run(t, "rows", rowCases, true)
+			s.run(t, "values", valueCases, true)
 			s.run(t, "adoption", adoptionCases, true)
 			s.run(t, "watermarks", watermarkCases, true)
 			t.Run("crashes", s.crashEverywhere)

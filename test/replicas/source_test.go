@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"strings"
 
@@ -92,9 +93,14 @@ func (t table) hashed() table {
 	})
 }
 
-// put takes an int, a string or nil for each column, and writes them in TiDB's first row format.
+// datum is a value as TiDB stores it.
+type datum []byte
+
+func unsigned(n uint64) datum { return binary.BigEndian.AppendUint64(datum{4}, n) }
+
+// put takes an int, a float64, a string, a datum or nil for each column, and writes them in TiDB's first row format.
 func (t table) put(values ...any) change.Change {
-	const null, orderedText, plainText, orderedInteger, integer = 0, 1, 2, 3, 8
+	const null, orderedText, plainText, orderedInteger, float, integer = 0, 1, 2, 3, 5, 8
 	var handle, value []byte
 	for i, v := range values {
 		value = binary.AppendVarint(append(value, integer), t.Columns[i].Id)
@@ -102,6 +108,11 @@ func (t table) put(values ...any) change.Change {
 		switch v := v.(type) {
 		case int:
 			value, ordered = binary.AppendVarint(append(value, integer), int64(v)), codec.EncodeInt([]byte{orderedInteger}, int64(v))
+		case float64:
+			ordered = binary.BigEndian.AppendUint64([]byte{float}, math.Float64bits(v)^(uint64(int64(math.Float64bits(v))>>63)|1<<63))
+			value = append(value, ordered...)
+		case datum:
+			value, ordered = append(value, v...), v
 		case string:
 			value, ordered = append(binary.AppendVarint(append(value, plainText), int64(len(v))), v...), codec.EncodeBytes([]byte{orderedText}, []byte(v))
 		default:

@@ -5,8 +5,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func (g replicaRig) meetAnAddedUniqueIndex(t *testing.T) {
@@ -188,12 +186,14 @@ func (g replicaRig) meetWhatPostgreSQLCanHold(t *testing.T) {
 
 func (g replicaRig) deleteAnInvalidMember(t *testing.T) {
 	s, r := g.start(t, "members", "CREATE TABLE t (e ENUM('', 'a') PRIMARY KEY, n INT); INSERT IGNORE t VALUES ('', 1), ('unknown', 2)")
-	r.create(g.uri(""), "").reach("watermark")
-	s.run("DELETE FROM t WHERE n = 2")
-	r.reach("watermark")
-	var wrong error
-	if rows := fmt.Sprint(r.query("SELECT n FROM members.t")); rows != "[[1]]" {
-		wrong = fmt.Errorf("the replica has %s", rows)
+	r.create(g.uri(""), "")
+	if g.target.kind == postgreSQL {
+		reason := r.mustStop("cannot tell an ENUM's invalid value", "subscription pass")
+		r.command("pass", "'"+regexp.MustCompile(`key "(.*?)"`).FindStringSubmatch(reason)[1]+"'")
+		r.reach("resume_ts")
+	} else {
+		r.mustEqual()
 	}
-	testtool.KnownIssue(t, "empty-enum-keys-collide", wrong)
+	s.run("UPDATE t SET e = 'a' WHERE n = 2")
+	r.mustEqual()
 }

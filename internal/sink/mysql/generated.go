@@ -1,13 +1,11 @@
 package mysql
 
 import (
-	"errors"
 	"regexp"
 	"slices"
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/replica"
 )
 
@@ -21,35 +19,54 @@ var (
 	}
 )
 
-// isExactArithmetic reports whether an expression only adds, subtracts and multiplies stored integers and decimals.
-func (d dialect) isExactArithmetic(source *fairfeedv1.Table, expression string) bool {
-	rest := quotedName.ReplaceAllStringFunc(expression, func(name string) string {
-		if slices.ContainsFunc(source.Columns, func(c *fairfeedv1.Column) bool {
-			return strings.EqualFold(d.Quote(c.Name), name) && slices.Contains(exactNumbers, c.Type)
-		}) {
-			return ""
+// The servers cut a product of more digits or decimals in different ways.
+const maxDigits, maxDecimals = 65, 30
+
+// isExactArithmetic reports whether a column is a number that only adds, subtracts and multiplies stored integers and decimals.
+// What a difference of unsigned numbers is depends on the SQL mode.
+func (d dialect) isExactArithmetic(source *fairfeedv1.Table, generated *fairfeedv1.Column) bool {
+	var digits, decimals uint32
+	var unsigned bool
+	rest := quotedName.ReplaceAllStringFunc(generated.GeneratedExpression, func(name string) string {
+		for _, c := range source.Columns {
+			if strings.EqualFold(d.Quote(c.Name), name) && slices.Contains(exactNumbers, c.Type) {
+				if unsigned = unsigned || c.Unsigned; c.Type == fairfeedv1.Column_DECIMAL {
+					digits, decimals = digits+c.GetLength(), decimals+c.GetScale()
+				}
+				return ""
+			}
 		}
 		return name
 	})
-	return strings.Trim(rest, "0123456789.+-*() ") == ""
+	varies := unsigned && strings.Contains(rest, "-") || (digits > maxDigits || decimals > maxDecimals) && strings.Contains(rest, "*")
+	return !varies && slices.Contains(exactNumbers, generated.Type) && strings.Trim(rest, "0123456789.+-*() ") == ""
 }
 
-// cutOrClipped matches the errors that a lenient SQL mode turns into warnings.
-var cutOrClipped = regexp.MustCompile(`^` + fullMessage + `Error (1264|1265|1292|1366|1406|1411|1441|3751|3752) `)
+var usesZone = regexp.MustCompile(`(?i)\b(from_unixtime|unix_timestamp)\s*\(`)
 
-// failsInExpression reports whether a row is refused only for a value that the server computes from it.
-// The source has the row, so a lenient mode wrote it there.
-func failsInExpression(t *replica.Table, err error) bool {
-	said, _ := errors.AsType[destination.Quoting](err)
-	if !cutOrClipped.MatchString(said.Full) {
-		return false
+// dependsOnSession reports whether an expression's value may differ between the sink's session and a reader's, by their time zones.
+// For MariaDB it also counts what the SQL mode decides, since that server refuses to index it.
+func (d dialect) dependsOnSession(t *replica.Table, expression string) bool {
+	seen := make(map[int64]bool)
+	for queue := []string{expression}; len(queue) > 0; queue = queue[1:] {
+		text, operators := strings.ToLower(queue[0]), nameOrString.ReplaceAllString(queue[0], "")
+		if usesZone.MatchString(operators) {
+			return true
+		}
+		for _, c := range t.Columns {
+			if text == "" || !strings.Contains(text, strings.ToLower(d.Quote(c.Name))) {
+				continue
+			}
+			byMode := strings.HasPrefix(c.Type, "char") || strings.Contains(c.Type, " unsigned") && strings.Contains(operators, "-")
+			if strings.HasPrefix(c.Type, "timestamp") || d.mariaDB && byMode {
+				return true
+			}
+			if c.Virtual() && !seen[c.ID] {
+				seen[c.ID], queue = true, append(queue, c.Generated)
+			}
+		}
 	}
-	computes := len(t.Written()) < len(t.Columns) || slices.ContainsFunc(t.Indexes, func(index replica.Index) bool {
-		return slices.ContainsFunc(index.Parts, func(part replica.IndexPart) bool { return part.Expression != "" })
-	})
-	return computes && !slices.ContainsFunc(t.Written(), func(c replica.Column) bool {
-		return strings.Contains(said.Full, "'"+c.Name+"' at row") || strings.Contains(said.Full, "`"+c.Name+"` at row")
-	})
+	return false
 }
 
 var nameOrString = regexp.MustCompile(`(?s)(` + quotedName.String() + `)|(?:_utf8(?:mb[34])?)?('(?:[^'\\]|\\.)*')`)

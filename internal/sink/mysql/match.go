@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -14,22 +15,39 @@ var textType = regexp.MustCompile(` CHARACTER SET ('\w+')( COLLATE '\w+')?$`)
 
 // matcher compares some columns with literals.
 type matcher struct {
-	names []string
+	columns []replica.Column
+	names   []string
 	// charsets and collations are empty for a column that has no text. collated says that texts which differ may be equal in it.
 	charsets, collations []string
 	collated             []bool
 }
 
 func (d dialect) newMatcher(columns []replica.Column) (m matcher) {
+	m.columns = columns
 	for _, c := range columns {
 		var charset, collation string
 		if match := textType.FindStringSubmatch(c.Type); match != nil {
 			charset, collation = match[1], match[2]
 		}
 		m.names, m.charsets, m.collations = append(m.names, d.Quote(c.Name)), append(m.charsets, charset), append(m.collations, collation)
-		m.collated = append(m.collated, charset != "" && !strings.HasPrefix(c.Type, "enum(") && !strings.HasPrefix(c.Type, "set("))
+		m.collated = append(m.collated, charset != "" && !hasMembers(c))
 	}
 	return m
+}
+
+func hasMembers(c replica.Column) bool {
+	return strings.HasPrefix(c.Type, "enum(") || strings.HasPrefix(c.Type, "set(")
+}
+
+// unlisted returns the comparison for a literal that IN would miss: a member's number, or the bound of a FLOAT(M,D).
+func (m matcher) unlisted(i int, literal string) string {
+	switch {
+	case hasMembers(m.columns[i]) && !strings.HasSuffix(literal, "'"):
+		return " = " + literal
+	case strings.HasPrefix(m.columns[i].Type, "float"):
+		return pastBound(literal)
+	}
+	return ""
 }
 
 // asStored gives a text its column's character set, to which MariaDB does not convert it within a tuple.
@@ -53,6 +71,34 @@ func (m matcher) asBytes(i int, text string) string {
 
 // condition has the collation's comparison in any case, since only that can use an index.
 func (m matcher) condition(tuples [][]string, how replica.Likeness) string {
+	var choices []string
+	listed := slices.DeleteFunc(slices.Clone(tuples), func(tuple []string) bool {
+		for i, literal := range tuple {
+			if m.unlisted(i, literal) != "" {
+				choices = append(choices, m.byColumns(tuple, how))
+				return true
+			}
+		}
+		return false
+	})
+	if len(listed) > 0 {
+		choices = append(choices, m.byList(listed, how))
+	}
+	return "(" + strings.Join(choices, " OR ") + ")"
+}
+
+func (m matcher) byColumns(tuple []string, how replica.Likeness) string {
+	var terms []string
+	for i, literal := range tuple {
+		terms = append(terms, m.names[i]+cmp.Or(m.unlisted(i, literal), " = "+m.asStored(i, literal)))
+		if how == replica.Identical && m.collated[i] {
+			terms = append(terms, m.asBytes(i, m.names[i])+" = "+m.asBytes(i, literal))
+		}
+	}
+	return strings.Join(terms, " AND ")
+}
+
+func (m matcher) byList(tuples [][]string, how replica.Likeness) string {
 	compare := func(form func(int, string) string) string {
 		all := append([][]string{m.names}, tuples...)
 		for n, tuple := range all {

@@ -33,7 +33,7 @@ var sessionSettings = []string{
 
 // Each server has its own name for a time limit, which would end the same statement at every try.
 const (
-	mariaDBSettings = "SET max_statement_time = 0"
+	mariaDBSettings = "SET max_statement_time = 0, max_error_count = 65535"
 	mySQLSettings   = "SET max_execution_time = 0, range_optimizer_max_mem_size = 0"
 )
 

@@ -1,7 +1,7 @@
 package mysql
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -23,16 +23,27 @@ func appendQuoted(dst, text []byte) []byte {
 	return append(replica.AppendEscaped(append(dst, '\''), text, &escapes), '\'')
 }
 
-func (dialect) AppendValue(dst []byte, _ *fairfeedv1.Column, v row.Value) ([]byte, error) {
-	return appendValue(dst, v), nil
+func (dialect) AppendValue(dst []byte, c *fairfeedv1.Column, v row.Value) ([]byte, error) {
+	return appendValue(dst, c, v), nil
 }
 
-func appendValue(dst []byte, v row.Value) []byte {
+// AppendMatch gives members by their number where their text could stand for others too. A default cannot be given so.
+func (dialect) AppendMatch(dst []byte, c *fairfeedv1.Column, v row.Value) []byte {
+	if v.Kind() == row.Enum && len(v.Bytes()) == 0 || v.Kind() == row.Set && slices.Contains(c.Members, "") {
+		return strconv.AppendInt(dst, v.Int64(), 10) // The server compares a SET as a signed number.
+	}
+	return appendValue(dst, c, v)
+}
+
+// CheckKey finds nothing, since the server has the source's types.
+func (dialect) CheckKey(*fairfeedv1.Column, row.Value) error { return nil }
+
+func appendValue(dst []byte, c *fairfeedv1.Column, v row.Value) []byte {
 	switch v.Kind() {
 	case row.Null, row.Int, row.Uint, row.Bit, row.Decimal:
 		return v.AppendSQL(dst)
-	case row.Float, row.Double: // The server reads a double first, and the shortest digits of the largest float are out of range.
-		return strconv.AppendFloat(dst, v.Float64(), 'e', -1, 64)
+	case row.Float, row.Double:
+		return appendFloat(dst, c, v.Float64())
 	case row.Date, row.DateTime, row.Time:
 		return append(v.AppendSQL(append(dst, '\'')), '\'')
 	default:
@@ -47,31 +58,33 @@ func appendValue(dst []byte, v row.Value) []byte {
 	}
 }
 
-// needsLenience begins a row that has what a lenient SQL mode stores for an unknown member of an ENUM.
-const needsLenience = ' '
+// invalidMember begins a row once for each of its values that a lenient SQL mode has stored for an unknown member of an ENUM.
+const invalidMember = ' '
 
-func (dialect) AppendRow(dst []byte, _ []*fairfeedv1.Column, values []row.Value) ([]byte, error) {
-	if slices.ContainsFunc(values, func(v row.Value) bool { return v.Kind() == row.Enum && v.Uint64() == 0 }) {
-		dst = append(dst, needsLenience)
+func (d dialect) AppendRow(dst []byte, columns []*fairfeedv1.Column, values []row.Value) (_ []byte, err error) {
+	for _, v := range values {
+		if v.Kind() == row.Enum && v.Uint64() == 0 {
+			dst = append(dst, invalidMember)
+		}
 	}
 	dst = append(dst, '(')
 	for i, v := range values {
 		if i > 0 {
 			dst = append(dst, ',')
 		}
-		if v.Kind() == row.Enum || v.Kind() == row.Set { // An empty member has no text to tell it by.
-			dst = strconv.AppendUint(dst, v.Uint64(), 10)
-		} else {
-			dst = appendValue(dst, v)
+		if v.Kind() != row.JSON || d.mariaDB {
+			dst = d.AppendMatch(dst, columns[i], v)
+		} else if dst, err = appendJSON(dst, v.Bytes()); err != nil {
+			return nil, fmt.Errorf("column %q: %w", columns[i].Name, err)
 		}
 	}
 	return append(dst, ')'), nil
 }
 
 func (c *conn) Write(t *replica.Table, rows [][]byte, how replica.WriteMode) error {
-	size, lenient := 0, false
+	var size, invalid int
 	for _, text := range rows {
-		size, lenient = size+len(text)+1, lenient || text[0] == needsLenience
+		size, invalid = size+len(text)+1, invalid+bytes.IndexByte(text, '(')
 	}
 	head, tail := fmt.Sprintf("INSERT INTO %s (%s) VALUES ", t.SQL(c), replica.Names(c, t.Written())), ""
 	if how == replica.Upsert {
@@ -85,17 +98,12 @@ func (c *conn) Write(t *replica.Table, rows [][]byte, how replica.WriteMode) err
 		head = ","
 	}
 	statement.WriteString(tail)
-	if !lenient {
+	if invalid == 0 {
 		if _, err := c.Exec(statement.String()); len(rows) > 1 || !failsInExpression(t, err) {
 			return err
 		}
 	}
-	if _, err := c.Exec("SET sql_mode = '" + lenientMode + "'"); err != nil {
-		return err
-	}
-	_, err := c.Exec(statement.String())
-	_, restoreErr := c.Exec("SET sql_mode = '" + strictMode + "'")
-	return cmp.Or(restoreErr, err)
+	return c.writeLeniently(t, statement.String(), invalid)
 }
 
 // onDuplicate overwrites the row that is in the way. MySQL takes any unique index for that, and any key that its collation

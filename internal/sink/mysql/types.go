@@ -66,7 +66,7 @@ func (d dialect) Column(source *fairfeedv1.Table, from *fairfeedv1.Column, virtu
 	switch {
 	case virtual:
 		c.Generated = d.expression(from.GeneratedExpression) + " VIRTUAL"
-	case from.GeneratedExpression != "" && d.isExactArithmetic(source, from.GeneratedExpression) && (!d.mariaDB || !slices.ContainsFunc(source.Indexes, inPrimary)):
+	case from.GeneratedExpression != "" && d.isExactArithmetic(source, from) && (!d.mariaDB || !slices.ContainsFunc(source.Indexes, inPrimary)):
 		c.Generated = d.expression(from.GeneratedExpression) + " STORED"
 	}
 	if d.mariaDB && c.Generated != "" {
@@ -79,7 +79,8 @@ func (d dialect) Column(source *fairfeedv1.Table, from *fairfeedv1.Column, virtu
 	if from.OnUpdateCurrentTimestamp {
 		c.Extra += " ON UPDATE " + now
 	}
-	if from.AutoIncrement && slices.ContainsFunc(source.Indexes, leads) { // TiDB needs no index for it.
+	// The server would put a number in the place of a NULL. TiDB needs no index for it, and takes it on a float too.
+	if from.AutoIncrement && !from.Nullable && slices.Contains(exactNumbers, from.Type) && slices.ContainsFunc(source.Indexes, leads) {
 		c.Extra += " AUTO_INCREMENT"
 	}
 	if from.Id < 0 {
@@ -108,7 +109,7 @@ func (d dialect) typeOf(c *fairfeedv1.Column) string {
 	case fairfeedv1.Column_TINYINT, fairfeedv1.Column_SMALLINT, fairfeedv1.Column_MEDIUMINT, fairfeedv1.Column_INT, fairfeedv1.Column_BIGINT:
 		return name + length + sign
 	case fairfeedv1.Column_FLOAT, fairfeedv1.Column_DOUBLE, fairfeedv1.Column_DECIMAL:
-		if c.Length == nil || c.Scale == nil && c.Type != fairfeedv1.Column_DECIMAL {
+		if c.Length == nil || !keepsScale(c) && c.Type != fairfeedv1.Column_DECIMAL {
 			return name + sign
 		}
 		return fmt.Sprintf("%s(%d,%d)%s", name, *c.Length, c.GetScale(), sign)
@@ -134,8 +135,15 @@ func (d dialect) typeOf(c *fairfeedv1.Column) string {
 	}
 }
 
+// Index leaves out a part whose entries, which the sink's session computes, would mislead a reader's.
 func (d dialect) Index(t *replica.Table, index replica.Index) (replica.Index, bool) {
-	return index, !slices.ContainsFunc(index.Parts, func(part replica.IndexPart) bool {
+	all := len(index.Parts)
+	index.Parts = slices.DeleteFunc(index.Parts, func(part replica.IndexPart) bool {
+		c := t.Column(part.Column)
+		return d.dependsOnSession(t, part.Expression) || c.Virtual() && d.dependsOnSession(t, c.Generated)
+	})
+	index.Unique = index.Unique && len(index.Parts) == all
+	return index, len(index.Parts) > 0 && !slices.ContainsFunc(index.Parts, func(part replica.IndexPart) bool {
 		return d.mariaDB && part.Expression != "" || t.Column(part.Column).Type == vectorType
 	})
 }

@@ -102,6 +102,37 @@ func (d dialect) AppendValue(dst []byte, c *fairfeedv1.Column, v row.Value) ([]b
 	return append(append(appendLiteral(dst, field), "::"...), typeOf(c)...), err
 }
 
+// AppendMatch ignores the URI, which may have allowed substitutes when the row was written.
+func (dialect) AppendMatch(dst []byte, c *fairfeedv1.Column, v row.Value) []byte {
+	dst, _ = dialect{substitutes: true}.AppendValue(dst, c, v) // Every value has one.
+	return dst
+}
+
+// CheckKey lets one value stand for all those that would be written alike: the zero date, the empty member of an ENUM, the empty SET.
+func (dialect) CheckKey(c *fairfeedv1.Column, v row.Value) error {
+	var what string
+	switch kind, text := v.Kind(), v.Bytes(); {
+	case (kind == row.Date || kind == row.DateTime) && !inCalendar(v) && v.Uint64() != 0:
+		what = "a date that no calendar has from 0000-00-00"
+	case (kind == row.Text || kind == row.Enum || kind == row.Set) && !fitsText(text):
+		what = "a NUL, or a byte that is not UTF-8, from U+FFFD"
+	case kind == row.Enum && v.Uint64() == 0 && slices.Contains(c.Members, ""):
+		what = "an ENUM's invalid value from its empty member"
+	case kind == row.Set && v.Uint64() != 0 && len(text) == 0:
+		what = "a SET's empty member from none"
+	default:
+		return nil
+	}
+	return fmt.Errorf("a key in PostgreSQL cannot tell %s; give the row another key at the source", what)
+}
+
+func inCalendar(v row.Value) bool {
+	t, ok := v.Time()
+	return ok && t.Year() > 0
+}
+
+func fitsText(text []byte) bool { return bytes.IndexByte(text, 0) < 0 && utf8.Valid(text) }
+
 func appendLiteral(dst, field []byte) []byte {
 	if string(field) == null {
 		return append(dst, "NULL"...)
@@ -145,12 +176,12 @@ func (d dialect) appendField(dst []byte, v row.Value) ([]byte, error) {
 	case row.Vector:
 		return append(append(append(dst, '{'), text[1:len(text)-1]...), '}'), nil
 	case row.Date, row.DateTime:
-		if t, ok := v.Time(); ok && t.Year() > 0 {
+		if inCalendar(v) {
 			return v.AppendSQL(dst), nil
 		}
 		fitting, misfit = []byte("-infinity"), errDate
 	case row.Text, row.Enum, row.Set, row.JSON:
-		if bytes.IndexByte(text, 0) >= 0 || !utf8.Valid(text) {
+		if !fitsText(text) {
 			fitting = bytes.ReplaceAll(bytes.ToValidUTF8(text, []byte("\uFFFD")), []byte{0}, []byte("\uFFFD"))
 		}
 		if v.Kind() == row.JSON && bytes.Contains(text, []byte(`\u0000`)) {

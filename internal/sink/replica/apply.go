@@ -29,6 +29,8 @@ type work struct {
 	*encoder
 	// deletes has the keys of rows, as tuples.
 	deletes [][]string
+	// unclear has the tuples of changed rows that fail checkKey, by their keys in the store.
+	unclear map[string][][]string
 	puts    []put
 	// latest is each key's place in puts. It is nil while there are only snapshot rows, in order.
 	latest map[string]int
@@ -58,7 +60,7 @@ func (p *part) prepare(chunk []byte, kind chunkKind) (all []*work, postponed []b
 		if id, _, _ := row.SplitKey(c.Key); id != lastID {
 			e := p.encoders[id]
 			if byTable[e] == nil {
-				byTable[e] = &work{encoder: e}
+				byTable[e] = &work{encoder: e, unclear: make(map[string][][]string)}
 				all = append(all, byTable[e])
 			}
 			w, lastID = byTable[e], id
@@ -82,12 +84,19 @@ func (s *preparation) add(w *work, c *change.Change, deletes, puts bool) error {
 			return err
 		}
 	}
+	former := &s.after
 	if deletes && (gone || len(w.contested) > 0 && len(c.PreviousValue) > 0) {
-		if err := w.decode(&s.before, c.Key, c.PreviousValue); err != nil {
+		former = &s.before
+		if err := w.decode(former, c.Key, c.PreviousValue); err != nil {
 			return err
 		}
-		if gone || slices.ContainsFunc(w.contested, func(i int) bool { return !s.before.values[i].Equal(s.after.values[i]) }) {
-			w.deletes = w.appendTuple(w.deletes, &s.before, w.key)
+		if (gone || slices.ContainsFunc(w.contested, func(i int) bool { return !former.values[i].Equal(s.after.values[i]) })) && w.checkKey(former) == nil {
+			w.deletes = w.appendTuple(w.deletes, former, w.key)
+		}
+	}
+	if deletes && len(c.PreviousValue) > 0 && w.checkKey(former) != nil {
+		if _, seen := w.latest[string(c.Key)]; !seen {
+			w.unclear[string(c.Key)] = w.appendTuple(nil, former, w.key)
 		}
 	}
 	if !puts {
@@ -139,6 +148,9 @@ func (p *part) apply(all []*work) error {
 
 func (p *part) applyTo(w *work) error {
 	err := p.touch(w.Table)
+	if err == nil {
+		err = p.checkUnclear(w)
+	}
 	if err == nil {
 		err = p.delete(w.encoder, w.deletes)
 	}
@@ -236,5 +248,29 @@ func (p *part) leaveOut(w *work, refused put, reason error) error {
 
 // deleteFormer is for a row that is not written. The table must show no value that the source has replaced.
 func (p *part) deleteFormer(w *work, unwritten put) error {
-	return p.delete(w.encoder, w.tuples(w.KeyIndex(), []put{unwritten}))
+	var d decoded
+	if err := w.decode(&d, unwritten.Key, unwritten.Value); err != nil || w.checkKey(&d) != nil {
+		return err
+	}
+	return p.delete(w.encoder, w.appendTuple(nil, &d, w.key))
+}
+
+// checkUnclear stops at a change to a row that the sink would have left out, and did not. It dates from before
+// an adoption or an upgrade, and a row that the server has under its key may be that one or another.
+func (p *part) checkUnclear(w *work) error {
+	for key, tuples := range w.unclear {
+		p.mu.Lock()
+		absent := p.mu.leftOut.Has([]byte(key)) || p.mu.leftOut.Unlisted
+		p.mu.Unlock()
+		if absent {
+			continue
+		}
+		switch rows, err := Query(p.conn, "SELECT 1 FROM "+w.SQL(p.conn)+" WHERE "+p.conn.In(w.KeyColumns(), tuples, Identical)); {
+		case err != nil:
+			return err
+		case len(rows) > 0:
+			return p.needsSnapshot(w.Table, "has a row whose key may stand for several of the source's")
+		}
+	}
+	return nil
 }

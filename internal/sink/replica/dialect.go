@@ -102,7 +102,11 @@ type Dialect interface {
 	// Unpartition notes each row's partition in an adopted table, and then merges them. Only its last statement may commit by itself.
 	Unpartition(t *Table, partitions []*fairfeedv1.Partitioning_Partition) []string
 
-	// AppendValue appends a literal. Like AppendRow, it fails for a value that the server can never hold.
+	// CheckKey fails for a value that the server could not tell from another of its column.
+	CheckKey(c *fairfeedv1.Column, v row.Value) error
+	// AppendMatch appends the literal by which In and DeleteByKey find a value, or whatever may have been written in its place.
+	AppendMatch(dst []byte, c *fairfeedv1.Column, v row.Value) []byte
+	// AppendValue appends a default's literal. Like AppendRow, it fails for a value that the server can never hold.
 	AppendValue(dst []byte, c *fairfeedv1.Column, v row.Value) ([]byte, error)
 	// AppendRow takes the values of the columns that are not generated at the server.
 	AppendRow(dst []byte, columns []*fairfeedv1.Column, values []row.Value) ([]byte, error)

@@ -25,7 +25,7 @@ func compare(before, after *Table, empty bool) Diff {
 	for _, old := range before.Columns {
 		i := slices.IndexFunc(after.Columns, func(c Column) bool {
 			if empty {
-				return c.Name == old.Name && c.virtual() == old.virtual()
+				return c.Name == old.Name && c.Virtual() == old.Virtual()
 			}
 			return c.ID == old.ID
 		})
@@ -66,8 +66,8 @@ func (d *Diff) matchIndexes(renamed bool) {
 func needsRows(before, after *Table) bool {
 	return slices.ContainsFunc(after.Columns, func(c Column) bool {
 		converted := func(old Column) bool {
-			return !old.virtual() && strings.EqualFold(old.Name, c.Name) && !after.has(old.ID)
+			return !old.Virtual() && strings.EqualFold(old.Name, c.Name) && !after.has(old.ID)
 		}
-		return !before.has(c.ID) && !c.virtual() && (c.ID == rowIDColumnID || slices.ContainsFunc(before.Columns, converted))
+		return !before.has(c.ID) && !c.Virtual() && (c.ID == rowIDColumnID || slices.ContainsFunc(before.Columns, converted))
 	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -81,6 +82,9 @@ func (e *encoder) decode(d *decoded, key, value []byte) error {
 }
 
 func (e *encoder) appendRow(dst []byte, d *decoded) ([]byte, error) {
+	if err := e.checkKey(d); err != nil {
+		return nil, err
+	}
 	d.picked = d.picked[:0]
 	for _, place := range e.written {
 		d.picked = append(d.picked, d.values[place])
@@ -88,15 +92,21 @@ func (e *encoder) appendRow(dst []byte, d *decoded) ([]byte, error) {
 	return e.dialect.AppendRow(dst, e.writtenColumns, d.picked)
 }
 
-// appendTuple adds some of a row's values to a list. It leaves out those that the server cannot hold, since no row there has them.
+// checkKey fails if the server could not tell a row's key from another's. Such a row is never written.
+func (e *encoder) checkKey(d *decoded) error {
+	for _, place := range e.key {
+		if err := e.dialect.CheckKey(e.columns[place], d.values[place]); err != nil {
+			return fmt.Errorf("column %q: %w", e.columns[place].Name, err)
+		}
+	}
+	return nil
+}
+
+// appendTuple adds some of a row's values to a list.
 func (e *encoder) appendTuple(list [][]string, d *decoded, places []int) [][]string {
 	tuple := make([]string, len(places))
 	for i, place := range places {
-		literal, err := e.dialect.AppendValue(make([]byte, 0, 32), e.columns[place], d.values[place])
-		if err != nil {
-			return list
-		}
-		tuple[i] = string(literal)
+		tuple[i] = string(e.dialect.AppendMatch(make([]byte, 0, 32), e.columns[place], d.values[place]))
 	}
 	return append(list, tuple)
 }
@@ -113,7 +123,7 @@ func (e *encoder) tuples(index Index, puts []put) (list [][]string) {
 	return list
 }
 
-// matching returns the condition that a row's values in an index match those of one of puts, which the server can hold.
+// matching returns the condition that a row's values in an index match those of one of puts.
 func (e *encoder) matching(index Index, puts []put, how Likeness) string {
 	return e.dialect.In(e.columnsOf(index), e.tuples(index, puts), how)
 }

@@ -54,6 +54,12 @@ func (w *writer) fit(t *Table, found description, source *fairfeedv1.Table) (sta
 		}
 		indexes = append(indexes, index)
 	}
+	for _, from := range source.Indexes { // One that the sink would leave out is dropped.
+		index := Index{Name: from.Name}
+		if name := w.conn.IndexName(t, index); !from.Primary && needed.index(name).name == "" && found.index(name).name != "" {
+			indexes = append(indexes, index)
+		}
+	}
 	t.Indexes = indexes
 	return statements, nil
 }

@@ -60,7 +60,8 @@ type Column struct {
 	Differs bool `json:",omitempty"`
 }
 
-func (c Column) virtual() bool { return strings.HasSuffix(c.Generated, " VIRTUAL") }
+// Virtual reports whether the server computes it at each read.
+func (c Column) Virtual() bool { return strings.HasSuffix(c.Generated, " VIRTUAL") }
 
 // Index has the source's name.
 type Index struct {

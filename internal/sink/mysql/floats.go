@@ -1,0 +1,50 @@
+package mysql
+
+import (
+	"math"
+	"strconv"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// maxFloatScale is the most decimals that the server's rounding leaves as they are.
+const maxFloatScale = 15
+
+// keepsScale reports whether a FLOAT or a DOUBLE has its (M,D) at the server.
+func keepsScale(c *fairfeedv1.Column) bool {
+	return c.Length != nil && c.Scale != nil && *c.Scale <= maxFloatScale
+}
+
+// appendFloat writes the very bits that the server will store, so that the same literal finds them again.
+// It has an exponent, unless it is the bound of a FLOAT(M,D) and stands for the float just past that.
+func appendFloat(dst []byte, c *fairfeedv1.Column, f float64) []byte {
+	if keepsScale(c) {
+		// The server rounds the fraction alone, which may move the last bit.
+		unit, whole := math.Pow10(int(*c.Scale)), math.Floor(f)
+		f = whole + math.RoundToEven((f-whole)*unit)/unit
+		if c.Type == fairfeedv1.Column_FLOAT {
+			bound := math.Copysign(math.Pow10(int(*c.Length)-int(*c.Scale))-1/unit, f)
+			if math.Abs(f) > math.Abs(bound) && float32(f) == float32(bound) {
+				return strconv.AppendFloat(dst, bound, 'f', -1, 64)
+			}
+			f = float64(float32(f))
+		}
+	}
+	// The server reads a double first, and the shortest digits of the largest float are out of range.
+	return strconv.AppendFloat(dst, f, 'e', -1, 64)
+}
+
+// pastBound returns the comparison that finds what a bound stands for, and nothing for
+// another literal. MySQL takes any comparison with that float itself for false.
+func pastBound(literal string) string {
+	bound, err := strconv.ParseFloat(literal, 32)
+	if err != nil || strings.Contains(literal, "e") {
+		return ""
+	}
+	operator := " > "
+	if bound < 0 {
+		operator = " < "
+	}
+	return operator + strconv.FormatFloat(float64(math.Nextafter32(float32(bound), 0)), 'e', -1, 64)
+}

@@ -1,0 +1,89 @@
+package mysql
+
+import (
+	"cmp"
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	driver "github.com/go-sql-driver/mysql"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
+)
+
+// The source may have two things that only a lenient SQL mode writes: an ENUM's invalid value, and a row from which
+// an expression computes too much. That mode would also alter any other value that does not fit, with just a warning.
+
+const errTruncated = 1265
+
+// cutOrClipped matches the errors that a lenient SQL mode turns into warnings.
+var cutOrClipped = regexp.MustCompile(`^` + fullMessage + `Error (1264|1265|1292|1366|1406|1411|1441|3751|3752)\b`)
+
+func blames(message string, c replica.Column) bool {
+	return strings.Contains(message, "'"+c.Name+"' at row") || strings.Contains(message, "`"+c.Name+"` at row")
+}
+
+// failsInExpression reports whether a row is refused only for a value that the server computes from it.
+func failsInExpression(t *replica.Table, err error) bool {
+	said, _ := errors.AsType[destination.Quoting](err)
+	if !cutOrClipped.MatchString(said.Full) {
+		return false
+	}
+	computes := len(t.Written()) < len(t.Columns) || slices.ContainsFunc(t.Indexes, func(index replica.Index) bool {
+		return slices.ContainsFunc(index.Parts, func(part replica.IndexPart) bool { return part.Expression != "" })
+	})
+	return computes && !slices.ContainsFunc(t.Written(), func(c replica.Column) bool { return blames(said.Full, c) })
+}
+
+// writeLeniently runs a statement that has so many invalid members, and undoes it if the server has altered another value.
+func (c *conn) writeLeniently(t *replica.Table, statement string, invalid int) error {
+	if _, err := c.Exec("SAVEPOINT lenient"); err != nil {
+		return err
+	}
+	if _, err := c.Exec("SET sql_mode = '" + lenientMode + "'"); err != nil {
+		return err
+	}
+	var undoErr error
+	_, err := c.Exec(statement)
+	if err == nil {
+		if err = c.checkWarnings(t, invalid); err != nil {
+			_, undoErr = c.Exec("ROLLBACK TO lenient")
+		}
+	}
+	_, restoreErr := c.Exec("SET sql_mode = '" + strictMode + "'")
+	return cmp.Or(undoErr, restoreErr, err)
+}
+
+func (c *conn) checkWarnings(t *replica.Table, invalid int) error {
+	warnings, err := replica.Query(c, "SHOW WARNINGS")
+	if err != nil {
+		return err
+	}
+	count, err := replica.Query(c, "SHOW COUNT(*) WARNINGS")
+	if err != nil {
+		return err
+	}
+	if count[0][0] != strconv.Itoa(len(warnings)) { // Fewer rows will have fewer.
+		return &replica.Refusal{Err: errors.New("it causes more warnings than the server's max_error_count; raise that, and `resume`"), Fault: replica.InRow}
+	}
+	emptied := make(map[string]bool) // An upsert may warn twice of one value.
+	for _, fields := range warnings {
+		code, err := strconv.ParseUint(fields[1], 10, 16)
+		if err != nil {
+			return err
+		}
+		warning := &driver.MySQLError{Number: uint16(code), Message: fields[2]}
+		if code == errTruncated && slices.ContainsFunc(t.Written(), func(c replica.Column) bool { return strings.HasPrefix(c.Type, "enum(") && blames(warning.Message, c) }) {
+			if emptied[warning.Message] = true; len(emptied) <= invalid {
+				continue
+			}
+		}
+		if err := classify(warning); fields[0] != "Note" && inRow[warning.Number] != "" && !failsInExpression(t, err) {
+			return err
+		}
+	}
+	return nil
+}
