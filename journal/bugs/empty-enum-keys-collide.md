@@ -1,11 +1,13 @@
-# A replica takes an ENUM's empty member and its invalid value for one key
+# A replica took an ENUM's empty member and its invalid value for one key
 
 **Found by** a model-written SQL file.
 
-**How it shows.** A primary key has an `ENUM` with the member `''`, and `INSERT IGNORE` has stored an unknown member in a row whose key is otherwise the same. Both print as `''`. PostgreSQL keeps one row for the two. In MySQL, deleting the invalid one deletes the other.
+**How it showed.** Both print as `''`. PostgreSQL kept one row for the two, and in MySQL deleting the invalid one deleted the other. A `SET` with an empty member did the same.
 
-**Cause.** A replica finds a row by its key's text.
+**Cause.** A replica found a row by its key's text.
 
-**Open.** MySQL could be given the member's number. PostgreSQL's `text` has no second empty value, so its sink would have to refuse the row.
+**Fix.** MySQL is given the number wherever the text is ambiguous. Its `IN` misses rows if a list of tuples mixes numbers and texts, so such keys are compared column by column. All other members now go by name, so that one added at the replica shifts nothing. PostgreSQL has no second empty text, and refuses the row, as for [substitutes](substitute-merges-keys.md).
 
-**Tests.** `TestReplicas`, "an empty member and an invalid one are two keys", is expected to fail.
+**Cost.** PostgreSQL refuses such a key even if its twin does not exist.
+
+**Test.** `test/tables.TestReplicas`, "an empty member and an invalid one are two keys"; `test/replicas.TestRules`, "an empty member is a key of its own" and "members are found beside an invalid value" and "a member is written by its name".

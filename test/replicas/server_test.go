@@ -37,10 +37,12 @@ func TestRules(t *testing.T) {
 			s.run(t, "verify", verifyCases, true)
 			s.run(t, "rows", rowCases, true)
 			s.run(t, "values", valueCases, true)
+			s.run(t, "limits", limitCases, true)
 			s.run(t, "adoption", adoptionCases, true)
 			s.run(t, "watermarks", watermarkCases, true)
 			t.Run("crashes", s.crashEverywhere)
 			waiting.Wait()
+			s.run(t, "defaults", defaultCases, false)
 			s.run(t, "server", serverCases, false)
 		})
 	}

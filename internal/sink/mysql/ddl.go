@@ -59,7 +59,7 @@ func (d dialect) Create(t *replica.Table) []string {
 	for _, index := range t.Indexes {
 		parts = append(parts, d.defineIndex(t, index))
 	}
-	return []string{d.createDatabase(t.Database), fmt.Sprintf("CREATE TABLE %s (%s) ENGINE=InnoDB %s", t.SQL(d), strings.Join(parts, ", "), t.Options)}
+	return []string{d.createDatabase(t.Database), fmt.Sprintf("CREATE TABLE %s (%s) ENGINE=InnoDB ROW_FORMAT=DYNAMIC %s", t.SQL(d), strings.Join(parts, ", "), t.Options)}
 }
 
 func (d dialect) Alter(diff replica.Diff) []string {

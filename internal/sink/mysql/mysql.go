@@ -28,12 +28,12 @@ var sessionSettings = []string{
 	"SET NAMES utf8mb4 COLLATE utf8mb4_bin",
 	"SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED",
 	"SET sql_mode = '" + strictMode + `', time_zone = '+00:00', autocommit = 0, completion_type = 0, foreign_key_checks = 0, unique_checks = 1,
-		explicit_defaults_for_timestamp = 1, sql_safe_updates = 0, sql_select_limit = 18446744073709551615, lock_wait_timeout = 50, wait_timeout = 2147483`,
+		explicit_defaults_for_timestamp = 1, sql_safe_updates = 0, sql_big_selects = 1, sql_select_limit = 18446744073709551615, lock_wait_timeout = 50, wait_timeout = 2147483`,
 }
 
 // Each server has its own name for a time limit, which would end the same statement at every try.
 const (
-	mariaDBSettings = "SET max_statement_time = 0, max_error_count = 65535"
+	mariaDBSettings = "SET max_statement_time = 0, max_error_count = 65535, alter_algorithm = 'DEFAULT'"
 	mySQLSettings   = "SET max_execution_time = 0, range_optimizer_max_mem_size = 0"
 )
 

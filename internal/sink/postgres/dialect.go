@@ -196,5 +196,27 @@ func (d dialect) appendField(dst []byte, v row.Value) ([]byte, error) {
 	return replica.AppendEscaped(dst, fitting, &escapes), nil
 }
 
-// Narrow has nothing to do, since no type has a width.
-func (dialect) Narrow(*replica.Table, []*fairfeedv1.Column) {}
+// entryLimit is a B-tree's, less the entry's header. Each width allows for a length and for padding.
+var entryLimit = replica.EntryLimit{Bytes: 2688, Width: func(c *fairfeedv1.Column) (fixed, perCharacter int) {
+	switch kind, _ := row.Describe(c); {
+	case kind == row.Binary || kind == row.Text && c.Charset == "ascii":
+		return 8, 1
+	case kind == row.Text:
+		return 8, utf8.UTFMax
+	}
+	return 48, 0
+}}
+
+// Narrow gives a long VARCHAR a radix tree, which has no limit. Queries would not use an index over its prefix.
+func (dialect) Narrow(t *replica.Table, sources []*fairfeedv1.Column) {
+	for i, whole := range t.Indexes {
+		index, cut := entryLimit.Shorten(t, whole, sources)
+		leads := func(c *fairfeedv1.Column) bool {
+			return c.Type == fairfeedv1.Column_VARCHAR && whole.Parts[0] == replica.IndexPart{Column: c.Id}
+		}
+		if cut && index.Parts[0].Prefix != 0 && slices.ContainsFunc(sources, leads) {
+			index.Parts, index.Method = whole.Parts[:1], "spgist"
+		}
+		t.Indexes[i] = index
+	}
+}

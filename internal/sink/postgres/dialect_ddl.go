@@ -51,10 +51,13 @@ func (d dialect) createIndex(t *replica.Table, index replica.Index) string {
 		return name
 	})
 	statement := "CREATE INDEX %s ON %s (%s)"
-	if index.Primary {
+	switch {
+	case index.Primary:
 		statement = "ALTER TABLE %[2]s ADD CONSTRAINT %[1]s PRIMARY KEY (%[3]s)"
-	} else if index.Unique {
+	case index.Unique:
 		statement = "CREATE UNIQUE INDEX %s ON %s (%s)"
+	case index.Method != "":
+		statement = "CREATE INDEX %s ON %s USING " + index.Method + " (%s)"
 	}
 	return fmt.Sprintf(statement, d.indexName(t, index), t.SQL(d), parts)
 }

@@ -74,7 +74,7 @@ type Dialect interface {
 	Column(source *fairfeedv1.Table, c *fairfeedv1.Column, virtual bool) (Column, bool)
 	// Index returns the nearest that the server has to an index over these columns. It reports false if there is none.
 	Index(t *Table, index Index) (Index, bool)
-	// Narrow changes the types of a table that is too wide for the server. sources has the origin of each of its columns.
+	// Narrow changes the types and indexes that are too wide for the server. sources has the origin of each of its columns.
 	Narrow(t *Table, sources []*fairfeedv1.Column)
 	// Options returns what follows the columns in CREATE TABLE.
 	Options(source *fairfeedv1.Table) string

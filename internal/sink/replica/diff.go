@@ -45,7 +45,7 @@ func compare(before, after *Table, empty bool) Diff {
 func (d *Diff) matchIndexes(renamed bool) {
 	d.AddedIndexes = slices.DeleteFunc(d.AddedIndexes, func(index Index) bool {
 		i := slices.IndexFunc(d.DroppedIndexes, func(old Index) bool {
-			return (old.Name == index.Name || renamed && !old.Primary) && old.Primary == index.Primary && old.Unique == index.Unique &&
+			return (old.Name == index.Name || renamed && !old.Primary) && old.Primary == index.Primary && old.Unique == index.Unique && old.Method == index.Method &&
 				slices.EqualFunc(old.Parts, index.Parts, func(a, b IndexPart) bool {
 					b.Column = d.Kept[b.Column].ID
 					return a == b

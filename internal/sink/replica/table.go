@@ -68,6 +68,8 @@ type Index struct {
 	Name            string
 	Primary, Unique bool `json:",omitempty"`
 	Parts           []IndexPart
+	// Method is empty for a B-tree.
+	Method string `json:",omitempty"`
 }
 
 // IndexPart has a column's ID, or else an expression.

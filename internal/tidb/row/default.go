@@ -142,7 +142,10 @@ func (c *column) parseInteger(text string) (uint64, bool) {
 		}
 		return nanoseconds, ok
 	case Enum:
-		position := slices.Index(c.definition.Members, text) + 1
+		position := c.member(text) + 1
+		if n, err := strconv.ParseUint(text, 10, 16); position == 0 && err == nil {
+			return n, n > 0
+		}
 		return uint64(position), position > 0 || text == ""
 	case Set:
 		return c.parseSet(text)
@@ -159,13 +162,24 @@ func (c *column) parseInteger(text string) (uint64, bool) {
 	return uint64(n), err == nil
 }
 
+// member returns the place of the one that a default names, or -1. The name may differ in padding, or in case if the collation allows.
+func (c *column) member(name string) int {
+	if i := slices.Index(c.definition.Members, name); i >= 0 {
+		return i
+	}
+	name = strings.TrimRight(name, " ")
+	return slices.IndexFunc(c.definition.Members, func(member string) bool {
+		return member == name || strings.HasSuffix(c.definition.Collation, "_ci") && strings.EqualFold(member, name)
+	})
+}
+
 func (c *column) parseSet(text string) (mask uint64, ok bool) {
 	if text == "" {
 		return 0, true
 	}
 	for member := range strings.SplitSeq(text, ",") {
-		bit := slices.Index(c.definition.Members[:min(len(c.members), 64)], member)
-		if bit < 0 {
+		bit := c.member(member)
+		if bit < 0 || bit >= 64 {
 			return 0, false
 		}
 		mask |= 1 << bit

@@ -20,3 +20,12 @@ func TestAnAddedColumnHasTheValueThatOldRowsDecodeTo(t *testing.T) {
 		t.Errorf("a default that is no date gives %v", err)
 	}
 }
+
+func TestADefaultMayNameAMemberInOtherWays(t *testing.T) {
+	for text, want := range map[string]string{"NEW ": "new", "2": "old", "1": "1", "4": "NULL", "other": "NULL"} {
+		_, got := Describe(&fairfeedv1.Column{Type: fairfeedv1.Column_ENUM, Members: []string{"new", "old", "1"}, Collation: "utf8mb4_general_ci", OriginalDefault: &text})
+		if got.String() != want {
+			t.Errorf("the default %q gives %s, want %s", text, got, want)
+		}
+	}
+}

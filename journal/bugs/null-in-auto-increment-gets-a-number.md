@@ -1,0 +1,13 @@
+# A NULL in an AUTO_INCREMENT column became a number
+
+**Found by** an independent model-run test of the replicas.
+
+**How it showed.** The source had NULL and the replica 9, under a watermark.
+
+**Cause.** An insert of NULL asks the server for the next number.
+
+**Fix.** Only an integer that takes no NULL keeps `AUTO_INCREMENT`, in an adopted table too. That also covers a `DOUBLE`, on which MySQL 8.4 refuses it.
+
+**Cost.** Such a table is altered once.
+
+**Test.** `test/replicas.TestRules`, "a NULL draws no number" and "a double may be auto-incremented".
