@@ -4,9 +4,9 @@
 
 **How it showed.** The source had NULL and the replica 9, under a watermark.
 
-**Cause.** An insert of NULL asks the server for the next number.
+**Cause.** `AUTO_INCREMENT` made the column `NOT NULL` at the server, where an insert of NULL then asks for the next number.
 
-**Fix.** Only an integer that takes no NULL keeps `AUTO_INCREMENT`, in an adopted table too. That also covers a `DOUBLE`, on which MySQL 8.4 refuses it.
+**Fix.** Only an integer that takes no NULL keeps `AUTO_INCREMENT`. That also covers a `DOUBLE`, on which MySQL 8.4 refuses it.
 
 **Cost.** Such a table is altered once.
 

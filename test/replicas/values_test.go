@@ -108,8 +108,11 @@ var valueCases = map[string]func(*replica){
 	"a NULL draws no number": func(r *replica) {
 		t := r.plain(1, "t").unique(0, "n").edit(func(t *fairfeedv1.Table) { t.Columns[1].AutoIncrement = true })
 		r.exec("CREATE TABLE @.t (id bigint PRIMARY KEY, n bigint " + r.either("AUTO_INCREMENT", "") + " NULL, CONSTRAINT u UNIQUE (n))")
-		r.load([]table{t}, t.put(1, nil), t.put(2, 0))
-		r.expectWhole("1: 2:0")
+		made := t.truncated().renamed("made")
+		r.load([]table{t, made}, t.put(1, nil), t.put(2, 0), made.put(1, nil))
+		r.deliver(at(20, t.put(3, nil)), at(21, update(t.put(2, 0), t.put(2, nil))))
+		r.expectWhole("1: 2: 3:")
+		r.expect("SELECT * FROM @.made", "1:")
 	},
 
 	"a double may be auto-incremented": func(r *replica) {

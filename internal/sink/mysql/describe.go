@@ -39,7 +39,7 @@ func (d dialect) Describe(name replica.Name) replica.Describing {
 		coalesce(convert(lower(column_name) USING utf8mb4), convert(` + expression + ` USING utf8mb4)), coalesce(concat('(', sub_part, ')'), '') ORDER BY seq_in_index), ')')`
 	return replica.Describing{
 		Flaws: "SELECT 'it lacks the engine InnoDB' FROM information_schema.tables" + its + " AND NOT (engine <=> 'InnoDB')",
-		Columns: `SELECT lower(column_name), column_type, concat_ws(' ', collation_name, lower(extra) LIKE '%on update%', lower(extra) LIKE '%auto_increment%' AND is_nullable = 'YES'), is_nullable = 'NO',
+		Columns: `SELECT lower(column_name), column_type, concat_ws(' ', collation_name, lower(extra) LIKE '%on update%'), is_nullable = 'NO',
 			generation_expression, extra LIKE '%VIRTUAL%', concat_ws(' ', hex(column_default), extra, hex(column_comment))
 			FROM information_schema.columns` + its + " ORDER BY ordinal_position",
 		Indexes: fmt.Sprintf(`SELECT lower(index_name), concat(non_unique, %[1]s), IF(non_unique, '', concat('the unique key ', %[1]s))
