@@ -68,7 +68,9 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 | [Kafka](partitions-across-keys.md) | About 30 bytes a record. After a table's key changes, its records go to every partition. Requests are about 1 MB |
 | Webhooks and topics of several parts | A change or seek waits for each part, for up to 15 s |
 | [The ledger](bugs/empty-puller-serves-restored-pd.md) | After PD has restarted with no puller running, streams can wait 75 s where they waited 3 |
-| Formats | Kafka's register 2 and replicas' progress 2, at which `f4bab5e9` stops. The catalog, exports, import records, the ledger and its notes gain fields |
+| [Repairs](verify.md) | One extra row at a replica reloads its table, with no watermark meanwhile |
+| Protocol | It is 7, since a merger of `f4bab5e9` would drop rescans in silence. Go programs must be rebuilt, and streams may wait for the last puller of an upgrade |
+| Formats | Exports 5, Kafka's register 2 and replicas' progress 2, at which `f4bab5e9` stops. The catalog, import records, the ledger and its notes gain fields |
 
 `TestReplicaRates` with 100,000 rows, in thousands of rows a second, alternating. It was run before the fixes of single values.
 

@@ -37,6 +37,13 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 	if n.Rules, err = sub.Rules().View(); err != nil {
 		return nil, err
 	}
+	if n.Rules.LacksLineage() {
+		now, err := p.catalog.Now(ctx)
+		if err != nil {
+			return nil, err
+		}
+		n.Rules.Begin(now)
+	}
 	if err = p.traceUnacknowledged(ctx, sub, plan, n); err == nil && len(plan.Where) > 0 {
 		n.ComparesBytes, err = p.tables.ComparesBytes(ctx, plan.ResumeTs)
 	}

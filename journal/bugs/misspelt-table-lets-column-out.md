@@ -11,3 +11,5 @@
 **Cost.** `create` and `change` with a new exclusion wait for TiDB's definitions to reach the present.
 
 **Test.** `view.TestRulesThatAreWrongOrDoNotSuitAreRefused`, and `tables.TestWhatIsWithheldStaysSo` (`misspelt`, `early`).
+
+An independent model-run test showed the price. With `!password` on an empty database, a row of a table without that column ends a consumer's stream, until some table has it. That stays, since a misspelling looks the same; `!password*` avoids it.

@@ -112,6 +112,9 @@ func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uin
 	if err != nil {
 		return err
 	}
+	if parsed.LacksLineage() {
+		parsed.Begin(trail[len(trail)-1].TS)
+	}
 	parsed.Date(max(sub.ID, sub.Edition))
 	parsed.Retrace(trail)
 	return s.cfg.Catalog.KeepLineage(ctx, sub, parsed)

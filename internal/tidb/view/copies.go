@@ -101,7 +101,7 @@ func isRefuted(alias *catalogv1.Alias, all []*catalogv1.Alias, ts uint64) bool {
 
 // adopt puts a new table under the rules of those that it may be a copy of.
 func (t *Tracer) adopt(table *fairfeedv1.Table) {
-	if t.ts <= t.rulesTS && !t.transient[table.Id] { // Whoever set the rules could see it.
+	if t.ts <= t.settledTS && !t.transient[table.Id] { // Whoever set the rules could see it.
 		return
 	}
 	for _, original := range t.originals.of(t.rules.ofLocked(table, 0)) {

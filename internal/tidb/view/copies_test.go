@@ -86,3 +86,17 @@ func TestATableWithAKeyOfItsOwnIsNoCopy(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestRulesWithNoLineageNarrowNoTableThatACopyMayHaveWhole(t *testing.T) {
+	rules, _ := parse(tracedRules)
+	if !rules.LacksLineage() {
+		t.Fatal("they have a lineage")
+	}
+	rules.Begin(5)
+	rules = reopened(t, tracedRules, rules)
+	earlier, later := stepOf(2, "> 2 earlier id ssn age"), stepOf(6, "> 3 later id ssn age")
+	rules.Retrace([]Step{stepOf(1, "> 1 users id ssn age"), earlier, later})
+	if a, b := shown(rules, earlier.Changes[0].After), shown(rules, later.Changes[0].After); a != "id age" || b != "id age where" {
+		t.Errorf("the earlier table shows %s, and the later one %s", a, b)
+	}
+}

@@ -44,7 +44,7 @@ func decodeLineage(encoded []byte) (*lineage, error) {
 func (l *lineage) encode() ([]byte, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	kept := &catalogv1.Lineage{RulesTs: l.RulesTs, TracedTs: l.TracedTs, HighestId: l.HighestId, Tables: maps.Clone(l.Tables), Awaited: l.Awaited}
+	kept := &catalogv1.Lineage{RulesTs: l.RulesTs, BegunTs: l.BegunTs, TracedTs: l.TracedTs, HighestId: l.HighestId, Tables: maps.Clone(l.Tables), Awaited: l.Awaited}
 	gone := slices.DeleteFunc(slices.Sorted(maps.Keys(l.Tables)), func(id int64) bool { return !l.Tables[id].Gone })
 	slices.SortStableFunc(gone, func(a, b int64) int { return cmp.Compare(l.Tables[a].SeenTs, l.Tables[b].SeenTs) })
 	for _, id := range gone[:max(len(gone)-keptGone, 0)] {
@@ -94,7 +94,16 @@ func (r *Rules) Lineage() ([]byte, error) {
 	return r.lineage.encode()
 }
 
-// Date says when the rules were set, if they were stored with no lineage. It must precede any other use of them.
+// LacksLineage reports whether the rules were stored with none. Begin must then precede any other use of them.
+func (r *Rules) LacksLineage() bool { return len(r.all) > 0 && r.lineage.settledTS() == 0 }
+
+// Begin starts their lineage at the present.
+func (r *Rules) Begin(now uint64) { r.lineage.BegunTs = now }
+
+// settledTS is when new tables began to be taken for copies.
+func (l *lineage) settledTS() uint64 { return max(l.RulesTs, l.BegunTs) }
+
+// Date says when the rules were set, if they were stored with no lineage.
 func (r *Rules) Date(ts uint64) { r.lineage.RulesTs = cmp.Or(r.lineage.RulesTs, ts) }
 
 // MergeLineages returns all that two lineages of the same rules know.
@@ -105,6 +114,7 @@ func MergeLineages(stored, traced []byte) ([]byte, error) {
 		return nil, err
 	}
 	l.RulesTs, l.TracedTs, l.HighestId = cmp.Or(l.RulesTs, other.RulesTs), max(l.TracedTs, other.TracedTs), max(l.HighestId, other.HighestId)
+	l.BegunTs = cmp.Or(l.BegunTs, other.BegunTs)
 	for name := range l.Awaited {
 		l.Awaited[name] = l.Awaited[name] || other.Awaited[name]
 	}

@@ -26,14 +26,14 @@ type Tracer struct {
 	// ts is that of the last step, and learned says that the lineage has gained by it.
 	start, ts uint64
 	learned   bool
-	// Of the tables from before rulesTS, only the transient are taken for copies.
-	rulesTS   uint64
+	// Of the tables from before settledTS, only the transient are taken for copies.
+	settledTS uint64
 	transient map[int64]bool
 }
 
 // NewTracer returns one that awaits a trail that begins at start.
 func NewTracer(rules *Rules, start uint64) *Tracer {
-	return &Tracer{rules: rules, start: start, rulesTS: rules.lineage.RulesTs, originals: originals{make(map[string]*family), make(map[int64]string)}}
+	return &Tracer{rules: rules, start: start, settledTS: rules.lineage.settledTS(), originals: originals{make(map[string]*family), make(map[int64]string)}}
 }
 
 // Take reports whether the lineage has gained by a step. It must then be stored before any position passes that.
@@ -223,11 +223,11 @@ func (t *Tracer) noteGone(id int64) {
 }
 
 // Retrace learns all that a trail says, in both directions, for the streams that will begin anywhere on it.
-func (r *Rules) Retrace(trail []Step) { r.retrace(trail, r.lineage.RulesTs) }
+func (r *Rules) Retrace(trail []Step) { r.retrace(trail, r.lineage.settledTS()) }
 
-func (r *Rules) retrace(trail []Step, rulesTS uint64) {
+func (r *Rules) retrace(trail []Step, settledTS uint64) {
 	t := NewTracer(r, trail[0].TS)
-	t.rulesTS, t.transient = rulesTS, transientBy(trail, rulesTS)
+	t.settledTS, t.transient = settledTS, transientBy(trail, settledTS)
 	for _, step := range trail {
 		t.Take(step)
 	}
@@ -257,7 +257,7 @@ func (r *Rules) retrace(trail []Step, rulesTS uint64) {
 // replace takes r to be set in the place of former, at the end of a trail. A new list or condition
 // that names one table says what holds for it, so that it no longer inherits one.
 func (r *Rules) replace(former *Rules, trail []Step) {
-	l, formerTS := r.lineage, r.lineage.RulesTs
+	l, formerTS := r.lineage, r.lineage.settledTS()
 	l.RulesTs, l.HighestId = trail[len(trail)-1].TS, 0 // The tables that are added now are not new.
 	r.retrace(trail, formerTS)
 	for _, table := range present(trail) {

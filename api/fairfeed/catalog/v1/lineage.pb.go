@@ -33,7 +33,9 @@ type Lineage struct {
 	HighestId int64                   `protobuf:"varint,3,opt,name=highest_id,json=highestId,proto3" json:"highest_id,omitempty"`
 	Tables    map[int64]*TableLineage `protobuf:"bytes,4,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The names in the rules that could not be checked, since their tables were yet to come, and whether each has matched since.
-	Awaited       map[string]bool `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Awaited map[string]bool `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// If the rules were stored with no lineage, when it began. A copy may have any earlier table whole.
+	BegunTs       uint64 `protobuf:"varint,6,opt,name=begun_ts,json=begunTs,proto3" json:"begun_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *Lineage) GetAwaited() map[string]bool {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *Lineage) GetBegunTs() uint64 {
+	if x != nil {
+		return x.BegunTs
+	}
+	return 0
 }
 
 type TableLineage struct {
@@ -284,14 +293,15 @@ var File_fairfeed_catalog_v1_lineage_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/lineage.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x81\x03\n" +
+	"!fairfeed/catalog/v1/lineage.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x9c\x03\n" +
 	"\aLineage\x12\x19\n" +
 	"\brules_ts\x18\x01 \x01(\x04R\arulesTs\x12\x1b\n" +
 	"\ttraced_ts\x18\x02 \x01(\x04R\btracedTs\x12\x1d\n" +
 	"\n" +
 	"highest_id\x18\x03 \x01(\x03R\thighestId\x12@\n" +
 	"\x06tables\x18\x04 \x03(\v2(.fairfeed.catalog.v1.Lineage.TablesEntryR\x06tables\x12C\n" +
-	"\aawaited\x18\x05 \x03(\v2).fairfeed.catalog.v1.Lineage.AwaitedEntryR\aawaited\x1a\\\n" +
+	"\aawaited\x18\x05 \x03(\v2).fairfeed.catalog.v1.Lineage.AwaitedEntryR\aawaited\x12\x19\n" +
+	"\bbegun_ts\x18\x06 \x01(\x04R\abegunTs\x1a\\\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x127\n" +
 	"\x05value\x18\x02 \x01(\v2!.fairfeed.catalog.v1.TableLineageR\x05value:\x028\x01\x1a:\n" +
