@@ -44,6 +44,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
+- [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 
 ### Consumers, takeovers and gateways
 
@@ -133,6 +134,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [One large commit beside an open transaction stopped a polled shard's changes](large-commit-stops-held-polled-shard.md)
 - [A shard on an unreachable node kept another shard's transaction from being pushed](absent-node-keeps-held-shard-unpushed.md)
 - [Another subscription's many ranges hide an emptied shard](many-ranges-hide-lost-shard.md)
+- [Under API v2, a dead client's lock was never cleared](api-v2-dead-locks-never-cleared.md)
+- [Under API v2, a snapshot of metadata and tables never began](api-v2-snapshot-spans-m-and-t.md)
 
 ### Lag and the scan cap
 
@@ -151,6 +154,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [The systemd unit did not restart a puller that had crashed](unit-never-restarts-after-a-crash.md)
 - [A puller whose record has lapsed takes itself for an earlier release](lapsed-puller-calls-itself-old.md)
 - [A Latin-1 byte in a sink's URI kills the puller](uri-kills-the-puller.md)
+- [A sink lost its pullers when all got new addresses](sink-process-loses-replaced-pullers.md)
 
 ### Streams that hold up others
 
@@ -177,6 +181,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A Go consumer on a slow link never got a large row](go-consumer-on-slow-link-gets-no-row.md)
 - [One subscription's changes stalled all acknowledgements](change-of-parts-stalls-all-acks.md)
 - [Raw keys waited for definitions in a store without TiDB](raw-keys-wait-for-shard-of-m.md)
+- [A quiet log kept the disk from a transaction](full-log-starves-a-transaction.md)
 
 ### Memory
 
@@ -254,6 +259,9 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A restored copy missed changes after a change of parts](restored-batches-miss-changes.md)
 - [A seek hid the restore of a MySQL replica](seek-hides-mysql-restore.md)
 - [A seek past a reorganization emptied the table](seek-past-reorganization-empties-table.md)
+- [A new table of history stopped a narrowed stream](new-audit-table-stops-stream.md)
+- [An online schema change gave a table its twin's condition too](online-alter-empties-table.md)
+- [A seek back narrowed a table that had come whole](seek-back-narrows-older-table.md)
 
 ### Exports, imports and etcd
 
@@ -342,7 +350,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [The new command could not take the export that precedes the upgrade](new-command-cannot-export-from-released.md)
 - [After a restore of an old backup of etcd, a copy kept the keys that were added since](old-backup-keeps-added-keys.md)
 - [After a restore of an old backup of etcd, a seek reused a generation, and a consumer skipped its snapshot](old-backup-reuses-generation.md)
-- [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 - [One etcd member that was cut off from its peers stopped every consumer and sink](one-etcd-member-cut-off.md)
 - [The import of an outdated export left a consumer's copy wrong](outdated-import-leaves-consumer-wrong.md)
 - [After an outdated import, a consumer's stored position skipped the replay](stored-position-skips-replay.md)
@@ -354,6 +361,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A puller with no memory serves a restored PD before its peers have looked](empty-puller-serves-restored-pd.md)
 - [An import after a restore refilled every subscription that was once imported](import-after-restore-refills-moved-subscription.md)
 - [A subscription with many parts and long keys could not be imported](long-keys-export-cannot-be-imported.md)
+- [An import let a renamed column into a replica](older-export-lets-column-out.md)
+- [After an upgrade, a replay narrowed a table that the copy had whole](older-export-loses-deletes.md)
 
 ### Consumers, takeovers and gateways
 
@@ -562,6 +571,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A sink of tables deleted files that a restore had brought](sink-eats-restored-table-files.md)
 - [A filter in Spark hides a row that the sink left out](spark-filter-hides-refused-row.md)
 - [Files kept rows that a new condition left out, after a seek back](where-after-seek-keeps-rows-in-files.md)
+- [`verify` of idle files found their history gone](verify-idle-files-history-gone.md)
 
 ### The command line and HTTP
 
@@ -601,6 +611,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Held definitions were blamed on the consumer](held-definitions-blame-the-consumer.md)
 - [A stopped stream read "running", and its remedy was refused](online-alter-remedy-fails.md)
 - [Leaving a table out failed at the view that had made it necessary](remove-table-remedy-fails-under-view.md)
+- [A DDL's scan was timed from the subscription's start](rescan-blames-the-wrong-limit.md)
+- [Second copies counted as first ones](second-copies-count-as-first.md)
+- [`ConsumerStalled` fired after five minutes, not two](stalled-alert-is-late.md)
+- [A replica that was stuck at a DDL kept saying `delivering`](stuck-replica-says-delivering.md)
 
 ### Security
 
@@ -623,6 +637,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A typo kept a narrowed token an administrator](typo-keeps-an-administrator.md)
 - [`--where` chose other rows than SQL on Ł, ø and ї](where-differs-on-common-letters.md)
 - [In a YAML file, `- ! password` sent the password](yaml-drops-the-exclusion.md)
+- [One puller with an old peer token stopped every sink](one-stale-peer-token-stops-all-sinks.md)
+- [A column that was renamed in an unfollowed shadow table got out](online-rename-lets-column-out.md)
 
 ### The project's own tests
 
@@ -657,6 +673,19 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A table was emptied for a definition that the server then refused](table-is-emptied-for-a-refused-ddl.md)
 - [A replica took tables on trust for which nobody had given their word](table-is-taken-on-trust.md)
 - [A seek that was taken back left a table empty](undone-seek-leaves-table-empty.md)
+- [With a full disk, a replica never got past a burst](full-disk-strands-replica-after-restart.md)
+- [MySQL changed the last bit of doubles inside JSON](json-doubles-change-in-mysql.md)
+- [The largest value of a FLOAT(M,D) stopped the sink](largest-float-stops-replica.md)
+- [A replica in MySQL refuses text that TiDB's latin1 has taken](latin1-refuses-other-scripts.md)
+- [One invalid ENUM let MySQL alter a statement's other values](lenient-row-spoils-its-neighbours.md)
+- [A NULL in an AUTO_INCREMENT column became a number](null-in-auto-increment-gets-a-number.md)
+- [Valid tables and rows stopped a replica at its server's limits and defaults](replica-stops-at-its-servers-limits.md)
+- [A delete missed a key with a DOUBLE(M,D)](scaled-double-key-misses-delete.md)
+- [A seek to a replica's own watermark took that away](seek-to-own-watermark-skips.md)
+- [Substitutes made one row of several keys](substitute-merges-keys.md)
+- [A row with a substituted key outlived its delete](substituted-key-outlives-its-delete.md)
+- [A stored difference of unsigned numbers stopped the sink](unsigned-difference-stops-mariadb.md)
+- [An index over a virtual column misled readers outside UTC](virtual-column-in-utc.md)
 
 ### TiDB's imports, restores and flashbacks
 
@@ -672,3 +701,17 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A second try at a restore was never scanned](retried-restore-loses-rows.md)
 - [A read that failed let watermarks pass a restore](slow-node-lets-watermarks-pass-a-restore.md)
 - [A job of IMPORT INTO that could not be read counted as ended](unreadable-job-counts-as-ended.md)
+
+### Verifying a copy
+
+- [A frozen puller's `verify` held up a replica and its readers](frozen-verify-blocks-replica.md)
+- [An interrupted `verify --repair` lost rows](interrupted-repair-loses-rows.md)
+- [A repair of over 10,000 rows stopped a healthy replica](large-repair-stops-the-replica.md)
+- [`verify --repair` emptied a stopped sink's table](repair-deletes-rows-of-stopped-sink.md)
+- [A `DOUBLE(10,2)` never verified](scaled-double-never-verifies.md)
+- [`verify --repair` spoiled right values of an `ENUM`](verify-compares-enum-numbers.md)
+- [`verify` could say equal after it had seen a difference](verify-forgets-a-difference.md)
+- [`verify` ignored the column `key` with `key-format=json`](verify-ignores-json-key.md)
+- [`verify` listed Parquet's older rows once a `TIME` was widened](verify-parquet-after-wider-time.md)
+- [`verify` passed invalid dates that differed, and a lost table](verify-passes-unequal-copies.md)
+- [`verify` waited for ever for a frozen runner, or behind hung comparisons](verify-waits-without-bound.md)
