@@ -132,7 +132,7 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 		stop()
 		return nil, unreachable(err)
 	}
-	s.stop = stop
+	s.pd, s.stop = placementClient{s.pd}, stop
 	redial.conns.Store(s.pd.GetServiceDiscovery().GetClientConns())
 	s.statistics = pdhttp.NewClientWithServiceDiscovery("fairfeed", s.pd.GetServiceDiscovery(), pdhttp.WithHTTPClient(&http.Client{
 		Transport: &http.Transport{
@@ -188,7 +188,6 @@ func (s *Store) Now(ctx context.Context) (uint64, error) {
 	defer cancel()
 	physical, logical, err := s.pd.GetTS(ctx)
 	if err == nil && physical == 0 {
-		// The client library has answered so under overload.
 		err = errors.New("the request was dropped")
 	}
 	if err != nil {
