@@ -16,8 +16,9 @@ type Guide interface {
 	// inExactSnapshot says that rows as of ts are still to come.
 	Next(ts uint64, inExactSnapshot bool) (Course, error)
 	News() <-chan struct{}
-	// Await may hold up a piece that has come as far as ts. It is called on that piece's goroutine.
-	Await(ctx context.Context, ts uint64)
+	// HoldsUp returns nil if a piece that has come as far as ts may go on, and otherwise
+	// a channel that is closed when it should ask again. It is called on that piece's goroutine.
+	HoldsUp(ts uint64) <-chan struct{}
 }
 
 // Course is how a stream goes on.

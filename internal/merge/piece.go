@@ -120,7 +120,7 @@ func Final(err error) bool {
 
 func (p *piece) run(ctx context.Context) error {
 	p.puller = cmp.Or(p.puller, p.owner())
-	for failures := 0; ctx.Err() == nil; {
+	for failures := 0; p.awaitGuide(ctx); {
 		from, separated := p.progress.TS, p.inherited != nil
 		last, err := p.read(ctx)
 		switch better, moving := errors.AsType[*betterPuller](err); {
@@ -129,6 +129,9 @@ func (p *piece) run(ctx context.Context) error {
 			continue
 		case Final(err) || p.members != nil:
 			return err
+		case errors.Is(err, errHeldUp):
+			failures = 0
+			continue
 		case p.progress.TS > from || separated:
 			failures = 0
 		default:
@@ -155,6 +158,10 @@ func (p *piece) read(ctx context.Context) (place, error) {
 	p.steadiness, p.inherited = steadiness{}, nil
 	err := p.merger.Cluster.Read(health.watch.Attach(legCtx), p.puller, request, func(message *pullerv1.ReadResponse) error {
 		health.received()
+		if !p.awaitGuideBriefly(ctx) {
+			cancel(errHeldUp)
+			return errHeldUp
+		}
 		// Changes go on during a rolling snapshot, but only its pages bring the piece nearer to a watermark.
 		progressed := len(message.Pages) > 0 || message.ResolvedTs > p.progress.TS && len(p.progress.unscanned) == 0
 		if progressed {
@@ -209,9 +216,6 @@ func (p *piece) deliver(ctx context.Context, message *pullerv1.ReadResponse) err
 	}
 	if message.InStep {
 		p.merger.minimum.await(ctx, p.progress.previousTS)
-	}
-	if guide := p.merger.Guide; guide != nil {
-		guide.Await(ctx, p.progress.TS)
 	}
 	if !message.Snapshot {
 		if err := p.dropRepeats(ctx, message); err != nil {

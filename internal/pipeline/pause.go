@@ -1,9 +1,6 @@
 package pipeline
 
-import (
-	"context"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // pauseBytes is over a second of a very busy stream.
 const pauseBytes = 128 << 20
@@ -26,12 +23,9 @@ func (g *gate) set(closed bool, above uint64) {
 	}
 }
 
-func (g *gate) await(ctx context.Context, ts uint64) {
-	for p := g.pause.Load(); p != nil && ts > p.above; p = g.pause.Load() {
-		select {
-		case <-p.over:
-		case <-ctx.Done():
-			return
-		}
+func (g *gate) holdsUp(ts uint64) <-chan struct{} {
+	if p := g.pause.Load(); p != nil && ts > p.above {
+		return p.over
 	}
+	return nil
 }

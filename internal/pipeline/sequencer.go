@@ -75,8 +75,8 @@ func (s *sequencer) merge(ctx context.Context, config merge.Config, guide merge.
 	return merge.Run(ctx, rows)
 }
 
-func (s *sequencer) News() <-chan struct{}                { return s.schemas.news }
-func (s *sequencer) Await(ctx context.Context, ts uint64) { s.gate.await(ctx, ts) }
+func (s *sequencer) News() <-chan struct{}             { return s.schemas.news }
+func (s *sequencer) HoldsUp(ts uint64) <-chan struct{} { return s.gate.holdsUp(ts) }
 
 // plot begins a guide's Next. It returns the schema change that is due, if any.
 func (s *sequencer) plot(ts uint64, inExactSnapshot bool) (_ merge.Course, due *schemaChange, _ error) {

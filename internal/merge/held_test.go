@@ -1,0 +1,122 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+const ddlTS, lastTS = 3, 8
+
+// ddlGuide holds up the pieces that are past ddlTS until the stream has come that far.
+type ddlGuide struct {
+	passed chan struct{}
+	limit  uint64
+}
+
+func (g *ddlGuide) Next(ts uint64, _ bool) (Course, error) {
+	first := g.limit == 0
+	if first {
+		g.limit = ddlTS
+	} else if ts == ddlTS && g.limit == ddlTS {
+		g.limit = lastTS
+		close(g.passed)
+	}
+	return Course{Limit: g.limit, Restart: first}, nil
+}
+
+func (*ddlGuide) News() <-chan struct{} { return nil }
+
+func (g *ddlGuide) HoldsUp(ts uint64) <-chan struct{} {
+	select {
+	case <-g.passed:
+	default:
+		if ts > ddlTS {
+			return g.passed
+		}
+	}
+	return nil
+}
+
+// turnTakingLegs send a change at each timestamp, and only one of them at a time can have a message on its way.
+type turnTakingLegs struct {
+	*fakeCluster
+	turn chan struct{}
+	// lateBy delays the first slice's leg.
+	lateBy time.Duration
+	opened atomic.Int32
+}
+
+func (c *turnTakingLegs) Read(ctx context.Context, _ string, request *pullerv1.ReadRequest, send deliver) error {
+	c.opened.Add(1)
+	k := keys.FromProto(request.Leg.Span).Start
+	if k == key(0) {
+		wait.Sleep(ctx, c.lateBy)
+	}
+	for ts := request.Leg.ProgressTs + 1; ts <= lastTS; ts++ {
+		c.turn <- struct{}{}
+		err := send(&pullerv1.ReadResponse{Changes: encode(nil, k, []uint64{ts}), ResolvedTs: ts})
+		if <-c.turn; err != nil {
+			return err
+		}
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAPieceThatWaitsForTheOthersKeepsNothingFromThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		turns, legs int32
+		lacksMemory bool
+		within      time.Duration
+	}{
+		"it has the turn":              {turns: 1, legs: 3, within: 2 * time.Second},
+		"it has the memory":            {turns: 1, legs: 3, lacksMemory: true, within: time.Second},
+		"a short wait costs it no leg": {turns: 2, legs: 2, within: time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				legs := &turnTakingLegs{fakeCluster: newFakeCluster(1), turn: make(chan struct{}, c.turns), lateBy: 900 * time.Millisecond}
+				legs.cut([]int{4}, []string{"a"}, []string{"a"})
+				waits := new(budget.Waits)
+				if c.lacksMemory {
+					waits.Begin()
+				}
+				ctx, cancel := context.WithTimeout(budget.WithWaits(t.Context(), waits), c.within)
+				defer cancel()
+				got := make(map[string][]uint64)
+				err := Run(ctx, Config{
+					Plan:    &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: legs.ranges.Proto(), Layout: legs.layout},
+					Cluster: legs, Memory: budget.New(plenty), Guide: &ddlGuide{passed: make(chan struct{})},
+					Changes: func(encoded []byte) error {
+						for c := range change.All(encoded) {
+							got[string(c.Key)] = append(got[string(c.Key)], c.CommitTS)
+						}
+						return nil
+					},
+					Event: func(event *fairfeedv1.SubscribeResponse) error {
+						if event.GetCheckpoint().GetWatermark() == lastTS {
+							return errCaughtUp
+						}
+						return nil
+					},
+				})
+				want := []uint64{1, 2, 3, 4, 5, 6, 7, lastTS}
+				if !errors.Is(err, errCaughtUp) || !slices.Equal(got[key(0)], want) || !slices.Equal(got[key(4)], want) || legs.opened.Load() != c.legs {
+					t.Errorf("%d legs brought %v, and it ended with: %v", legs.opened.Load(), got, err)
+				}
+			})
+		})
+	}
+}
