@@ -52,7 +52,8 @@ type Pool struct {
 
 	// slotWaits counts the reads that have their memory, and wait for a slot.
 	jobs, slotWaits atomic.Int64
-	// newcomers counts the jobs of the class Page by priority.
+	// competing counts the jobs that divide the memory, and newcomers those among them of the class Page, by priority.
+	competing atomic.Int64
 	newcomers [queue.Priorities]atomic.Int64
 	// unbounded counts the reads of history that take any message.
 	unbounded atomic.Int64
@@ -107,6 +108,7 @@ type Job struct {
 	reservedBytes, meanBytes int64
 	demand                   demand
 	outranked                bool
+	competing                atomic.Bool
 }
 
 // NewJob returns a job that has not started.
@@ -129,10 +131,12 @@ func (j *Job) Start(ctx context.Context) {
 	lenient, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	j.lenient, j.routes.life = lenient, ctx
 	context.AfterFunc(ctx, func() { time.AfterFunc(j.request.Source.grace(), abandon) })
-	j.count(1)
+	j.pool.jobs.Add(1)
+	j.compete(true)
 	go func() {
 		defer close(j.outbox.pages)
-		defer j.count(-1)
+		defer j.pool.jobs.Add(-1)
+		defer j.compete(false)
 		j.err = j.run(ctx)
 		cancel()
 		j.stop()
@@ -168,6 +172,7 @@ func (j *Job) run(ctx context.Context) error {
 		if j.routes.finished() && j.outbox.empty() {
 			return nil
 		}
+		j.compete(!j.outbox.stalled())
 		j.dispatch(ctx)
 		select {
 		case <-ctx.Done():
@@ -208,7 +213,7 @@ func (j *Job) dispatch(ctx context.Context) {
 		}
 		r := &read{job: j, task: t, wanted: j.request.Ranges.Clip(t.span), turn: j.turn(t), result: new(result)}
 		r.inLine, t.withdraw = context.WithCancelCause(t.node.inLine)
-		j.request.Source.plan(r, j.demand.pageBytes(share))
+		j.request.Source.plan(r, j.demand.pageBytes(j.pool.amongAll(share)))
 		r.cost = j.request.memory(int64(r.maxBytes) + r.messageMemory())
 		r.cost.Bytes = min(j.meanBytes, int64(r.maxBytes))
 		j.reservedBytes += r.cost.Memory

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxUnsentBytes is how far a job reads ahead of its consumer.
-	maxUnsentBytes = 16 << 20
+	// A job reads ahead of its consumer by one part in unsentParts of its share, up to maxUnsentBytes.
+	unsentParts, maxUnsentBytes = 4, 16 << 20
 	// stalledAfter is how long a receiver may keep a batch before its job stops reading ahead.
 	stalledAfter = time.Second
 	// starvedAfter is how long reads may get no memory at all before stalled jobs lose even their share.
@@ -42,7 +42,7 @@ func (o *outbox) empty() bool { return len(o.reads) == 0 && len(o.batch) == 0 }
 
 func (o *outbox) stalled() bool { return len(o.batch) > 0 && time.Since(o.readyAt) > stalledAfter }
 
-func (o *outbox) maxBytes() int64 { return min(o.share()/4, maxUnsentBytes) }
+func (o *outbox) maxBytes() int64 { return min(o.share()/unsentParts, maxUnsentBytes) }
 
 func (o *outbox) hasRoom() bool { return o.bytes < o.maxBytes() && !o.stalled() }
 
@@ -72,7 +72,7 @@ func (o *outbox) offer() chan<- []Page {
 
 // fillBatch gives each task back to the router only once its pages are in a batch, which keeps them in order.
 func (o *outbox) fillBatch() {
-	for maxBytes := min(changelog.BatchBytes, o.maxBytes()); len(o.reads) > 0; {
+	for maxBytes := min(changelog.BatchBytes, o.pool.amongAll(o.share())/unsentParts); len(o.reads) > 0; {
 		r := o.reads[0]
 		if r.taken < len(r.result.pages) && o.batchBytes >= maxBytes {
 			return
@@ -118,7 +118,7 @@ func (o *outbox) shrink() {
 	if !short || !o.stalled() {
 		return
 	}
-	keepBytes := o.pool.share(o.request) / 2
+	keepBytes := o.pool.amongAll(o.pool.share(o.request)) / 2
 	if lasted > starvedAfter {
 		keepBytes = 0
 	}

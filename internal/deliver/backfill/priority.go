@@ -11,7 +11,7 @@ const firstShares = 3
 // share is the memory that the job of a request may hold. One more is kept for the next to come.
 // Jobs of a lower priority do not count: the slots that a job has no memory for would be theirs.
 func (p *Pool) share(r *Request) int64 {
-	jobs := p.jobs.Load()
+	jobs := p.competing.Load()
 	for lower := r.Lane.Priority + 1; lower <= queue.Low; lower++ {
 		jobs -= p.newcomers[lower.Index()].Load()
 	}
@@ -25,8 +25,15 @@ func (p *Pool) share(r *Request) int64 {
 // share is the pool's, but larger for the first snapshot of a lane. The slots that it had no memory for would go to those behind it.
 func (j *Job) share() int64 {
 	share := j.pool.share(&j.request)
-	jobs := max(j.pool.jobs.Load(), j.queuedBehind+1) + 1
+	jobs := max(j.pool.competing.Load(), j.queuedBehind+1) + 1
 	return min(share*jobs/(jobs-j.queuedBehind), share*firstShares)
+}
+
+// amongAll returns what a share would be if the stalled jobs had one too. It bounds
+// what a job may keep once it has stalled, and so its pages, since any number may stall.
+func (p *Pool) amongAll(share int64) int64 {
+	competing := max(p.competing.Load(), 1)
+	return share * (competing + 1) / (max(p.jobs.Load(), competing) + 1)
 }
 
 func (j *Job) countQueuedBehind() {
@@ -38,7 +45,7 @@ func (j *Job) countQueuedBehind() {
 	j.queuedBehind = 0
 	for _, other := range j.scan.all {
 		switch rank := other.job.request.Rank; {
-		case other.space.lane != j.request.Lane:
+		case other.space.lane != j.request.Lane, !other.job.competing.Load():
 		case rank > j.request.Rank:
 			j.queuedBehind++
 		case rank < j.request.Rank:
@@ -58,9 +65,19 @@ func (p *Pool) outranked(lane queue.Lane) bool {
 	return false
 }
 
-// count adds the job to its pool's counts, or takes it out.
+// compete counts the job among those that divide the memory, or takes it out. One whose receiver has stalled
+// starts no reads, so a share or a priority that it kept would only slow the others, for as long as a consumer liked.
+func (j *Job) compete(does bool) {
+	switch did := j.competing.Swap(does); {
+	case does && !did:
+		j.count(1)
+	case did && !does:
+		j.count(-1)
+	}
+}
+
 func (j *Job) count(delta int64) {
-	j.pool.jobs.Add(delta)
+	j.pool.competing.Add(delta)
 	if lane := j.request.Lane; lane.Class == queue.Page {
 		j.pool.newcomers[lane.Priority.Index()].Add(delta)
 	}
@@ -76,8 +93,10 @@ func (j *Job) followPriority() {
 		return
 	}
 	if lane, priority := &j.request.Lane, j.request.Priority(); priority != lane.Priority {
-		j.pool.newcomers[lane.Priority.Index()].Add(-1)
-		j.pool.newcomers[priority.Index()].Add(1)
+		if j.competing.Load() {
+			j.pool.newcomers[lane.Priority.Index()].Add(-1)
+			j.pool.newcomers[priority.Index()].Add(1)
+		}
 		lane.Priority = priority
 		j.routes.recall()
 	}
