@@ -19,8 +19,8 @@ func (s *Service) ComparesBytes(ctx context.Context, ts uint64) (bool, error) {
 		return *known, nil
 	}
 	var found []*schema.Definition
-	err := s.when(ctx, ts, ts, func(f *follower) {
-		found = f.history.At(ts, func(database, table string) bool { return database == "mysql" && table == "tidb" })
+	err := s.when(ctx, ts, ts, func(k *known) {
+		found = k.history.At(ts, func(database, table string) bool { return database == "mysql" && table == "tidb" })
 	})
 	for i := 0; i < len(found) && err == nil; i++ {
 		if found[i].Name == "tidb" { // A table whose name cannot be read is listed too.

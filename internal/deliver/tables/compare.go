@@ -16,12 +16,12 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	var c comparison
 	var commits []schema.Commit
 	now := max(s.config.Now(), sub.Edition, ts)
-	err = s.when(ctx, ts, now, func(f *follower) {
-		c.present, c.former.wanted = f.audience(sub, sub.Ranges), f.selection(former.Tables).wanted
+	err = s.when(ctx, ts, now, func(k *known) {
+		c.present, c.former.wanted = k.audience(sub, sub.Ranges), k.selection(former.Tables).wanted
 		either := func(database, table string) bool {
 			return c.present.wanted(database, table) || c.former.wanted(database, table)
 		}
-		commits = append([]schema.Commit{f.history.List(ts, either)}, f.between(ts, now)...)
+		commits = append([]schema.Commit{k.history.List(ts, either)}, k.between(ts, now)...)
 	})
 	if err == nil {
 		c.present.view, err = sub.Rules().View()
@@ -84,8 +84,8 @@ func (c *comparison) keepsRows(change schema.Change) bool {
 
 // Definitions returns the tables that valid rules pick at ts.
 func (s *Service) Definitions(ctx context.Context, rules []string, ts uint64) (tables []*fairfeedv1.Table, err error) {
-	err = s.when(ctx, ts, ts, func(f *follower) {
-		for _, definition := range f.history.At(ts, f.selection(rules).wanted) {
+	err = s.when(ctx, ts, ts, func(k *known) {
+		for _, definition := range k.selection(rules).at(ts) {
 			tables = append(tables, definition.Table)
 		}
 	})
@@ -94,14 +94,12 @@ func (s *Service) Definitions(ctx context.Context, rules []string, ts uint64) (t
 
 // KeysThatSuffice implements leg.Selector. No DDL changes a clustered key in place, so the latest definitions serve for any time.
 func (s *Service) KeysThatSuffice(rules []string) keys.Set {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f := s.furthestLocked()
-	if f == nil {
+	k := s.furthest()
+	if k == nil {
 		return nil
 	}
 	var ids []int64
-	for _, definition := range f.history.At(f.history.To, f.selection(rules).wanted) {
+	for _, definition := range k.selection(rules).at(k.history.To) {
 		if row.KeyHoldsPrimary(definition.Table) {
 			ids = append(ids, schema.PhysicalIDs(definition.Table)...)
 		}

@@ -37,10 +37,10 @@ type follower struct {
 	err  error
 
 	// These are under Service.mu. news is closed, and replaced, when history grows.
-	history    *schema.History
-	loaded     bool
-	news       chan struct{}
-	selections map[string]*selection
+	history   *schema.History
+	loaded    bool
+	news      chan struct{}
+	selectors map[string]*selector
 	// These two are as of the end of history.
 	importing importing
 	highestID int64
@@ -65,7 +65,7 @@ func (s *Service) startFollower(ts uint64) *follower {
 	ctx, stop := context.WithCancel(s.life)
 	f := &follower{
 		service: s, stop: stop, done: make(chan struct{}), history: schema.NewHistory(ts, nil), news: make(chan struct{}),
-		selections: make(map[string]*selection), tidied: time.Now(), askedTS: ts,
+		selectors: make(map[string]*selector), tidied: time.Now(), askedTS: ts,
 		schema: schema.New(), unresolved: make(map[uint64]map[string]change.Change),
 		importing: make(importing), updates: make(map[uint64]*schema.Update), jobs: jobs{running: make(map[string]*schema.Import)},
 		recorded: make(map[string]bool), recordedTo: ts - 1, definedTS: ts,
@@ -214,11 +214,16 @@ func (f *follower) resolve(ctx context.Context, ts uint64) (_ uint64, err error)
 			ts, err = next, errJobsMoved
 		}
 	}
+	importing := f.importing
+	if len(commits) > 0 {
+		importing = maps.Clone(importing) // Readers may have the former.
+	}
+	for _, commit := range commits {
+		importing.apply(commit)
+	}
 	f.publish(len(commits) > 0, func() {
 		f.history.Extend(commits, ts)
-		for _, commit := range commits {
-			f.importing.apply(commit)
-		}
+		f.importing = importing
 	})
 	return ts, err
 }
@@ -267,13 +272,9 @@ func (f *follower) announce(c change.Change) {
 
 func (f *follower) wants(database, table string) bool {
 	f.service.mu.Lock()
-	defer f.service.mu.Unlock()
-	for _, s := range f.selections {
-		if s.wanted(database, table) {
-			return true
-		}
-	}
-	return false
+	selectors := slices.Collect(maps.Values(f.selectors))
+	f.service.mu.Unlock()
+	return slices.ContainsFunc(selectors, func(s *selector) bool { return s.filter().Matches(database, table) })
 }
 
 func (f *follower) resolved() uint64 {
@@ -298,12 +299,6 @@ func (f *follower) tidy(oldestPosition uint64) {
 		return
 	}
 	f.history.Forget(tso.Add(min(oldestPosition, f.askedTS), -sharedWithin))
-	for rules, s := range f.selections {
-		if s.used.Before(f.tidied) {
-			delete(f.selections, rules)
-		} else {
-			s.forget(f.history.From)
-		}
-	}
+	maps.DeleteFunc(f.selectors, func(_ string, s *selector) bool { return s.used.Before(f.tidied) })
 	f.tidied, f.askedTS = time.Now(), math.MaxUint64
 }

@@ -127,10 +127,8 @@ func (s *Service) Imports(sub *catalog.Subscription) (awaited string, tasks []st
 		}
 	}
 	slices.Sort(tasks)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if f := s.furthestLocked(); f != nil && len(f.importing) > 0 {
-		awaited = f.importing.awaited(f.audience(sub, sub.Ranges))
+	if k := s.furthest(); k != nil && len(k.importing) > 0 {
+		awaited = k.importing.awaited(k.audience(sub, sub.Ranges))
 	}
 	return awaited, tasks
 }

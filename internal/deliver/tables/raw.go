@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,7 +47,13 @@ func (s *Service) lacksTables(ctx context.Context) bool {
 	defer context.AfterFunc(s.withoutTiDB, cancel)()
 	now := s.config.Now()
 	if s.scan(ctx, keys.Set{schema.Keys}, now, func(key, _ []byte) { s.defines(key) }) == nil {
-		_ = s.when(ctx, now, 1, func(*follower) { s.looked.Store(true) }) // That follower sees a table that comes later.
+		_ = s.when(ctx, now, 1, func(k *known) { // That follower sees a table that comes later.
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if slices.Contains(s.followers, k.follower) {
+				s.looked.Store(true)
+			}
+		})
 	}
 	return !s.hasTiDB() && s.looked.Load()
 }
@@ -79,13 +86,13 @@ func (s *Service) CheckKeys(ctx context.Context, set keys.Set, ts uint64) error 
 		return nil
 	}
 	var unused bool
-	look := func(f *follower, from uint64) {
-		unused = within(schema.IDKeys(1, f.highestID)) && !f.history.Uses(set, from)
+	look := func(k *known, from uint64) {
+		unused = within(schema.IDKeys(1, k.highestID)) && !k.history.Uses(set, from)
 	}
 	now := s.config.Now()
-	err := s.when(ctx, now, 1, func(f *follower) { look(f, f.history.From) })
+	err := s.when(ctx, now, 1, func(k *known) { look(k, k.history.From) })
 	if ts = min(cmp.Or(ts, now), now); err == nil && unused {
-		err = s.when(ctx, ts, tso.Add(now, time.Second), func(f *follower) { look(f, ts) })
+		err = s.when(ctx, ts, tso.Add(now, time.Second), func(k *known) { look(k, ts) })
 	}
 	if err == nil && unused {
 		return status.Error(codes.InvalidArgument, "no table or partition has the id in these keys, and a stream leaves out the keys under such an id, since TiDB deletes them unannounced; "+

@@ -2,12 +2,10 @@ package tables
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -17,16 +15,16 @@ import (
 
 const forever = math.MaxUint64
 
-// selection is the ids that one list of rules picks, over a history. It spares each leg a look at every table.
+// selection is the tables that one list of rules picks, over a history. It spares each leg a look at every table, and never changes.
 type selection struct {
 	wanted schema.Wanted
-	// terms ascend by id, and then by time. They are complete up to ts.
+	// history has only what concerns those tables.
+	history schema.History
+	// terms ascend by id, and then by time.
 	terms []term
-	ts    uint64
-	// latest is the keys as of ts, if known. tables counts them.
+	// latest is their keys at the end of history. tables counts them.
 	latest keys.Set
 	tables int
-	used   time.Time
 }
 
 // term says that an id is picked from one timestamp on, and no longer at another.
@@ -36,30 +34,49 @@ type term struct {
 	from, until uint64
 }
 
-// selection returns one that is as far as the history.
-func (f *follower) selection(rules []string) *selection {
-	key := fmt.Sprintf("%q", rules)
-	s := f.selections[key]
-	if s == nil || s.ts < f.history.From {
-		s = &selection{wanted: func(_, _ string) bool { return false }, ts: f.history.From}
-		if parsed, err := filter.Parse(rules); err == nil { // The catalog holds no others.
-			s.wanted = parsed.Matches
+// newSelection returns one as of the start of a history.
+func newSelection(all *schema.History, rules *filter.Filter) *selection {
+	s, first := &selection{wanted: rules.Matches}, make(map[int64]*schema.Definition)
+	for _, table := range all.At(all.From, rules.Matcher()) {
+		first[table.Id] = table
+		for _, id := range schema.PhysicalIDs(table.Table) {
+			s.terms = append(s.terms, term{id, row.Range(id), 0, forever})
 		}
-		for _, table := range f.history.At(s.ts, s.wanted) {
-			s.tables++
-			for _, id := range schema.PhysicalIDs(table.Table) {
-				s.terms = append(s.terms, term{id, row.Range(id), 0, forever})
-			}
-		}
-		slices.SortFunc(s.terms, func(a, b term) int { return cmp.Compare(a.id, b.id) })
-		f.selections[key] = s
 	}
-	for _, commit := range f.history.After(s.ts) {
-		s.apply(commit)
-	}
-	s.ts, s.used = f.history.To, time.Now()
+	slices.SortFunc(s.terms, func(a, b term) int { return cmp.Compare(a.id, b.id) })
+	s.history, s.tables, s.latest = *schema.NewHistory(all.From, first), len(first), s.during(all.From, all.From, keys.Everything)
 	return s
 }
+
+// following returns a selection that begins where a history does, which must be within s, and reaches at least as far.
+func (s *selection) following(all *schema.History) *selection {
+	var commits []schema.Commit
+	for _, commit := range all.After(s.history.To) {
+		own := schema.Commit{TS: commit.TS}
+		for _, change := range commit.Changes {
+			if s.wanted.Has(change.Before) || s.wanted.Has(change.After) {
+				own.Changes = append(own.Changes, change)
+			}
+		}
+		if len(own.Changes) > 0 {
+			commits = append(commits, own)
+		}
+	}
+	next := *s
+	next.history.Extend(commits, all.To)
+	if len(commits) == 0 && all.From == s.history.From {
+		return &next
+	}
+	next.history.Forget(all.From)
+	next.terms = slices.DeleteFunc(slices.Clone(s.terms), func(t term) bool { return t.until <= all.From })
+	for _, commit := range commits {
+		next.apply(commit)
+	}
+	next.latest = next.during(next.history.To, next.history.To, keys.Everything)
+	return &next
+}
+
+func (s *selection) at(ts uint64) []*schema.Definition { return s.history.At(ts, s.wanted) }
 
 func (s *selection) apply(commit schema.Commit) {
 	steps := make(map[int64]int)
@@ -78,15 +95,11 @@ func (s *selection) apply(commit schema.Commit) {
 	for _, id := range slices.Sorted(maps.Keys(steps)) {
 		next := sort.Search(len(s.terms), func(i int) bool { return s.terms[i].id > id })
 		if steps[id] > 0 {
-			s.terms, s.latest = slices.Insert(s.terms, next, term{id, row.Range(id), commit.TS, forever}), nil
+			s.terms = slices.Insert(s.terms, next, term{id, row.Range(id), commit.TS, forever})
 		} else if steps[id] < 0 && next > 0 && s.terms[next-1].id == id {
-			s.terms[next-1].until, s.latest = commit.TS, nil
+			s.terms[next-1].until = commit.TS
 		}
 	}
-}
-
-func (s *selection) forget(ts uint64) {
-	s.terms = slices.DeleteFunc(s.terms, func(t term) bool { return t.until <= ts })
 }
 
 // during returns the keys near span that are picked at any time from from to to.
@@ -101,11 +114,4 @@ func (s *selection) during(from, to uint64, span keys.Range) (set keys.Set) {
 		}
 	}
 	return set
-}
-
-func (s *selection) current() keys.Set {
-	if s.latest == nil {
-		s.latest = s.during(s.ts, s.ts, keys.Everything)
-	}
-	return s.latest
 }

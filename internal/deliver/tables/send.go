@@ -35,11 +35,11 @@ type audience struct {
 	view *view.Rules
 }
 
-func (f *follower) audience(sub *catalog.Subscription, set keys.Set) audience {
+func (k *known) audience(sub *catalog.Subscription, set keys.Set) audience {
 	if len(sub.Tables) == 0 {
 		return audience{wanted: schema.All, keys: set, raw: true}
 	}
-	return audience{wanted: f.selection(sub.Tables).wanted, keys: set, byAddress: sub.SinkKind().ByAddress, wantsRows: sub.WantsRows()}
+	return audience{wanted: k.selection(sub.Tables).wanted, keys: set, byAddress: sub.SinkKind().ByAddress, wantsRows: sub.WantsRows()}
 }
 
 // effects is the one place that says what a commit does to a copy of tables: which rows go, and which come again.
@@ -79,10 +79,10 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		var resolved uint64
 		var highestID int64
 		from := max(sent, first)
-		err := s.when(ctx, from, max(sent+1, first), func(f *follower) {
-			w.audience, commits, resolved = f.audience(sub, sub.Parts[leg.Reader.Part].Ranges), f.history.After(from), f.history.To
+		err := s.when(ctx, from, max(sent+1, first), func(k *known) {
+			w.audience, commits, resolved = k.audience(sub, sub.Parts[leg.Reader.Part].Ranges), k.history.After(from), k.history.To
 			if w.importing == nil {
-				list, highestID = f.history.List(from, w.wanted), f.highestID
+				list, highestID = k.list(sub.Tables, from), k.highestID
 			}
 		})
 		if cause := context.Cause(ctx); position.IsChanged(cause) {

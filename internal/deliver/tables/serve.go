@@ -26,8 +26,8 @@ func (s *Service) Select(ctx context.Context, sub *catalog.Subscription, leg *pu
 	case len(sub.Tables) == 0:
 		return within, nil
 	default:
-		err = s.when(ctx, asked.FromTs, max(asked.FromTs, asked.ToTs, 1), func(f *follower) {
-			set = f.selection(sub.Tables).during(asked.FromTs, asked.ToTs, within.Span())
+		err = s.when(ctx, asked.FromTs, max(asked.FromTs, asked.ToTs, 1), func(k *known) {
+			set = k.selection(sub.Tables).during(asked.FromTs, asked.ToTs, within.Span())
 		})
 		// There are none if the stream has heard of a table from a puller that differs on a restore's ingested definitions.
 		return row.Selected(set.Intersect(within), sub.Parts[leg.Reader.Part].Ranges), err
@@ -39,23 +39,21 @@ func (s *Service) Keys(ctx context.Context, rules []string) (keys.Set, error) {
 	if _, err := filter.Parse(rules); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	set, _, known := s.latest(rules)
-	if known {
+	set, _, loaded := s.latest(rules)
+	if loaded {
 		return set, nil
 	}
-	err := s.when(ctx, s.config.Now(), 1, func(f *follower) { set = f.selection(rules).current() })
+	err := s.when(ctx, s.config.Now(), 1, func(k *known) { set = k.selection(rules).latest })
 	return set, err
 }
 
 func (s *Service) latest(rules []string) (set keys.Set, tables int, known bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f := s.furthestLocked()
-	if f == nil {
+	k := s.furthest()
+	if k == nil {
 		return nil, 0, false
 	}
-	selection := f.selection(rules)
-	return selection.current(), selection.tables, true
+	selection := k.selection(rules)
+	return selection.latest, selection.tables, true
 }
 
 // Count returns how many tables sub follows now, unless the puller has yet to read the definitions.

@@ -5,6 +5,7 @@ package tables
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,7 +62,10 @@ type Service struct {
 	// comparesBytes is nil until TiDB has said.
 	comparesBytes atomic.Pointer[bool]
 
-	// mu also guards the followers' fields.
+	// walks holds a token for each pass over all of the store's tables.
+	walks chan struct{}
+
+	// mu also guards the followers' fields. Every stream of tables needs it, so no work that grows with the tables is done under it.
 	mu sync.Mutex
 	// followers has more than one only after somebody has gone back further than the first reaches, until the new one has caught up.
 	followers []*follower
@@ -71,7 +75,7 @@ type Service struct {
 
 // New returns a service that follows nothing yet.
 func New(config Config) *Service {
-	s := &Service{config: config, changed: wait.NewSignal()}
+	s := &Service{config: config, changed: wait.NewSignal(), walks: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2))}
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.withoutTiDB, s.findTiDB = context.WithCancel(context.Background())
 	return s
@@ -147,25 +151,28 @@ func (s *Service) followerLocked(ts uint64) (best *follower) {
 	return best
 }
 
-// furthestLocked returns nil if no follower has loaded.
-func (s *Service) furthestLocked() (best *follower) {
+// furthest returns nil if no follower has loaded.
+func (s *Service) furthest() (best *known) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, f := range s.followers {
-		if f.loaded && (best == nil || f.resolved() > best.resolved()) {
-			best = f
+		if f.loaded && (best == nil || f.resolved() > best.history.To) {
+			best = f.knownLocked()
 		}
 	}
 	return best
 }
 
-// when calls use, under the mutex, with a follower whose history covers from to to.
-func (s *Service) when(ctx context.Context, from, to uint64, use func(*follower)) error {
+// when calls use with a history that covers from to to.
+func (s *Service) when(ctx context.Context, from, to uint64, use func(*known)) error {
 	for {
 		s.mu.Lock()
 		f := s.followerLocked(from)
 		news := f.news
 		if f.resolved() >= to {
-			defer s.mu.Unlock()
-			use(f)
+			k := f.knownLocked()
+			s.mu.Unlock()
+			use(k)
 			return nil
 		}
 		s.mu.Unlock()

@@ -16,9 +16,9 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 	var commits []schema.Commit
 	var list schema.Commit
 	var first, last []*schema.Definition
-	err := s.when(ctx, from, to, func(f *follower) {
-		if a, commits = f.audience(sub, sub.Ranges), f.between(from, to); !a.raw && len(commits) > 0 {
-			list, first, last = f.history.List(from, a.wanted), f.history.At(from, a.wanted), f.history.At(to, a.wanted)
+	err := s.when(ctx, from, to, func(k *known) {
+		if a, commits = k.audience(sub, sub.Ranges), k.between(from, to); !a.raw && len(commits) > 0 {
+			list, first, last = k.history.List(from, a.wanted), k.history.At(from, a.wanted), k.history.At(to, a.wanted)
 		}
 	})
 	if err != nil || a.raw {
@@ -34,9 +34,9 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 }
 
 // between returns the commits above from, and at or below to.
-func (f *follower) between(from, to uint64) []schema.Commit {
-	commits := f.history.After(from)
-	return slices.Clip(commits[:len(commits)-len(f.history.After(to))])
+func (k *known) between(from, to uint64) []schema.Commit {
+	commits := k.history.After(from)
+	return slices.Clip(commits[:len(commits)-len(k.history.After(to))])
 }
 
 func (a audience) scannedBy(commits ...schema.Commit) keys.Set {

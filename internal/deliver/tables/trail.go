@@ -13,9 +13,9 @@ import (
 func (s *Service) Trail(ctx context.Context, rules []string, from, to uint64) ([]view.Step, error) {
 	var wanted schema.Wanted
 	var commits []schema.Commit
-	err := s.when(ctx, from, to, func(f *follower) {
-		wanted = f.selection(rules).wanted
-		commits = append([]schema.Commit{f.history.List(from, wanted)}, f.between(from, to)...)
+	err := s.when(ctx, from, to, func(k *known) {
+		wanted = k.selection(rules).wanted
+		commits = append([]schema.Commit{k.list(rules, from)}, k.between(from, to)...)
 	})
 	return append(trailOf(wanted, commits...), view.Step{TS: to}), err
 }

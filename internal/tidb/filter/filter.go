@@ -138,5 +138,29 @@ func (f *Filter) Matches(database, table string) bool {
 	return plain.accepts
 }
 
+// Matcher returns Matches for one goroutine's pass over many tables. It tries each pattern on a database only once.
+func (f *Filter) Matcher() func(database, table string) bool {
+	named, within := make(map[string]bool), make(map[string]*Filter)
+	for names := range f.plain {
+		named[names[0]] = true
+	}
+	return func(database, table string) bool {
+		own, tried := within[database]
+		if !tried {
+			var patterns []rule
+			for _, r := range f.patterns {
+				if r.database.MatchString(database) {
+					patterns = append(patterns, r)
+				}
+			}
+			if len(patterns) > 0 || named[Fold(database)] {
+				own = &Filter{plain: f.plain, patterns: patterns}
+			}
+			within[database] = own
+		}
+		return own != nil && own.Matches(database, table)
+	}
+}
+
 // Fold gives the form by which TiDB tells names apart.
 func Fold(name string) string { return strings.ToLower(name) }

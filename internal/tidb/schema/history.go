@@ -8,7 +8,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// History has the tables as of every timestamp from From to To.
+// History has the tables as of every timestamp from From to To. A copy of it stays as it is while the original goes on.
 type History struct {
 	From, To uint64
 	// first is as of From, by id.
@@ -74,7 +74,10 @@ func (h *History) Forget(ts uint64) {
 	if ts = min(ts, h.To); ts <= h.From {
 		return
 	}
-	h.replay(h.first, ts, All)
+	if len(h.After(ts)) < len(h.commits) {
+		h.first = maps.Clone(h.first)
+		h.replay(h.first, ts, All)
+	}
 	h.commits, h.From = slices.Clone(h.After(ts)), ts
 }
 
