@@ -64,7 +64,7 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 		plan := config.Plan
 		ResumeAtStart(request, plan)
 		if isNarrowed(plan) && s.ThroughPuller != nil {
-			return s.ThroughPuller(ctx, request, Output{config.Changes, out.Event})
+			return s.ThroughPuller(ctx, request, Output{config.Changes, sharing(out.Event)})
 		}
 		err := s.merge(ctx, config)
 		if !position.IsChanged(err) {

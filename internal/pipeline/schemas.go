@@ -75,6 +75,7 @@ func (r *schemaReader) collect(encoded []byte) error {
 		if err := proto.Unmarshal(c.Value, step); err != nil {
 			return err
 		}
+		shareStep(step)
 		if r.unresolved[c.CommitTS] == nil {
 			r.unresolved[c.CommitTS] = make(map[string]*pullerv1.SchemaStep)
 		}
@@ -106,9 +107,7 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 				next.raw = append(next.raw, step)
 			}
 		}
-		if err := r.told.reconcile(next); err != nil {
-			return err
-		}
+		r.told.reconcile(next)
 		if len(next.tables)+len(next.raw) > 0 || next.whole {
 			changes = append(changes, next)
 		}

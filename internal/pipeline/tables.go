@@ -153,7 +153,7 @@ func (t *tableStream) passSchemaChange() error {
 	t.renewed = renewedBy(next)
 	tables, err := t.narrow(next.tables)
 	for i := 0; i < len(tables) && err == nil; i++ {
-		err = row.SetAddedValues(tables[i])
+		err = setAddedValues(tables[i])
 	}
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
@@ -193,8 +193,8 @@ func (t *tableStream) listTables(first *schemaChange) error {
 	}
 	var tables []*fairfeedv1.Table
 	for _, table := range created {
-		row.SetOriginalValues(table.After) // After a seek, the copy may never have had the schema change that added a column.
-		tables = append(tables, table.After)
+		// After a seek, the copy may never have had the schema change that added a column.
+		tables = append(tables, withOriginalValues(table.After))
 	}
 	return inEvents(tables, func(some []*fairfeedv1.Table, more bool) error {
 		return t.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Tables{Tables: &fairfeedv1.Tables{Tables: some, More: more}}})

@@ -10,25 +10,22 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// told has the tables that a stream knows, by id. They are encoded, which takes far less memory.
+// told has the tables that a stream knows, by id.
 //
 // While a restore ingests definitions, pullers differ on those by when they loaded them, and a stream may move from one to another.
-type told map[int64][]byte
+type told map[int64]*fairfeedv1.Table
 
 // reconcile makes c lead on from the tables that the stream knows, and takes note of it.
-func (t told) reconcile(c *schemaChange) error {
+func (t told) reconcile(c *schemaChange) {
 	var changes []*fairfeedv1.TableChange
 	after := make(told, len(c.tables))
 	for _, change := range c.tables {
 		if after[change.After.GetId()] != nil { // The leg has moved in mid-commit, and both pullers have named the table.
 			continue
 		}
-		known, err := t.take(change.Before.GetId(), change.After.GetId())
-		if err == nil && change.After != nil {
-			after[change.After.Id], err = proto.Marshal(change.After)
-		}
-		if err != nil {
-			return err
+		known := t.take(change.Before.GetId(), change.After.GetId())
+		if change.After != nil {
+			after[change.After.Id] = change.After
 		}
 		// Pullers of different releases may spell a definition differently, so only a restore has all of it compared.
 		if !slices.Equal(schema.PhysicalIDs(known), schema.PhysicalIDs(change.Before)) || c.whole && !proto.Equal(known, change.Before) {
@@ -40,28 +37,22 @@ func (t told) reconcile(c *schemaChange) error {
 	}
 	if c.tables = nil; c.whole {
 		for _, id := range slices.Sorted(maps.Keys(t)) {
-			gone, err := t.take(id)
-			if err != nil {
-				return err
-			}
-			c.tables = append(c.tables, replacement(gone, nil))
+			c.tables = append(c.tables, replacement(t.take(id), nil))
 		}
 	}
 	c.tables = append(c.tables, changes...)
 	maps.Copy(t, after)
-	return nil
 }
 
 // take removes the table with the first of ids that t has. It returns nil if there is none.
-func (t told) take(ids ...int64) (*fairfeedv1.Table, error) {
+func (t told) take(ids ...int64) *fairfeedv1.Table {
 	for _, id := range ids {
-		if encoded := t[id]; encoded != nil {
+		if table := t[id]; table != nil {
 			delete(t, id)
-			table := new(fairfeedv1.Table)
-			return table, proto.Unmarshal(encoded, table)
+			return table
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // replacement keeps no row. Either table may be nil.

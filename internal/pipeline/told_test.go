@@ -29,14 +29,14 @@ func TestEachSchemaChangeLeadsOnFromWhatTheStreamWasTold(t *testing.T) {
 		"an ingested replacement": {schemaChange{whole: true, tables: changes{{Before: b, After: b}}}, "a> true false;>b false true;"},
 	} {
 		known := make(told)
-		_ = known.reconcile(&schemaChange{tables: changes{{After: a}}})
-		err := known.reconcile(&c.schemaChange)
+		known.reconcile(&schemaChange{tables: changes{{After: a}}})
+		known.reconcile(&c.schemaChange)
 		var got string
 		for _, e := range c.tables {
 			got += fmt.Sprintf("%s>%s %v %v;", e.Before.GetName(), e.After.GetName(), e.Emptied, e.Snapshot)
 		}
-		if got != c.want || err != nil {
-			t.Errorf("%s: got %q (error: %v), want %q", name, got, err, c.want)
+		if got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
 	}
 }

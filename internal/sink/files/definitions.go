@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -55,23 +56,26 @@ func define(table *fairfeedv1.Table) definition {
 	return d
 }
 
-// definitions has each id once, though a table may take another's.
-func definitions(schema destination.Schema) (all []definition) {
+// definitions has each id once, though a table may take another's. It makes one at a time, since each is several times its table's size.
+func definitions(schema destination.Schema) iter.Seq[definition] {
 	present, kept := schema.Listed, make(map[int64]bool)
 	for _, c := range schema.Changes {
 		if c.After != nil {
 			present, kept[c.After.Id] = append(present, c.After), true
 		}
 	}
-	for _, c := range schema.Changes {
-		if c.Before != nil && !kept[c.Before.Id] {
-			all = append(all, definition{ID: c.Before.Id, Dropped: true})
+	return func(yield func(definition) bool) {
+		for _, c := range schema.Changes {
+			if c.Before != nil && !kept[c.Before.Id] && !yield(definition{ID: c.Before.Id, Dropped: true}) {
+				return
+			}
+		}
+		for _, table := range present {
+			if !yield(define(table)) {
+				return
+			}
 		}
 	}
-	for _, table := range present {
-		all = append(all, define(table))
-	}
-	return all
 }
 
 // verbatim writes a change's value as it is.
@@ -89,7 +93,7 @@ func (w *writer) storeDefinitions(schema destination.Schema) (err error) {
 	lines := cutter{to: w, into: &stored, rows: &lineWriter{encoder: verbatim{}}, name: func() listed {
 		return listed{Path: fmt.Sprintf("%s-%d-%05d.tables.jsonl", w.chain.stem(w.next.Sequence), w.part.Session, len(stored.Files))}
 	}}
-	for _, d := range definitions(schema) {
+	for d := range definitions(schema) {
 		line, encodeErr := json.Marshal(d)
 		if err = cmp.Or(encodeErr, lines.addRow(&change.Change{Value: line})); err == nil {
 			err = lines.rollIfFull()

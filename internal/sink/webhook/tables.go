@@ -28,17 +28,26 @@ func (w *writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) err
 	return w.Clear(cleared, beforeTS)
 }
 
+// announceSchema encodes about one request at a time, however many tables there are.
 func (w *writer) announceSchema(schema destination.Schema) error {
-	notice := w.notice
-	notice.Schema = &encoding.Schema{TS: schema.TS}
-	if schema.Listed != nil {
-		notice.Schema.Tables = []json.RawMessage{}
+	for tables, changes := schema.Listed, schema.Changes; ; {
+		some, bytes := &encoding.Schema{TS: schema.TS}, 0
+		if schema.Listed != nil {
+			some.Tables = []json.RawMessage{}
+		}
+		add := func(to *[]json.RawMessage, encoded json.RawMessage) {
+			*to, bytes = append(*to, encoded), bytes+len(encoded)
+		}
+		for ; len(tables) > 0 && bytes <= w.batchBytes; tables = tables[1:] {
+			add(&some.Tables, encoding.APIJSON(tables[0]))
+		}
+		for ; len(changes) > 0 && bytes <= w.batchBytes; changes = changes[1:] {
+			add(&some.Changes, encoding.APIJSON(changes[0]))
+		}
+		notice := w.notice
+		notice.Schema, some.More = some, len(tables)+len(changes) > 0
+		if err := w.announce(notice); err != nil || !some.More {
+			return err
+		}
 	}
-	for _, table := range schema.Listed {
-		notice.Schema.Tables = append(notice.Schema.Tables, encoding.APIJSON(table))
-	}
-	for _, c := range schema.Changes {
-		notice.Schema.Changes = append(notice.Schema.Changes, encoding.APIJSON(c))
-	}
-	return w.announce(notice)
 }

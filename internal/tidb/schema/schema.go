@@ -264,12 +264,16 @@ func (d *database) define(id int64, key, value []byte) {
 		if table.Database != d.name || d.err != nil {
 			renamed := *table
 			renamed.Table = proto.CloneOf(table.Table)
-			d.tables[id] = d.own(&renamed)
+			d.tables[id] = d.own(&renamed, table.Table)
 		}
 	}
 }
 
 func (d *database) defineTable(id int64, key, value []byte) {
+	var earlier *fairfeedv1.Table
+	if was := d.tables[id]; was != nil {
+		earlier = was.Table
+	}
 	if delete(d.tables, id); len(value) == 0 {
 		return
 	}
@@ -281,11 +285,12 @@ func (d *database) defineTable(id int64, key, value []byte) {
 		table.Err, table.keysUnknown = errors.New("it has another id than its key"), true
 	}
 	table.Id, table.Err = id, unreadable(key, table.Name, table.Err)
-	d.tables[id] = d.own(table)
+	d.tables[id] = d.own(table, earlier)
 }
 
-func (d *database) own(table *Definition) *Definition {
+func (d *database) own(table *Definition, earlier *fairfeedv1.Table) *Definition {
 	table.Database, table.Err = d.name, cmp.Or(table.Err, d.err)
+	table.Table = Share(table.Table, earlier)
 	return table
 }
 
