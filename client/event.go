@@ -64,7 +64,8 @@ type Event struct {
 	Epoch uint64
 	Keys  *Keys
 	// ClearedIDs, on a Clear of tables, lists the partitions, and the tables that have none, of which it covers all of the part's rows.
-	ClearedIDs   []int64
+	ClearedIDs []int64
+	// The process's streams share their definitions of tables, so clone one before you change it.
 	Tables       []*fairfeedv1.Table
 	TableChanges []*fairfeedv1.TableChange
 

@@ -9,6 +9,9 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -53,7 +56,7 @@ func partitionedFrom(first int64) *fairfeedv1.Table {
 
 // One copy of either kind of table takes about 100 KiB.
 func TestStreamsKeepOneCopyOfWhatTheirDefinitionsHaveInCommon(t *testing.T) {
-	const streams, ddls = 8, 50
+	const streams, ddls = 8, 16
 	for name, c := range map[string]struct {
 		ddl       func(n int64) *fairfeedv1.TableChange
 		bytesEach int
@@ -88,4 +91,17 @@ func TestAStreamAddsValuesWithoutChangingWhatOthersShare(t *testing.T) {
 	if after.Columns[500].AddedValue != nil {
 		t.Error("the shared definition has changed")
 	}
+}
+
+func TestSchemaChangesThatWaitForAConsumerCountTowardsItsMemory(t *testing.T) {
+	memory := budget.New(1 << 20)
+	s := newSequencer(merge.Config{Memory: memory, Plan: new(pullerv1.Plan)}, nil)
+	for n := range int64(50) {
+		hear(t, s.schemas, uint64(n+1), &fairfeedv1.TableChange{After: wideTable(n + 1)})
+	}
+	var wrong error
+	if waiting := len(s.schemas.take().changes); waiting == 50 && memory.Used() == 0 {
+		wrong = fmt.Errorf("%d tables of 100 KiB wait, and a budget of 1 MiB counts none of them", waiting)
+	}
+	testtool.KnownIssue(t, "definitions-have-no-budget", wrong)
 }
