@@ -21,7 +21,8 @@ In a replay, a row may meet a *rival*: another that has its unique value.
 | Keep the rival, and let the new row wait. **Chosen** | If the rival is truly later, the new row must change before the rival gets the value, so its wait ends by itself. Nobody need find the rival, so prefixes and expressions work too |
 
 The waiting changes are stored whole. With only their keys, `resume` and dead letters could not work, as their position is long acknowledged.
-We first found each such row by halving. A replay in which all of 20,000 rows collide then took 41 s in MySQL and 17 s in PostgreSQL, against 1.7 and 2.0 s with eviction. A row that waits needlessly does no harm, so up to 64 now wait together: 2.2 and 2.1 s. Each figure is of one run.
+Each such row is found by halving. A replay in which all of 20,000 rows collide takes 41 s in MySQL and 17 s in PostgreSQL, against 1.7 and 2.0 s with eviction. Each figure is of one run.
+We guessed that a row which waits needlessly does no harm, and let up to 64 wait together: 2.2 and 2.1 s. [That was wrong](bugs/replayed-backfill-stops-replica.md), and is undone.
 
 After a seek forward a rival may be out of date for good. It gives way if it has identical values in one of the source's indexes. Otherwise the row is refused, which is new for an index over a prefix or an expression.
 

@@ -101,6 +101,27 @@ var rowCases = map[string]func(*replica){
 		r.expectWhole("3:ann 4:BOB")
 	},
 
+	"a row that waits hinders no DDL, and spares its neighbours": func(r *replica) {
+		t := r.plain(1, "t").unique(0, "n")
+		wide := t.with(number("m"))
+		strict := wide.edit(func(t *fairfeedv1.Table) { t.Columns[2].Nullable = false })
+		var backfill []change.Change
+		for id := 1; id <= 3; id++ {
+			backfill = append(backfill, update(t.put(id, id), wide.put(id, id, 5)))
+		}
+		history := []batch{
+			at(19, t.put(3, 3)), ddl(20, t, wide), at(21, backfill...), ddl(22, wide, strict),
+			at(23, update(wide.put(1, 1, 5), wide.put(1, 9, 5)), update(wide.put(2, 2, 5), wide.put(2, 1, 5))),
+		}
+		r.load([]table{t}, t.put(1, 1), t.put(2, 2))
+		r.deliver(history...)
+		r.exec("ALTER TABLE @.t ADD own bigint; UPDATE @.t SET own = 7 WHERE id = 3")
+		r.seek(createdTS, t)
+		r.deliver(history...)
+		r.expect("SELECT id, n, m, own FROM @.t", "1:9:5: 2:1:5: 3:3:5:7")
+		r.expect(shownWatermark, "23")
+	},
+
 	"a clear ends a row's wait": func(r *replica) {
 		t := r.plain(1, "t").unique(0, "n")
 		r.load([]table{t})

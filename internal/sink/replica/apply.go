@@ -187,28 +187,15 @@ func (p *part) applyTo(w *work) error {
 			return err
 		}
 	}
-	return p.upsert(w, puts)
-}
-
-func (p *part) upsert(w *work, puts []put) error {
-	write := func(piece []put) error {
-		err := p.write(w, piece, Upsert)
-		if faultOf(err) == InRival && w.replays && !p.progress.Stale[w.Serial] && len(piece) <= waitingTogether {
-			return p.wait(piece...)
-		}
-		return err
-	}
-	return WriteByHalves(puts, write, func(piece []put) (bool, error) { return p.evict(w, piece) }, func(refused put, reason *Refusal) error {
+	upsert := func(piece []put) error { return p.write(w, piece, Upsert) }
+	return WriteByHalves(puts, upsert, func(piece []put) (bool, error) { return p.evict(w, piece) }, func(refused put, reason *Refusal) error {
 		switch {
 		case reason.Fault != InRival:
 			return p.leaveOut(w, refused, reason)
 		case w.waited:
 			return p.leaveOut(w, refused, p.nameRival(w, refused, reason))
 		}
-		if err := p.wait(refused); err != nil {
-			return err
-		}
-		return p.deleteFormer(w, refused) // It may be another's rival.
+		return p.wait(w, refused)
 	})
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
@@ -17,12 +16,8 @@ import (
 // Before a later rival got its value, the new row must have changed again, and that change ends the wait.
 // A row that still has a rival when nothing is stale or ahead is refused.
 
-const (
-	// retriedAtOnce bounds the waiting rows that are in memory.
-	retriedAtOnce = 32
-	// In a replay so many rows wait together if one must, since each would take a statement to find.
-	waitingTogether = 64
-)
+// retriedAtOnce bounds the waiting rows that are in memory.
+const retriedAtOnce = 32
 
 func (w *writer) ownWaiting() string {
 	return fmt.Sprint(" FROM fairfeed.waiting_rows WHERE subscription_id = ", w.turn.ID)
@@ -30,13 +25,17 @@ func (w *writer) ownWaiting() string {
 
 func digestOf(key []byte) string { return fmt.Sprintf("'%x'", sha256.Sum256(key)) }
 
-func (p *part) wait(puts ...put) error {
+// wait sets a row aside. Its former version goes, as that may be another's rival.
+func (p *part) wait(w *work, next put) error {
 	p.waiting.Store(true)
-	return p.exec("INSERT INTO fairfeed.waiting_rows VALUES " + Join(puts, func(next put) string {
-		physicalID, _, _ := row.SplitKey(next.Key)
-		stored := change.Change{Op: next.Op, Key: next.Key, Value: next.Value, StartTS: next.StartTS, CommitTS: next.CommitTS}
-		return fmt.Sprintf("(%d, %s, %d, '%s')", p.turn.ID, digestOf(next.Key), physicalID, base64.StdEncoding.EncodeToString(change.Append(nil, &stored)))
-	}))
+	physicalID, _, _ := row.SplitKey(next.Key)
+	stored := change.Change{Op: next.Op, Key: next.Key, Value: next.Value, StartTS: next.StartTS, CommitTS: next.CommitTS}
+	err := p.exec(fmt.Sprintf("INSERT INTO fairfeed.waiting_rows VALUES (%d, %s, %d, '%s')",
+		p.turn.ID, digestOf(next.Key), physicalID, base64.StdEncoding.EncodeToString(change.Append(nil, &stored))))
+	if err != nil {
+		return err
+	}
+	return p.deleteFormer(w, next)
 }
 
 // endWaits forgets the rows that some changes replace. It looks first, since a delete could wait for another part's locks.
@@ -74,7 +73,7 @@ func (w *writer) writeWaiting() error {
 }
 
 func (w *writer) writeAgain(rows [][]string) error {
-	var changes [][]byte
+	var chunk []byte
 	var digests []string
 	for _, r := range rows {
 		encoded, err := base64.StdEncoding.DecodeString(r[1])
@@ -86,11 +85,10 @@ func (w *writer) writeAgain(rows [][]string) error {
 			if _, err := w.encoderOf(id); err != nil {
 				return err
 			}
-			changes = append(changes, encoded)
+			chunk = append(chunk, encoded...)
 		}
 	}
-	slices.SortFunc(changes, func(a, b []byte) int { return bytes.Compare(change.Key(a), change.Key(b)) })
-	all, _, err := w.lead.prepare(slices.Concat(changes...), whole)
+	all, _, err := w.lead.prepare(chunk, whole)
 	if err == nil {
 		err = w.lead.forgetWaiting(digests)
 	}
