@@ -43,6 +43,9 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 			return nil, err
 		}
 		n.Rules.Begin(now)
+		if err := n.KeepLineage(ctx); err != nil { // Its legs and the other parts must agree.
+			return nil, err
+		}
 	}
 	if err = p.traceUnacknowledged(ctx, sub, plan, n); err == nil && len(plan.Where) > 0 {
 		n.ComparesBytes, err = p.tables.ComparesBytes(ctx, plan.ResumeTs)

@@ -75,6 +75,12 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.commit("UPDATE later SET tax = 'public'")
 			n.expect(`consume; sub change --force --columns '*, !ssn, tax'; consume`, "public")
 		},
+		"readded": func(n narrowed) {
+			n.commit("CREATE TABLE other (id INT PRIMARY KEY)")
+			n.expect(`create --columns '!ssn*, !name*'; sub change --force --remove-table $n.users; consume`)
+			n.commit("ALTER TABLE users DROP ssn; ALTER TABLE users MODIFY tenant VARCHAR(9)")
+			n.expect(`consume; sub change --add-table $n.users; consume`, `{"id":1,"tenant":"1"}`)
+		},
 		"computed": func(n narrowed) {
 			n.commit("CREATE TABLE cards (id INT PRIMARY KEY, ssn TEXT, v TEXT AS (UPPER(ssn)), whole TEXT AS (v) STORED, tail TEXT AS (RIGHT(ssn, 2)) STORED);" +
 				"INSERT INTO cards (id, ssn) VALUES (1, 'SECRET')")

@@ -190,6 +190,7 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 			return err
 		}
 		listing := &catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Heeded: next.heeded, RollCallTs: roll.ts, Lease: int64(l.lease)}
+		listing.KnowsNothing, listing.Blank = roll.stopsAll && roll.knowsNothing, roll.stopsAll && roll.isBlank
 		ops = append(ops, l.get(pullersDir+c.config.Self).put(listing))
 	}
 	for address, r := range l.dirs[pullersDir] { // A rollback would bring a lapsed listing back.

@@ -45,10 +45,13 @@ func (c *Catalog) callRoll(mayEnd bool) {
 	l, roll, catalogTerm := c.ledger, *c.roll.Load(), c.term.Load()
 	if elected := roll.catalogTerm != 0 && roll.catalogTerm != catalogTerm; elected || roll.ledgerTerm != l.term {
 		lapsed := tso.Sub(l.now, l.pulse.ts) >= listedFor
-		remembers := l.witness.count > 0 && tso.Sub(l.now, l.get(pullersDir+c.config.Self).GetStamp()) < listedFor
+		// What it has noted while it awaited a witness is no memory, should it restart.
+		own := l.get(pullersDir + c.config.Self)
+		isBlank := l.witness.count == 0 || own.GetBlank()
+		remembers := !isBlank && !own.GetKnowsNothing() && tso.Sub(l.now, own.GetStamp()) < listedFor
 		wasAway, knowsNothing := lapsed || roll.isOpen && roll.wasAway, lapsed && !remembers || roll.stopsAll && roll.knowsNothing
 		roll = rollCall{
-			ts: l.now, isOpen: true, wasAway: wasAway, knowsNothing: knowsNothing, isBlank: l.witness.count == 0 || roll.stopsAll && roll.isBlank,
+			ts: l.now, isOpen: true, wasAway: wasAway, knowsNothing: knowsNothing, isBlank: isBlank || roll.stopsAll && roll.isBlank,
 			ledgerTerm: l.term, elected: elected, mayBeClone: roll.mayBeClone,
 		}
 	}

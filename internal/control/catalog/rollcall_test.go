@@ -78,11 +78,12 @@ func TestAfterPDIsRestoredAPullerWaitsForPeersThatTheBackupDoesNotListAsRunning(
 			w.unlist(w.ctx)
 			w.fake.Advance(2 * listedFor)
 			elect()
-			config := Config{Self: "peer"}
+			config := Config{Self: "peer", Witness: scratch.NewNotebook(t.TempDir())}
 			if test.keepsDisk {
 				config.Witness = w.config.Witness
 			}
-			w = w.start(pd, config)
+			w.start(pd, config).wantTakeoverWaits(test.want)
+			w = w.start(pd, config) // A restart does not end the wait.
 			w.fake.Advance(listedFor - shortRollCall)
 			w.beat()
 			w.wantTakeoverWaits(test.want)

@@ -30,6 +30,9 @@ func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, 
 		return nil, err
 	}
 	trail, err := s.trail(ctx, rules.Tables, ts)
+	if starts := parsed.LastSeen(trail); len(starts) > 0 {
+		trail, err = s.trail(ctx, rules.Tables, append(starts, ts)...)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -67,6 +67,15 @@ func TestAReplayNarrowsNoTableThatWasThereWhenTheRulesWereSet(t *testing.T) {
 	}
 }
 
+func TestARenamedTableKeepsItsColumnOut(t *testing.T) {
+	rules, _ := parse("shop.users: !ssn")
+	rename := stepOf(2, "1 users id ssn > 1 old id ssn")
+	rules.Retrace([]Step{stepOf(1, "> 1 users id ssn"), rename})
+	if got := shown(rules, rename.Changes[0].After); got != "id" {
+		t.Errorf("it shows %s", got)
+	}
+}
+
 func TestATableThatIsSwappedInKeepsItsRenamedColumnOut(t *testing.T) {
 	rules, _ := parse("!ssn")
 	swap := stepOf(2, "1 users id ssn >, > 2 users id tax")

@@ -150,3 +150,15 @@ func (r *Rules) Inherited() (names []string) {
 	slices.Sort(names)
 	return names
 }
+
+// LastSeen returns when each of a trail's tables that has withheld columns, and is back, was last followed.
+// A trail from then on says what has become of those columns.
+func (r *Rules) LastSeen(trail []Step) (times []uint64) {
+	for _, table := range present(trail) {
+		if last := r.lineage.Tables[table.Id]; last.GetGone() && last.HighestColumnId != 0 {
+			times = append(times, last.SeenTs)
+		}
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
+}

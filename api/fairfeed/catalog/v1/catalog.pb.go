@@ -158,6 +158,9 @@ type Claim struct {
 	RollCallTs uint64 `protobuf:"varint,16,opt,name=roll_call_ts,json=rollCallTs,proto3" json:"roll_call_ts,omitempty"`
 	// For a process, a lease of PD's etcd that it renews before each heartbeat.
 	Lease int64 `protobuf:"varint,30,opt,name=lease,proto3" json:"lease,omitempty"`
+	// For a process that awaits a witness, that it began with no recent memory of the ledger, or with none.
+	KnowsNothing bool `protobuf:"varint,31,opt,name=knows_nothing,json=knowsNothing,proto3" json:"knows_nothing,omitempty"`
+	Blank        bool `protobuf:"varint,32,opt,name=blank,proto3" json:"blank,omitempty"`
 	// For the record of the last roll call, the term of the leader of PD's etcd.
 	Term uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
 	// Every recent seek and change of parts. One that went behind no acknowledged position may still have gone behind a stored one.
@@ -320,6 +323,20 @@ func (x *Claim) GetLease() int64 {
 		return x.Lease
 	}
 	return 0
+}
+
+func (x *Claim) GetKnowsNothing() bool {
+	if x != nil {
+		return x.KnowsNothing
+	}
+	return false
+}
+
+func (x *Claim) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
 }
 
 func (x *Claim) GetTerm() uint64 {
@@ -1981,7 +1998,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xb1\x05\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xec\x05\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
@@ -2006,7 +2023,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x06heeded\x18\x0e \x01(\x03R\x06heeded\x12 \n" +
 	"\froll_call_ts\x18\x10 \x01(\x04R\n" +
 	"rollCallTs\x12\x14\n" +
-	"\x05lease\x18\x1e \x01(\x03R\x05lease\x12\x12\n" +
+	"\x05lease\x18\x1e \x01(\x03R\x05lease\x12#\n" +
+	"\rknows_nothing\x18\x1f \x01(\bR\fknowsNothing\x12\x14\n" +
+	"\x05blank\x18  \x01(\bR\x05blank\x12\x12\n" +
 	"\x04term\x18\x11 \x01(\x04R\x04term\x127\n" +
 	"\brestarts\x18\x12 \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\brestarts\"h\n" +
 	"\x06Replay\x12\x14\n" +
