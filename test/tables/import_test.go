@@ -59,6 +59,11 @@ var namedImports = map[string]func(*importer) (ts uint64, end func()){
 			check(im, remove())
 		}
 	},
+	"label": func(im *importer) (uint64, func()) { // It goes before the task.
+		end, remove := must(im.control.RegisterTask(im.Context(), "lightning")), im.label(tableKeys(target))
+		im.awaitReason("target", "labelled")
+		return im.now(), func() { check(im, remove()); check(im, end()) }
+	},
 }
 
 func TestAnImportHoldsAndRefillsOnlyTheTableThatItNames(t *testing.T) {
