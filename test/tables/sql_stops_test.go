@@ -185,15 +185,17 @@ func (g replicaRig) meetWhatPostgreSQLCanHold(t *testing.T) {
 }
 
 func (g replicaRig) deleteAnInvalidMember(t *testing.T) {
-	s, r := g.start(t, "members", "CREATE TABLE t (e ENUM('', 'a') PRIMARY KEY, n INT); INSERT IGNORE t VALUES ('', 1), ('unknown', 2)")
-	r.create(g.uri(""), "")
-	if g.target.kind == postgreSQL {
-		reason := r.mustStop("cannot tell an ENUM's invalid value", "subscription pass")
-		r.command("pass", "'"+regexp.MustCompile(`key "(.*?)"`).FindStringSubmatch(reason)[1]+"'")
-		r.reach("resume_ts")
-	} else {
+	for name, removal := range map[string]string{"members": "DELETE FROM t WHERE n = 2", "rekeyed": "UPDATE t SET e = 'a' WHERE n = 2"} {
+		s, r := g.start(t, name, "CREATE TABLE t (e ENUM('', 'a') PRIMARY KEY, n INT); INSERT IGNORE t VALUES ('', 1), ('unknown', 2)")
+		r.create(g.uri(""), "")
+		if g.target.kind == postgreSQL {
+			reason := r.mustStop("cannot tell an ENUM's invalid value", "subscription pass")
+			r.command("pass", "'"+regexp.MustCompile(`key "(.*?)" at `).FindStringSubmatch(reason)[1]+"'")
+			r.reach("resume_ts")
+		} else {
+			r.mustEqual()
+		}
+		s.run(removal)
 		r.mustEqual()
 	}
-	s.run("UPDATE t SET e = 'a' WHERE n = 2")
-	r.mustEqual()
 }
