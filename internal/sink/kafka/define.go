@@ -41,6 +41,9 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		if err := w.vacate(append(emptied, w.findDisplaced(defined)...)); err != nil {
 			return err
 		}
+		if err := w.emptyEventTopics(w.topicsOf(defined), nil); err != nil {
+			return err
+		}
 		return w.enter(defined)
 	})
 }
@@ -58,7 +61,7 @@ func (w *tableWriter) matchList(ids []int64) error {
 	if err := w.vacate(vacated); err != nil {
 		return err
 	}
-	if err := w.rebuildEventTopics(); err != nil {
+	if err := w.rebuildEventTopics(ids); err != nil {
 		return err
 	}
 	if err := w.findLost(); err != nil {

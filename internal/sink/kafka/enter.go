@@ -93,7 +93,9 @@ func (w *tableWriter) adopt(topics []*description) (map[string][]int64, error) {
 		return nil, err
 	}
 	for name, entry := range entries {
-		entry.Events = entry.Events || w.eventsOnly
+		if w.eventsOnly {
+			entry.EventsBy = w.part.ID
+		}
 		if err := w.putTopic(name, entry); err != nil {
 			return nil, err
 		}

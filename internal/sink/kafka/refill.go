@@ -47,22 +47,31 @@ func (w *tableWriter) findRefills(vacated []int64) (ids []int64) {
 	return ids
 }
 
-// rebuildEventTopics empties the topics that were written for readers of events, once the sink is told that they keep copies.
-func (w *tableWriter) rebuildEventTopics() error {
-	var names []string
+// rebuildEventTopics is emptyEventTopics for the topics of the listed ids, and for those that this subscription has left.
+func (w *tableWriter) rebuildEventTopics(listed []int64) error {
+	names := namesOf(w.topicsOf(listed))
 	for name, entry := range w.register.topics {
-		if entry.Events && entry.Store == w.register.store && entry.Shape == w.protocol.Shape() && !w.eventsOnly {
+		if entry.EventsBy == w.part.ID {
 			names = append(names, name)
 		}
 	}
-	topics := w.topicsNamed(names)
-	if err := w.lookFor(topics); err != nil {
+	return w.emptyEventTopics(w.topicsNamed(names), listed)
+}
+
+// emptyEventTopics empties those of some topics that were written for readers of events, if this sink's readers keep copies.
+// unscanned has the ids whose rows are not sure to follow.
+func (w *tableWriter) emptyEventTopics(topics []*description, unscanned []int64) error {
+	topics = slices.DeleteFunc(topics, func(topic *description) bool {
+		entry := w.register.topics[topic.name]
+		return w.eventsOnly || entry.EventsBy == 0 || entry.Shape != w.protocol.Shape()
+	})
+	if err := w.lookFor(topics); err != nil || len(topics) == 0 {
 		return err
 	}
 	topics = slices.DeleteFunc(topics, func(topic *description) bool { return !w.isIntact(topic) })
 	var followed, strangers []int64
-	for id, t := range w.tables {
-		if w.register.topics[t.topic].Events && w.topics[t.topic] != nil && w.isIntact(w.topics[t.topic]) {
+	for _, id := range unscanned {
+		if name := w.tables[id].topic; w.register.topics[name].EventsBy != 0 && w.isIntact(w.topics[name]) {
 			followed = append(followed, id)
 		}
 	}
@@ -78,7 +87,7 @@ func (w *tableWriter) rebuildEventTopics() error {
 		if _, err := w.purgeTopic(topic, make([]int64, entry.Partitions), all); err != nil {
 			return err
 		}
-		entry.Events = false
+		entry.EventsBy = 0
 		if err := w.putTopic(topic.name, entry); err != nil {
 			return err
 		}
