@@ -10,6 +10,8 @@
 
 It came back when exports gained the former names of hidden columns, which the command of `f4bab5e9` dropped. Now each of fairfeed's programs names the format of exports that it knows, and one that names an earlier format, or only a protocol, is refused.
 
+At first that refused every export over HTTP too, since the JSON API named only its protocol. `TestJSONCalls` showed it.
+
 **Cost.** Backup jobs fail from the upgrade until their command is replaced.
 
 **Open** for the commands up to `c298870`, which name nothing. To refuse them would be to refuse every plain gRPC client. Their files are refused at import.

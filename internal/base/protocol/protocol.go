@@ -18,6 +18,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 )
 
 const (
@@ -37,6 +38,11 @@ func numberIn(values []string) int {
 
 // Header names a protocol.
 func Header(number int) metadata.MD { return metadata.Pairs(header, strconv.Itoa(number)) }
+
+// OwnHeader is for a call that this program passes on.
+func OwnHeader() metadata.MD {
+	return metadata.Join(Header(version.Protocol), metadata.Pairs(exportHeader, strconv.Itoa(version.ExportFormat)))
+}
 
 var (
 	legMethods    = "/" + pullerv1.Puller_ServiceDesc.ServiceName + "/"

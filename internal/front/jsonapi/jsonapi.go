@@ -23,7 +23,6 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/base/textfile"
-	"github.com/fairfeed/fairfeed/internal/base/version"
 	routes "github.com/fairfeed/fairfeed/internal/front/jsonapi/routes"
 	"github.com/fairfeed/fairfeed/internal/front/memory"
 )
@@ -76,7 +75,7 @@ func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, e
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
 		runtime.WithMetadata(memory.Annotate),
-		runtime.WithMetadata(func(context.Context, *http.Request) metadata.MD { return protocol.Header(version.Protocol) }),
+		runtime.WithMetadata(func(context.Context, *http.Request) metadata.MD { return protocol.OwnHeader() }),
 		runtime.WithRoutingErrorHandler(noRoute),
 		runtime.WithErrorHandler(callFailed),
 	)
