@@ -297,3 +297,27 @@ Seconds until fresh in two of the campaign's hard seeds, one run each, two at a 
 | `7fe4051a` | Its own | 29.2 | 27.8 |
 
 [The wait for memory](bugs/stream-waited-for-memory.md) was closed because its code was replaced. Its cause was never found, so no test shows that it is gone.
+
+## Since `f4bab5e9`
+
+An independent model-run review read every altered line of the tests and the lab, up to `b63616ac`. It planted no faults. Later changes have had no review.
+
+| Change | Verdict | Since then |
+|---|---|---|
+| The merge's fake leg; the history check's excuses for an unmade table, a peek after an undone seek and a cached `describe` | Right, and narrow | |
+| Tests of a refused update's delete, Debezium's decimals, generated columns, renamed tables and the record of splits | Right: they asserted bugs | |
+| The tests of `consume`, and of exports' new fields | As strict | |
+| The refusal of an earlier command's export was deleted with its test | Kinder, and a regression: values got out | Both are back |
+| A labelled import's order was swapped; a rename did not assert that its column stays out; an `ENUM` key's `DELETE` was dropped | Kinder | Each is played again |
+| The replicas' suite opens a sink again after a deadlock, up to five times | Kinder | DEADLOCK |
+| The import tests wait for each puller's first look at the tables | **Kinder:** in those, no import begins before it | Unchanged |
+| [The history check](bugs/history-check-gives-no-verdict.md) ends its faults at the deadline for the loss of etcd, and waits two minutes more | **Kinder in time,** where it hung or gave no verdict. No check of data changed | Unchanged |
+| It creates subscriptions only once its databases exist | **A little kinder** | Unchanged |
+| The tests of a rolling upgrade from `9638e84` went with its code | Kinder, and in the changelog | Unchanged |
+
+It also found these statements of the manual narrower than before. All stand.
+
+- An import that is retried after over a day counts as one into a table that had rows.
+- There are limits on regular expressions, and of about 100,000 narrowed tables.
+- After a table's key changes, its records go to every partition for good.
+- A replica needs `fsync` and certain encodings, and its sink may drop a foreign key.

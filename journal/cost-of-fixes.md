@@ -69,6 +69,7 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 | Webhooks and topics of several parts | A change or seek waits for each part, for up to 15 s |
 | [The ledger](bugs/empty-puller-serves-restored-pd.md) | After PD has restarted with no puller running, streams can wait 75 s where they waited 3 |
 | [Repairs](verify.md) | One extra row at a replica reloads its table, with no watermark meanwhile |
+| [Streams at a DDL](bugs/stream-deadlocks-before-a-ddl.md) | A piece that waits there for 1.4 s opens a new leg. A sink that is stuck at one notices a remedy up to 12 s later |
 | Protocol | It is 7, since a merger of `f4bab5e9` would drop rescans in silence. Go programs must be rebuilt, and streams may wait for the last puller of an upgrade |
 | Formats | Exports 5, Kafka's register 2 and replicas' progress 2, at which `f4bab5e9` stops. The catalog, import records, the ledger and its notes gain fields |
 

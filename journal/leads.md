@@ -119,6 +119,46 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Readers of over 500 ms that keep overlapping could keep an upgraded PostgreSQL sink from ever adding its columns.
 - In an upgrade, an old puller that mends a key which was left out may leave the table's watermark null.
 
+## Around the fixes since `f4bab5e9`
+
+These come from the fixes' authors and from independent model-run tests. Each is by reading, unless it says that it was seen. Those that could lose or leak data come first in each list.
+
+Rules for columns and rows:
+
+- Seen once: a table is renamed out of the rules, repartitioned and added under its new name. Its withheld column is sent.
+- Seen once: a table that `--columns 'DB.T: *'` has freed is narrowed again at its next online schema change.
+- Seen once: a first `change --where` while the stream is behind a look-alike's creation narrows that too. So may `RECOVER`, a rename into the rules, and a seek that is then refused.
+- Where history is gone, a dropped withheld column has every newer column withheld.
+- An upgrade changes which rows `--where` picks, and scans nothing. `--where` on a `FLOAT(7,2)` was not looked into.
+- One `ALTER … DROP a, ADD b` stops a stream as a possible rename. An access file with no `peer` line keeps the token in use.
+
+Restores, imports and holds:
+
+- A real restore of PD takes the GC safepoint back too, so a subscription with no snapshot could cross collected history. The stand-in cannot play that.
+- An export from before a lost shard forgets the loss. The check of debts in `publish` does not cover imports, and removing raw keys does not wait for every puller.
+- The roll call counts its 75 s by PD's clock, so a step may end it early. A PD that elects more often than that keeps a dead cluster listed.
+- An import is missed if its tool resumes after over a day, or if `DELETE` empties the table after the tool has registered.
+- A `pause` after a restore of etcd makes a later export's settings be skipped. A cluster with only held subscriptions may lose its GC hold. One expired part may fail the others.
+- Seen once: a cluster that is cut off from PD starts a sink that another has claimed, since `TakeOverSink` does not call `CheckLedger`.
+
+Sinks:
+
+- A `latin1` key with the byte E9, and one with `é` in UTF-8, become one row in MySQL. MariaDB may compute some virtual columns otherwise.
+- A webhook's `schema` that empties a table comes before the parts' clears, so the copy reads as whole in between. File sinks offer to skip a row that cannot be decoded.
+- A Kafka reader that is away for longer than `delete.retention.ms` misses deletes. A twin cluster passes for a successor until the first has migrated its register. A skipped change of key leaves the former key.
+- A live backup of a folder is trusted if none of the markers that the sink reads has its files. Seen once: late uploads stay unlisted.
+- kfake's compaction raises the start offset, which stops a purge as if it were retention. Whether Kafka's does was not checked. Nor was the name of a partial index's condition, against TiDB.
+- A dump that includes `fairfeed` delays every replica's destructive DDLs. A second MySQL user may be refused the new view. An adopted table keeps its `CHECK`s, and PostgreSQL's 53200 is retried with no remedy.
+- `tail.py` acknowledges rows that a pipe still holds, and prints hashed ranges as plain ones.
+
+Stalls and tests:
+
+- Under API v2, a page of a shard with a rounded end has no end key, which a node would refuse. Sorters share memory and disk with no fairness.
+- The scheduler orders a DDL's scan by its subscription's start. A piece still waits for its consumer with a message in hand. `cluster wait` ignores `--sinks=only` processes.
+- A Latin-1 `X-Forwarded-For`, or a query with both a bad escape and a Latin-1 byte, gives an internal error.
+- Seen once: `TestARowThatNoStreamCanCarryStopsTheSink` failed with a reset connection, and then passed ten runs.
+- Seen twice, beside hundreds of shell scripts: a test's process got a signal that its test had not sent. Process ids wrapped every 95 s, and those scripts signal ids that have ended, so they are the likely senders.
+
 ## Never tested
 
 - Rotating `--store-cert`.

@@ -40,6 +40,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
 - [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 - [A sink's parts take more memory than is set aside for them](sink-parts-pass-their-memory.md) (partly fixed)
+- [Definitions are under no budget](definitions-have-no-budget.md)
 
 ### Exports, imports and etcd
 
@@ -59,7 +60,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### PostgreSQL, files and their readers
 
-- [A replica takes an ENUM's empty member and its invalid value for one key](empty-enum-keys-collide.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -87,6 +87,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### What a copy is owed
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
+
+### Replicas
+
+- [A replica in MySQL refuses text that TiDB's latin1 has taken](latin1-refuses-other-scripts.md)
 
 ## Fixed
 
@@ -136,6 +140,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Another subscription's many ranges hide an emptied shard](many-ranges-hide-lost-shard.md)
 - [Under API v2, a dead client's lock was never cleared](api-v2-dead-locks-never-cleared.md)
 - [Under API v2, a snapshot of metadata and tables never began](api-v2-snapshot-spans-m-and-t.md)
+- [An abandoned request for a timestamp answered another](abandoned-timestamp-request-answers-another.md)
 
 ### Lag and the scan cap
 
@@ -182,6 +187,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [One subscription's changes stalled all acknowledgements](change-of-parts-stalls-all-acks.md)
 - [Raw keys waited for definitions in a store without TiDB](raw-keys-wait-for-shard-of-m.md)
 - [A quiet log kept the disk from a transaction](full-log-starves-a-transaction.md)
+- [Consumers that connected together stalled every stream of tables](connecting-consumers-stall-all-tables.md)
+- [A consumer that owed large rows across a DDL never got past it](large-rows-across-a-ddl-evict-the-stream.md)
+- [A paused snapshot slowed the others](paused-urgent-snapshot-slows-others.md)
+- [A consumer that returned across a DDL got only heartbeats](stream-deadlocks-before-a-ddl.md)
 
 ### Memory
 
@@ -202,6 +211,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A plain consumer that took a second over each large row never caught up](steady-reader-evicted-for-its-own-claims.md)
 - [Regular expressions within the limits took gigabytes](rules-compile-to-any-size.md)
 - [A long `--where` over many tables filled the memory](where-list-is-copied-for-each-table.md)
+- [DDLs that waited for a consumer passed the memory limit](ddl-backlog-passes-memory-limit.md)
+- [Many tables in many parts passed the memory limit](many-tables-pass-memory-limit.md)
 
 ### GC holds
 
@@ -259,9 +270,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A restored copy missed changes after a change of parts](restored-batches-miss-changes.md)
 - [A seek hid the restore of a MySQL replica](seek-hides-mysql-restore.md)
 - [A seek past a reorganization emptied the table](seek-past-reorganization-empties-table.md)
-- [A new table of history stopped a narrowed stream](new-audit-table-stops-stream.md)
-- [An online schema change gave a table its twin's condition too](online-alter-empties-table.md)
-- [A seek back narrowed a table that had come whole](seek-back-narrows-older-table.md)
 
 ### Exports, imports and etcd
 
@@ -363,6 +371,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A subscription with many parts and long keys could not be imported](long-keys-export-cannot-be-imported.md)
 - [An import let a renamed column into a replica](older-export-lets-column-out.md)
 - [After an upgrade, a replay narrowed a table that the copy had whole](older-export-loses-deletes.md)
+- [An earlier command's export dropped `--keys-only`](old-export-drops-keys-only.md)
+- [A restart ended an empty puller's wait for a witness](restarted-empty-puller-serves-restored-pd.md)
 
 ### Consumers, takeovers and gateways
 
@@ -572,6 +582,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A filter in Spark hides a row that the sink left out](spark-filter-hides-refused-row.md)
 - [Files kept rows that a new condition left out, after a seek back](where-after-seek-keeps-rows-in-files.md)
 - [`verify` of idle files found their history gone](verify-idle-files-history-gone.md)
+- [A replica took an ENUM's empty member and its invalid value for one key](empty-enum-keys-collide.md)
 
 ### The command line and HTTP
 
@@ -639,6 +650,11 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [In a YAML file, `- ! password` sent the password](yaml-drops-the-exclusion.md)
 - [One puller with an old peer token stopped every sink](one-stale-peer-token-stops-all-sinks.md)
 - [A column that was renamed in an unfollowed shadow table got out](online-rename-lets-column-out.md)
+- [An import dropped wanted columns from a replica](import-drops-wanted-columns.md)
+- [A new table of history stopped a narrowed stream](new-audit-table-stops-stream.md)
+- [An online schema change gave a table its twin's condition too](online-alter-empties-table.md)
+- [A table that was added again lacked its converted columns](readded-table-lacks-columns.md)
+- [A seek back narrowed a table that had come whole](seek-back-narrows-older-table.md)
 
 ### The project's own tests
 
@@ -676,7 +692,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [With a full disk, a replica never got past a burst](full-disk-strands-replica-after-restart.md)
 - [MySQL changed the last bit of doubles inside JSON](json-doubles-change-in-mysql.md)
 - [The largest value of a FLOAT(M,D) stopped the sink](largest-float-stops-replica.md)
-- [A replica in MySQL refuses text that TiDB's latin1 has taken](latin1-refuses-other-scripts.md)
 - [One invalid ENUM let MySQL alter a statement's other values](lenient-row-spoils-its-neighbours.md)
 - [A NULL in an AUTO_INCREMENT column became a number](null-in-auto-increment-gets-a-number.md)
 - [Valid tables and rows stopped a replica at its server's limits and defaults](replica-stops-at-its-servers-limits.md)
@@ -686,6 +701,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A row with a substituted key outlived its delete](substituted-key-outlives-its-delete.md)
 - [A stored difference of unsigned numbers stopped the sink](unsigned-difference-stops-mariadb.md)
 - [An index over a virtual column misled readers outside UTC](virtual-column-in-utc.md)
+- [A replayed backfill stopped a replica](replayed-backfill-stops-replica.md)
 
 ### TiDB's imports, restores and flashbacks
 
