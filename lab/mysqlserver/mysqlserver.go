@@ -107,6 +107,7 @@ func (s *Server) serve(ctx context.Context) error {
 // Crash kills the server, and returns once it has recovered. It can lose its last second of commits.
 func (s *Server) Crash(ctx context.Context) error {
 	s.process.Kill()
+	_ = os.Remove(s.socket() + ".lock") // It would count as held if another process got the dead one's id.
 	return s.serve(ctx)
 }
 

@@ -80,18 +80,12 @@ func (r *replica) deliver(batches ...batch) {
 	sinktest.Must(r, r.try(batches...))
 }
 
-// try adds to the stream, and has a new owner resume it. The subscriptions of a server share
-// the sink's own tables and may deadlock there, after which a puller too would start again.
-func (r *replica) try(batches ...batch) (err error) {
+// try adds to the stream, and has a new owner resume it.
+func (r *replica) try(batches ...batch) error {
 	r.batches = append(r.batches, batches...)
-	for range 5 {
-		var w writer
-		if w, err = r.resume(); w != nil {
-			w.Close()
-		}
-		if err == nil || destination.IsPermanent(err) || !strings.Contains(err.Error(), "Deadlock found") {
-			break
-		}
+	w, err := r.resume()
+	if w != nil {
+		w.Close()
 	}
 	return err
 }
