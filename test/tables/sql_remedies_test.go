@@ -1,8 +1,11 @@
 package tables
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func (g replicaRig) emptyATable(t *testing.T) {
@@ -32,4 +35,18 @@ func (g replicaRig) indexAnExpressionWithNoKey(t *testing.T) {
 	r.run("UPDATE unkeyed.t SET s = 'wrong'; INSERT INTO unkeyed.t VALUES (4, 'planted')") // So the sink updates and deletes with no key.
 	r.seek("--to now --snapshot")
 	r.mustEqual()
+}
+
+func (g replicaRig) repairARefilledTable(t *testing.T) {
+	_, r := g.start(t, "refilled", "CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)")
+	r.create(g.uri(""), "").mustEqual()
+	r.run("TRUNCATE refilled.t")
+	await(t, "the watermark goes", func() bool { return r.watermark() == 0 })
+	r.run("INSERT INTO refilled.t VALUES (1)")
+	r.command("verify", "--repair "+patiently, "equals the store")
+	var wrong error
+	if r.reach("resume_ts"); r.watermark() == 0 {
+		wrong = errors.New("the repair has left no watermark")
+	}
+	testtool.KnownIssue(t, "repair-leaves-refilled-table-without-watermark", wrong)
 }

@@ -67,6 +67,7 @@ func TestReplicas(t *testing.T) {
 				play("an index over an expression needs no primary key", rig.indexAnExpressionWithNoKey)
 			}
 			if kind == postgreSQL {
+				play("a repair brings back the watermark of a refilled table", rig.repairARefilledTable)
 				play("names and added columns that only seem not to fit", rig.meetWhatPostgreSQLCanHold)
 				play("values and names that do not fit", rig.meetWhatPostgreSQLCannotHold)
 				play("nothing cascades for an ordinary user", rig.cascadeAsAnOrdinaryUser)
