@@ -2,9 +2,11 @@ package replicas
 
 import (
 	"database/sql"
+	"fmt"
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -132,6 +134,21 @@ var serverCases = map[string]func(*replica){
 			r.Errorf("the reader finds the watermark %s", got)
 		}
 		r.expectWhole("")
+	},
+
+	"a reload waits for no other subscription's locks": func(r *replica) {
+		t := r.table(1, "t", 1, number("id"), text("s", "utf8mb4_bin")).unique(3, "s")
+		var before, after []change.Change
+		for id := range 40 {
+			before, after = append(before, t.put(id, fmt.Sprint(id))), append(after, t.put(id, fmt.Sprint(39-id)))
+		}
+		r.load([]table{t}, before...)
+		r.exec("DELETE FROM fairfeed.stale_rows; DELETE FROM fairfeed.waiting_rows") // A server would rather scan a small table.
+		other := must(r.db.BeginTx(r.Context(), nil))
+		defer func() { _ = other.Rollback() }()
+		must(other.ExecContext(r.Context(), "INSERT INTO fairfeed.stale_rows VALUES ('!', ''), ('~', ''); INSERT INTO fairfeed.waiting_rows VALUES (0, '', 0, ''), (999999, '', 0, '')"))
+		r.deliver(scan(20, r.tables, after[:10]...).unfinished(), scan(21, r.tables, after[:30]...))
+		r.expect("SELECT count(*) FROM @.t", "30")
 	},
 
 	"a partition that goes does not cascade": func(r *replica) {

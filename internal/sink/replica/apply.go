@@ -203,9 +203,15 @@ func (p *part) applyTo(w *work) error {
 const deletedAtOnce = 2000
 
 func (p *part) delete(e *encoder, keys [][]string) error {
-	for some := range slices.Chunk(keys, deletedAtOnce) {
+	if len(keys) > 0 {
 		p.touched[e.Table] = true
-		if err := p.exec(p.conn.DeleteByKey(e.Table, some)); err != nil {
+	}
+	return p.deleteByKey(e.Table, keys)
+}
+
+func (p *part) deleteByKey(t *Table, keys [][]string) error {
+	for some := range slices.Chunk(keys, deletedAtOnce) {
+		if err := p.exec(p.conn.DeleteByKey(t, some)); err != nil {
 			return err
 		}
 	}

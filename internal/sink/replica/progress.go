@@ -60,6 +60,16 @@ func OwnTables(types OwnTypes) []string {
 	}
 }
 
+// ownTable returns as much of one as DeleteByKey needs to go by the first columns of its key. A plain delete may wait for other subscriptions' rows.
+func ownTable(name string, key ...string) *Table {
+	t := &Table{Name: Name{ownDatabase, name}, Indexes: make([]Index, 1)}
+	for i, column := range key {
+		t.Columns = append(t.Columns, Column{ID: int64(i + 1), Name: column})
+		t.Indexes[0].Parts = append(t.Indexes[0].Parts, IndexPart{Column: int64(i + 1)})
+	}
+	return t
+}
+
 func listTables(conn Conn) (map[Name]bool, error) {
 	rows, err := Query(conn, "SELECT table_schema, table_name FROM information_schema.tables")
 	present := make(map[Name]bool)

@@ -57,7 +57,11 @@ func (w *writer) markCleared() error {
 	if !w.waiting.Load() {
 		return nil
 	}
-	return w.lead.exec("DELETE" + w.ownWaiting() + " AND physical_id IN " + listIDs(slices.Collect(maps.Keys(w.cleared))))
+	found, err := Query(w.conn, "SELECT digest"+w.ownWaiting()+" AND physical_id IN "+listIDs(slices.Collect(maps.Keys(w.cleared))))
+	if err != nil {
+		return err
+	}
+	return w.lead.forgetWaiting(slices.Concat(found...))
 }
 
 // marking returns the statements that mark the rows of some of a table's physical ids.
@@ -81,11 +85,14 @@ func (p *part) unmark(e *encoder, written []put) error {
 	case len(digests) != len(written): // The sweep would delete the others.
 		return &Refusal{fmt.Errorf("of %d rows that were written, the server finds %d by their keys", len(written), len(digests)), InStatement}
 	}
-	return p.exec(p.unmarkAll(e.Table) + " AND _fairfeed_digest IN (" + Join(slices.Concat(digests...), p.conn.Text) + ")")
+	for i, found := range digests {
+		digests[i] = []string{p.conn.Text(e.Serial), p.conn.Text(found[0])}
+	}
+	return p.deleteByKey(ownTable("stale_rows", "_fairfeed_table", "_fairfeed_digest"), digests)
 }
 
 func (w *writer) unmarkAll(t *Table) string {
-	return "DELETE FROM fairfeed.stale_rows WHERE _fairfeed_table = " + w.conn.Text(t.Serial)
+	return w.conn.DeleteByKey(ownTable("stale_rows", "_fairfeed_table"), [][]string{{w.conn.Text(t.Serial)}})
 }
 
 // deleteStale avoids EXISTS, which a planner may turn into a scan of the table for each mark.

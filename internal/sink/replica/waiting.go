@@ -51,10 +51,11 @@ func (p *part) endWaits(puts []put) error {
 }
 
 func (p *part) forgetWaiting(digests []string) error {
-	if len(digests) == 0 {
-		return nil
+	keys := make([][]string, len(digests))
+	for i, digest := range digests {
+		keys[i] = []string{fmt.Sprint(p.turn.ID), p.conn.Text(digest)}
 	}
-	return p.exec("DELETE" + p.ownWaiting() + " AND digest IN (" + Join(digests, p.conn.Text) + ")")
+	return p.deleteByKey(ownTable("waiting_rows", "subscription_id", "digest"), keys)
 }
 
 // writeWaiting writes or refuses every row that waits. The other parts must have committed.
