@@ -57,6 +57,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
 - [A clear never got past aborted records that took longer than `write-timeout` to read](clear-stuck-behind-aborted-records.md)
+- [A twin store takes over a topic that no upgraded sink has opened](twin-store-inherits-old-topic.md)
 
 ### PostgreSQL, files and their readers
 
@@ -503,6 +504,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Rows stayed in a topic once another column took the name that `--where` tests](where-column-replaced-keeps-rows.md)
 - [A finer `DATETIME` left milliseconds beside microseconds](widened-datetime-mixes-units.md)
 - [A wider key lost a third of the rows in Flink](widened-key-changes-partition.md)
+- [A subscription that was made again refused its own topic](own-old-topic-taken-for-another-stores.md)
+- [A Kafka sink stopped at a topic that it never followed](unfollowed-expired-topic-stops-sink.md)
 
 ### PostgreSQL, files and their readers
 
@@ -583,6 +586,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Files kept rows that a new condition left out, after a seek back](where-after-seek-keeps-rows-in-files.md)
 - [`verify` of idle files found their history gone](verify-idle-files-history-gone.md)
 - [A replica took an ENUM's empty member and its invalid value for one key](empty-enum-keys-collide.md)
+- [Deleting a removed table's folder stalled a file sink](deleted-table-folder-stalls-file-sink.md)
 
 ### The command line and HTTP
 
@@ -702,6 +706,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A stored difference of unsigned numbers stopped the sink](unsigned-difference-stops-mariadb.md)
 - [An index over a virtual column misled readers outside UTC](virtual-column-in-utc.md)
 - [A replayed backfill stopped a replica](replayed-backfill-stops-replica.md)
+- [Two replicas that reloaded at one server waited for each other](reloads-of-two-replicas-deadlock.md)
 
 ### TiDB's imports, restores and flashbacks
 
@@ -731,3 +736,4 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`verify` listed Parquet's older rows once a `TIME` was widened](verify-parquet-after-wider-time.md)
 - [`verify` passed invalid dates that differed, and a lost table](verify-passes-unequal-copies.md)
 - [`verify` waited for ever for a frozen runner, or behind hung comparisons](verify-waits-without-bound.md)
+- [A repair leaves a refilled table with no watermark](repair-leaves-refilled-table-without-watermark.md)

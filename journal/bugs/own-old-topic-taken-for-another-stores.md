@@ -6,9 +6,8 @@
 
 **Cause.** Entries of format 1 name no store, so [a predecessor was known](two-stores-empty-each-others-topics.md) only by a table with the same id and name. The truncation had changed the only id.
 
-**Fix.** A subscription that has no entry yet also inherits a topic in which one of the same name had one of its tables under a lower id. It inherits only that topic, so that one common table name cannot cost another store all its rows.
-A subscription of another name still stops, and the error says to use the former name. Asking the store whether it wrote those rows would fail once their history is gone.
+**What failed.** One fix let a subscription inherit a topic in which a namesake had the same table under a lower id. A staging cluster with the same names would then have deleted another's rows, so it was taken out again. Asking the store whether it wrote those rows would fail once their history is gone.
 
-**Cost.** Names prove less than ids. See [the twin store](twin-store-inherits-old-topic.md).
+**The refusal stays,** since nothing can show whose rows they are. It loses nothing, and names two remedies: other topics, or deleting that one. The changelog has the step.
 
-**Test.** `kafka.TestANamesakeTakesOverATopicOfTheFirstFormatAfterATruncation`.
+**Test.** `kafka.TestNamesAloneGiveNobodyATopicOfTheFirstFormat`.

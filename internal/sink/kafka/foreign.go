@@ -75,8 +75,7 @@ func (w *tableWriter) checkUnclaimed(topics []*description) error {
 	for _, topic := range topics {
 		if name, written := writers[topic.name]; written && w.register.topics[topic.name].Store == "" && w.isIntact(topic) {
 			return destination.Permanentf("topic %s has tables of subscription %q, which may be another store's; "+
-				"give this sink other topics, or delete that one if nobody needs it. "+
-				"If they are this store's, from before a TRUNCATE or a DROP, create the subscription again under that name", topic.name, name)
+				"give this sink other topics, or delete that one if nobody needs it", topic.name, name)
 		}
 	}
 	return nil

@@ -138,7 +138,7 @@ func applyTo[K comparable, V any](entries map[K]V, key K, value []byte) (underst
 }
 
 // findUnmigrated returns this store's entries of format 1, which name no store. Those of this subscription are.
-// So are those of one that has had any of its tables under the same id and name, as a predecessor has, and those that it inherits by name.
+// So are those of one that has had any of its tables under the same id and name, as a predecessor has.
 func (w *tableWriter) findUnmigrated() map[int64]tableEntry {
 	old, own := map[int64]tableEntry{}, map[uint64]bool{w.part.ID: true}
 	for key, entry := range w.register.others {
@@ -148,38 +148,8 @@ func (w *tableWriter) findUnmigrated() map[int64]tableEntry {
 			}
 		}
 	}
-	inherited := w.findInherited(old)
-	maps.DeleteFunc(old, func(_ int64, entry tableEntry) bool {
-		return !own[entry.SubscriptionID] && (entry.Subscription != w.part.Name || !inherited[entry.Topic])
-	})
+	maps.DeleteFunc(old, func(_ int64, entry tableEntry) bool { return !own[entry.SubscriptionID] })
 	return old
-}
-
-// findInherited returns the topics in which a new subscription's namesake had one of its tables under an earlier id, as before a truncation.
-// Names are weaker evidence than ids, so they give it none of the namesake's other topics.
-func (w *tableWriter) findInherited(old map[int64]tableEntry) map[string]bool {
-	if len(old) == 0 || w.hasEntryIn(old) || w.hasEntryIn(w.register.tables) {
-		return nil
-	}
-	newest, topics := map[tableName]int64{}, map[string]bool{}
-	for id, t := range w.tables {
-		newest[t.name()] = max(newest[t.name()], id)
-	}
-	for id, entry := range old {
-		if entry.Subscription == w.part.Name && id < newest[entry.tableName] {
-			topics[entry.Topic] = true
-		}
-	}
-	return topics
-}
-
-func (w *tableWriter) hasEntryIn(entries map[int64]tableEntry) bool {
-	for _, entry := range entries {
-		if entry.SubscriptionID == w.part.ID {
-			return true
-		}
-	}
-	return false
 }
 
 // migrate gives those the present format. It leaves the others to their own stores.
