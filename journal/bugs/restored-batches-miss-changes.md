@@ -9,7 +9,7 @@
 **Fix.** A change of parts records each part's last acknowledgement. A position is refused if its part has acknowledged a later one, and `Batches` checks those of the parts that have ended.
 Going back to it would not do: the keys that came from other parts may be further behind still. The code is `FAILED_PRECONDITION`, because consumers answer `ABORTED` by subscribing without their position.
 
-**What failed.** One seed in a hundred of the random operations had a sound position refused. An import had undone its division, and the export's acknowledgement counted as later.
+**What failed.** Two seeds in two hundred of the random operations had a sound position refused. In one, an import had undone its division, and the export's acknowledgement counted as later. In the other, new rules had begun the count of rows again at the same timestamp.
 
 **Cost.** A consumer that acknowledges positions which it does not store must subscribe without its position after such a change.
 

@@ -7105,6 +7105,7 @@ type FormerDivision_Acknowledged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ts            uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
 	SnapshotRows  uint64                 `protobuf:"varint,2,opt,name=snapshot_rows,json=snapshotRows,proto3" json:"snapshot_rows,omitempty"`
+	Edition       uint64                 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7149,6 +7150,13 @@ func (x *FormerDivision_Acknowledged) GetTs() uint64 {
 func (x *FormerDivision_Acknowledged) GetSnapshotRows() uint64 {
 	if x != nil {
 		return x.SnapshotRows
+	}
+	return 0
+}
+
+func (x *FormerDivision_Acknowledged) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
 	}
 	return 0
 }
@@ -7768,15 +7776,16 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\vBRINGS_NONE\x10\x01\x12\x12\n" +
 	"\x0eBRINGS_CHANGED\x10\x02\x12\x0e\n" +
 	"\n" +
-	"BRINGS_ALL\x10\x03\"\x86\x02\n" +
+	"BRINGS_ALL\x10\x03\"\xa0\x02\n" +
 	"\x0eFormerDivision\x12\x1a\n" +
 	"\bdivision\x18\x01 \x01(\x04R\bdivision\x12'\n" +
 	"\x05parts\x18\x02 \x03(\v2\x11.fairfeed.v1.KeysR\x05parts\x12\x1c\n" +
 	"\tunscanned\x18\x03 \x01(\bR\tunscanned\x12L\n" +
-	"\facknowledged\x18\x04 \x03(\v2(.fairfeed.v1.FormerDivision.AcknowledgedR\facknowledged\x1aC\n" +
+	"\facknowledged\x18\x04 \x03(\v2(.fairfeed.v1.FormerDivision.AcknowledgedR\facknowledged\x1a]\n" +
 	"\fAcknowledged\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12#\n" +
-	"\rsnapshot_rows\x18\x02 \x01(\x04R\fsnapshotRows\"\x97\x02\n" +
+	"\rsnapshot_rows\x18\x02 \x01(\x04R\fsnapshotRows\x12\x18\n" +
+	"\aedition\x18\x03 \x01(\x04R\aedition\"\x97\x02\n" +
 	"\fExportedPart\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12#\n" +
 	"\rcheckpoint_ts\x18\x02 \x01(\x04R\fcheckpointTs\x123\n" +

@@ -68,7 +68,7 @@ func (e entry) acknowledgements() []*fairfeedv1.FormerDivision_Acknowledged {
 		if p.edition < e.sub.Division {
 			return new(fairfeedv1.FormerDivision_Acknowledged)
 		}
-		return &fairfeedv1.FormerDivision_Acknowledged{Ts: p.TS, SnapshotRows: p.Rows}
+		return &fairfeedv1.FormerDivision_Acknowledged{Ts: p.TS, SnapshotRows: p.Rows, Edition: p.edition}
 	})
 }
 
@@ -110,7 +110,8 @@ func (e entry) acknowledgedBeyond(issued *pullerv1.Reader, at position.Position)
 			return false
 		case former.edition == issued.Division:
 			last := former.acked[issued.Part]
-			return last.GetTs() > at.TS || last.GetTs() == at.TS && last.GetSnapshotRows() > at.Rows
+			sameScan := last.GetTs() == at.TS && last.GetEdition() >= issued.Edition // A later edition counts its rows afresh.
+			return last.GetTs() > at.TS || sameScan && last.GetSnapshotRows() > at.Rows
 		case former.edition < issued.Division: // An import has undone the position's division.
 			return former.acked[issued.Part].GetTs() > e.sub.ImportTS()
 		case former.acked[issued.Part].GetTs() != 0:

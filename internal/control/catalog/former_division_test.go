@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -45,4 +46,15 @@ func TestAPositionOfADivisionThatAnImportHasUndoneIsNoBackup(t *testing.T) {
 	if must(w.OutlastsDivision(w.change(Change{Name: "orders", Parts: 2, ChangesOnly: true}), reader(undone, 0), at)) {
 		t.Error("the part resumes from it")
 	}
+}
+
+func TestAPositionThatHasBegunAnotherScanIsNoBackup(t *testing.T) {
+	w := newWorld(t)
+	first, ts := w.consume("orders"), must(w.Now(w.ctx))
+	check(t, w.Ack(w.ctx, "orders", must(position.Encode(reader(first, 0), position.Position{TS: ts, Rows: 9}))))
+	second := w.change(Change{Name: "orders", Remove: keys.Set{span("x", "z")}})
+	divided := w.change(Change{Name: "orders", Parts: 2, ChangesOnly: true})
+	must(w.OutlastsDivision(divided, reader(second, 0), position.Position{TS: ts}))
+	_, err := w.OutlastsDivision(divided, reader(first, 0), position.Position{TS: ts, Rows: 8})
+	wantError(t, err, codes.FailedPrecondition, "seek with a snapshot")
 }
