@@ -309,7 +309,7 @@ An independent model-run review read every altered line of the tests and the lab
 | The tests of `consume`, and of exports' new fields | As strict | |
 | The refusal of an earlier command's export was deleted with its test | Kinder, and a regression: values got out | Both are back |
 | A labelled import's order was swapped; a rename did not assert that its column stays out; an `ENUM` key's `DELETE` was dropped | Kinder | Each is played again |
-| The replicas' suite opens a sink again after a deadlock, up to five times | Kinder | DEADLOCK |
+| The replicas' suite opens a sink again after a deadlock, up to five times | Kinder | The deadlock is fixed, and the retry is gone |
 | The import tests wait for each puller's first look at the tables | **Kinder:** in those, no import begins before it | Unchanged |
 | [The history check](bugs/history-check-gives-no-verdict.md) ends its faults at the deadline for the loss of etcd, and waits two minutes more | **Kinder in time,** where it hung or gave no verdict. No check of data changed | Unchanged |
 | It creates subscriptions only once its databases exist | **A little kinder** | Unchanged |
@@ -320,4 +320,5 @@ It also found these statements of the manual narrower than before. All stand.
 - An import that is retried after over a day counts as one into a table that had rows.
 - There are limits on regular expressions, and of about 100,000 narrowed tables.
 - After a table's key changes, its records go to every partition for good.
+- Noted by its author: after a change of parts, `Batches` repeats the changes that follow a replayed DDL.
 - A replica needs `fsync` and certain encodings, and its sink may drop a foreign key.

@@ -64,7 +64,7 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 | [Seeks and changes](debts-follow-tables.md) | They wait for TiDB's present definitions. A seek scans the tables whose DDLs it skips, or all if that history is gone. A narrowing change fails for up to a minute while a puller is silent |
 | [Imports](proving-imports.md) | More tables are scanned at an import's end. Each puller reads one key of each table in the background, for at most 2% of the time: a pass took 13.3 to 13.9 s for 2,000 tables, and 70 s for 10,000. All tables wait while an import cannot be recorded |
 | [Narrowed streams](lineage.md) | They write their record at DDLs, and cannot pass those without etcd. 50,000 narrowed tables add 367 KB |
-| [Replicas](replica-rules.md) | A MySQL that does not sync each commit is acknowledged 1 to 2 s later. A long reader of `fairfeed.replicas` delays DDLs, and other readers then queue for up to 32 s |
+| [Replicas](replica-rules.md) | A MySQL that does not sync each commit is acknowledged 1 to 2 s later. A long reader of `fairfeed.replicas` delays DDLs, and other readers then queue for up to 32 s. A replay in which all of 20,000 rows collide took 41 s in MySQL and 17 s in PostgreSQL, where both took about 2 (one run) |
 | [Kafka](partitions-across-keys.md) | About 30 bytes a record. After a table's key changes, its records go to every partition. Requests are about 1 MB |
 | Webhooks and topics of several parts | A change or seek waits for each part, for up to 15 s |
 | [The ledger](bugs/empty-puller-serves-restored-pd.md) | After PD has restarted with no puller running, streams can wait 75 s where they waited 3 |

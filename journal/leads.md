@@ -135,6 +135,7 @@ Rules for columns and rows:
 Restores, imports and holds:
 
 - A real restore of PD takes the GC safepoint back too, so a subscription with no snapshot could cross collected history. The stand-in cannot play that.
+- A consumer's copy that goes by tables' names, and not ids, is still wrong after a seek. A restored copy's part with no position begins at its acknowledgement.
 - An export from before a lost shard forgets the loss. The check of debts in `publish` does not cover imports, and removing raw keys does not wait for every puller.
 - The roll call counts its 75 s by PD's clock, so a step may end it early. A PD that elects more often than that keeps a dead cluster listed.
 - An import is missed if its tool resumes after over a day, or if `DELETE` empties the table after the tool has registered.

@@ -93,6 +93,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A replica in MySQL refuses text that TiDB's latin1 has taken](latin1-refuses-other-scripts.md)
 
+### Verifying a copy
+
+- [A repair leaves a refilled table with no watermark](repair-leaves-refilled-table-without-watermark.md)
+
 ## Fixed
 
 ### Following the store
@@ -736,4 +740,3 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`verify` listed Parquet's older rows once a `TIME` was widened](verify-parquet-after-wider-time.md)
 - [`verify` passed invalid dates that differed, and a lost table](verify-passes-unequal-copies.md)
 - [`verify` waited for ever for a frozen runner, or behind hung comparisons](verify-waits-without-bound.md)
-- [A repair leaves a refilled table with no watermark](repair-leaves-refilled-table-without-watermark.md)
