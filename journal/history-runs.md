@@ -199,3 +199,18 @@ Seeds 41001 to 41132 had the same extras, six at once on ten cores and at times 
 | 41072, 41074, 41088, 41096, 41104 | `delivered`, with two scan slots and 128 MiB: the snapshots after the loss of etcd had not ended. In the first two, rows were still coming. That looks like [a known issue](bugs/small-pullers-slow-snapshots.md) on starved cores, but none was run on quiet ones. 41074 also broke `fenced`, for seeks in the run's last second |
 | 41076 | No verdict. With the same small pullers, the time for the loss of etcd ran out before it was lost. **Not traced,** and like 10002 |
 | 41093 | `edits`, in a run that restored PD's etcd: three streams opened in an edition that the record does not have. **Not traced** |
+
+## Since `f4bab5e9`
+
+The machine's 32 cores had a load of 100 to 200 during nearly all of these.
+
+| Build | Seed | Result |
+|---|---|---|
+| `45c51166` | 9101 | **Broke `fenced`,** through [a gap in the check](bugs/history-check-gives-no-verdict.md) |
+| The same | 9102 | **Placement was killed** by a signal that the check had not sent. See [the leads](leads.md) |
+| `1a21d358` | 9101, four times | All passed |
+| The same | 10002 and 98008, with all extras | Each now ends with a verdict. **Both broke `delivered`,** for 87 and 72 streams, and nothing else. They have two scan slots, which suggests [a known issue](bugs/small-pullers-slow-snapshots.md), but neither was traced or run on quiet cores |
+| `04aafc6e` | 3 twice, 4 and 9101 | All passed |
+
+No run of 9101 had a failed export, so nothing shows a second bug beside [the refused import](bugs/lapsed-puller-calls-itself-old.md).
+The check still plays no overlapping or retried imports and no flashbacks. It can also count a consumer as not cut off if the run ends during a seek, as in seed 41074.

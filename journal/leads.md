@@ -145,6 +145,7 @@ Restores, imports and holds:
 Sinks:
 
 - A `latin1` key with the byte E9, and one with `é` in UTF-8, become one row in MySQL. MariaDB may compute some virtual columns otherwise.
+- A unique index that was cut short no longer keeps its table on one connection, so parts may collide on an adopted table's own.
 - A webhook's `schema` that empties a table comes before the parts' clears, so the copy reads as whole in between. File sinks offer to skip a row that cannot be decoded.
 - A Kafka reader that is away for longer than `delete.retention.ms` misses deletes. A twin cluster passes for a successor until the first has migrated its register. A skipped change of key leaves the former key.
 - A live backup of a folder is trusted if none of the markers that the sink reads has its files. Seen once: late uploads stay unlisted.

@@ -92,6 +92,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Replicas
 
 - [A replica in MySQL refuses text that TiDB's latin1 has taken](latin1-refuses-other-scripts.md)
+- [A MySQL table with a `DOUBLE(20,16)` must be altered before it is adopted](exact-table-cannot-be-adopted.md)
+- [A table of many short strings stops a replica in MySQL or MariaDB](many-short-strings-stop-mysql.md)
 
 ### Verifying a copy
 

@@ -74,8 +74,23 @@ var limitCases = map[string]func(*replica){
 		for range 50 {
 			values = append(values, noise(50))
 		}
-		r.load([]table{t}, t.put(values...))
+		if r.tables = []table{t}; r.kind != postgreSQL {
+			testtool.KnownIssue(r.T, "many-short-strings-stop-mysql", r.try(scan(startTS, r.tables, t.put(values...))))
+			return
+		}
+		r.load(r.tables, t.put(values...))
 		r.expect("SELECT s0, s49 FROM @.t", noise(50)+":"+noise(50))
+	},
+
+	"a table with the source's long scale is adopted": func(r *replica) {
+		if r.kind == postgreSQL {
+			r.Skip("its floats have no scale")
+		}
+		r.exec("CREATE TABLE @.t (id bigint PRIMARY KEY, d double(20,16))")
+		r.takeOver(r.table(1, "t", 1, number("id"), scaled("d", fairfeedv1.Column_DOUBLE, 20, 16)))
+		testtool.KnownIssue(r.T, "exact-table-cannot-be-adopted", r.try(at(11)))
+		r.exec("ALTER TABLE @.t MODIFY d double")
+		r.deliver()
 	},
 }
 

@@ -55,17 +55,6 @@ func widthOf(c *fairfeedv1.Column) int {
 	}
 }
 
-// InnoDB keeps a row in half a page, less its header. It can move out only the values of columns that take over 255 bytes.
-const maxInlineBytes, inlineTextBytes = 8100, 41
-
-// inlineWidthOf returns what a column counts towards that limit.
-func inlineWidthOf(c *fairfeedv1.Column) int {
-	if widthOf(c) > 256 || fixedBytes[c.Type] >= fixedBytes[fairfeedv1.Column_TINYBLOB] {
-		return inlineTextBytes
-	}
-	return widthOf(c)
-}
-
 // TiDB can be configured to take more indexes, and longer ones. A full-text one has the whole of a TEXT.
 const maxIndexes = 64
 
@@ -89,30 +78,29 @@ func (d dialect) Narrow(t *replica.Table, sources []*fairfeedv1.Column) {
 			t.Indexes[i], _ = entryLimit.Shorten(t, index, sources)
 		}
 	}
-	d.narrowRow(t, sources, maxRowBytes, textBytes, widthOf)
-	d.narrowRow(t, sources, maxInlineBytes, inlineTextBytes, inlineWidthOf)
+	d.narrowRow(t, sources)
 }
 
 // narrowRow makes TEXT or BLOB of the widest strings, as far as it must. One that an index holds whole has to stay.
-func (d dialect) narrowRow(t *replica.Table, sources []*fairfeedv1.Column, limit, asText int, width func(*fairfeedv1.Column) int) {
+func (d dialect) narrowRow(t *replica.Table, sources []*fairfeedv1.Column) {
 	var bytes, nullable int
 	var candidates []*fairfeedv1.Column
 	for _, c := range sources {
-		if bytes += width(c); !t.Column(c.Id).NotNull {
+		if bytes += widthOf(c); !t.Column(c.Id).NotNull {
 			nullable++
 		}
 		indexed := slices.ContainsFunc(t.Indexes, func(index replica.Index) bool { return slices.Contains(index.Parts, replica.IndexPart{Column: c.Id}) })
-		if (c.Type == fairfeedv1.Column_VARCHAR || c.Type == fairfeedv1.Column_VARBINARY) && !indexed && width(c) > asText {
+		if (c.Type == fairfeedv1.Column_VARCHAR || c.Type == fairfeedv1.Column_VARBINARY) && !indexed && widthOf(c) > textBytes {
 			candidates = append(candidates, c)
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *fairfeedv1.Column) int { return width(b) - width(a) })
-	for bytes += (nullable + 7) / 8; bytes > limit && len(candidates) > 0; candidates = candidates[1:] {
+	slices.SortStableFunc(candidates, func(a, b *fairfeedv1.Column) int { return widthOf(b) - widthOf(a) })
+	for bytes += (nullable + 7) / 8; bytes > maxRowBytes && len(candidates) > 0; candidates = candidates[1:] {
 		c, text := candidates[0], "blob"
 		if c.Type == fairfeedv1.Column_VARCHAR {
 			text = "text" + d.collation(c.Charset, c.Collation)
 		}
 		t.Columns[slices.Index(t.Columns, t.Column(c.Id))].Type = text
-		bytes += asText - width(c)
+		bytes += textBytes - widthOf(c)
 	}
 }
