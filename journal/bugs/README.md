@@ -713,6 +713,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [An index over a virtual column misled readers outside UTC](virtual-column-in-utc.md)
 - [A replayed backfill stopped a replica](replayed-backfill-stops-replica.md)
 - [Two replicas that reloaded at one server waited for each other](reloads-of-two-replicas-deadlock.md)
+- [Replicas that began together at a new MySQL server deadlocked](first-replicas-deadlock-at-setup.md)
 
 ### TiDB's imports, restores and flashbacks
 

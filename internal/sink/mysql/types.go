@@ -33,6 +33,11 @@ func (dialect) Quote(name string) string { return "`" + strings.ReplaceAll(name,
 
 func (dialect) Text(text string) string { return string(appendQuoted(nil, []byte(text))) }
 
+// SetupTurn lets a frozen sink hold up the others for only 5 s.
+func (dialect) SetupTurn() (begin, end []string) {
+	return []string{"DO GET_LOCK('fairfeed.setup', 5)"}, []string{"DO RELEASE_LOCK('fairfeed.setup')"}
+}
+
 func (dialect) Setup() []string {
 	return replica.OwnTables(replica.OwnTypes{
 		Name: "varchar(128)", Text: "longtext", Options: "ENGINE=InnoDB CHARSET=utf8mb4 COLLATE=utf8mb4_bin", Time: "from_unixtime((watermark >> 18) / 1000)",

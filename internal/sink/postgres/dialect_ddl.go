@@ -16,6 +16,8 @@ func (dialect) Setup() []string {
 	return slices.Concat([]string{"BEGIN", "SELECT pg_advisory_xact_lock(hashtextextended('fairfeed', 0))"}, own, []string{fillGuard, "COMMIT"})
 }
 
+func (dialect) SetupTurn() (begin, end []string) { return nil, nil }
+
 func (dialect) Options(*fairfeedv1.Table) string { return "" }
 
 func (d dialect) define(c replica.Column) string {

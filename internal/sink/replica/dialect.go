@@ -69,6 +69,8 @@ type Dialect interface {
 	Text(string) string
 	// Setup creates the sink's own tables and view, unless they exist.
 	Setup() []string
+	// SetupTurn goes around Setup, where a sink that repeats that can deadlock with another.
+	SetupTurn() (begin, end []string)
 
 	// Column reports false if the server goes without it. It leaves the ID and any constant default to its caller.
 	Column(source *fairfeedv1.Table, c *fairfeedv1.Column, virtual bool) (Column, bool)

@@ -81,11 +81,21 @@ func listTables(conn Conn) (map[Name]bool, error) {
 
 // setUp creates the sink's own tables if it must, and returns the names of all that the server had.
 func setUp(conn Conn) (map[Name]bool, error) {
+	isSetUp := func(present map[Name]bool) bool {
+		return present[lastOwnTable] && present[Name{ownDatabase, "replicas"}]
+	}
 	present, err := listTables(conn)
-	if err == nil && (!present[lastOwnTable] || !present[Name{ownDatabase, "replicas"}]) {
+	if err != nil || isSetUp(present) {
+		return present, err
+	}
+	begin, end := conn.SetupTurn()
+	if err = execAll(conn, begin...); err == nil {
+		present, err = listTables(conn)
+	}
+	if err == nil && !isSetUp(present) {
 		err = execAll(conn, conn.Setup()...)
 	}
-	return present, err
+	return present, cmp.Or(err, execAll(conn, end...))
 }
 
 // progress is what part 0 stores with each commit, as JSON.
