@@ -75,7 +75,12 @@ func (s *Service) AwaitTurn(ctx context.Context, reader *pullerv1.Reader) (*pull
 			break
 		}
 	}
-	return response, status.FromContextError(ctx.Err()).Err()
+	if ctx.Err() != nil {
+		return response, status.FromContextError(ctx.Err()).Err()
+	}
+	// A delete takes away the fence that would refuse a consumer which was displaced while it waited.
+	_, err = s.config.Catalog.Get(ctx, reader.Name)
+	return response, err
 }
 
 // vacated asks the grantors, and reports whether the leases that a part's last takeover displaced are over.
