@@ -213,6 +213,7 @@ The machine's 32 cores had a load of 100 to 200 during nearly all of these.
 | `04aafc6e` | 3 twice, 4 and 9101 | All passed |
 | `4cb15d56` | 9101, 20 times, at a load of 12 to 36 | All passed |
 | The same | 3, with `--extras all,-tables` | **Broke `takeover`,** through [a bug of the leases](bugs/delete-revives-displaced-consumer.md) |
+| With its fix | The same, three at once, at a load of 170 | Two passed. **One broke `takeover`,** [in another way](bugs/takeover-overlaps-after-lost-etcd.md) |
 
 No run of 9101 had a failed export, so nothing shows a second bug beside [the refused import](bugs/lapsed-puller-calls-itself-old.md).
 The check still plays no overlapping or retried imports and no flashbacks. It can also count a consumer as not cut off if the run ends during a seek, as in seed 41074.

@@ -53,6 +53,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md)
 - [Deleting a subscription lets a displaced consumer have a lease again](delete-revives-displaced-consumer.md)
+- [Just after a loss of etcd, a consumer overlapped with its successor](takeover-overlaps-after-lost-etcd.md)
 
 ### Kafka and webhooks
 
