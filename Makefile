@@ -10,6 +10,9 @@ LONG = ^Test(QuickScenarios|PromisesHoldThroughFaults|SmallPullersHaveToShed|Mem
 # Debug information is an eighth of a first build, and only debuggers use it. Tests and the demo share what they compile.
 build test test-faults: export GOFLAGS := $(shell go env GOFLAGS) -gcflags=all=-dwarf=false -ldflags=-s
 
+# A fault test must not pass over a panic from which a puller would recover.
+test-faults: export GOTRACEBACK = crash
+
 .PHONY: build demo test test-release test-faults lint generate dist bench clean
 
 # Both programs, into bin/.

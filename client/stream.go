@@ -12,6 +12,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -131,7 +132,7 @@ func (c *Client) subscribe(ctx context.Context, name string, options Options) (*
 	s.given, s.unchecked = options.Position, options.LoadPart == nil && options.Session == 0
 	s.workers.Go(func() {
 		defer close(s.events)
-		s.err = c.read(s.life, plan, options, s)
+		s.err = contain.Run(func() error { return c.read(s.life, plan, options, s) })
 		if status.Code(s.err) == codes.Aborted {
 			s.cancel(s.err) // What is buffered is the successor's to handle.
 		}

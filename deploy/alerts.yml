@@ -169,6 +169,12 @@ groups:
         annotations:
           summary: "On {{ $labels.instance }} a task waited over ten minutes, or a slot was mishandled. The log says which."
 
+      - alert: FairfeedPanicked
+        expr: increase(fairfeed_panics_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A bug on {{ $labels.instance }} ended a request, a stream or a sink. The log has the panic."
+
       - alert: FairfeedCredentialsStale
         expr: fairfeed_credentials_stale == 1
         for: 1m

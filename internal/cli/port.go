@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"log/slog"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,7 @@ func (o *portOptions) serve(cmd *cobra.Command, start starter) (err error) {
 		return usageError{err}
 	}
 	logging.CaptureLibraries(o.server.Logger)
+	slog.SetDefault(o.server.Logger)
 	if o.server.Guard, err = security.Load(o.credentials); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -76,7 +77,7 @@ func (p *piece) start(ctx context.Context) {
 	p.offers.Store(0)
 	go func() {
 		defer close(p.done)
-		if err := p.run(ctx); ctx.Err() == nil {
+		if err := contain.Run(func() error { return p.run(ctx) }); ctx.Err() == nil {
 			_ = p.hand(ctx, report{err: err})
 		}
 	}()
@@ -114,7 +115,7 @@ func Final(err error) bool {
 		codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented:
 		return true
 	default:
-		return false
+		return errors.Is(err, contain.ErrPanic)
 	}
 }
 

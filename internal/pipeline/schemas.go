@@ -58,15 +58,14 @@ func newSchemaReader() *schemaReader {
 	return &schemaReader{news: wait.NewSignal(), told: make(told), unresolved: make(map[uint64]map[string]*pullerv1.SchemaStep)}
 }
 
-func (r *schemaReader) run(ctx context.Context, rows merge.Config) {
+func (r *schemaReader) run(ctx context.Context, rows merge.Config) error {
 	plan := rows.Plan
-	err := merge.Run(ctx, merge.Config{
+	return merge.Run(ctx, merge.Config{
 		Plan: &pullerv1.Plan{
 			Reader: plan.Reader, Ranges: keys.Set{schema.Keys}.Proto(), ResumeTs: plan.ResumeTs - 1, Layout: plan.Layout, Established: true, ProbeRestMs: plan.ProbeRestMs,
 		},
 		Selection: &pullerv1.Selection{Schemas: true, FromTs: plan.ResumeTs}, Cluster: rows.Cluster, Memory: rows.Memory, Changes: r.collect, Event: r.handle,
 	})
-	r.update(func(n *schemaNews) { n.err = err })
 }
 
 func (r *schemaReader) collect(encoded []byte) error {

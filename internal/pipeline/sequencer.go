@@ -7,6 +7,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -71,7 +72,10 @@ func (s *sequencer) merge(ctx context.Context, config merge.Config, guide merge.
 	rows.Guide, rows.Ranges = guide, nil
 	rows.Changes = func(encoded []byte) error { return s.passChanges(s.sift(encoded)) }
 	rows.Event = func(event *fairfeedv1.SubscribeResponse) error { return s.takeEvent(ctx, event) }
-	reading.Go(func() { s.schemas.run(ctx, config) })
+	reading.Go(func() {
+		err := contain.Run(func() error { return s.schemas.run(ctx, config) })
+		s.schemas.update(func(n *schemaNews) { n.err = err })
+	})
 	return merge.Run(ctx, rows)
 }
 

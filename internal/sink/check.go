@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
 )
@@ -110,7 +111,10 @@ func (c checker) CheckSink(ctx context.Context, request *peerv1.CheckSinkRequest
 	var found destination.Finding
 	target, err := Parse(request.GetUri())
 	if err == nil && !finishes(ctx, checkPatience, func() {
-		found, err = target.Check(ctx, c.env, destination.Source{Name: request.Subscription, ID: request.SubscriptionId, Tables: request.Tables, KeysOnly: request.KeysOnly})
+		err = contain.Run(func() (err error) {
+			found, err = target.Check(ctx, c.env, destination.Source{Name: request.Subscription, ID: request.SubscriptionId, Tables: request.Tables, KeysOnly: request.KeysOnly})
+			return err
+		})
 	}) {
 		return &peerv1.CheckSinkResponse{Problem: describe(context.Cause(ctx))}, nil
 	}

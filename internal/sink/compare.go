@@ -11,6 +11,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/verify"
 )
@@ -83,7 +84,7 @@ func (c checker) CompareCopy(request *peerv1.CompareCopyRequest, stream peerv1.S
 	progress, done := new(verify.Progress), make(chan error, 1)
 	progress.Begin("waiting for other comparisons")
 	go func() { // It is not awaited, since a call to a file system may never return.
-		done <- destination.Contain(func() (err error) {
+		done <- contain.Run(func() (err error) {
 			outcome, err = c.host.compare(ctx, request, progress)
 			return err
 		})

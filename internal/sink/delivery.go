@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
-	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +15,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -60,7 +61,10 @@ func (d *delivery) run() {
 	d.logger.Info("running a sink")
 	defer d.host.written.Open(d.Name).Close()
 	for {
-		err := d.attempt(d.ctx)
+		err := contain.Run(func() error { return d.attempt(d.ctx) })
+		if errors.Is(err, contain.ErrPanic) {
+			err = destination.Permanentf("%s", status.Convert(contain.ErrPanic).Message())
+		}
 		switch code := status.Code(err); {
 		case d.ctx.Err() != nil:
 			return
@@ -83,14 +87,7 @@ func (d *delivery) run() {
 }
 
 // attempt opens the destination before the stream, so that a dead one costs the pullers nothing.
-func (d *delivery) attempt(ctx context.Context) (err error) {
-	// A part that crashed its process would move on and crash every puller in turn.
-	defer func() {
-		if failure := recover(); failure != nil {
-			d.logger.Error("panic in a sink", "panic", failure, "stack", string(debug.Stack()))
-			err = destination.Permanentf("a bug in fairfeed, which the log of %s describes", d.host.Self)
-		}
-	}()
+func (d *delivery) attempt(ctx context.Context) error {
 	target, err := d.parse()
 	if err != nil {
 		return destination.Permanentf("%w", err)

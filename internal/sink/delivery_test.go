@@ -25,6 +25,7 @@ func (c *brokenCatalog) TakeOver(context.Context, Sink, int) (Turn, error) {
 }
 
 func TestAnErrorIsRetriedAndAPanicStopsOnlyItsPart(t *testing.T) {
+	t.Setenv("GOTRACEBACK", "single")
 	synctest.Test(t, func(t *testing.T) {
 		host := New(Config{Logger: slog.New(slog.DiscardHandler), Catalog: &brokenCatalog{ways: []func() error{
 			func() error { return errors.New("etcd is away") },

@@ -78,10 +78,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md)
 
-### The cluster
-
-- [A panic in one request or stream ends the whole puller](a-panic-ends-the-puller.md)
-
 ### Security
 
 - [A shadow table that is older than the rules is sent whole](earlier-shadow-table-is-sent-whole.md)
@@ -169,6 +165,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A puller whose record has lapsed takes itself for an earlier release](lapsed-puller-calls-itself-old.md)
 - [A Latin-1 byte in a sink's URI kills the puller](uri-kills-the-puller.md)
 - [A sink lost its pullers when all got new addresses](sink-process-loses-replaced-pullers.md)
+- [A panic in one request or stream ends the whole puller](a-panic-ends-the-puller.md)
 
 ### Streams that hold up others
 

@@ -13,10 +13,14 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
+
+// CrashAtPanic in its environment keeps fairfeed from recovering, so that no check passes over a panic.
+const CrashAtPanic = "GOTRACEBACK=crash"
 
 // Process is one run of a program.
 type Process struct {
@@ -33,6 +37,9 @@ type Confinement func() error
 func Start(cmd *exec.Cmd, confinements ...Confinement) (*Process, error) {
 	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, &syscall.SysProcAttr{})
 	cmd.SysProcAttr.Setpgid, cmd.SysProcAttr.Pdeathsig = true, syscall.SIGKILL
+	if testing.Testing() {
+		cmd.Env = append(cmd.Environ(), CrashAtPanic)
+	}
 	p := &Process{cmd: cmd, done: make(chan struct{})}
 	started := make(chan error)
 	go func() {

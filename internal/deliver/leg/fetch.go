@@ -11,6 +11,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -145,7 +146,7 @@ func (l *leg) transmitPagedAndUnlock(message *pullerv1.ReadResponse, rows uint32
 	defer done()
 	defer l.unlockOut()
 	pages, snapshot := message.Pages, message.Snapshot
-	err := l.transmitLocked(message)
+	err := contain.Run(func() error { return l.transmitLocked(message) })
 	if err == nil && snapshot {
 		l.noteScannedLocked(pages, rows)
 	}

@@ -5,11 +5,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/throughput"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
@@ -104,7 +104,7 @@ func (l *leg) serve(ctx context.Context, watch watch) error {
 	l.watch = watch
 	defer l.heartbeat.Stop()
 	defer l.lockOut() // no send may outlast the call
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	t := newTail(ctx, l, group)
 	defer t.close()
 	switch unscanned := keys.SetFromProto(l.request.Unscanned).Intersect(l.ranges); {

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -100,7 +100,7 @@ func (l *leg) awaitReady(ctx context.Context, o *overlay, portion, others keys.S
 // scanAround reads the shards that are not held. Once the held ones are free it ends the leg, and the
 // next leg reads those first, since they are holes that make the stream's position larger.
 func (l *leg) scanAround(ctx context.Context, o *overlay, held keys.Set) error {
-	both, ctx := errgroup.WithContext(ctx)
+	both, ctx := contain.WithContext(ctx)
 	both.Go(func() error { return l.scan(ctx, *o.scanning.Load(), l.pageTS(o)) })
 	both.Go(func() error {
 		for l.progress().Min(held) < l.request.MinPageTs {

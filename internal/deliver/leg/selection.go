@@ -3,10 +3,9 @@ package leg
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -73,7 +72,7 @@ func (s *Service) selected(ctx context.Context, sub *catalog.Subscription, leg *
 func (l *leg) relaySchemas(ctx context.Context) error {
 	defer l.heartbeat.Stop()
 	defer l.lockOut()
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.Go(func() error {
 		return l.service.config.Selector.SendSchemas(ctx, l.sub.Load(), l.request.Leg, func(message *pullerv1.ReadResponse) error {
 			defer l.claim.Release()

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -59,7 +60,7 @@ func (l *leg) beat() <-chan error {
 	outcome := make(chan error, 1)
 	go func() {
 		defer l.unlockOut()
-		outcome <- l.transmitLocked(&pullerv1.ReadResponse{WaitingFor: l.waitingFor()})
+		outcome <- contain.Run(func() error { return l.transmitLocked(&pullerv1.ReadResponse{WaitingFor: l.waitingFor()}) })
 	}()
 	return outcome
 }

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
@@ -33,7 +33,7 @@ const (
 // for them. Every key begins as lacking, and is attached once the log has all that it still needs. A gap or the log's end detaches it again.
 type tail struct {
 	*leg
-	group *errgroup.Group
+	group *contain.Group
 	pace  pace
 
 	// The cursor has the keys that are not lacking.
@@ -58,7 +58,7 @@ type tail struct {
 	firstAtEnd time.Time
 }
 
-func newTail(ctx context.Context, l *leg, group *errgroup.Group) *tail {
+func newTail(ctx context.Context, l *leg, group *contain.Group) *tail {
 	log := l.service.config.Log
 	t := &tail{leg: l, group: group, pace: newPace(l, l.ranges), lacking: l.ranges, cursor: log.NewCursor(), pin: log.Pin(l.ranges, l.progress().TS), debt: l.recallDebt()}
 	t.cursor.MayHold, t.cursor.Pace = t.claim.Cover, &t.debt.LogPace

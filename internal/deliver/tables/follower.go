@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -73,7 +74,7 @@ func (s *Service) startFollower(ts uint64) *follower {
 	s.workers.Go(func() {
 		defer close(f.done)
 		defer stop()
-		if f.err = f.run(ctx, ts); ctx.Err() != nil {
+		if f.err = contain.Run(func() error { return f.run(ctx, ts) }); ctx.Err() != nil {
 			f.err = status.FromContextError(ctx.Err()).Err()
 		} else {
 			s.config.Logger.Warn("cannot read TiDB's definitions", "error", f.err)

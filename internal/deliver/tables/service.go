@@ -163,19 +163,24 @@ func (s *Service) furthest() (best *known) {
 	return best
 }
 
+// covering returns the follower of from. Until it has reached to, k is nil, and news tells when to ask again.
+func (s *Service) covering(from, to uint64) (f *follower, k *known, news <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f = s.followerLocked(from); f.resolved() >= to {
+		k = f.knownLocked()
+	}
+	return f, k, f.news
+}
+
 // when calls use with a history that covers from to to.
 func (s *Service) when(ctx context.Context, from, to uint64, use func(*known)) error {
 	for {
-		s.mu.Lock()
-		f := s.followerLocked(from)
-		news := f.news
-		if f.resolved() >= to {
-			k := f.knownLocked()
-			s.mu.Unlock()
+		f, k, news := s.covering(from, to)
+		if k != nil {
 			use(k)
 			return nil
 		}
-		s.mu.Unlock()
 		select {
 		case <-news:
 		case <-ctx.Done():

@@ -39,7 +39,7 @@ func (s *Server) newGRPCServer(puller Puller, memoryGuard *memory.Guard) *grpc.S
 		identity = protocol.MemberOptions(member)
 	}
 	server := grpc.NewServer(slices.Concat(
-		identity, memoryGuard.ServerOptions(), s.config.Guard.ServerOptions(), protocol.ServerOptions(version.Protocol, cluster), grpcOptions,
+		containPanics, identity, memoryGuard.ServerOptions(), s.config.Guard.ServerOptions(), protocol.ServerOptions(version.Protocol, cluster), grpcOptions,
 	)...)
 	puller.Register(memoryGuard.Registrar(server))
 	reflection.Register(server)

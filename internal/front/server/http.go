@@ -31,6 +31,7 @@ func (s *Server) newHTTPServer(puller Puller, memoryGuard *memory.Guard, self fa
 	cluster := monitor.New(puller.API())
 	cluster.RegisterMetrics(s.config.Metrics)
 	s.config.Guard.RegisterMetrics(s.config.Metrics)
+	s.config.Metrics.MustRegister(panicCounter)
 	errorLog := slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn)
 	metrics := promhttp.HandlerFor(s.config.Metrics, promhttp.HandlerOpts{ErrorLog: errorLog, ErrorHandling: promhttp.ContinueOnError})
 	page := s.allow(observers, statuspage.New(cluster, s.Advertise()))

@@ -1,19 +1,18 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"os"
-	"os/exec"
+	"sync"
 	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/front/security"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 )
 
 type panickingPuller struct{ *fakePuller }
@@ -22,27 +21,32 @@ func (p panickingPuller) Register(server grpc.ServiceRegistrar) {
 	fairfeedv1.RegisterFairfeedServer(server, p)
 }
 
+func (panickingPuller) Drain(context.Context) error { return nil }
+
 func (panickingPuller) Ack(context.Context, *fairfeedv1.AckRequest) (*fairfeedv1.AckResponse, error) {
 	panic("a planted bug")
 }
 
+func (panickingPuller) Subscribe(*fairfeedv1.SubscribeRequest, grpc.ServerStreamingServer[fairfeedv1.SubscribeResponse]) error {
+	panic("a planted bug")
+}
+
 func TestAPanicEndsOnlyItsRequest(t *testing.T) {
-	const inChild = "PANICKING_SERVER"
-	if os.Getenv(inChild) != "" {
-		server, err := Listen(newConfig(t, security.Files{}))
-		check(t, err)
-		go func() { _ = server.Serve(context.Background(), panickingPuller{new(fakePuller)}) }()
-		_, err = fairfeedv1.NewFairfeedClient((&fixture{t: t, addr: server.Advertise()}).dial()).Ack(t.Context(), &fairfeedv1.AckRequest{Name: "a"})
-		wantCode(t, "the request", err, codes.Internal)
-		return
+	t.Setenv("GOTRACEBACK", "single")
+	server, err := Listen(newConfig(t, security.Files{}))
+	check(t, err)
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() { _ = server.Serve(t.Context(), panickingPuller{new(fakePuller)}) })
+	api, before := fairfeedv1.NewFairfeedClient((&fixture{t: t, addr: server.Advertise()}).dial()), testutil.ToFloat64(panicCounter)
+	_, err = api.Ack(t.Context(), &fairfeedv1.AckRequest{Name: "a"})
+	wantCode(t, "the request", err, codes.Internal)
+	stream, err := api.Subscribe(t.Context(), &fairfeedv1.SubscribeRequest{Name: "a"})
+	check(t, err)
+	if _, err = stream.Recv(); !errors.Is(err, contain.ErrPanic) {
+		t.Errorf("the stream ended with %v", err)
 	}
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	child.Env = append(os.Environ(), inChild+"=1")
-	output, err := child.CombinedOutput()
-	if err != nil && !bytes.Contains(output, []byte("panic: a planted bug")) {
-		t.Fatalf("%v: %s", err, output)
-	} else if err != nil {
-		err = errors.New("the process died")
+	if counted := testutil.ToFloat64(panicCounter) - before; counted != 2 {
+		t.Errorf("%v panics were counted", counted)
 	}
-	testtool.KnownIssue(t, "a-panic-ends-the-puller", err)
 }

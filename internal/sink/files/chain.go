@@ -14,8 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
@@ -139,7 +138,7 @@ func lastMarkers(ctx context.Context, p place, source destination.Source, firstP
 		return nil, err
 	}
 	var (
-		reading errgroup.Group
+		reading contain.Group
 		mu      sync.Mutex
 		ends    = map[int]marker{}
 	)
@@ -244,7 +243,7 @@ func (c chain) sweep(ctx context.Context, sequence uint64) error {
 
 // paths returns, in order, those that begin with a marker's number in some tables' folders. The folder "" is the chain's own.
 func (c chain) paths(ctx context.Context, sequence uint64, tables []string) ([]string, error) {
-	var listing errgroup.Group
+	var listing contain.Group
 	listing.SetLimit(concurrentReads)
 	found := make([][]string, len(tables))
 	for i, table := range tables {

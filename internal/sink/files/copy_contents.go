@@ -12,8 +12,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 // contents is what the markers that a reader needs have listed.
@@ -189,7 +189,7 @@ func (d *descent) take(ctx context.Context) marker {
 	for i := range count {
 		reading.Go(func() {
 			name := d.name(m.Sequence - 1 - i)
-			failures[i] = destination.Contain(func() (err error) {
+			failures[i] = contain.Run(func() (err error) {
 				markers[i], err = d.read(ctx, name)
 				return err
 			})

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 )
 
 // A marker that lands after a restore lacks its files or its predecessor. So does one that a reader has dealt with.
@@ -80,7 +80,7 @@ func (c chain) intend(ctx context.Context, m marker) (older []string, _ error) {
 }
 
 func (c chain) remove(ctx context.Context, names []string) error {
-	var removing errgroup.Group
+	var removing contain.Group
 	removing.SetLimit(concurrentReads)
 	for _, name := range names {
 		removing.Go(func() error { return c.place.Remove(ctx, name) })

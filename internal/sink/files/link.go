@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 )
 
 // A conditional write shows only that a marker's name is free. It is also free if the place has been restored from a backup,
@@ -160,7 +162,7 @@ func together(requests ...func() error) error {
 	var running sync.WaitGroup
 	errs := make([]error, len(requests))
 	for i, request := range requests {
-		running.Go(func() { errs[i] = request() })
+		running.Go(func() { errs[i] = contain.Run(request) })
 	}
 	running.Wait()
 	return cmp.Or(errs...)

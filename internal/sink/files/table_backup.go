@@ -7,8 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -97,7 +96,7 @@ type inspected struct {
 }
 
 func (w *writer) inspect(first, last uint64) ([]inspected, error) {
-	var reading errgroup.Group
+	var reading contain.Group
 	reading.SetLimit(concurrentReads)
 	all := make([]inspected, last-first+1)
 	for i := range all {

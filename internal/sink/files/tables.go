@@ -10,9 +10,8 @@ import (
 	"sync/atomic"
 	"unicode"
 
-	"golang.org/x/sync/errgroup"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -37,7 +36,7 @@ type tableWriter struct {
 	defined *destination.Schema
 
 	gatherer gatherer
-	encoders errgroup.Group
+	encoders contain.Group
 	// written has the files of each pile, in order. They belong to its goroutine until that ends.
 	written   []*marker
 	fileCount atomic.Int64

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 )
 
 // A writer's first number is the only one that a former owner can still write, which succeeds once a reader has deleted
@@ -41,7 +41,7 @@ func (w *writer) takeovers(now time.Time) []takeover {
 
 // removeLateMarkers removes the former owners' markers that have landed at the numbers of m's takeovers.
 func (c chain) removeLateMarkers(ctx context.Context, m marker) error {
-	var looking errgroup.Group
+	var looking contain.Group
 	looking.SetLimit(concurrentReads)
 	for _, t := range m.Takeovers {
 		looking.Go(func() error {

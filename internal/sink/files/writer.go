@@ -10,8 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -48,7 +47,7 @@ type writer struct {
 	// ctx ends when a file cannot be finished.
 	ctx       context.Context
 	fail      context.CancelCauseFunc
-	finishing errgroup.Group
+	finishing contain.Group
 	// large has an element for each file among those that is not small.
 	large chan struct{}
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -20,7 +20,7 @@ const concurrentReaders = 8
 
 // confirmEncodings fails if another encoding precedes the open transaction in one of its topics.
 func (w *writer) confirmEncodings() error {
-	var reading errgroup.Group
+	var reading contain.Group
 	reading.SetLimit(concurrentReaders)
 	for name := range w.transaction.topics {
 		topic := w.topics[name]

@@ -5,8 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -22,7 +21,7 @@ type writer struct {
 
 	// filling takes new changes while sending, if it is running, writes the other chunk.
 	filling, sent *chunk
-	sending       errgroup.Group
+	sending       contain.Group
 
 	// The rest, and the session, belong to whatever runs in sending.
 	inTransaction bool

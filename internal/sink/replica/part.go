@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 )
@@ -48,7 +49,7 @@ func (w *writer) startPart(number int, conn Conn) *part {
 	w.running.Go(func() {
 		for job := range p.jobs {
 			if w.ctx.Err() == nil {
-				if err := job(); err != nil {
+				if err := contain.Run(job); err != nil {
 					w.fail(err)
 				}
 			}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 )
 
 // InquiryInterval is how long a server may be silent before a writer asks why.
@@ -21,12 +23,12 @@ func Watch(ctx context.Context, fail context.CancelCauseFunc, inquire func(conte
 				return
 			case <-time.After(InquiryInterval):
 			}
-			if err := inquire(working); err != nil && working.Err() == nil {
+			if err := contain.Run(func() error { return inquire(working) }); err != nil && working.Err() == nil {
 				fail(err)
 			}
 		}
 	})
-	err := work()
+	err := contain.Run(work)
 	finished()
 	watching.Wait()
 	if err != nil && ctx.Err() != nil {

@@ -16,6 +16,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -204,7 +205,7 @@ func (c *comparison) readBoth(ctx context.Context, fail context.CancelCauseFunc,
 			}
 			visit(s, e)
 		}
-		err := destination.Contain(func() error { return scan(count) })
+		err := contain.Run(func() error { return scan(count) })
 		if c.Progress.rows[s].Store(rows); err != nil {
 			fail(fmt.Errorf("reading the %s: %w", s, err))
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -76,7 +77,7 @@ func (w *webhook) Open(ctx context.Context, env destination.Environment, part de
 	for range w.concurrency {
 		l, s := newLane(wr.ctx, w.batchBytes), newSender()
 		wr.lanes = append(wr.lanes, l)
-		wr.senders.Go(func() { wr.fail(l.run(s.sendAll)) })
+		wr.senders.Go(func() { wr.fail(contain.Run(func() error { return l.run(s.sendAll) })) })
 	}
 	return wr, nil
 }

@@ -25,6 +25,7 @@ import (
 )
 
 func main() {
+	_ = os.Setenv("GOTRACEBACK", "crash") // The Go client runs here, and must not recover from a panic.
 	rig.ServeIfChild()
 	o := history.Options{Extras: extras.Default()}
 	flag.Uint64Var(&o.Seed, "seed", 1, "the source of every choice")

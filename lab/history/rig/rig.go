@@ -266,7 +266,7 @@ func (r *Rig) run(m *member, args ...string) {
 	m.command = func() (*exec.Cmd, error) {
 		cmd := exec.Command(m.program, args...)
 		// A puller built with -race then exits at a race, which is reported like any crash.
-		cmd.Env = []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1"}
+		cmd.Env = []string{"GOMAXPROCS=2", "GORACE=halt_on_error=1", proc.CrashAtPanic}
 		return cmd, nil
 	}
 	r.start(m)

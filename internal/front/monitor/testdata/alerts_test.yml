@@ -81,6 +81,7 @@ tests:
       - { series: 'fairfeed_pullers{instance="well",state="draining"}', values: 1x10 }
       - { series: 'fairfeed_oldest_task_age_seconds{instance="well",class="page"}', values: 400x10 }
       - { series: 'fairfeed_scheduler_invariant_violations_total{instance="well"}', values: 0x10 }
+      - { series: 'fairfeed_panics_total{instance="well"}', values: 0x10 }
       - { series: 'fairfeed_credentials_stale{instance="well"}', values: 0x9 1 }
       - { series: 'fairfeed_certificate_left_seconds{instance="well"}', values: 9000000x10 }
 
@@ -90,6 +91,7 @@ tests:
       - { series: 'fairfeed_storage_nodes{instance="ill",state="unreachable"}', values: 2x10 }
       - { series: 'fairfeed_oldest_task_age_seconds{instance="ill",class="recovery"}', values: 45x10 }
       - { series: 'fairfeed_scheduler_invariant_violations_total{instance="ill"}', values: 0x8 1 1 }
+      - { series: 'fairfeed_panics_total{instance="ill"}', values: 0x8 1 1 }
       - { series: 'fairfeed_credentials_stale{instance="ill"}', values: 1x10 }
       - { series: 'fairfeed_certificate_left_seconds{instance="ill"}', values: 86400x10 }
     promql_expr_test:
@@ -102,6 +104,7 @@ tests:
           - { labels: '{alertname="FairfeedStorageNodeUnreachable"}', value: 1 }
           - { labels: '{alertname="FairfeedRecoveriesWait",instance="ill"}', value: 1 }
           - { labels: '{alertname="FairfeedSchedulerInvariantViolated",instance="ill"}', value: 1 }
+          - { labels: '{alertname="FairfeedPanicked",instance="ill"}', value: 1 }
           - { labels: '{alertname="FairfeedCredentialsStale",instance="ill"}', value: 1 }
           - { labels: '{alertname="FairfeedCertificateExpiring",instance="ill"}', value: 1 }
 
