@@ -1,26 +1,20 @@
 # Where the manual contradicted itself
 
-A model's reading of the manual of `9d9df55` listed twenty pairs of statements that could not both be true. Where the product fell short of the stronger one, it was mended. Where the stronger one was only loosely put, the words were.
+An independent model listed the promises of `f4bab5e9`, and found 14 pairs that disagreed. Where the product could keep the stronger statement, it was changed. Where a summary overstated a documented design, the summary was.
 
-| The two statements | Settled by |
-|---|---|
-| A non-null watermark means the store's rows, but not after a skip | The product: such a table has [only a partial watermark](../docs/internals/sinks.md#progress) |
-| A puller stays within its limit, but accepts 64 MiB and passes it | The product: a limit that cannot be kept is refused |
-| An import is all or nothing, but a large one is several requests | Words. etcd bounds a transaction, and an import can be repeated |
-| Lag is the watermark's age, or the acknowledged position's | Words: the concepts name both, and the promises bound the first |
-| Only a seek starts a generation, but so does the move of a sink | Words: a move is a seek |
-| With no acknowledgements the state becomes `running`, or stays `scanning` | Words: only a consumer that has acknowledged some of the snapshot is waited for |
-| A key stays in its part, but a seek may divide the keys anew | Words. Such a seek has a snapshot, and sends `Reassigned` |
-| No JSON field is removed, but `standbys_shed` was | Words. Bringing back a field that is always 0 would be code for old programs only |
-| A subscription waits only on its own shards, but also on faults | Words: it waits for no other subscription's |
-| Rows follow a takeover after 5 s, or after a minute | Words in the `.proto` file. The longer waits rule out a second consumer |
-| Three rules are enough, but a copy needs `Clear` and versions | Words |
-| Stop on `ABORTED`, or subscribe again | Words: the message says which |
-| The HTTP consumer reconnects with no session | Words: it must send one, or it displaces its successor |
-| The `.proto` file lists four final errors, and the manual more | Words in the `.proto` file |
-| Files deliver once, but a seek writes changes again | Words: once in an epoch |
-| An import ends every session, but leaves some subscriptions alone | Words |
-| Consumers go on for a minute without etcd, and sinks do not | Words. A sink's part is owned through etcd |
-| A consumer that is back within `--hold-ttl` misses nothing, but a position expires at twice that age | Words |
-| Acknowledgements only rise, but a restored consumer's first replaces a later one | Words: one consumer's only rise |
-| An exact snapshot stays exact, but a new scan makes it rolling | Words: it depends on whether it is still under way |
+| The stronger statement | Against it | Outcome |
+|---|---|---|
+| A restore of etcd is safe unless every puller's disk goes back, and that disk is only a cache | Pullers that stay away for 75 s leave copies wrong | [Still open](bugs/etcd-lost-with-every-witness.md). Only the log is now called a cache |
+| A replica's watermark means exactly the source's rows | `ENUM` keys and substituted keys merged | Fixed: such rows are kept apart or refused. [Writes that no feed carries](bugs/writes-that-no-feed-carries.md) are still open |
+| After `--start` a replica shows no watermark | With `adopt=true` it does | Both stand. The first is about skipped rows, and `adopt=true` says that the tables have them. Withholding the watermark would break the takeover from TiCDC |
+| Databases get whole transactions | Several parts split them | The summary was corrected |
+| Files get each change once | Restores, and crashes in a rolling snapshot, repeat some | The summary was corrected |
+| JSON fields keep their meaning | `share_done` went from bytes to rows | That is released, and to change it back would break the promise again. The metric's description was wrong, and now says rows |
+| Every release opens what earlier ones stored | Some exports may be refused | Only [those that a command of `c298870` damaged](bugs/older-export-drops-sink-identity.md), which is what the manual now says |
+| The memory limit holds from 128 MiB | Large rows and sinks pass it | See [large rows](bugs/large-rows-pass-small-memory-limit.md) and [sinks](bugs/sink-parts-pass-their-memory.md) |
+| One consumer reads a part, a frozen one is replaced, and a backlog shrinks | Three known issues | See [takeovers](bugs/later-change-hides-takeover.md), [HTTP workers](bugs/frozen-http-worker-keeps-its-part.md) and [backlogs](bugs/restarting-consumer-outgrows-the-disk.md) |
+| A refused import changes nothing | Large files go in steps | The summary was corrected |
+| Lag is the watermark's age | Statuses show the acknowledged position's | The summary was corrected |
+| A withheld column never gets out | It did after a seek past its rename | Fixed |
+| A Kafka copy is right through every DDL | With no snapshot, a change of columns sent no rows again | Open |
+| At 75% of etcd's quota only deletes are written | File sinks wrote until 100% | [Fixed](bugs/file-sinks-fill-etcd.md) |

@@ -57,7 +57,7 @@ Ctrl-C the puller hands its work to the others, and exits when they have it.`,
 	o.port.addFlags(flags, "puller", "127.0.0.1:7480")
 	flags.StringVar(&o.port.server.Advertise, "advertise-addr", "", "`address` at which pullers and consumers reach this one (default: from --listen)")
 	flags.StringVar(&o.puller.Zone, "zone", "", "`name` shared by the pullers that may fail together; pullers in other zones take over from them")
-	flags.StringVar(&o.puller.DataDir, "data-dir", "", "`directory` for the change log, which is only a cache (default: in the user's cache directory)")
+	flags.StringVar(&o.puller.DataDir, "data-dir", "", "`directory` for the change log, which is only a cache, and the notes that show a restore of PD (default: in the user's cache directory)")
 	flags.IntVar(&o.puller.ScanCap, "scan-cap", 6, "concurrent scans per storage node, for the whole cluster")
 	flags.StringVar(&o.puller.ResourceGroup, "resource-group", "", "`name` of the store's resource group whose priority snapshot reads get")
 	flags.Var((*byteSize)(&o.puller.MemoryLimit), "memory-limit", "memory to stay within")

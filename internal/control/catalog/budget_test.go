@@ -141,6 +141,8 @@ func TestNearlyFullEtcdIsLeftToTheStore(t *testing.T) {
 	wantError(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))), codes.ResourceExhausted, "quota")
 	_, err := w.TakeOver(w.ctx, "orders", 0, nil)
 	wantError(t, err, codes.ResourceExhausted, "quota")
+	_, err = w.ReserveMarkers(w.ctx, "orders", 0, 16, anyOwner)
+	wantError(t, err, codes.ResourceExhausted, "quota")
 	if w.beat(); w.revision() != before {
 		t.Error("etcd was written to")
 	}

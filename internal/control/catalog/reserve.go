@@ -32,6 +32,9 @@ func (s *Subscription) reservationsPrefix() string {
 // ReserveMarkers records that a part may use the numbers up to through, unless check, which sees the current subscription, fails.
 // release gives back those above used, unless there has been another reservation.
 func (c *Catalog) ReserveMarkers(ctx context.Context, name string, part int, through uint64, check func(*Subscription) error) (release func(ctx context.Context, used uint64), _ error) {
+	if err := c.budget.checkRoom(0); err != nil {
+		return nil, err
+	}
 	for {
 		e, err := c.refreshIf(ctx, name, check)
 		if err != nil {
