@@ -258,11 +258,22 @@ func (r *rig) awaitStatus(what string, passes func(*fairfeedv1.Subscription) boo
 		deadline := time.Now().Add(patience)
 		for sub := r.describe(name); !passes(sub); sub = r.describe(name) {
 			if time.Now().After(deadline) {
-				r.Fatalf("gave up waiting for %s to %s:\n%s", name, what, r.run("subscription", "describe", name))
+				r.Fatalf("gave up waiting for %s to %s:\n%s\n%s", name, what, r.run("subscription", "describe", name), r.sinkStacks())
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
+}
+
+// sinkStacks tells a sink that hangs from one that waits for a slow disk.
+func (r *rig) sinkStacks() string {
+	reply, err := http.Get("http://" + r.server + "/debug/pprof/goroutine?debug=1")
+	if err != nil {
+		return err.Error()
+	}
+	defer reply.Body.Close()
+	stacks := strings.SplitAfter(string(must(io.ReadAll(reply.Body))), "\n\n")
+	return strings.Join(slices.DeleteFunc(stacks, func(stack string) bool { return !strings.Contains(stack, "internal/sink") }), "")
 }
 
 // awaitDelivery waits until the subscriptions have acknowledged their snapshots and all that is committed by now.
