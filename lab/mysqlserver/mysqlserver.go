@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -107,6 +108,7 @@ func (s *Server) serve(ctx context.Context) error {
 // Crash kills the server, and returns once it has recovered. It can lose its last second of commits.
 func (s *Server) Crash(ctx context.Context) error {
 	s.process.Kill()
+	s.reportCrash()
 	_ = os.Remove(s.socket() + ".lock") // It would count as held if another process got the dead one's id.
 	return s.serve(ctx)
 }
@@ -187,10 +189,24 @@ func (s *Server) Err() error {
 	return fmt.Errorf("mysqld ended with %w:\n%s", s.process.Unprompted(), proc.LogTail(s.log()))
 }
 
-// Close kills the server, and returns once its data is gone.
+// lastWords matches a log from where the server begins to report its own crash.
+var lastWords = regexp.MustCompile(`(?s)[^\n]*(Assertion failure|got signal).*`)
+
+// reportCrash explains what clients have seen only as lost connections.
+func (s *Server) reportCrash() {
+	log, _ := os.ReadFile(s.log())
+	if words := lastWords.Find(log); words != nil {
+		fmt.Fprintf(os.Stderr, "%s has crashed:\n%.8000s\n", s.program, words)
+	} else if s.DB != nil && s.process.Unprompted() != nil {
+		fmt.Fprintln(os.Stderr, s.Err())
+	}
+}
+
+// Close kills the server, and returns once its data is gone. It prints the log's end if the server has died by itself.
 func (s *Server) Close() {
 	if s.process != nil {
 		s.process.Kill()
+		s.reportCrash()
 	}
 	if s.DB != nil {
 		_ = s.DB.Close()

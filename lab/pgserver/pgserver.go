@@ -234,8 +234,11 @@ func (s *Server) Log() string { return proc.LogTail(s.logPath()) }
 
 func (s *Server) logPath() string { return filepath.Join(s.dir, "log") }
 
-// Close stops the server and deletes its data.
+// Close stops the server and deletes its data. It prints the log's end if the server has died by itself.
 func (s *Server) Close() {
+	if s.process != nil && s.process.Unprompted() != nil {
+		fmt.Fprintf(os.Stderr, "PostgreSQL ended with %v:\n%s\n", s.process.Unprompted(), s.Log())
+	}
 	if s.process != nil && s.process.Running() {
 		_ = syscall.Kill(s.pid, syscall.SIGQUIT) // PostgreSQL's immediate shutdown
 		<-s.process.Done()

@@ -31,6 +31,7 @@ func TestRules(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			s := startServer(t, kind)
+			t.Run("first use", s.setUpTogether)
 			s.run(t, "upgrade", upgradeCases, false)
 			var waiting sync.WaitGroup
 			waiting.Go(func() { t.Run("frozen comparisons", s.outliveFrozenComparisons) })
@@ -39,6 +40,7 @@ func TestRules(t *testing.T) {
 			s.run(t, "values", valueCases, true)
 			s.run(t, "limits", limitCases, true)
 			s.run(t, "adoption", adoptionCases, true)
+			s.run(t, "neighbours", neighbourCases, true)
 			s.run(t, "watermarks", watermarkCases, true)
 			t.Run("crashes", s.crashEverywhere)
 			waiting.Wait()

@@ -50,16 +50,12 @@ func (d dialect) defineIndex(t *replica.Table, index replica.Index) string {
 	}) + ")"
 }
 
-func (d dialect) createDatabase(name string) string {
-	return "CREATE DATABASE IF NOT EXISTS " + d.Quote(name)
-}
-
 func (d dialect) Create(t *replica.Table) []string {
 	parts := []string{replica.Join(t.Columns, d.define)}
 	for _, index := range t.Indexes {
 		parts = append(parts, d.defineIndex(t, index))
 	}
-	return []string{d.createDatabase(t.Database), fmt.Sprintf("CREATE TABLE %s (%s) ENGINE=InnoDB ROW_FORMAT=DYNAMIC %s", t.SQL(d), strings.Join(parts, ", "), t.Options)}
+	return []string{fmt.Sprintf("CREATE TABLE %s (%s) ENGINE=InnoDB ROW_FORMAT=DYNAMIC %s", t.SQL(d), strings.Join(parts, ", "), t.Options)}
 }
 
 func (d dialect) Alter(diff replica.Diff) []string {
@@ -107,13 +103,8 @@ func (d dialect) indexName(index replica.Index) string {
 	return d.Quote(index.Name)
 }
 
-func (d dialect) Rename(moves []replica.Move) (statements []string) {
-	for _, move := range moves {
-		if move.From.Database != move.To.Database {
-			statements = append(statements, d.createDatabase(move.To.Database))
-		}
-	}
-	return append(statements, "RENAME TABLE "+replica.Join(moves, func(m replica.Move) string { return m.From.SQL(d) + " TO " + m.To.SQL(d) }))
+func (d dialect) Rename(moves []replica.Move) []string {
+	return []string{"RENAME TABLE " + replica.Join(moves, func(m replica.Move) string { return m.From.SQL(d) + " TO " + m.To.SQL(d) })}
 }
 
 func (d dialect) Unpartition(t *replica.Table, partitions []*fairfeedv1.Partitioning_Partition) (statements []string) {

@@ -3,20 +3,21 @@ package postgres
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/replica"
 )
 
-// Setup takes a lock, because IF NOT EXISTS fails if another session is creating the same.
 func (dialect) Setup() []string {
 	own := replica.OwnTables(replica.OwnTypes{Name: `text COLLATE "C"`, Text: "text", Time: "to_timestamp((watermark >> 18) / 1000.0)", Guarded: guarded})
-	return slices.Concat([]string{"BEGIN", "SELECT pg_advisory_xact_lock(hashtextextended('fairfeed', 0))"}, own, []string{fillGuard, "COMMIT"})
+	return append(own, fillGuard)
 }
 
-func (dialect) SetupTurn() (begin, end []string) { return nil, nil }
+// SetupTurn is also needed because IF NOT EXISTS fails if another session is creating the same.
+func (dialect) SetupTurn() (begin, end []string) {
+	return []string{"BEGIN", "SELECT pg_advisory_xact_lock(hashtextextended('fairfeed', 0))"}, []string{"COMMIT"}
+}
 
 func (dialect) Options(*fairfeedv1.Table) string { return "" }
 
@@ -64,12 +65,8 @@ func (d dialect) createIndex(t *replica.Table, index replica.Index) string {
 	return fmt.Sprintf(statement, d.indexName(t, index), t.SQL(d), parts)
 }
 
-func (d dialect) createSchema(name string) string {
-	return "CREATE SCHEMA IF NOT EXISTS " + d.Quote(name)
-}
-
 func (d dialect) Create(t *replica.Table) []string {
-	statements := []string{d.createSchema(t.Database), fmt.Sprintf("CREATE TABLE %s (%s)", t.SQL(d), replica.Join(t.Columns, d.define))}
+	statements := []string{fmt.Sprintf("CREATE TABLE %s (%s)", t.SQL(d), replica.Join(t.Columns, d.define))}
 	for _, index := range t.Indexes {
 		statements = append(statements, d.createIndex(t, index))
 	}
@@ -149,7 +146,7 @@ func alterColumn(old, c replica.Column, empty bool) (actions []string) {
 func (d dialect) Rename(moves []replica.Move) (statements []string) {
 	for _, m := range moves {
 		if m.From.Database != m.To.Database {
-			statements = append(statements, d.createSchema(m.To.Database), "ALTER TABLE "+m.From.SQL(d)+" SET SCHEMA "+d.Quote(m.To.Database))
+			statements = append(statements, "ALTER TABLE "+m.From.SQL(d)+" SET SCHEMA "+d.Quote(m.To.Database))
 			m.From.Database = m.To.Database
 		}
 		statements = append(statements, "ALTER TABLE "+m.From.SQL(d)+" RENAME TO "+d.Quote(m.To.Table))

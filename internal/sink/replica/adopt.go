@@ -91,6 +91,9 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 		if err := w.disown(o, nil); err != nil {
 			return err
 		}
+		if err := needDatabase(w.conn, t.Database); err != nil {
+			return err
+		}
 		if w.reloads(source) {
 			w.loading[source.Id] = true
 			t = w.designFor(source, t.Serial, false)

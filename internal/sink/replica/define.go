@@ -210,6 +210,9 @@ func (w *writer) rename(due []int64) error {
 		if err := w.makeRoom(t.Name, it.Removed); err != nil {
 			return err
 		}
+		if err := needDatabase(w.conn, t.Database); err != nil {
+			return w.explainDDL(t.Name, err)
+		}
 	}
 	err := w.lead.exec("DROP TABLE IF EXISTS "+witness.SQL(w.conn)+", "+spent.SQL(w.conn), "CREATE TABLE "+witness.SQL(w.conn)+" (id integer PRIMARY KEY)")
 	if err == nil {

@@ -67,7 +67,7 @@ type Dialect interface {
 	Quote(name string) string
 	// Text returns a string's literal.
 	Text(string) string
-	// Setup creates the sink's own tables and view, unless they exist.
+	// Setup creates the sink's own tables and view, unless they exist. Like Create and Rename, it needs their database.
 	Setup() []string
 	// SetupTurn goes around Setup, where a sink that repeats that can deadlock with another.
 	SetupTurn() (begin, end []string)

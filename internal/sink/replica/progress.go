@@ -38,7 +38,6 @@ func OwnTables(types OwnTypes) []string {
 		return fmt.Sprintf("CREATE TABLE IF NOT EXISTS "+text+" %[3]s", types.Name, types.Text, types.Options)
 	}
 	return []string{
-		"CREATE SCHEMA IF NOT EXISTS fairfeed",
 		table(`fairfeed.parts (
 			subscription_id bigint NOT NULL, part integer NOT NULL, subscription %[1]s NOT NULL, session bigint NOT NULL,
 			resume_ts bigint NOT NULL, watermark bigint, progress %[2]s, format integer NOT NULL,
@@ -93,9 +92,20 @@ func setUp(conn Conn) (map[Name]bool, error) {
 		present, err = listTables(conn)
 	}
 	if err == nil && !isSetUp(present) {
-		err = execAll(conn, conn.Setup()...)
+		if err = needDatabase(conn, ownDatabase); err == nil {
+			err = execAll(conn, conn.Setup()...)
+		}
 	}
 	return present, cmp.Or(err, execAll(conn, end...))
+}
+
+// needDatabase looks first. MySQL locks all of a database to find that it exists, which can deadlock its readers with another session's DDL.
+func needDatabase(conn Conn, name string) error {
+	rows, err := Query(conn, "SELECT 1 FROM information_schema.schemata WHERE schema_name = "+conn.Text(name))
+	if err != nil || len(rows) > 0 {
+		return err
+	}
+	return execAll(conn, "CREATE SCHEMA IF NOT EXISTS "+conn.Quote(name))
 }
 
 // progress is what part 0 stores with each commit, as JSON.
