@@ -6,6 +6,8 @@
 
 **Cause.** Only a reload ends the record that a table lacks rows, and a repair reloads only tables that differ.
 
-**Open.** A repair could reload every table on that record. The sink's last error names `change --rescan-table`, which works.
+**Fix.** A repair also rescans all that the sink has on record as lacking, even if nothing differs. That includes the rows that were left out, in a PostgreSQL table of raw keys too.
 
-**Test.** `TestReplicas`, "a repair brings back the watermark of a refilled table", is expected to fail.
+**Cost.** That rescan.
+
+**Test.** `TestReplicas`, "a repair brings back the watermark of a refilled table", and `test/replicas.TestRules`, "a row that was left out is doubted though it is there".

@@ -30,6 +30,22 @@ var verifyCases = map[string]func(*replica){
 			r.Fatalf("got %v", err)
 		}
 	},
+	"a row that was left out is doubted though it is there": func(r *replica) {
+		t := r.plain(1, "t")
+		r.exec(plainTable + "; ALTER TABLE @.t ADD CONSTRAINT small CHECK (n < 5)")
+		r.load([]table{t})
+		sinktest.Stops(r, r.try(at(20, t.put(1, 9))), "check constraint")
+		sinktest.PassRefused(&r.part)
+		r.deliver()
+		r.exec("ALTER TABLE @.t DROP CONSTRAINT small; INSERT INTO @.t VALUES (1, 9)")
+		copied := must(r.freeze())
+		defer copied.Close()
+		if doubted := copied.Doubted(); len(doubted) != 1 || doubted[0].Start != string(t.put(1).Key) {
+			r.Errorf("got %q", doubted)
+		}
+		r.deliver(scan(21, nil, t.put(1, 9)))
+		r.expectWhole("1:9")
+	},
 	"no reader queues behind a schema change that waits for a comparison": func(r *replica) {
 		t := r.plain(1, "t")
 		r.load([]table{t}, t.put(1, 1))

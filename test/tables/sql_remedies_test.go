@@ -1,11 +1,8 @@
 package tables
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func (g replicaRig) emptyATable(t *testing.T) {
@@ -44,9 +41,7 @@ func (g replicaRig) repairARefilledTable(t *testing.T) {
 	await(t, "the watermark goes", func() bool { return r.watermark() == 0 })
 	r.run("INSERT INTO refilled.t VALUES (1)")
 	r.command("verify", "--repair "+patiently, "equals the store")
-	var wrong error
 	if r.reach("resume_ts"); r.watermark() == 0 {
-		wrong = errors.New("the repair has left no watermark")
+		t.Error("the repair has left no watermark")
 	}
-	testtool.KnownIssue(t, "repair-leaves-refilled-table-without-watermark", wrong)
 }

@@ -30,7 +30,7 @@ func (s *Service) VerifySubscription(req *fairfeedv1.VerifySubscriptionRequest, 
 	if err != nil {
 		return err
 	}
-	if first.Equal || !req.GetRepair() {
+	if first.Equal && len(first.Rescan) == 0 || !req.GetRepair() {
 		return stream.Send(first)
 	}
 	s.cfg.Logger.Info("repairing a copy", "subscription", sub.Name, "rows", len(first.Differences))

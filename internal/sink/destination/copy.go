@@ -8,6 +8,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -31,6 +32,8 @@ type Copy interface {
 	Scan(tableOf func(key []byte) *fairfeedv1.Table, visit func(*Entry)) error
 	// NeedsReload reports whether it takes a rescan of all of a table to mend such a row. That of its key does otherwise.
 	NeedsReload(*fairfeedv1.Table, fairfeedv1.Difference_Kind) (bool, error)
+	// Doubted returns the keys that the sink takes to be lacking, whatever rows are there. Readers get no watermark until those come again.
+	Doubted() keys.Set
 	Close()
 }
 

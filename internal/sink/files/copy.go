@@ -11,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/tally"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -110,6 +111,8 @@ func (f *frozen) scanSome(newest *tally.Tally[record], tableOf func([]byte) *fai
 func errMissing(path string) error {
 	return fmt.Errorf("%s is missing; bring it back, or seek the subscription with a snapshot", path)
 }
+
+func (*frozen) Doubted() keys.Set { return nil }
 
 func (*frozen) NeedsReload(*fairfeedv1.Table, fairfeedv1.Difference_Kind) (bool, error) {
 	return false, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/jsontext"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/replica"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -21,6 +22,7 @@ type frozen struct {
 	session     replica.Scanner
 	table       table
 	checkpoints []destination.Checkpoint
+	leftOut     [][]byte
 }
 
 func (p *postgres) Freeze(ctx context.Context, env destination.Environment, source destination.Source, _ *scratch.Disk) (destination.Copy, error) {
@@ -36,8 +38,10 @@ func (p *postgres) Freeze(ctx context.Context, env destination.Environment, sour
 		}
 		result, _ := s.conn.Query(s.ctx, "SELECT position, resume_ts, coalesce(watermark, partial_watermark, 0) FROM "+p.table.progress()+
 			" WHERE kept_table = to_regclass($1) AND subscription_id = $2 ORDER BY part", p.table.rows(), source.ID)
-		f.checkpoints, err = pgx.CollectRows(result, pgx.RowToStructByPos[destination.Checkpoint])
-		return err
+		if f.checkpoints, err = pgx.CollectRows(result, pgx.RowToStructByPos[destination.Checkpoint]); err != nil {
+			return err
+		}
+		return s.conn.QueryRow(s.ctx, "SELECT ARRAY(SELECT unnest(left_out) FROM "+p.table.progress()+")").Scan(&f.leftOut)
 	})
 	if err != nil {
 		s.Close()
@@ -85,6 +89,8 @@ func (f *frozen) Scan(_ func([]byte) *fairfeedv1.Table, visit func(*destination.
 		visit(&entry)
 	})
 }
+
+func (f *frozen) Doubted() keys.Set { return replica.KeysLeftOut(f.leftOut) }
 
 func (*frozen) NeedsReload(*fairfeedv1.Table, fairfeedv1.Difference_Kind) (bool, error) {
 	return false, nil

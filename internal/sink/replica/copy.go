@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -145,12 +147,16 @@ func (f *frozen) Scan(tableOf func([]byte) *fairfeedv1.Table, visit func(*destin
 // row has no key in the store, and a changed one may have a unique value that another needs.
 func (f *frozen) NeedsReload(source *fairfeedv1.Table, kind fairfeedv1.Difference_Kind) (bool, error) {
 	switch t := f.owned[source.Id]; {
-	case t == nil || f.progress.lacks(t) || kind == fairfeedv1.Difference_EXTRA:
+	case t == nil || kind == fairfeedv1.Difference_EXTRA:
 		return true, nil
 	case kind == fairfeedv1.Difference_CHANGED:
 		return f.isContested(t)
 	}
 	return false, nil
+}
+
+func (f *frozen) Doubted() keys.Set {
+	return KeysLeftOut(f.progress.LeftOut).Union(row.Ranges(slices.Sorted(maps.Keys(f.progress.Lacking))))
 }
 
 // isContested asks the server, where others may have added an index.

@@ -3,6 +3,8 @@ package replica
 import (
 	"maps"
 	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // The keys that were left out are listed up to either limit.
@@ -70,4 +72,16 @@ func (l *LeftOut) List() [][]byte {
 		list = append(list, nil)
 	}
 	return list
+}
+
+// KeysLeftOut returns those that a List may stand for.
+func KeysLeftOut(list [][]byte) keys.Set {
+	ranges := make([]keys.Range, len(list))
+	for i, key := range list {
+		if key == nil {
+			return keys.Set{keys.Everything}
+		}
+		ranges[i] = keys.Range{Start: string(key), End: keys.Next(string(key))}
+	}
+	return keys.NewSet(ranges...)
 }

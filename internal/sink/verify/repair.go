@@ -15,7 +15,7 @@ import (
 // planRepair returns the keys whose rescan mends the copy. more says that the rows that differ are not all listed.
 func (c *comparison) planRepair(totals sums, listed []difference, more bool) (keys.Set, error) {
 	if err := c.Stopped(); err != nil {
-		return nil, fmt.Errorf("the copy differs from the store, and only a running sink repairs it; `resume` it first, or run "+
+		return nil, fmt.Errorf("the copy needs a repair, and only a running sink repairs it; `resume` it first, or run "+
 			"`fairfeed subscription seek %s --to now --snapshot --force`, which mends the copy too; %w", c.Reader.Name, err)
 	}
 	if more {

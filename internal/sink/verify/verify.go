@@ -129,11 +129,12 @@ func Run(ctx context.Context, config Config) (*fairfeedv1.Verification, error) {
 	for _, d := range listed {
 		outcome.Differences = append(outcome.Differences, d.Difference)
 	}
-	if !c.Repair || outcome.Equal {
+	doubted := c.copy.Doubted()
+	if !c.Repair || outcome.Equal && len(doubted) == 0 {
 		return outcome, nil
 	}
 	rescan, err := c.planRepair(totals, listed, more)
-	outcome.Rescan = rescan.Proto()
+	outcome.Rescan = rescan.Union(doubted).Proto()
 	return outcome, err
 }
 
