@@ -62,6 +62,19 @@ The view must tell that a reader's snapshot is older than a rename or a truncati
 | Truncate `fairfeed.parts` | Other sinks would queue behind a reader too |
 | Truncate a table that only the view reads. **Chosen** | Works alike in all three. It also protects a reader who does not look at the watermark again |
 
+## Types that hold less than TiDB's
+
+MySQL's `latin1` lacks most characters, and InnoDB limits the sum of a row's short strings.
+
+| Option | Outcome |
+|---|---|
+| Widen every column that could need it | Built for short strings, and undone: it rewrote sound tables, and broke their indexes |
+| Alter the table in mid-transaction | MySQL would commit half of it |
+| Let the rows wait, and alter the table after the commit | A row that waits loses its former version, and with it the user's own columns |
+| End the attempt, and alter the table at the start of the next. **Chosen** | The need is kept in memory, since after a crash the row shows it again. The result is stored in the table's definition |
+
+The doomed attempt goes on to its flush, so that 200 such tables cost one retry and not 200.
+
 ## What it costs
 
 `TestReplicaRates` with 100,000 rows and one part, in thousands of rows a second. The versions ran alternately, on four cores of a busy machine. The runs differ by more than the versions do.

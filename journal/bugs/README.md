@@ -87,16 +87,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 
-### Replicas
-
-- [A replica in MySQL refuses text that TiDB's latin1 has taken](latin1-refuses-other-scripts.md)
-- [A MySQL table with a `DOUBLE(20,16)` must be altered before it is adopted](exact-table-cannot-be-adopted.md)
-- [A table of many short strings stops a replica in MySQL or MariaDB](many-short-strings-stop-mysql.md)
-
-### Verifying a copy
-
-- [A repair leaves a refilled table with no watermark](repair-leaves-refilled-table-without-watermark.md)
-
 ## Fixed
 
 ### Following the store
@@ -715,6 +705,12 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A replayed backfill stopped a replica](replayed-backfill-stops-replica.md)
 - [Two replicas that reloaded at one server waited for each other](reloads-of-two-replicas-deadlock.md)
 - [Replicas that began together at a new MySQL server deadlocked](first-replicas-deadlock-at-setup.md)
+- [A replica in MySQL refuses text that TiDB's latin1 has taken](latin1-refuses-other-scripts.md)
+- [A MySQL table with a `DOUBLE(20,16)` must be altered before it is adopted](exact-table-cannot-be-adopted.md)
+- [A table of many short strings stops a replica in MySQL or MariaDB](many-short-strings-stop-mysql.md)
+- [Two spellings of a latin1 key became one row in MySQL](latin1-spellings-merge.md)
+- [A new table deadlocked readers of the watermark in MySQL](new-table-deadlocks-readers.md)
+- [Replicas that met a new PostgreSQL server together each replaced its view](postgres-sinks-repeat-setup.md)
 
 ### TiDB's imports, restores and flashbacks
 
@@ -738,6 +734,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A repair of over 10,000 rows stopped a healthy replica](large-repair-stops-the-replica.md)
 - [`verify --repair` emptied a stopped sink's table](repair-deletes-rows-of-stopped-sink.md)
 - [A `DOUBLE(10,2)` never verified](scaled-double-never-verifies.md)
+- [A repair leaves a refilled table with no watermark](repair-leaves-refilled-table-without-watermark.md)
 - [`verify --repair` spoiled right values of an `ENUM`](verify-compares-enum-numbers.md)
 - [`verify` could say equal after it had seen a difference](verify-forgets-a-difference.md)
 - [`verify` ignored the column `key` with `key-format=json`](verify-ignores-json-key.md)

@@ -6,6 +6,8 @@
 
 **Cause.** The sink drops a scale of over 15, to which MySQL cannot round exactly. Adoption alters collations and nullability, but no type.
 
-**Open.** Left to try: drop the scale in the adoption, and scan the table, since its rows may be rounded already.
+**Fix.** Adoption drops the scale. The server's rounding errs by less than 2e-16, so it cannot have altered a value of 2 or more. If rows stay that have a smaller one other than 0, there is no watermark until the table is rescanned, and the sink says so.
 
-**Test.** `test/replicas.TestRules`, "a table with the source's long scale is adopted", expected to fail.
+**Cost.** One rewrite of the table, and with no snapshot perhaps that rescan.
+
+**Test.** `test/replicas.TestRules`, "a table with the source's long scale is adopted" and "a value that a long scale may have rounded needs a rescan".

@@ -7,7 +7,7 @@
 **Cause.** Indexes and types were copied as they were, and those defaults were left in force.
 
 **Fix.** An index that could pass the limit is cut short, which also covers a full-text one, and MySQL gets at most 64. A long `VARCHAR` in PostgreSQL gets SP-GiST, since the planner would not use a prefix. The sink overrides the three defaults, and names the remedy for `binlog_format=STATEMENT`, which it may not set.
-A primary key that is too long, and more columns than the server takes, are still refused. So are [many short strings](many-short-strings-stop-mysql.md).
+A primary key that is too long, and more columns than the server takes, are still refused.
 
 **Cost.** Such indexes are built again once and are no longer unique. SP-GiST does not serve `ORDER BY`.
 

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -72,6 +73,20 @@ var adoptionCases = map[string]func(*replica){
 		r.exec(r.either("DROP INDEX u ON @.t", "DROP INDEX @.u") + "; CREATE UNIQUE INDEX u ON @.t (s)")
 		r.deliver()
 		r.expectWhole("1:aa 2:ab")
+	},
+
+	"a unique key that the sink would cut short lets values swap": func(r *replica) {
+		t := r.table(1, "t", 1, number("id"), varchar("s", 700), number("n")).unique(0, "s", "n")
+		r.exec("CREATE TABLE @.t (id bigint PRIMARY KEY, s varchar(700), n bigint, CONSTRAINT u UNIQUE " + r.either("(s, n))", "(n, s))"))
+		r.params = "parts=4"
+		var rows, swaps []change.Change
+		for n := range 8 {
+			rows, swaps = append(rows, t.put(n<<8, "a", n)), append(swaps, update(t.put(n<<8, "a", n), t.put(n<<8, "a", 7-n)))
+		}
+		r.load([]table{t}, rows...)
+		sinktest.Must(r, r.persist(at(20, swaps...)))
+		r.expect("SELECT count(*) FROM @.t WHERE id = 256 * (7 - n)", "8")
+		r.expect(shownWatermark, "20")
 	},
 
 	"a generated column gets the source's values": func(r *replica) {

@@ -6,6 +6,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
 // crashCase is a stretch of a stream, and what a query gives at each watermark that readers may meet in it.
@@ -131,7 +132,9 @@ func (r *replica) crashAfter(fuse *fuse, commit int64, setUp func(*replica) cras
 	}
 	r.via = r.address
 	var watermark uint64
-	if _, _ = fmt.Sscan(must(r.ask(r.db, shownWatermark)), &watermark); watermark != 0 {
+	shown, err := r.ask(r.db, shownWatermark)
+	sinktest.Must(r, err)
+	if _, _ = fmt.Sscan(shown, &watermark); watermark != 0 {
 		want, known := c.states[watermark]
 		if r.expect(c.query, want); !known {
 			r.Fatalf("a reader finds the watermark %d", watermark)

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -52,46 +51,6 @@ var limitCases = map[string]func(*replica){
 		r.load([]table{t}, t.put(1, 2))
 		r.expectWhole("1:2")
 	},
-
-	"latin1 holds any script": func(r *replica) {
-		t := r.table(1, "t", 1, number("id"), text("s", "latin1_bin"))
-		r.load([]table{t})
-		if err := r.try(at(20, t.put(1, "中"))); r.kind != postgreSQL {
-			testtool.KnownIssue(r.T, "latin1-refuses-other-scripts", err)
-			t = r.table(1, "t", 1, number("id"), text("s", "utf8mb4_bin"))
-			r.seek(30, t)
-			r.deliver(scan(30, []table{t}, t.put(1, "中")))
-		}
-		r.expectWhole("1:中")
-	},
-
-	"a table may have many short strings": func(r *replica) {
-		t := r.plain(1, "t")
-		for i := range 50 {
-			t = t.with(varchar(fmt.Sprint("s", i), 50))
-		}
-		values := []any{1, 1}
-		for range 50 {
-			values = append(values, noise(50))
-		}
-		if r.tables = []table{t}; r.kind != postgreSQL {
-			testtool.KnownIssue(r.T, "many-short-strings-stop-mysql", r.try(scan(startTS, r.tables, t.put(values...))))
-			return
-		}
-		r.load(r.tables, t.put(values...))
-		r.expect("SELECT s0, s49 FROM @.t", noise(50)+":"+noise(50))
-	},
-
-	"a table with the source's long scale is adopted": func(r *replica) {
-		if r.kind == postgreSQL {
-			r.Skip("its floats have no scale")
-		}
-		r.exec("CREATE TABLE @.t (id bigint PRIMARY KEY, d double(20,16))")
-		r.takeOver(r.table(1, "t", 1, number("id"), scaled("d", fairfeedv1.Column_DOUBLE, 20, 16)))
-		testtool.KnownIssue(r.T, "exact-table-cannot-be-adopted", r.try(at(11)))
-		r.exec("ALTER TABLE @.t MODIFY d double")
-		r.deliver()
-	},
 }
 
 // These change the whole server.
@@ -110,6 +69,23 @@ var defaultCases = map[string]func(*replica){
 		r.load([]table{t}, t.put(1, "a"), t.put(2, "b"))
 		r.deliver(scan(20, []table{t}, t.put(1, "c")))
 		r.expectWhole("1:c")
+	},
+
+	"a lack of locks is waited out with a remedy": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("it has no such limit")
+		}
+		t := r.plain(1, "t")
+		r.load([]table{t})
+		r.exec(`CREATE FUNCTION @.locks() RETURNS bigint LANGUAGE sql AS 'SELECT count(pg_advisory_xact_lock(n)) FROM generate_series(1, 100000) AS n';
+			ALTER TABLE @.t ADD own bigint DEFAULT @.locks()`) // as that many tables would take
+		sinktest.Fails(r, r.try(at(20, t.put(1, 2))), "raise the server's max_locks_per_transaction")
+		r.exec("ALTER SYSTEM SET max_locks_per_transaction = 500")
+		r.exec("CHECKPOINT")
+		r.db.SetMaxIdleConns(0)
+		sinktest.Must(r, r.crash())
+		r.deliver()
+		r.expectWhole("1:2:100000")
 	},
 
 	"a log of statements is waited out with a remedy": func(r *replica) {

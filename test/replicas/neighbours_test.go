@@ -26,7 +26,7 @@ func (s *server) setUpTogether(t *testing.T) {
 	if s.kind == postgreSQL {
 		r := s.newReplica(t)
 		r.exec(`CREATE TABLE @.views (); CREATE FUNCTION @.note() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO @.views SELECT FROM pg_sleep(0.5); END';
-			CREATE EVENT TRIGGER note ON ddl_command_end WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION @.note()`)
+			CREATE EVENT TRIGGER note ON ddl_command_end WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION @.note(); ALTER EVENT TRIGGER note ENABLE ALWAYS`)
 		defer r.expect("SELECT count(*) FROM @.views", "1")
 	}
 	var checks errgroup.Group

@@ -31,6 +31,8 @@ type replica struct {
 	env               destination.Environment
 	part              destination.Part
 	skipped           bool
+	// kept, unless nil, serves every attempt, as in a sink that keeps running.
+	kept destination.Destination
 
 	// The present generation's stream lists some tables as of fromTS, and then brings batches.
 	fromTS  uint64
@@ -96,6 +98,9 @@ type writer interface {
 }
 
 func (r *replica) destination() destination.Destination {
+	if r.kept != nil {
+		return r.kept
+	}
 	uri := "mysql://" + r.user + "@" + r.via + "/"
 	if r.kind == postgreSQL {
 		uri = "postgres://" + r.user + "@" + r.via + "/postgres"

@@ -3,6 +3,7 @@ package replicas
 import (
 	"database/sql"
 	"io"
+	"log"
 	"net"
 	"os"
 	"regexp"
@@ -39,6 +40,7 @@ func TestRules(t *testing.T) {
 			s.run(t, "rows", rowCases, true)
 			s.run(t, "values", valueCases, true)
 			s.run(t, "limits", limitCases, true)
+			s.run(t, "widening", wideningCases, true)
 			s.run(t, "adoption", adoptionCases, true)
 			s.run(t, "neighbours", neighbourCases, true)
 			s.run(t, "watermarks", watermarkCases, true)
@@ -57,9 +59,10 @@ type server struct {
 	replicas      atomic.Uint64
 }
 
+// must logs at once. A panic is shown only after the cleanups have killed the server, and by then another may have overtaken it.
 func must[T any](value T, err error) T {
 	if err != nil {
-		panic(err)
+		log.Panic(err)
 	}
 	return value
 }

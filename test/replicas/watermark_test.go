@@ -201,6 +201,20 @@ func (r *replica) beginReading(query string) *sql.Tx {
 }
 
 var upgradeCases = map[string]func(*replica){
+	"any sink's user may renew the view": func(r *replica) {
+		r.needMySQL()
+		t, first := r.plain(1, "t"), r.newReplica(r.T)
+		first.demote()
+		r.demote()
+		r.load([]table{t})
+		first.exec(`CREATE OR REPLACE DEFINER = @ VIEW fairfeed.replicas AS SELECT subscription, watermark FROM fairfeed.parts;
+			DROP TABLE fairfeed.waiting_rows, fairfeed.snapshot_guard`)
+		r.deliver(at(20, t.put(2, 2)))
+		r.expectWhole("2:2")
+		r.exec(`CREATE OR REPLACE VIEW fairfeed.replicas AS SELECT subscription, watermark FROM fairfeed.parts;
+			DROP TABLE fairfeed.waiting_rows, fairfeed.snapshot_guard`)
+		r.deliver(at(21))
+	},
 	"a server that has only the tables of format 1 gets the others": func(r *replica) {
 		t := r.plain(1, "t")
 		r.load([]table{t}, t.put(1, 1))

@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -14,6 +15,14 @@ const maxFloatScale = 15
 // keepsScale reports whether a FLOAT or a DOUBLE has its (M,D) at the server.
 func keepsScale(c *fairfeedv1.Column) bool {
 	return c.Length != nil && c.Scale != nil && *c.Scale <= maxFloatScale
+}
+
+// Rounding goes by the error of the server's rounding, which is under half a double's last bit from 2 up.
+func (d dialect) Rounding(c *fairfeedv1.Column) (size, doubtful string) {
+	if c.GetType() != fairfeedv1.Column_FLOAT && c.GetType() != fairfeedv1.Column_DOUBLE || c.Length == nil || keepsScale(c) {
+		return "", ""
+	}
+	return fmt.Sprintf("(%d,%d)", c.GetLength(), c.GetScale()), fmt.Sprintf("%[1]s <> 0 AND abs(%[1]s) < 2", d.Quote(c.Name))
 }
 
 // appendFloat writes the very bits that the server will store, so that the same literal finds them again.

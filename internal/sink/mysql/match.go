@@ -125,16 +125,33 @@ func (d dialect) In(columns []replica.Column, tuples [][]string, how replica.Lik
 // DeleteByKey keeps the server from scanning a table that is small beside the list, and so waiting for the locks of other parts.
 // FORCE INDEX does not, and MariaDB has nothing that does.
 func (d dialect) DeleteByKey(t *replica.Table, tuples [][]string) string {
-	m := d.newMatcher(t.KeyColumns())
+	m, spellings := d.newMatcher(t.KeyColumns()), t.Spellings()
 	if !d.mariaDB {
-		return "DELETE /*+ INDEX(t) */ FROM " + t.SQL(d) + " AS t WHERE " + m.condition(tuples, replica.Identical)
+		return "DELETE /*+ INDEX(t) */ FROM " + t.SQL(d) + " AS t WHERE " + d.identify(m, spellings, tuples)
 	}
 	var block strings.Builder
 	each := fmt.Sprintf("DELETE %[1]s FROM %[1]s WHERE ", t.SQL(d)) // The form for one table finds no index for a tuple.
 	for one := range slices.Chunk(tuples, 1) {
-		block.WriteString(each + m.condition(one, replica.Identical) + "; ")
+		block.WriteString(each + d.identify(m, spellings, one) + "; ")
 	}
 	return "BEGIN NOT ATOMIC " + block.String() + "END"
+}
+
+// identify takes tuples that end with their spellings.
+func (d dialect) identify(m matcher, spellings []replica.Column, tuples [][]string) string {
+	keys := make(map[string][][]string)
+	for _, tuple := range tuples {
+		var spelled string
+		for i, c := range spellings {
+			spelled += fmt.Sprintf(" AND (%s = %s) IS NOT FALSE", d.Quote(c.Name), tuple[len(m.columns)+i])
+		}
+		keys[spelled] = append(keys[spelled], tuple[:len(m.columns)])
+	}
+	var choices []string
+	for spelled, some := range keys {
+		choices = append(choices, m.condition(some, replica.Identical)+spelled)
+	}
+	return strings.Join(choices, " OR ")
 }
 
 func (dialect) LimitLockWaits() string { return "SET innodb_lock_wait_timeout = 1" }

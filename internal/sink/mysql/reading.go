@@ -10,8 +10,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/charmap"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/replica"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -80,15 +78,7 @@ func (dialect) AppendSelected(dst []byte, v row.Value) []byte {
 	case v.Kind() != row.Text || utf8.Valid(v.Bytes()):
 		return v.AppendSQL(dst)
 	}
-	// Only a latin1 column takes such bytes. That is Windows-1252, with its gaps filled from Latin-1.
-	for _, b := range v.Bytes() {
-		r := charmap.Windows1252.DecodeByte(b)
-		if r == utf8.RuneError {
-			r = rune(b)
-		}
-		dst = utf8.AppendRune(dst, r)
-	}
-	return dst
+	return appendFromLatin1(dst, v.Bytes()) // Only a latin1 column takes such bytes.
 }
 
 var scaled = regexp.MustCompile(`(?i)^(?:float|double)\(\d+, ?(\d+)\)`)

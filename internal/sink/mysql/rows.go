@@ -51,6 +51,8 @@ func appendValue(dst []byte, c *fairfeedv1.Column, v row.Value) []byte {
 	switch text := v.Bytes(); {
 	case v.Kind() != row.Binary && utf8.Valid(text):
 		return appendQuoted(dst, text)
+	case v.Kind() == row.Text && c.Charset == "latin1": // The column may have been widened.
+		return appendQuoted(dst, appendFromLatin1(nil, text))
 	case len(text) > maxHexBytes:
 		return appendQuoted(append(dst, "_binary"...), text)
 	default:
@@ -112,6 +114,9 @@ func (c *conn) Write(t *replica.Table, rows [][]byte, how replica.WriteMode) err
 func (d dialect) onDuplicate(t *replica.Table) string {
 	var guard string
 	differs := "FALSE"
+	for _, c := range t.Spellings() {
+		differs += fmt.Sprintf(" OR (%[1]s <> VALUES(%[1]s)) IS TRUE", d.Quote(c.Name))
+	}
 	for _, c := range t.KeyColumns() {
 		switch {
 		case c.Generated != "":

@@ -62,16 +62,19 @@ func (d dialect) collation(charset, collation string) (clause string) {
 	return clause
 }
 
+func inPrimary(source *fairfeedv1.Table, c *fairfeedv1.Column) bool {
+	return slices.ContainsFunc(source.Indexes, func(index *fairfeedv1.Index) bool {
+		return index.Primary && slices.ContainsFunc(index.Parts, func(part *fairfeedv1.Index_Part) bool { return part.Column == c.Name })
+	})
+}
+
 func (d dialect) Column(source *fairfeedv1.Table, from *fairfeedv1.Column, virtual bool) (replica.Column, bool) {
 	c := replica.Column{Name: from.Name, Type: d.typeOf(from), NotNull: !from.Nullable}
 	leads := func(index *fairfeedv1.Index) bool { return index.Parts[0].Column == from.Name }
-	inPrimary := func(index *fairfeedv1.Index) bool {
-		return index.Primary && slices.ContainsFunc(index.Parts, func(part *fairfeedv1.Index_Part) bool { return part.Column == from.Name })
-	}
 	switch {
 	case virtual:
 		c.Generated = d.expression(from.GeneratedExpression) + " VIRTUAL"
-	case from.GeneratedExpression != "" && d.isExactArithmetic(source, from) && (!d.mariaDB || !slices.ContainsFunc(source.Indexes, inPrimary)):
+	case from.GeneratedExpression != "" && d.isExactArithmetic(source, from) && (!d.mariaDB || !inPrimary(source, from)):
 		c.Generated = d.expression(from.GeneratedExpression) + " STORED"
 	}
 	if d.mariaDB && c.Generated != "" {

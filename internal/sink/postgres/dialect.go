@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -220,3 +221,14 @@ func (dialect) Narrow(t *replica.Table, sources []*fairfeedv1.Column) {
 		t.Indexes[i] = index
 	}
 }
+
+// Widenings finds none, since each type holds all that PostgreSQL can.
+func (dialect) Widenings(*fairfeedv1.Table, error, iter.Seq[[]row.Value]) replica.Widenings {
+	return nil
+}
+
+func (dialect) Widen(source *fairfeedv1.Table, _ replica.Widenings) *fairfeedv1.Table { return source }
+
+func (dialect) ReadsBareBytes(*fairfeedv1.Column) bool { return false }
+
+func (dialect) Rounding(*fairfeedv1.Column) (size, doubtful string) { return "", "" }

@@ -65,6 +65,8 @@ func (c replicaConn) setUp() error {
 func classify(err error) error {
 	switch failure, fromServer := errors.AsType[*pgconn.PgError](err); {
 	case !fromServer || failure.Code == codeNoPrivilege || failure.SchemaName == "pg_catalog":
+	case failure.Code == codeOutOfMemory && failure.File == "lock.c":
+		return fmt.Errorf("%w; a commit needs a lock on each of its tables and indexes, so raise the server's max_locks_per_transaction", withholdValues(err))
 	case faultOf(err) != replica.Passing:
 		return &replica.Refusal{Err: withholdValues(err), Fault: faultOf(err)}
 	case hasCode(failure, "0A", "2B", "3F", "42"):

@@ -34,6 +34,7 @@ const (
 	codeDeadlock          = "40P01"
 	codeNoPrivilege       = "42501"
 	codeSyntax            = "42601"
+	codeOutOfMemory       = "53200"
 	codeLockTimeout       = "55P03"
 )
 

@@ -76,7 +76,7 @@ func (w *writer) getsOnlyChanges(source *fairfeedv1.Table) bool {
 
 // acquire creates a table, or takes the one that is there.
 func (w *writer) acquire(source *fairfeedv1.Table) error {
-	t := design(w.conn, source, newSerial(), false)
+	t := w.designFor(source, &Table{Serial: newSerial()}, false)
 	o, err := w.occupantOf(t.Name)
 	switch {
 	case err != nil:
@@ -96,7 +96,7 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 		}
 		if w.reloads(source) {
 			w.loading[source.Id] = true
-			t = w.designFor(source, t.Serial, false)
+			t = w.designFor(source, t, false)
 		}
 		w.owned[source.Id] = t
 		return w.step(intent{Witness: t.Name, Added: []*Table{t}}, w.conn.Create(t)...)
@@ -155,7 +155,7 @@ func (p progress) hadWhole(t *Table, filled bool) bool {
 
 // adopt takes a table that no subscription has made.
 func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
-	t := translate(w.conn, source, newSerial())
+	t := translate(w.conn, w.conn.Widen(source, w.widened(source, nil)), newSerial())
 	if filled && !w.adopts {
 		return destination.Permanentf("%s already has rows; add adopt=true to the URI to take it over, drop the table and `resume`, or %s", t.Name, w.leaveOutRemedy(t.Name))
 	}
@@ -171,7 +171,9 @@ func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
 	case !filled || t.Key == "":
 		t.PhysicalIDs = nil
 	case w.getsOnlyChanges(source):
-		err = w.checkDerived(t, found, source)
+		if err = w.checkDerived(t, found, source); err == nil {
+			err = w.doubtRounded(t, found, source)
+		}
 	case source.Partitioning != nil: // Nothing says which partition an old row is in.
 		t.PhysicalIDs = nil
 	}

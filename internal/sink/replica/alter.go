@@ -22,7 +22,7 @@ type alteration struct {
 // plan changes nothing. It fails if the rows that stay cannot be given the new definition.
 func (w *writer) plan(old *Table, source *fairfeedv1.Table) (a alteration, err error) {
 	a.lost = slices.DeleteFunc(slices.Clone(old.PhysicalIDs), func(id int64) bool { return w.sources[id] == source })
-	a.next = w.designFor(source, old.Serial, !old.has(rowIDColumnID))
+	a.next = w.designFor(source, old, !old.has(rowIDColumnID))
 	a.empty = len(a.lost) == len(old.PhysicalIDs) || w.reloads(source) && reshaped(old, a.next)
 	if !a.empty && needsRows(old, a.next) {
 		var filled bool
@@ -32,7 +32,7 @@ func (w *writer) plan(old *Table, source *fairfeedv1.Table) (a alteration, err e
 		a.empty = true
 	}
 	if a.empty {
-		a.next = w.designFor(source, old.Serial, false)
+		a.next = w.designFor(source, old, false)
 	}
 	return a, err
 }

@@ -91,7 +91,7 @@ func (s *preparation) add(w *work, c *change.Change, deletes, puts bool) error {
 			return err
 		}
 		if (gone || slices.ContainsFunc(w.contested, func(i int) bool { return !former.values[i].Equal(s.after.values[i]) })) && w.checkKey(former) == nil {
-			w.deletes = w.appendTuple(w.deletes, former, w.key)
+			w.deletes = w.appendTuple(w.deletes, former, w.identity)
 		}
 	}
 	if deletes && len(c.PreviousValue) > 0 && w.checkKey(former) != nil {
@@ -187,11 +187,31 @@ func (p *part) applyTo(w *work) error {
 			return err
 		}
 	}
-	upsert := func(piece []put) error { return p.write(w, piece, Upsert) }
+	return p.upsert(w, puts)
+}
+
+// upsert deals with each row that the server refuses.
+func (p *part) upsert(w *work, puts []put) error {
+	var examined, outgrown bool
+	upsert := func(piece []put) (err error) {
+		if !outgrown {
+			err = p.write(w, piece, Upsert)
+		}
+		if faultOf(err) != InRow {
+			return err
+		}
+		if !examined {
+			piece, examined = puts, true
+		}
+		if outgrown = p.outgrows(w, piece, err); outgrown {
+			return nil
+		}
+		return err
+	}
 	return WriteByHalves(puts, upsert, func(piece []put) (bool, error) { return p.evict(w, piece) }, func(refused put, reason *Refusal) error {
 		switch {
 		case reason.Fault != InRival:
-			return p.leaveOut(w, refused, reason)
+			return p.leaveOut(w, refused, p.nameObstacle(w, reason))
 		case w.waited:
 			return p.leaveOut(w, refused, p.nameRival(w, refused, reason))
 		}
@@ -230,6 +250,9 @@ func (p *part) write(w *work, puts []put, how WriteMode) error {
 }
 
 func (p *part) leaveOut(w *work, refused put, reason error) error {
+	if err := p.checkOutgrown(); err != nil { // The rows that were passed over may be the cause.
+		return err
+	}
 	if err := p.turn.Refuse(&refused.Change, fmt.Errorf("in %s: %w", w.Name, reason)); err != nil {
 		return err
 	}
@@ -245,7 +268,7 @@ func (p *part) deleteFormer(w *work, unwritten put) error {
 	if err := w.decode(&d, unwritten.Key, unwritten.Value); err != nil || w.checkKey(&d) != nil {
 		return err
 	}
-	return p.delete(w.encoder, w.appendTuple(nil, &d, w.key))
+	return p.delete(w.encoder, w.appendTuple(nil, &d, w.identity))
 }
 
 // checkUnclear stops at a change to a row that the sink would have left out, and did not. It dates from before

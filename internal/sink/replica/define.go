@@ -123,8 +123,9 @@ func (w *writer) settle() error {
 		}
 		if err != nil {
 			name := nameOf(w.conn, w.wanted[id])
-			return w.explainDDL(name, w.dropHindrance(name, err))
+			return w.explainDDL(name, w.resize(w.wanted[id], w.dropHindrance(name, err)))
 		}
+		w.noteResized(id)
 	}
 	if err := w.doubtEmptyServer(); err != nil {
 		return err

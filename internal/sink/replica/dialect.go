@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -78,6 +79,14 @@ type Dialect interface {
 	Index(t *Table, index Index) (Index, bool)
 	// Narrow changes the types and indexes that are too wide for the server. sources has the origin of each of its columns.
 	Narrow(t *Table, sources []*fairfeedv1.Column)
+	// Widenings returns those that a table needs for its own definition, for some rows, and to get past a refusal. Both may be nil.
+	Widenings(source *fairfeedv1.Table, refusal error, rows iter.Seq[[]row.Value]) Widenings
+	// Widen returns the definition to follow in the place of the source's.
+	Widen(source *fairfeedv1.Table, _ Widenings) *fairfeedv1.Table
+	// ReadsBareBytes reports whether a column's text is taken for a character in each byte if it is not UTF-8.
+	ReadsBareBytes(*fairfeedv1.Column) bool
+	// Rounding returns any size that Column drops from a type, and the condition that a value stored under it may have been altered.
+	Rounding(*fairfeedv1.Column) (size, doubtful string)
 	// Options returns what follows the columns in CREATE TABLE.
 	Options(source *fairfeedv1.Table) string
 
@@ -115,6 +124,7 @@ type Dialect interface {
 	// In returns the condition that some columns match one of several tuples of literals.
 	In(columns []Column, tuples [][]string, how Likeness) string
 	// DeleteByKey returns a statement that deletes and locks only the rows whose keys are Identical to one of some tuples.
+	// Each ends with its values for the table's Spellings.
 	DeleteByKey(t *Table, tuples [][]string) string
 	// LimitLockWaits returns a statement after which the session waits for no lock for over a second.
 	LimitLockWaits() string

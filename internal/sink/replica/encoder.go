@@ -13,10 +13,12 @@ type encoder struct {
 	*Table
 	dialect Dialect
 	decoder *row.Decoder
-	// columns are the source's, and then the sink's own two. The lists of numbers below are places in it.
+	// columns are the source's, and then the sink's own. The lists of numbers below are places in it.
 	columns        []*fairfeedv1.Column
 	written, key   []int
 	writtenColumns []*fairfeedv1.Column
+	// spelled has the columns whose spellings the table keeps, and identity those of the key and then these spellings.
+	spelled, identity []int
 	// contested has the columns whose old value another row may need, so that a change to one must delete the row first.
 	contested []int
 	// constrained says that rows with different keys in the store can collide at the server. All then go through one part.
@@ -27,8 +29,14 @@ type encoder struct {
 func newEncoder(d Dialect, source *fairfeedv1.Table, t *Table) (*encoder, error) {
 	decoder, err := row.NewDecoder(source)
 	e := &encoder{Table: t, dialect: d, decoder: decoder}
-	e.columns = withOwnColumns(source)
+	e.columns = t.withOwnColumns(source)
 	e.written, e.key = e.places(t.Written()), e.places(t.KeyColumns())
+	e.identity = slices.Concat(e.key, e.places(t.Spellings()))
+	for place, c := range source.Columns {
+		if t.has(spellingID(c.Id)) {
+			e.spelled = append(e.spelled, place)
+		}
+	}
 	for _, place := range e.written {
 		e.writtenColumns = append(e.writtenColumns, e.columns[place])
 	}
@@ -78,6 +86,9 @@ func (e *encoder) decode(d *decoded, key, value []byte) error {
 	}
 	physicalID, _, _ := row.SplitKey(key)
 	d.values = append(append(d.values[:0], values...), row.IntValue(rowID), row.IntValue(physicalID))
+	for _, place := range e.spelled {
+		d.values = append(d.values, spellingOf(values[place].Bytes()))
+	}
 	return nil
 }
 

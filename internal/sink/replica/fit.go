@@ -25,17 +25,19 @@ func (w *writer) fit(t *Table, found description, source *fairfeedv1.Table) (sta
 	if err != nil {
 		return nil, err
 	}
+	all := slices.Concat(source.Columns, source.VirtualColumns)
 	for i, need := range needed.columns {
 		c, has := &t.Columns[i], found.column(need.name)
+		size, _ := w.conn.Rounding(first(all, func(from *fairfeedv1.Column) bool { return from.Id == c.ID }))
 		switch {
-		case has.sqlType != need.sqlType:
+		case has.sqlType != need.sqlType && strings.Replace(has.sqlType, size, "", 1) != need.sqlType:
 			return nil, w.misfit(t, "it lacks the column %s of the type %s", c.Name, need.sqlType)
 		case has.virtual != need.virtual:
 			return nil, w.misfit(t, "its column %s is virtual at only one of the replica and the source", c.Name)
 		case has.expression != "" && need.expression == "" && storedColumn(source, c.ID).GetGeneratedExpression() == "":
 			return nil, w.misfit(t, "its column %s is generated and the source's is not", c.Name)
 		}
-		c.NotNull, c.Differs = has.notNull, has.manner != need.manner || has.expression != need.expression
+		c.NotNull, c.Differs = has.notNull, has.sqlType != need.sqlType || has.manner != need.manner || has.expression != need.expression
 	}
 	var indexes []Index
 	for _, index := range t.Indexes {
@@ -66,6 +68,23 @@ func (w *writer) fit(t *Table, found description, source *fairfeedv1.Table) (sta
 
 func storedColumn(source *fairfeedv1.Table, id int64) *fairfeedv1.Column {
 	return first(source.Columns, func(c *fairfeedv1.Column) bool { return c.Id == id })
+}
+
+// doubtRounded withholds the watermark if rows stay whose values the table's own type may have altered.
+func (w *writer) doubtRounded(t *Table, found description, source *fairfeedv1.Table) error {
+	for _, c := range source.Columns {
+		size, doubtful := w.conn.Rounding(c)
+		if size == "" || !strings.Contains(found.column(strings.ToLower(c.Name)).sqlType, size) {
+			continue
+		}
+		switch rows, err := Query(w.conn, "SELECT 1 FROM "+t.SQL(w.conn)+" WHERE "+doubtful+" LIMIT 1"); {
+		case err != nil:
+			return err
+		case len(rows) > 0:
+			w.noteLack(t.PhysicalIDs)
+		}
+	}
+	return nil
 }
 
 // checkDerived is for a table whose rows stay. The sink keeps two things that the server has derived from them: each

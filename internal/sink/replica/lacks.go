@@ -54,7 +54,7 @@ func (w *writer) reportLack() {
 	if source := w.sources[slices.Min(slices.Collect(maps.Keys(w.progress.Lacking)))]; source != nil && source != w.reported {
 		w.reported = source
 		name := Name{source.Database, source.Name}
-		w.turn.Report(fmt.Errorf("the replica has no watermark, because %s was emptied there or never got all its rows; run `fairfeed subscription change %s --rescan-table %s`",
+		w.turn.Report(fmt.Errorf("the replica has no watermark, because %s was emptied there, never got all its rows, or has rounded some; run `fairfeed subscription change %s --rescan-table %s`",
 			name, w.turn.Name, asRule(name)))
 	}
 }

@@ -9,10 +9,11 @@ import (
 // A server builds an index faster from all the rows than row by row. So a table that
 // is created for a snapshot gets the indexes that constrain nothing just before its watermark.
 
-// designFor is design, less those indexes while the table loads.
-func (w *writer) designFor(source *fairfeedv1.Table, serial string, ownKey bool) *Table {
-	t := design(w.conn, source, serial, ownKey)
-	if w.loading[source.Id] {
+// designFor is design with the widenings that are due, and without those indexes while the table loads.
+func (w *writer) designFor(source *fairfeedv1.Table, old *Table, ownKey bool) *Table {
+	widened := w.widened(source, old)
+	t := design(w.conn, w.conn.Widen(source, widened), old.Serial, ownKey)
+	if t.Widened = widened; w.loading[source.Id] {
 		t.Indexes = slices.DeleteFunc(t.Indexes, func(index Index) bool {
 			// MySQL demands an index for AUTO_INCREMENT.
 			return !index.Unique && !slices.ContainsFunc(source.Columns, func(c *fairfeedv1.Column) bool { return c.AutoIncrement && c.Id == index.Parts[0].Column })

@@ -26,12 +26,15 @@ type replica struct {
 	// So they soon give up, and after any failure one part writes alone: until it has committed rows, and for timeAlone.
 	failed   bool
 	failedAt time.Time
+	// growths is by the tables' ids.
+	growths map[int64]growth
 }
 
 // New reads the parameters that all replicas have.
 func New(server Server, params *destination.Params) destination.Destination {
 	return &replica{
 		server:        server,
+		growths:       map[int64]growth{},
 		adopts:        params.Bool("adopt", false),
 		parts:         params.Int("parts", 1, MaxParts),
 		flushInterval: params.Duration("flush-interval", 200*time.Millisecond, time.Minute),

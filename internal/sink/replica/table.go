@@ -47,7 +47,8 @@ type Table struct {
 	Key     string
 	Options string `json:",omitempty"`
 	// Partitioned says that an adopted table still has partitions at the server.
-	Partitioned bool `json:",omitempty"`
+	Partitioned bool      `json:",omitempty"`
+	Widened     Widenings `json:",omitempty"`
 }
 
 // Column has its parts in the server's SQL. Those of the sink's own have a negative ID.
@@ -189,9 +190,15 @@ func ownColumn(id, added int64) *fairfeedv1.Column {
 	return &fairfeedv1.Column{Id: id, Name: name, Type: fairfeedv1.Column_BIGINT, DefaultValue: new("0"), OriginalDefault: new(strconv.FormatInt(added, 10))}
 }
 
-// withOwnColumns returns the columns that a row has values for, and then the sink's own two.
-func withOwnColumns(source *fairfeedv1.Table) []*fairfeedv1.Column {
-	return append(slices.Clip(source.Columns), ownColumn(rowIDColumnID, 0), ownColumn(partitionColumnID, 0))
+// withOwnColumns returns the columns that a row has values for, then the sink's own two, and then the table's Spellings.
+func (t *Table) withOwnColumns(source *fairfeedv1.Table) []*fairfeedv1.Column {
+	all := append(slices.Clip(source.Columns), ownColumn(rowIDColumnID, 0), ownColumn(partitionColumnID, 0))
+	for _, c := range source.Columns {
+		if t.has(spellingID(c.Id)) {
+			all = append(all, spellingColumn(c))
+		}
+	}
+	return all
 }
 
 // design returns the table that the server should have. With no clustered key, it finds rows by their ids in the store,
@@ -208,6 +215,11 @@ func design(d Dialect, source *fairfeedv1.Table, serial string, ownKey bool) *Ta
 		key.Primary = len(t.Indexes) == 0 || !t.Indexes[0].Primary
 		t.Indexes, t.Key = append(t.Indexes, key), key.Name
 	}
-	d.Narrow(t, slices.DeleteFunc(slices.Concat(withOwnColumns(source), source.VirtualColumns), func(c *fairfeedv1.Column) bool { return !t.has(c.Id) }))
+	for _, c := range source.Columns {
+		if d.ReadsBareBytes(c) && slices.Contains(t.KeyColumns(), t.Column(c.Id)) {
+			t.addColumn(d, source, spellingColumn(c), false)
+		}
+	}
+	d.Narrow(t, slices.DeleteFunc(slices.Concat(t.withOwnColumns(source), source.VirtualColumns), func(c *fairfeedv1.Column) bool { return !t.has(c.Id) }))
 	return t
 }

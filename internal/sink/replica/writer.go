@@ -69,6 +69,8 @@ type writer struct {
 	mu struct {
 		sync.Mutex
 		leftOut LeftOut
+		// outgrown, unless nil, is why the transaction must not be committed.
+		outgrown error
 	}
 }
 
@@ -209,7 +211,8 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 	next.Position, next.ResumeTS, next.Watermark, next.RewoundTS = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark, 0
 	// No part commits unless all have written their rows.
 	err := w.inEach(others, (*part).checkCascades)
-	if w.lead.unfinished.Wait(); err == nil {
+	w.lead.unfinished.Wait()
+	if err = cmp.Or(err, w.checkOutgrown()); err == nil {
 		shown := w.shown(next)
 		err = w.inEach(others, func(p *part) error { return p.commit(next, shown) })
 	}

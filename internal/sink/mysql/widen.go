@@ -1,0 +1,127 @@
+package mysql
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/replica"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// InnoDB moves a value off its row's page only if the column could hold offPageBytes, and the value has over inlineBytes.
+const offPageBytes, inlineBytes = 256, 40
+
+var (
+	tooLarge   = regexp.MustCompile(`^` + fullMessage + `Error 1118\b`)
+	badForText = regexp.MustCompile(`^` + fullMessage + `Error 1366\b`)
+)
+
+// fromLatin1 reads MySQL's, which is Windows-1252 with its gaps filled from Latin-1.
+func fromLatin1(b byte) rune {
+	if r := charmap.Windows1252.DecodeByte(b); r != utf8.RuneError {
+		return r
+	}
+	return rune(b)
+}
+
+func appendFromLatin1(dst, text []byte) []byte {
+	for _, b := range text {
+		dst = utf8.AppendRune(dst, fromLatin1(b))
+	}
+	return dst
+}
+
+// lacks has the character sets to which TiDB does not always hold a column.
+var lacks = map[string]func(rune) bool{
+	"ascii": func(r rune) bool { return r >= utf8.RuneSelf },
+	"utf8":  func(r rune) bool { return utf8.RuneLen(r) == utf8.UTFMax },
+	"latin1": func(r rune) bool {
+		_, has := charmap.Windows1252.EncodeRune(r)
+		return !has && fromLatin1(byte(r)) != r
+	},
+}
+
+func (dialect) ReadsBareBytes(c *fairfeedv1.Column) bool {
+	return c.Charset == "latin1" && len(c.Members) == 0
+}
+
+func (dialect) Widenings(source *fairfeedv1.Table, refusal error, rows iter.Seq[[]row.Value]) replica.Widenings {
+	needs, all := replica.Widenings{}, slices.Concat(source.Columns, source.VirtualColumns)
+	check := func(c *fairfeedv1.Column, text []byte) {
+		if lacks := lacks[c.Charset]; lacks != nil && utf8.Valid(text) && strings.ContainsFunc(string(text), lacks) {
+			needs[c.Id] = replica.AnyCharacter
+		}
+	}
+	for _, c := range all {
+		check(c, []byte(c.GetDefaultValue()+c.GetOriginalDefault()+strings.Join(c.Members, "")))
+	}
+	if rows != nil {
+		for values := range rows {
+			for i, c := range source.Columns {
+				check(c, values[i].Bytes())
+			}
+		}
+	}
+	said, _ := errors.AsType[destination.Quoting](refusal)
+	// A DDL meets such text in an adopted column that was wider already.
+	inAny, computedFrom := rows == nil && badForText.MatchString(said.Full), len(needs) > 0
+	for i, c := range all {
+		virtual := i >= len(source.Columns)
+		if lacks[c.Charset] != nil && (inAny || virtual && computedFrom) {
+			needs[c.Id] = replica.AnyCharacter
+		}
+		if tooLarge.MatchString(said.Full) && !virtual && isPinned(c) && !inPrimary(source, c) {
+			needs[c.Id] |= replica.OffPage
+		}
+	}
+	return needs
+}
+
+var varying = map[fairfeedv1.Column_Type]fairfeedv1.Column_Type{
+	fairfeedv1.Column_CHAR: fairfeedv1.Column_VARCHAR, fairfeedv1.Column_VARCHAR: fairfeedv1.Column_VARCHAR,
+	fairfeedv1.Column_BINARY: fairfeedv1.Column_VARBINARY, fairfeedv1.Column_VARBINARY: fairfeedv1.Column_VARBINARY,
+}
+
+// isPinned reports whether a string would take less of the page if its column were longer. It allows for AnyCharacter.
+func isPinned(c *fairfeedv1.Column) bool {
+	longer, isString := varying[c.Type]
+	return isString && c.GetLength()*utf8.UTFMax > inlineBytes && (longer != c.Type || c.GetLength() < offPageLength(c))
+}
+
+func offPageLength(c *fairfeedv1.Column) uint32 {
+	return uint32((offPageBytes-1)/cmp.Or(characterBytes[c.Charset], utf8.UTFMax) + 1)
+}
+
+// largerText allows for characters that take more bytes than they did.
+var largerText = map[fairfeedv1.Column_Type]fairfeedv1.Column_Type{
+	fairfeedv1.Column_TINYTEXT: fairfeedv1.Column_TEXT, fairfeedv1.Column_TEXT: fairfeedv1.Column_MEDIUMTEXT, fairfeedv1.Column_MEDIUMTEXT: fairfeedv1.Column_LONGTEXT,
+}
+
+// widerCollations lacks those that TiDB takes for binary.
+var widerCollations = map[string]string{"utf8_general_ci": "utf8mb4_general_ci", "utf8_unicode_ci": "utf8mb4_unicode_ci"}
+
+func (dialect) Widen(source *fairfeedv1.Table, widenings replica.Widenings) *fairfeedv1.Table {
+	if len(widenings) == 0 {
+		return source
+	}
+	source = proto.CloneOf(source)
+	for _, c := range slices.Concat(source.Columns, source.VirtualColumns) {
+		if widenings[c.Id]&replica.AnyCharacter != 0 && lacks[c.Charset] != nil {
+			c.Type, c.Charset, c.Collation = cmp.Or(largerText[c.Type], c.Type), "utf8mb4", cmp.Or(widerCollations[c.Collation], "utf8mb4_bin")
+		}
+		if widenings[c.Id]&replica.OffPage != 0 && isPinned(c) {
+			c.Type, c.Length = varying[c.Type], new(max(c.GetLength(), offPageLength(c)))
+		}
+	}
+	return source
+}
