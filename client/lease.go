@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -240,6 +241,7 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 	}()
 
 	var roundTrip, renewAt time.Duration
+	unknown := unknownLeases{}
 	for renew := true; ; {
 		request, due, answered := h.nextRequest(renew)
 		if request == nil {
@@ -271,6 +273,12 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 			return errNoLease
 		}
 		h.grant(due, sent+time.Duration(answer.ValidMs)*time.Millisecond, answer)
+		if unknown.note(answer.Unknown, renew, sent) > renewPatience {
+			return errNoLease
+		}
+		if len(unknown) > 0 {
+			renewAt = min(renewAt, time.Since(origin)+minRenewInterval)
+		}
 		select {
 		case <-time.After(renewAt - time.Since(origin)):
 			renew = true
@@ -281,6 +289,22 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 		}
 		silence.Reset(renewPatience)
 	}
+}
+
+// unknownLeases is since when a puller has not known each one's subscription. That lasts only if it has lost etcd.
+type unknownLeases map[uint64]time.Duration
+
+// note takes in an answer, and returns the longest that any in it has lasted.
+func (u unknownLeases) note(ids []uint64, isAboutAll bool, now time.Duration) (longest time.Duration) {
+	earlier := maps.Clone(u)
+	if isAboutAll {
+		clear(u)
+	}
+	for _, id := range ids {
+		u[id] = cmp.Or(earlier[id], now)
+		longest = max(longest, now-u[id])
+	}
+	return longest
 }
 
 func (h *leaseHolder) endCall() {
@@ -332,6 +356,9 @@ func (h *leaseHolder) grant(due map[uint64]*lease, lapses time.Duration, answer 
 			l.end(position.Ended(l.reader, answer.Endings[id]))
 			delete(due, id)
 		}
+	}
+	for _, id := range answer.Unknown {
+		delete(due, id)
 	}
 	for id, l := range due {
 		if h.leases[id] != nil && !l.sentWaiting {

@@ -216,3 +216,16 @@ func TestADisplacedStreamSaysWhatEndedIt(t *testing.T) {
 		t.Errorf("it ended with: %v", err)
 	}
 }
+
+func TestAStreamThatItsPullerDoesNotKnowGetsNoRowsAndAsksAnother(t *testing.T) {
+	f := newFixture(t, 2)
+	f.locked(func() { f.unknown = true })
+	stream := f.subscribe(client.Options{})
+	f.eventually(func() bool { return f.holdCalls > 1 })
+	f.until(stream, func(event client.Event) bool { return isRows(event) || waitsFor("no other consumer")(event) })
+	if f.last != 1 {
+		t.Fatalf("it got the change at %d", f.last)
+	}
+	f.locked(func() { f.unknown = false })
+	f.until(stream, reaches(5))
+}

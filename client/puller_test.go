@@ -52,10 +52,10 @@ type fakeCluster struct {
 	stored   chan struct{}
 	ackCalls int
 
-	// Leases are granted unless withheld, and reported as displaced if that is set.
-	withheld, displaced bool
-	ending              pullerv1.Ending
-	leases, holdCalls   int
+	// Leases are granted unless withheld, and reported as displaced or unknown if that is set.
+	withheld, displaced, unknown bool
+	ending                       pullerv1.Ending
+	leases, holdCalls            int
 	// turn, if set, holds up AwaitTurn until it is closed.
 	turn chan struct{}
 	// rowsPerMessage is 1 unless set.
@@ -220,6 +220,9 @@ func (c *fakeCluster) Hold(stream pullerv1.Leases_HoldServer) error {
 			}
 			if c.withheld {
 				response.ValidMs = 1
+			}
+			if c.unknown {
+				response.Unknown = slices.Collect(maps.Keys(held))
 			}
 			if c.displaced {
 				response.Displaced, response.Endings = slices.Collect(maps.Keys(held)), map[uint64]pullerv1.Ending{}

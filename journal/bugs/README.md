@@ -52,8 +52,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md)
-- [Deleting a subscription lets a displaced consumer have a lease again](delete-revives-displaced-consumer.md)
-- [Just after a loss of etcd, a consumer overlapped with its successor](takeover-overlaps-after-lost-etcd.md)
 
 ### Kafka and webhooks
 
@@ -410,6 +408,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`unless_connected` displaced a healthy consumer in a rolling restart](unless-connected-displaces-in-rolling-restart.md)
 - [After a change in place, `unless_connected` displaced a healthy consumer](change-disarms-unless-connected.md)
 - [A consumer of batches was told that its own latest position was stale](forgotten-departure-refuses-position.md)
+- [Deleting a subscription let a displaced consumer have a lease again](delete-revives-displaced-consumer.md)
+- [After a loss of etcd, successors no longer waited for some pullers' leases](takeover-overlaps-after-lost-etcd.md)
 
 ### Destinations that are behind, or another's
 

@@ -16,7 +16,11 @@ type cache struct {
 	complete int64
 	// latestHead is the highest revision of any head.
 	latestHead int64
-	entries    map[string]*entry
+	// lostHead is the highest of any that may have gone with its subscription, seen or not.
+	lostHead int64
+	// formerCatalog, unless 0, was listed as running at this address when this one was opened. It never changes.
+	formerCatalog uint64
+	entries       map[string]*entry
 	// deleted holds the revisions, above complete, at which names were seen to be absent.
 	deleted map[string]int64
 
@@ -51,8 +55,10 @@ type update struct {
 	hold     *catalogv1.Hold
 	sub      *Subscription
 	absent   bool
-	progress *catalogv1.Progress
-	part     int
+	// marksHead says that the latest head has this revision.
+	marksHead bool
+	progress  *catalogv1.Progress
+	part      int
 }
 
 func newCache() *cache {
@@ -147,11 +153,17 @@ func (c *cache) advance(revision int64, updates []update) {
 // replace is advance for updates that list every record at revision.
 func (c *cache) replace(revision int64, updates []update) {
 	present := make(map[string]bool, len(updates))
+	var latestHead int64
 	for _, u := range updates {
-		present[u.name] = true
+		if present[u.name] = true; u.marksHead {
+			latestHead = u.revision
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if latestHead > c.complete {
+		c.lostHead = max(c.lostHead, latestHead)
+	}
 	for name := range c.entries {
 		if !present[name] {
 			updates = append(updates, update{revision: revision, name: name, absent: true})
@@ -197,6 +209,9 @@ func (c *cache) advanceLocked(revision int64, updates []update) (headBytes, posi
 // putLocked caches sub, or marks it outdated if the cache knows as much already.
 func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 	e := c.entries[sub.Name]
+	if stale && e == nil {
+		c.lostHead = max(c.lostHead, sub.revision)
+	}
 	if stale || e != nil && e.sub.revision >= sub.revision {
 		close(sub.outdated)
 		return false
@@ -232,6 +247,7 @@ func (c *cache) deleteLocked(name string, revision int64) {
 	}
 	c.deleted[name] = revision
 	if e != nil {
+		c.lostHead = max(c.lostHead, e.sub.revision)
 		c.removeLocked(e)
 		c.notifyLocked()
 	}

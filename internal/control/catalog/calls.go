@@ -8,6 +8,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 type steppedKey struct{}
@@ -117,9 +119,7 @@ func overLimit(what string, count, limit int) error {
 	return exhausted("%d %s is over the limit of %d", count, what, limit)
 }
 
-func notFound(name string) error {
-	return status.Errorf(codes.NotFound, "no subscription is named %q", name)
-}
+func notFound(name string) error { return position.NotFound(name) }
 
 func unlessDeleted(err error) error {
 	if status.Code(err) == codes.NotFound {

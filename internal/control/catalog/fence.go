@@ -56,6 +56,9 @@ func (s *Subscription) IsFirstSession(session uint64) bool {
 	return session == nextSession(0, s.ID) && !s.head.HasPredecessor
 }
 
+// FollowsAnother reports whether this process took the place of one that ran with another catalog. This etcd may have no trace of its leases.
+func (c *Catalog) FollowsAnother() bool { return c.formerCatalog != 0 && c.formerCatalog != c.ID() }
+
 // Revision returns that of etcd at which s was stored.
 func (s *Subscription) Revision() int64 { return s.revision }
 
@@ -139,19 +142,19 @@ func packSessions(sessions []uint64) *pullerv1.EndedSessions {
 	return packed
 }
 
-// FencesAfter returns the sessions of the subscriptions that were written after revision.
-func (c *cache) FencesAfter(revision int64) (fences []*pullerv1.Fence) {
+// FencesAfter returns the sessions of the subscriptions that were written after revision. It reports false if one of those may have been deleted.
+func (c *cache) FencesAfter(revision int64) (fences []*pullerv1.Fence, whole bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if c.latestHead <= revision {
-		return nil
+	if whole = c.lostHead <= revision; !whole || c.latestHead <= revision {
+		return nil, whole
 	}
 	for _, e := range c.entries {
 		if e.sub.revision > revision {
 			fences = append(fences, e.sub.Fence())
 		}
 	}
-	return fences
+	return fences, true
 }
 
 // Renew gives reader's consumer the next session, which fences the acknowledgements that it has on their way.

@@ -156,6 +156,8 @@ func (c *Catalog) decode(ctx context.Context, kv *mvccpb.KeyValue) (update, erro
 	case key == settingsKey:
 		u.settings = &catalogv1.Settings{}
 		err = proto.Unmarshal(kv.Value, u.settings)
+	case key == latestHeadKey:
+		u.marksHead = true
 	case key == holdKey:
 		u.hold = decodeHold(kv.Value)
 	case leaf == "head":

@@ -72,6 +72,9 @@ func (c *Catalog) stopForRestore() error {
 
 // bind makes a catalog for the store, or checks the one that there is. One that was restored becomes another, with an id of its own.
 func (c *Catalog) bind(ctx context.Context, notes earlierNotes) error {
+	if own := c.ledger.get(pullersDir + c.config.Self); own.isLive() && !c.ledger.hasLapsed(own) {
+		c.formerCatalog = own.CatalogId
+	}
 	found, err := c.sight(ctx)
 	if err == nil && found.beat == "" {
 		notes, err = c.readEarlierNotes(ctx, notes)

@@ -66,7 +66,7 @@ func (c *Catalog) succeed(ctx context.Context, a *acceptance, spec Spec) error {
 	if err := c.withLedger(ctx, func(l *ledger) error {
 		claim, err := c.authorize(a, spec.Claim)
 		if claim != nil || l.rollbackTS() != 0 || len(left.Kvs) > 0 || c.meta.HasPredecessor {
-			former = l.everFollowed(claim)
+			former, a.head.HasPredecessor = l.everFollowed(claim), true
 		}
 		return err
 	}); err != nil {

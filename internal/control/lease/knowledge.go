@@ -99,16 +99,20 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// withdraw takes the puller off the grantors: at once, or after a term if plain consumers may still have rows in their buffers.
+// withdraw takes the puller off the grantors: at once, or after a term if leases that Drain does not wait for may be in use.
 func (s *Service) withdraw(ctx context.Context) error {
-	if !s.hasPlainLeases() {
+	if !s.hasPlainLeases() && !s.hasFormerLeases() {
 		return s.registry.grantors.Revoke(ctx, s.registry.id, 2*s.period())
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*s.period())
 	defer cancel()
-	grantors, _ := s.grantorsSince(time.Time{})
-	brief := newRegistry(s.config.Etcd, s.config.Self, s.config.term)
-	return brief.write(ctx, grantor{Settled: grantors[s.config.Self].Settled, Stopped: true})
+	return s.registry.stop(ctx, s.config.term)
+}
+
+func (s *Service) hasFormerLeases() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.registry.replaced && time.Now().Before(s.mu.formerLeasesLapse)
 }
 
 func (s *Service) askEtcd(ctx context.Context) {

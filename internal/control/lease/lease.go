@@ -82,6 +82,8 @@ type Service struct {
 // lease is one consumer's right to handle rows.
 type lease struct {
 	reader *pullerv1.Reader
+	// takenAt is after its subscription was stored.
+	takenAt time.Time
 	// left is closed when its consumer disconnects, and released when that can be handling no row.
 	left, released chan struct{}
 	// lapses is guarded by Service.mu. It is zero for a plain stream that is not displaced.
@@ -93,6 +95,7 @@ func New(config Config) *Service {
 	config.term, config.grace = cmp.Or(config.term, Term), cmp.Or(config.grace, Grace)
 	config.returnTime = arrivalTime
 	s := &Service{config: config, registry: newRegistry(config.Etcd, config.Self, config.grace)}
+	s.registry.replaced = config.Catalog.FollowsAnother()
 	s.mu.formerLeasesLapse = time.Now().Add(config.term)
 	s.mu.leases = map[string]map[*lease]struct{}{}
 	s.mu.departures = map[seat]*departure{}
@@ -178,7 +181,7 @@ func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease
 }
 
 func (s *Service) take(reader *pullerv1.Reader, lapses time.Time) *lease {
-	l := &lease{reader: reader, lapses: lapses, left: make(chan struct{}), released: make(chan struct{})}
+	l := &lease{reader: reader, takenAt: time.Now(), lapses: lapses, left: make(chan struct{}), released: make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mu.leases[reader.GetName()] == nil {
@@ -213,11 +216,14 @@ func (s *Service) renew(due map[uint64]*lease, waiting map[uint64]bool) *pullerv
 		return &pullerv1.HoldResponse{}
 	}
 	lapses := s.lapsesLocked()
-	response := &pullerv1.HoldResponse{ValidMs: uint32(time.Until(lapses).Milliseconds()), Endings: map[uint64]pullerv1.Ending{}}
+	response := &pullerv1.HoldResponse{ValidMs: uint32(max(time.Until(lapses), 0).Milliseconds()), Endings: map[uint64]pullerv1.Ending{}}
 	for id, l := range due {
-		if fence := s.displacerLocked(l.reader); fence != nil {
-			response.Displaced, response.Endings[id] = append(response.Displaced, id), position.EndingOf(l.reader, fence)
-		} else if !waiting[id] {
+		switch ending, ended := s.endingLocked(l.reader); {
+		case ending == pullerv1.Ending_ENDING_DELETED && s.mu.confirmedAt.Before(l.takenAt):
+			response.Unknown = append(response.Unknown, id)
+		case ended:
+			response.Displaced, response.Endings[id] = append(response.Displaced, id), ending
+		case !waiting[id]:
 			l.lapses = lapses
 		}
 	}
@@ -232,17 +238,22 @@ func (s *Service) lapsesLocked() time.Time {
 // inTouchLocked reports whether a lease granted now would last long enough for its client to renew it elsewhere.
 func (s *Service) inTouchLocked() bool { return time.Until(s.lapsesLocked()) >= s.config.term/2 }
 
-// displacerLocked returns a fence that displaces reader, or nil.
-func (s *Service) displacerLocked(reader *pullerv1.Reader) *pullerv1.Fence {
+// endingLocked reports why reader may have no lease. A subscription that the cache lacks
+// counts as deleted: its fence has gone with it, so any of its consumers may have been displaced.
+func (s *Service) endingLocked(reader *pullerv1.Reader) (_ pullerv1.Ending, ended bool) {
+	var cached *pullerv1.Fence
 	if sub := s.config.Catalog.Cached(reader.GetName()); sub != nil {
-		if fence := sub.Fence(); displaces(fence, reader) {
-			return fence
+		cached = sub.Fence()
+	}
+	for _, fence := range []*pullerv1.Fence{cached, s.mu.heard[reader.GetName()].fence} {
+		if displaces(fence, reader) {
+			return position.EndingOf(reader, fence), true
 		}
 	}
-	if fence := s.mu.heard[reader.GetName()].fence; displaces(fence, reader) {
-		return fence
+	if cached == nil {
+		return pullerv1.Ending_ENDING_DELETED, true
 	}
-	return nil
+	return 0, false
 }
 
 // displaces reports whether fence has a later consumer for reader's part, or is that of a later subscription

@@ -32,6 +32,8 @@ type world struct {
 	store       catalog.Store
 	term, grace time.Duration
 	a, b        *puller
+	// ledger, if set, lists the pullers as running.
+	ledger *clientv3.Client
 }
 
 type puller struct {
@@ -50,12 +52,17 @@ func newWorld(t *testing.T, term, grace time.Duration) *world {
 	t.Cleanup(w.pool.Close)
 	w.a = w.start()
 	catalogtest.Background(t, w.a.catalog.Run)
-	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: [][]byte{{'a'}, {'b'}}, Parts: 2}))
-	catalogtest.Must(w.a.catalog.Create(t.Context(), spec, admission.Census{}))
+	w.createOrders()
 	w.b = w.start()
 	w.a.members, w.b.members = []string{w.b.address}, []string{w.a.address}
 	w.round(w.a, w.b, w.a)
 	return w
+}
+
+func (w *world) createOrders() {
+	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: [][]byte{{'a'}, {'b'}}, Parts: 2}))
+	spec.Claim = w.ledger != nil
+	catalogtest.Must(w.a.catalog.Create(w.t.Context(), spec, admission.Census{}))
 }
 
 func (w *world) start() *puller {
@@ -70,7 +77,11 @@ func (w *world) start() *puller {
 
 // boot gives p a fresh process. Nobody may be calling it.
 func (w *world) boot(p *puller) {
-	p.catalog = catalogtest.Must(catalog.Open(w.t.Context(), catalog.Config{Etcd: w.etcd, Store: w.store, Logger: slog.New(slog.DiscardHandler)}))
+	config := catalog.Config{Etcd: w.etcd, Store: w.store, Logger: slog.New(slog.DiscardHandler)}
+	if w.ledger != nil {
+		config.Ledger, config.Self = w.ledger, p.address
+	}
+	p.catalog = catalogtest.Must(catalog.Open(w.t.Context(), config))
 	p.Service = New(Config{
 		Catalog: p.catalog, Etcd: w.etcd, Self: p.address, Peers: func() []string { return slices.Clone(p.members) }, Dial: w.pool.Conn, term: w.term, grace: w.grace,
 	})
@@ -458,8 +469,7 @@ func TestDeletingAndCreatingAgainFencesTheOldConsumer(t *testing.T) {
 	if err := w.a.catalog.Delete(t.Context(), "orders"); err != nil {
 		t.Fatal(err)
 	}
-	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: [][]byte{{'a'}, {'b'}}, Parts: 2}))
-	catalogtest.Must(w.a.catalog.Create(t.Context(), spec, admission.Census{}))
+	w.createOrders()
 	first, second := w.awaitTurn(w.takeOver(0)), w.awaitTurn(w.takeOver(1)) // Any part of the new subscription may have the old consumer's keys.
 	w.wantWaiting(first)
 	w.wantWaiting(second)

@@ -89,8 +89,8 @@ func (s *Service) open(ctx context.Context, reader *pullerv1.Reader, first *fair
 func (s *Service) check(reader *pullerv1.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if fence := s.displacerLocked(reader); fence != nil {
-		return position.Ended(reader, position.EndingOf(reader, fence))
+	if ending, ended := s.endingLocked(reader); ended {
+		return position.Ended(reader, ending)
 	}
 	if !s.inTouchLocked() {
 		return status.Error(codes.Unavailable, "this puller is cut off from etcd, and cannot tell whether another consumer has taken over; try another")

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 )
 
 const grantorPrefix = "/fairfeed/leases/grantors/"
+
+var errEntryChanged = errors.New("the puller's entry among the grantors has changed since it was read")
 
 // grantor is what etcd holds of a puller that may have leases outstanding.
 type grantor struct {
@@ -27,6 +30,8 @@ type grantor struct {
 
 	// id is the etcd lease that the entry is on.
 	id clientv3.LeaseID
+	// revision is that at which it was stored, or 0.
+	revision int64
 }
 
 // registry keeps this puller among the grantors, for grace after each renewal.
@@ -37,7 +42,7 @@ type registry struct {
 
 	// id is that of its own entry, or 0.
 	id clientv3.LeaseID
-	// replaced says that it has found an entry at its address that was not its own.
+	// replaced says that an earlier process at its address may have left leases.
 	replaced bool
 }
 
@@ -54,8 +59,12 @@ func (r *registry) list(ctx context.Context) (map[string]grantor, error) {
 	all := map[string]grantor{}
 	// An entry that cannot be read counts too, as a grantor that has promised nothing.
 	for _, entry := range membership.Entries[grantor](stored, grantorPrefix) {
-		entry.Record.id = entry.Lease
-		all[entry.Address] = entry.Record
+		g := entry.Record
+		g.id, g.revision = entry.Lease, stored[grantorPrefix+entry.Address].ModRevision
+		if g.Settled >= g.revision { // It counts in the revisions of another etcd.
+			g.Settled = 0
+		}
+		all[entry.Address] = g
 	}
 	return all, nil
 }
@@ -79,25 +88,46 @@ func (r *registry) renew(ctx context.Context) (map[string]grantor, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !found {
+	if !found && !r.replaced {
 		own.Settled = revision
 	}
 	r.replaced = r.replaced || found
-	if err := r.write(ctx, grantor{Settled: own.Settled, id: id}); err != nil {
+	if err := r.write(ctx, grantor{Settled: own.Settled, id: id, revision: own.revision}); err != nil {
 		return nil, err
 	}
 	return r.list(ctx)
 }
 
-// write replaces the puller's entry. One whose id is 0 gets a new id.
+// stop leaves an entry that says so, for a short lifetime. It spares that of a later process.
+func (r *registry) stop(ctx context.Context, lifetime time.Duration) error {
+	all, err := r.list(ctx)
+	own, found := all[r.self]
+	if err != nil || found && own.id != r.id {
+		return err
+	}
+	brief := newRegistry(r.grantors.Etcd, r.self, lifetime)
+	return brief.write(ctx, grantor{Settled: own.Settled, Stopped: true, revision: own.revision})
+}
+
+// write replaces the entry that own was made from, and no other: etcd may have been restored or replaced since that was read.
+// One whose id is 0 gets a new id.
 func (r *registry) write(ctx context.Context, own grantor) (err error) {
 	if own.id == 0 {
 		if own.id, _, err = r.grantors.Grant(ctx); err != nil {
 			return err
 		}
 	}
-	if err := r.grantors.Put(ctx, own.id, own); err != nil {
+	value, err := json.Marshal(own)
+	if err != nil {
 		return err
+	}
+	unchanged := clientv3.Compare(clientv3.ModRevision(r.grantors.Key), "=", own.revision)
+	written, err := r.grantors.Etcd.Txn(ctx).If(unchanged).Then(clientv3.OpPut(r.grantors.Key, string(value), clientv3.WithLease(own.id))).Commit()
+	if err != nil {
+		return err
+	}
+	if !written.Succeeded {
+		return errEntryChanged
 	}
 	r.id = own.id
 	return nil

@@ -95,6 +95,9 @@ func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part u
 		if err != nil {
 			return nil, false
 		}
+		if _, listed := grantors[s.config.Self]; !listed && s.config.Catalog.FollowsAnother() {
+			grantors[s.config.Self] = grantor{}
+		}
 	}
 	lapsed := takeover.Learned.Add(s.config.term)
 	request := &pullerv1.VacateRequest{Fence: sub.Fence(), Part: part}

@@ -152,6 +152,10 @@ func (s *Service) Witness(_ context.Context, request *pullerv1.WitnessRequest) (
 		response.Fences = append(response.Fences, h.fence)
 	}
 	s.mu.Unlock()
-	response.Fences = append(response.Fences, s.config.Catalog.FencesAfter(request.Revision)...)
+	fences, whole := s.config.Catalog.FencesAfter(request.Revision)
+	if !whole {
+		return nil, status.Error(codes.Unavailable, "a delete may have erased a takeover that the caller has missed")
+	}
+	response.Fences = append(response.Fences, fences...)
 	return response, nil
 }

@@ -49,9 +49,16 @@ func Ended(reader *pullerv1.Reader, ending pullerv1.Ending) error {
 		return status.Errorf(codes.Aborted, "a seek or an import has moved subscription %q; subscribe again", reader.Name)
 	case pullerv1.Ending_ENDING_DIVIDED:
 		return status.Errorf(codes.Aborted, "subscription %q has been given other parts; subscribe again, to each of them", reader.Name)
+	case pullerv1.Ending_ENDING_DELETED:
+		return NotFound(reader.Name)
 	default:
 		return status.Errorf(codes.Aborted, "another consumer has taken over part %d of subscription %q", reader.Part, reader.Name)
 	}
+}
+
+// NotFound is the error for a name that no subscription has.
+func NotFound(name string) error {
+	return status.Errorf(codes.NotFound, "no subscription is named %q", name)
 }
 
 // changed is the error for a reader that does not know its subscription's last change in place.

@@ -29,6 +29,7 @@ const (
 	// By a seek or an import.
 	Ending_ENDING_MOVED   Ending = 1
 	Ending_ENDING_DIVIDED Ending = 2
+	Ending_ENDING_DELETED Ending = 3
 )
 
 // Enum value maps for Ending.
@@ -37,11 +38,13 @@ var (
 		0: "ENDING_TAKEN_OVER",
 		1: "ENDING_MOVED",
 		2: "ENDING_DIVIDED",
+		3: "ENDING_DELETED",
 	}
 	Ending_value = map[string]int32{
 		"ENDING_TAKEN_OVER": 0,
 		"ENDING_MOVED":      1,
 		"ENDING_DIVIDED":    2,
+		"ENDING_DELETED":    3,
 	}
 )
 
@@ -228,8 +231,10 @@ type HoldResponse struct {
 	// 0 if this puller may have missed a takeover: the client then turns to another.
 	ValidMs uint32 `protobuf:"varint,1,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
 	// But for these, which are displaced. Each keeps its successor waiting until it is released or lapses.
-	Displaced     []uint64          `protobuf:"varint,2,rep,packed,name=displaced,proto3" json:"displaced,omitempty"`
-	Endings       map[uint64]Ending `protobuf:"bytes,3,rep,name=endings,proto3" json:"endings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=fairfeed.puller.v1.Ending"`
+	Displaced []uint64          `protobuf:"varint,2,rep,packed,name=displaced,proto3" json:"displaced,omitempty"`
+	Endings   map[uint64]Ending `protobuf:"bytes,3,rep,name=endings,proto3" json:"endings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=fairfeed.puller.v1.Ending"`
+	// These get no time either, since this puller cannot tell yet whether their subscriptions are new or deleted. Ask again.
+	Unknown       []uint64 `protobuf:"varint,4,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +286,13 @@ func (x *HoldResponse) GetDisplaced() []uint64 {
 func (x *HoldResponse) GetEndings() map[uint64]Ending {
 	if x != nil {
 		return x.Endings
+	}
+	return nil
+}
+
+func (x *HoldResponse) GetUnknown() []uint64 {
+	if x != nil {
+		return x.Unknown
 	}
 	return nil
 }
@@ -941,11 +953,12 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x06Handed\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12#\n" +
 	"\rsnapshot_rows\x18\x02 \x01(\x04R\fsnapshotRows\x12\x18\n" +
-	"\asession\x18\x03 \x01(\x04R\asession\"\xe8\x01\n" +
+	"\asession\x18\x03 \x01(\x04R\asession\"\x82\x02\n" +
 	"\fHoldResponse\x12\x19\n" +
 	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x12\x1c\n" +
 	"\tdisplaced\x18\x02 \x03(\x04R\tdisplaced\x12G\n" +
-	"\aendings\x18\x03 \x03(\v2-.fairfeed.puller.v1.HoldResponse.EndingsEntryR\aendings\x1aV\n" +
+	"\aendings\x18\x03 \x03(\v2-.fairfeed.puller.v1.HoldResponse.EndingsEntryR\aendings\x12\x18\n" +
+	"\aunknown\x18\x04 \x03(\x04R\aunknown\x1aV\n" +
 	"\fEndingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x1a.fairfeed.puller.v1.EndingR\x05value:\x028\x01\"G\n" +
@@ -1005,11 +1018,12 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"\x10confirmed_ago_ms\x18\x02 \x01(\x04R\x0econfirmedAgoMs\")\n" +
 	"\vHearRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"\x0e\n" +
-	"\fHearResponse*E\n" +
+	"\fHearResponse*Y\n" +
 	"\x06Ending\x12\x15\n" +
 	"\x11ENDING_TAKEN_OVER\x10\x00\x12\x10\n" +
 	"\fENDING_MOVED\x10\x01\x12\x12\n" +
-	"\x0eENDING_DIVIDED\x10\x022\x97\x03\n" +
+	"\x0eENDING_DIVIDED\x10\x02\x12\x12\n" +
+	"\x0eENDING_DELETED\x10\x032\x97\x03\n" +
 	"\x06Leases\x12M\n" +
 	"\x04Hold\x12\x1f.fairfeed.puller.v1.HoldRequest\x1a .fairfeed.puller.v1.HoldResponse(\x010\x01\x12N\n" +
 	"\tAwaitTurn\x12\x1a.fairfeed.puller.v1.Reader\x1a%.fairfeed.puller.v1.AwaitTurnResponse\x12O\n" +
