@@ -264,6 +264,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A restored copy missed changes after a change of parts](restored-batches-miss-changes.md)
 - [A seek hid the restore of a MySQL replica](seek-hides-mysql-restore.md)
 - [A seek past a reorganization emptied the table](seek-past-reorganization-empties-table.md)
+- [A stream that waited for the definitions was said to have no consumer](held-stream-has-no-consumer.md)
 
 ### Exports, imports and etcd
 

@@ -158,3 +158,16 @@ func TestAStatusThatOverlapsAChangeOrADeleteKeepsThePosition(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamThatHasGivenUpItsLegsIsStillConnected(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.consume("orders", must(w.create(snapshotOf("orders", 10))).StartTs)
+	schemas := &peerv1.LegReport{SentTs: w.show("orders").CheckpointTs, WaitingFor: "transaction 7"}
+	w.Advance(time.Minute)
+	w.report("a", &peerv1.SubscriptionReport{Name: "orders", SchemaLegs: []*peerv1.LegReport{schemas}})
+	sub := w.show("orders")
+	if wantConsumerSpared(t, sub, "which wait for transaction 7"); !sub.Parts[0].Connected {
+		t.Error("it counts as having no consumer")
+	}
+}

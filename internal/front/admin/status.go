@@ -137,10 +137,27 @@ func (o *observation) blameSchemas(schemaLegs []*peerv1.LegReport) {
 		if int(schemas.Part) >= len(o.legs) {
 			continue
 		}
+		waitingFor := "TiDB's definitions of its tables, which wait for " + schemas.WaitingFor
 		for _, leg := range o.legs[schemas.Part] {
 			if tso.Sub(leg.SentTs, schemas.SentTs) > HeldAfter {
-				leg.SentTs, leg.WaitingFor = schemas.SentTs, "TiDB's definitions of its tables, which wait for "+schemas.WaitingFor
+				leg.SentTs, leg.WaitingFor = schemas.SentTs, waitingFor
 			}
+		}
+		if tso.Sub(o.now, schemas.SentTs) > HeldAfter && schemas.WaitingFor != "" {
+			o.standIn(int(schemas.Part), waitingFor)
+		}
+	}
+}
+
+// standIn reports for the legs that a stream has given up while it waits. They count as far as the part has acknowledged.
+func (o *observation) standIn(part int, waitingFor string) {
+	acked, phase := o.progress[part], peerv1.LegReport_LOG
+	if len(acked.Owed) > 0 {
+		phase = peerv1.LegReport_SNAPSHOT
+	}
+	for _, span := range o.withoutLeg(part).Subtract(o.unseen) {
+		if o.sub.Parts[part].Ranges.Overlaps(span) {
+			o.legs[part] = append(o.legs[part], &peerv1.LegReport{Span: span.Proto(), Phase: phase, SentTs: acked.TS, WaitingFor: waitingFor, ConsumerKeepsUp: true})
 		}
 	}
 }
