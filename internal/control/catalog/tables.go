@@ -130,7 +130,7 @@ func (change Change) MustBeHeard(changed *Subscription) bool {
 	if change.OfRules() {
 		return change.Columns != nil || change.Where != nil || hasRemovedTables(nil, change.AddTables) || change.brings(changed) != fairfeedv1.Edit_BRINGS_ALL
 	}
-	return change.ChangesOnly && len(change.Add) > 0 || len(change.Add.Intersect(changed.ChangesOnlyKeys())) > 0
+	return len(change.Remove) > 0 || change.ChangesOnly && len(change.Add) > 0 || len(change.Add.Intersect(changed.ChangesOnlyKeys())) > 0
 }
 
 // rulesSince reports whether the changes of rules after ts may have taken rows from s's copy, and whether they may have brought it some.

@@ -27,3 +27,19 @@ func TestAChangeOfRulesThatNoScanMakesUpForWaitsForEveryPuller(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalOfKeysWaitsForEveryPuller(t *testing.T) {
+	w := newWorld(t)
+	w.cfg.AwaitHeard = func(context.Context, *catalog.Subscription) error {
+		return status.Error(codes.Unavailable, "puller b has not answered")
+	}
+	prefixes := [][]byte{[]byte("order/"), []byte("secret/")}
+	must(w.cfg.Catalog.Create(w.ctx, must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: prefixes})), admission.Census{}))
+	request := &fairfeedv1.ChangeSubscriptionRequest{Name: "orders", Remove: &fairfeedv1.Keys{Prefixes: prefixes[1:]}}
+	for range 2 {
+		_, err := w.change(w.ctx, request)
+		catalogtest.WantError(t, err, codes.Unavailable, "puller b has not answered")
+	}
+	w.cfg.AwaitHeard = func(context.Context, *catalog.Subscription) error { return nil }
+	must(w.change(w.ctx, request))
+}
