@@ -4,6 +4,8 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"math"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -26,7 +28,7 @@ const (
 const (
 	// leastID is below the id of every table, since its database has one first.
 	leastID = 1
-	// resumedWithin is how long after a task the same tool is taken to go on with its tables.
+	// A tool may go on with a task's tables within resumedWithin, at its next run after that, and for as long again.
 	resumedWithin = 24 * time.Hour
 )
 
@@ -55,6 +57,8 @@ type Record struct {
 	// Until is when its keys are scanned. It is chosen only after Ended has been stored.
 	Ended bool   `json:"ended,omitempty"`
 	Until uint64 `json:"until,string,omitempty"`
+	// NextUntil is that of the tool's next run after resumedWithin, if that may have gone on with its tables.
+	NextUntil uint64 `json:"next_until,string,omitempty"`
 }
 
 // Name is unique.
@@ -116,10 +120,22 @@ func (r *Record) resumable() map[int64]bool {
 	return ids
 }
 
+// awaitsNextRun reports whether it has ended, and its tool may yet come back to its tables.
+func (r *Record) awaitsNextRun() bool {
+	return r.Until != 0 && r.NextUntil == 0 && len(r.Filled) > len(r.Settled)
+}
+
+func (r *Record) hasToolOf(task *Record) bool {
+	return r.IsTask() && path.Dir(r.Source) == path.Dir(task.Source)
+}
+
 // expiry is the GC safepoint above which a record that has its end is of no use.
 func (r *Record) expiry() uint64 {
-	if len(r.Filled) > len(r.Settled) {
-		return tso.Add(r.Until, resumedWithin)
+	switch {
+	case r.awaitsNextRun():
+		return math.MaxUint64
+	case r.NextUntil != 0:
+		return max(r.Until, tso.Add(r.NextUntil, resumedWithin))
 	}
 	return r.Until
 }

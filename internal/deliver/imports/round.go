@@ -118,6 +118,8 @@ func (s *session) dueRecords(life, call context.Context) (due []*Record, whole b
 	for _, r := range s.records {
 		next, gone := new(*r), s.live[r.Source] != r.Revision
 		switch {
+		case r.awaitsNextRun():
+			next = s.succeeded(r)
 		case r.Until != 0:
 			next = nil
 		case r.Ended:

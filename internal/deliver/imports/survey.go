@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"path"
 	"slices"
 	"strconv"
 
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -79,6 +79,18 @@ func (s *session) ended(life context.Context, r *Record, goneTS uint64) *Record 
 	return &next
 }
 
+// succeeded returns the version of r that names its tool's next run, or nil if none has ended.
+func (s *session) succeeded(r *Record) (next *Record) {
+	for _, other := range s.records {
+		isLater := other.hasToolOf(r) && other.From > tso.Add(r.Until, resumedWithin)
+		if isLater && other.Until != 0 && (next == nil || other.Until > next.NextUntil) {
+			next = new(*r)
+			next.NextUntil = other.Until
+		}
+	}
+	return next
+}
+
 // survey returns what work has made of r, or nil while that runs.
 func (s *session) survey(life context.Context, r *Record, work func(context.Context) (Record, error)) *Record {
 	if s.surveys[r] == nil {
@@ -116,7 +128,7 @@ func (c *Config) findFilled(ctx context.Context, r Record, others []*Record) (Re
 	resumable := make(map[int64]bool)
 	var labelled ranges
 	for _, other := range others {
-		if other.IsTask() && path.Dir(other.Source) == path.Dir(r.Source) {
+		if other.hasToolOf(&r) {
 			maps.Copy(resumable, other.resumable())
 		} else if other.Revision > r.Revision && !r.isRestore() {
 			labelled = append(labelled, other.Ranges...)

@@ -2,6 +2,7 @@ package imports
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,16 +47,18 @@ func TestAToolMayResumeTheTablesOfItsLastDay(t *testing.T) {
 	s := newSite(t)
 	key := s.put(restorePrefix+"first", "")
 	s.fill(target, backupTS)
-	first := s.ends(key, target)
+	s.ends(key, target)
 	s.check(s.findWitnesses(t.Context()))
 	s.safepoint.Store(s.pass(time.Hour))
 	s.check(s.AwaitBegun(t.Context(), s.pass(0)))
 	s.ends(s.put(lightningPrefix+"other", ""))
 	s.ends(s.put(restorePrefix+"second", ""), target)
+	s.check(s.AwaitBegun(t.Context(), s.pass(resumedWithin)))
+	last := s.ends(s.put(restorePrefix+"next-day", ""), target)
 
-	s.pass(resumedWithin)
+	s.pass(resumedWithin + 2*notice)
 	s.safepoint.Store(s.pass(0))
-	s.await("the records to expire", func() bool { return s.pass(cursorInterval) > first.expiry() && len(s.Latest()) == 0 })
+	s.await("the records to expire", func() bool { return s.pass(cursorInterval) > last.Until && len(s.Latest()) == 0 })
 	s.check(s.AwaitBegun(t.Context(), s.pass(0)))
 	s.ends(s.put(restorePrefix+"third", ""))
 }
@@ -98,4 +101,26 @@ func TestAnImportEndsThoughAShardIsCutOff(t *testing.T) {
 	s.fill(target, backupTS)
 	s.cut(schema.IDKeys(8, 8))
 	s.ends(key, target, 7, 8)
+}
+
+func TestAToolMayResumeTheTablesOfItsLastRunAtAnyTime(t *testing.T) {
+	s := newSite(t)
+	key := s.put(lightningPrefix+"friday", "")
+	s.fill(target, s.pass(0))
+	s.ends(key, target)
+	s.check(s.findWitnesses(t.Context()))
+	s.check(s.AwaitBegun(t.Context(), s.pass(time.Hour)))
+	s.ends(s.put(lightningPrefix+"friday-again", ""), target)
+	other := s.ends(s.put(restorePrefix+"other", ""))
+
+	s.safepoint.Store(s.pass(3 * resumedWithin))
+	s.await("records to expire", func() bool {
+		s.pass(cursorInterval)
+		return !slices.ContainsFunc(s.Latest(), func(r *Record) bool { return r.Name() == other.Name() })
+	})
+	s.check(s.AwaitBegun(t.Context(), s.pass(0)))
+	s.ends(s.put(lightningPrefix+"monday", ""), target)
+	s.safepoint.Store(s.pass(time.Hour))
+	s.check(s.AwaitBegun(t.Context(), s.pass(0)))
+	s.ends(s.put(lightningPrefix+"again", ""), target)
 }
