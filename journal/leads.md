@@ -134,13 +134,10 @@ Rules for columns and rows:
 
 Restores, imports and holds:
 
-- A real restore of PD takes the GC safepoint back too, so a subscription with no snapshot could cross collected history. The stand-in cannot play that.
+- A shard that is lost while its subscription is deleted, or its cluster's etcd is lost, may go unnoticed at the import. So may a collection while no puller runs, if PD is then restored.
 - A consumer's copy that goes by tables' names, and not ids, is still wrong after a seek. A restored copy's part with no position begins at its acknowledgement.
-- An export from before a lost shard forgets the loss. The check of debts in `publish` does not cover imports, and removing raw keys does not wait for every puller.
-- The roll call counts its 75 s by PD's clock, so a step may end it early. A PD that elects more often than that keeps a dead cluster listed.
-- An import is missed if its tool resumes after over a day, or if `DELETE` empties the table after the tool has registered.
-- A `pause` after a restore of etcd makes a later export's settings be skipped. A cluster with only held subscriptions may lose its GC hold. One expired part may fail the others.
-- Seen once: a cluster that is cut off from PD starts a sink that another has claimed, since `TakeOverSink` does not call `CheckLedger`.
+- The check of debts in `publish` does not cover imports. An import is missed if `DELETE` empties the table after the tool has registered. One expired part may fail the others.
+- A PD that elects more often than every 75 s keeps a dead cluster listed, since each election renews etcd's leases. That only delays a claim.
 
 Sinks:
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -44,7 +45,14 @@ func (s *Store) SafepointWithin(ctx context.Context, patience time.Duration) (ui
 	if round.err != nil {
 		return 0, fmt.Errorf("asking the placement server for the GC safepoint: %w", round.err)
 	}
-	return round.ts, nil
+	return max(round.ts, s.safepoints.floor.Load()), nil
+}
+
+// RaiseSafepoint sets the least that Safepoint returns. A placement server that was restored has forgotten how far the nodes have collected.
+func (s *Store) RaiseSafepoint(ts uint64) {
+	s.safepoints.mu.Lock()
+	defer s.safepoints.mu.Unlock()
+	s.safepoints.floor.Store(max(s.safepoints.floor.Load(), ts))
 }
 
 // readSafepoint returns the later of the two safepoints. TiDB announces one in etcd, destroys the
@@ -94,6 +102,8 @@ func readAnnouncedSafepoint(ctx context.Context, conn *grpc.ClientConn) (uint64,
 // in flight, as singleflight does, could return an answer older than the call.
 type safepointReader struct {
 	read func() (uint64, error)
+	// floor is written under mu.
+	floor atomic.Uint64
 
 	mu        sync.Mutex
 	next      *safepointRound

@@ -94,3 +94,13 @@ func TestAReadOfTheSafepointWaitsOnlyAsLongAsAllItsCallersCan(t *testing.T) {
 		}
 	})
 }
+
+func TestSafepointIsNoLowerThanItWasRaisedTo(t *testing.T) {
+	store := connect(t, &fakeStore{safepoint: &pdpb.GetGCSafePointResponse{Header: fakeHeader, SafePoint: 100}})
+	for _, step := range []struct{ raised, want uint64 }{{90, 100}, {120, 120}, {0, 120}} {
+		store.RaiseSafepoint(step.raised)
+		if got, err := store.Safepoint(t.Context()); got != step.want || err != nil {
+			t.Errorf("after a raise to %d, got %d and error %v", step.raised, got, err)
+		}
+	}
+}

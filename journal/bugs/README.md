@@ -216,6 +216,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Consumers that came back together did not renew the hold](return-does-not-renew-hold.md)
 - [A run of changes held history for ever](change-holds-history-for-ever.md)
 - [`resume` did not renew the hold of a subscription that was not paused](resume-does-not-renew-hold.md)
+- [A held subscription lost its history while its cluster was stopped](stopped-cluster-loses-held-history.md)
+- [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md)
 
 ### What a copy is owed
 
@@ -223,6 +225,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
 - [Rows that a sink had left in a topic or a receiver escaped the next clear](left-rows-escape-clear.md)
 - [A replay to before a bulk import brings the older rows back](replay-undoes-bulk-import.md)
+- [Keys could still be sent after their removal had returned](removed-keys-still-come.md)
 - [A webhook's change of address dropped the rows that it was owed](address-change-drops-owed-rows.md)
 - [A move with `--changes-only` dropped the rest of a snapshot](changes-only-move-drops-snapshot.md)
 - [A sink that was deleted and created again left deleted rows at its destination](created-again-keeps-deleted-rows.md)
@@ -368,6 +371,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After an upgrade, a replay narrowed a table that the copy had whole](older-export-loses-deletes.md)
 - [An earlier command's export dropped `--keys-only`](old-export-drops-keys-only.md)
 - [A restart ended an empty puller's wait for a witness](restarted-empty-puller-serves-restored-pd.md)
+- [An export from before a lost shard forgot the loss](export-forgets-lost-shard.md)
+- [A pause after a restore of etcd hid every setting of a later export](pause-hides-exported-settings.md)
+- [A cluster that was cut off from PD started a sink that another had claimed](cut-off-cluster-starts-claimed-sink.md)
+- [A step of PD's clock ended the wait for a witness](clock-step-ends-roll-call.md)
 
 ### Consumers, takeovers and gateways
 
@@ -725,6 +732,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A stream heard of a change to a table that it had never been told of](restart-in-restore-stops-kafka-sink.md)
 - [A restore that began while the pullers restarted was never scanned](restore-during-restart-is-missed.md)
 - [A second try at a restore was never scanned](retried-restore-loses-rows.md)
+- [An import that resumed after more than a day was never scanned](late-resumed-import-is-missed.md)
 - [A read that failed let watermarks pass a restore](slow-node-lets-watermarks-pass-a-restore.md)
 - [A job of IMPORT INTO that could not be read counted as ended](unreadable-job-counts-as-ended.md)
 

@@ -92,7 +92,11 @@ func (c *Catalog) Now(ctx context.Context) (uint64, error) {
 }
 
 func (c *Catalog) safepoint(ctx context.Context) (uint64, error) {
-	return call(ctx, Placement, c.store.Safepoint)
+	ts, err := call(ctx, Placement, c.store.Safepoint)
+	if err == nil {
+		c.lastSafepoint.Store(ts)
+	}
+	return ts, err
 }
 
 func invalid(format string, args ...any) error {

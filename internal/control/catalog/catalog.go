@@ -36,6 +36,8 @@ type Store interface {
 	Now(ctx context.Context) (uint64, error)
 	// Safepoint returns the timestamp below which history may be gone.
 	Safepoint(ctx context.Context) (uint64, error)
+	// RaiseSafepoint has this process take ts for the safepoint while the server's is lower.
+	RaiseSafepoint(ts uint64)
 	gchold.Store
 }
 
@@ -89,6 +91,8 @@ type Catalog struct {
 	lookedAt    atomic.Int64
 	// term is that of etcd's leader in its last answer.
 	term atomic.Uint64
+	// lastSafepoint is from the last read of that.
+	lastSafepoint atomic.Uint64
 	// servedElsewhere is set only while a catalog of an earlier release is first opened.
 	servedElsewhere map[uint64]uint64
 	// compactor is nil unless Config.CompactEtcd is set.
@@ -114,7 +118,7 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 		logger:      cmp.Or(cfg.Logger, slog.Default()),
 		writes:      newWriteQueue(),
 		returns:     returns{at: map[returnedPart]uint64{}},
-		ledger:      &ledger{etcd: cmp.Or(cfg.Ledger, cfg.Etcd), turn: make(chan struct{}, 1)},
+		ledger:      &ledger{etcd: cmp.Or(cfg.Ledger, cfg.Etcd), turn: make(chan struct{}, 1), raiseSafepoint: cfg.Store.RaiseSafepoint},
 		judged:      judgements{byName: map[string]judgement{}, wanted: map[string]bool{}},
 		ledgerGrace: min(cmp.Or(cfg.LedgerGrace, defaultLedgerGrace), defaultLedgerGrace),
 	}

@@ -269,6 +269,7 @@ func (c *Catalog) swap(sub *Subscription, prior record, batch *ledgerBatch) (ver
 		CatalogId: c.ID(), Stamp: sub.stamp(), SubscriptionId: sub.ID, RollbackTs: l.rollbackTS(), Place: sub.place(),
 		Keys: covering(touched).Proto(), Outlined: keyBytes(touched) > maxFormerBytes, EverFollowed: covering(touched.Union(sub.shape.editions.everCleared())).Proto(),
 		RowsStamp: prior.GetRowsStamp(), Replays: prior.GetReplays(), Restarts: prior.GetRestarts(),
+		LossStamp: max(prior.GetLossStamp(), sub.head.LossStamp), Lost: sub.Lost,
 	}
 	rulesTook, rulesBrought := sub.rulesSince(prior.GetStamp())
 	if sub.WantsRows() || rulesBrought {

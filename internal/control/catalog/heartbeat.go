@@ -35,9 +35,10 @@ var errUnlisted = unavailable("this puller has not reached " + ledgerName + " fo
 type pulse struct {
 	at time.Time
 	ts uint64
-	// claims and heads are the revisions that it had seen, and holds what it told of.
+	// claims and heads are the revisions that it had seen, and holds and firstHeld what it told of.
 	claims, heads int64
 	holds         []uint64
+	firstHeld     string
 	// heeded is the revision of the ledger up to which it has stopped serving what it has lost.
 	heeded int64
 	// unfinished says that some subscription waits, or that its consumers may not have stopped.
@@ -166,7 +167,11 @@ func (c *Catalog) settleAll(ctx context.Context, next *pulse) (restored []*Subsc
 	}
 	originalIsGone := c.runningOriginal() == ""
 	for _, sub := range c.All() {
-		switch verdict := c.judgementOf(sub).verdict; {
+		verdict := c.judgementOf(sub).verdict
+		if verdict == held || verdict == blocked {
+			next.firstHeld = min(cmp.Or(next.firstHeld, sub.Name), sub.Name)
+		}
+		switch {
 		case verdict == served || verdict == held && (l.pulse.at.IsZero() || time.Since(sub.Learned) >= c.config.LeaseTerm):
 			continue
 		case verdict == held:
@@ -202,7 +207,10 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 		// A catalog that is too full for this cannot change either.
 		if resp, err := c.commit(ctx, conditions(revisionIs(beatKey, found.beatRevision)), clientv3.OpPut(beatKey, sortable(l.now))); err == nil && resp.Succeeded {
 			own := l.catalog(c.ID())
-			ops = append(ops, clientv3.OpTxn(conditions(own.unchanged()), []clientv3.Op{own.put(&catalogv1.Claim{CatalogId: c.ID(), Stamp: l.now, Holds: next.holds})}, nil))
+			beat := &catalogv1.Claim{
+				CatalogId: c.ID(), Stamp: l.now, Holds: next.holds, FirstHeld: next.firstHeld, Safepoint: max(own.GetSafepoint(), c.lastSafepoint.Load()),
+			}
+			ops = append(ops, clientv3.OpTxn(conditions(own.unchanged()), []clientv3.Op{own.put(beat)}, nil))
 		}
 	}
 	if err := l.commit(ctx, nil, ops...); err != nil {
@@ -212,11 +220,11 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 	return c.tellWitness(ctx)
 }
 
-// releaseAbandonedHolds ends those of each catalog that is not running, and has no name left.
+// releaseAbandonedHolds ends those of each catalog that is not running, and has no subscription left.
 func (c *Catalog) releaseAbandonedHolds(ctx context.Context) error {
 	l := c.ledger
 	for _, other := range slices.Collect(maps.Values(l.dirs[catalogsDir])) {
-		if !other.isLive() || other.CatalogId == c.ID() || l.running(everyRevision, other.CatalogId) != "" || len(l.namesOf(other.CatalogId)) > 0 {
+		if !other.isLive() || other.CatalogId == c.ID() || l.running(everyRevision, other.CatalogId) != "" || len(c.holdersIn(other)) > 0 {
 			continue
 		}
 		holds := other.Holds
@@ -233,6 +241,15 @@ func (c *Catalog) releaseAbandonedHolds(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// holdersIn returns names for which another catalog keeps history. This one has those of a catalog whose place it has taken.
+func (c *Catalog) holdersIn(catalog record) []string {
+	names := c.ledger.namesOf(catalog.CatalogId)
+	if catalog.FirstHeld != "" && !c.speaksFor(catalog.CatalogId) && !slices.Contains(names, catalog.FirstHeld) {
+		names = append(names, catalog.FirstHeld)
+	}
+	return names
 }
 
 func (l *ledger) namesOf(catalog uint64) (names []string) {

@@ -43,7 +43,7 @@ func (c *Catalog) OtherHolders(ctx context.Context, safepoint uint64) (holders [
 			} else if slices.Contains(c.meta.FormerIds, other.CatalogId) {
 				holder, renewed = "this cluster as it was before etcd was restored", c.meta.RestoredTs
 			}
-			if names := l.namesOf(other.CatalogId); len(names) > 0 && safepoint <= renewed && tso.Sub(l.now, renewed) < c.holds.TTL() {
+			if names := c.holdersIn(other); len(names) > 0 && safepoint <= renewed && tso.Sub(l.now, renewed) < c.holds.TTL() {
 				if holder += ", for " + slices.Min(names); len(names) > 1 {
 					holder += fmt.Sprintf(" and %d more", len(names)-1)
 				}

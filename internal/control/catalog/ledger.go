@@ -22,7 +22,7 @@ import (
 //	names/NAME          who owns a name
 //	places/HASH/NAME    the same claim, as of that name's last delivery to a topic or a receiver
 //	markers/HASH        the highest number that a file sink's part has reserved
-//	catalogs/ID         a catalog's last heartbeat, and its GC holds
+//	catalogs/ID         a catalog's last heartbeat, its GC holds and the safepoint
 //	registered/ID       written before a catalog's first heartbeat, under its first id, and never removed
 //	pullers/ADDRESS     a process's last heartbeat, and how much of the ledger it has heeded
 //	rollback            when the ledger was last found to have gone back
@@ -83,6 +83,8 @@ type ledger struct {
 	// lease is that of its own listing, and expired has those of others that have run out.
 	lease   clientv3.LeaseID
 	expired map[int64]bool
+	// raiseSafepoint is Store.RaiseSafepoint.
+	raiseSafepoint func(uint64)
 }
 
 // withLedger calls do with a mirror that has every earlier write. Callers that wait together share one read.
@@ -124,6 +126,9 @@ func (c *Catalog) readLedger(ctx context.Context) (err error) {
 	}
 	l.term = resp.Header.RaftTerm
 	c.callRoll(false)
+	if err := c.timeRollCall(ctx); err != nil {
+		return err
+	}
 	return l.findExpired(ctx)
 }
 
@@ -246,6 +251,7 @@ func (l *ledger) apply(kv *mvccpb.KeyValue) {
 		l.witness.forget(r.key)
 	} else if r.Claim != nil {
 		l.witness.see(r.key, r.Claim)
+		l.raiseSafepoint(r.Safepoint)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,7 +15,6 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Find returns the subscription that spec has already created, or nil if the
@@ -125,7 +123,7 @@ func (c *Catalog) TakeOverSink(ctx context.Context, name string, part uint32, ch
 		if err := sub.checkPart(part); err != nil {
 			return err
 		}
-		if err := cmp.Or(c.awaitRollCall(ctx, sub), c.checkServed(ctx, sub), check(sub)); err != nil {
+		if err := cmp.Or(c.awaitRollCall(ctx, sub), c.checkServed(ctx, sub), c.CheckLedger(), check(sub)); err != nil {
 			return err
 		}
 		head.Sessions[part] = nextSession(head.Sessions[part], sub.ID)
@@ -151,7 +149,7 @@ func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscrip
 		}
 		head.Paused, head.ScanRowsPerSecond = *cmp.Or(request.Paused, &head.Paused), *cmp.Or(request.ScanRowsPerSecond, &head.ScanRowsPerSecond)
 		head.Priority, head.Spec.Copy = *cmp.Or(request.Priority, &head.Priority), cmp.Or(request.Copy, head.Spec.Copy)
-		noteUpdate(head) // One that changes nothing must still void those that it has overtaken.
+		noteUpdate(head, settingsIn(request)...) // One that changes nothing must still void those that it has overtaken.
 		return checkCopy(request.Copy)
 	})
 	if err == nil && resumedTS != 0 {
@@ -160,11 +158,6 @@ func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscrip
 		}
 	}
 	return sub, err
-}
-
-// noteUpdate dates a setting that raises no epoch, so that an import can tell which state is later. It needs no store, since a pause must work without one.
-func noteUpdate(head *catalogv1.Head) {
-	head.UpdateUnixMs = max(head.UpdateUnixMs+1, time.Now().UnixMilli())
 }
 
 // modify applies edit to a copy of name's current head, and stores it if it differs.
@@ -204,31 +197,4 @@ func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalog
 	conditionOf(ctx).noteOwnWrite(next)
 	c.apply(update{revision: next.revision, name: sub.Name, sub: next})
 	return c.cachedAs(next), nil
-}
-
-// FailLost fails the subscriptions that follow keys whose data the store has lost, and ends their
-// streams with reason. Only a seek clears that. It spares generations accepted after noticedTS, so it may be repeated.
-func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint64, reason string) error {
-	affected := func(sub *Subscription) bool {
-		return !sub.Lost && sub.head.AcceptTs <= noticedTS && sub.Ranges.Overlaps(lost)
-	}
-	if err := c.Sync(ctx); err != nil {
-		return err
-	}
-	return forEach(ctx, c.All(), func(ctx context.Context, sub *Subscription) error {
-		if !affected(sub) {
-			return nil
-		}
-		_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
-			if !affected(current) {
-				return nil
-			}
-			head.Lost, head.Failure = true, strings.ToValidUTF8(reason, "?")+"; seek with a snapshot to go on"
-			if c.judgementOf(current).verdict >= needsEpoch {
-				return nil
-			}
-			return c.restamp(ctx, head, current, 0)
-		})
-		return unlessDeleted(err)
-	})
 }

@@ -20,19 +20,32 @@ func (l *ledger) hasLapsed(listing record) bool {
 	return l.isOld(listing) && (listing.Lease == 0 || l.expired[listing.Lease])
 }
 
-func (l *ledger) renewLease(ctx context.Context) error {
-	lease, err := call(ctx, ledgerName, func(ctx context.Context) (clientv3.LeaseID, error) {
-		if _, err := l.etcd.KeepAliveOnce(ctx, l.lease); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
-			return l.lease, err
-		}
+func (l *ledger) grantLease(ctx context.Context) (clientv3.LeaseID, error) {
+	return call(ctx, ledgerName, func(ctx context.Context) (clientv3.LeaseID, error) {
 		granted, err := l.etcd.Grant(ctx, int64(listedFor.Seconds()))
 		if err != nil {
 			return 0, err
 		}
 		return granted.ID, nil
 	})
-	if err == nil {
-		l.lease = lease
+}
+
+func (l *ledger) hasExpired(ctx context.Context, id clientv3.LeaseID) (bool, error) {
+	return call(ctx, ledgerName, func(ctx context.Context) (bool, error) {
+		lease, err := l.etcd.TimeToLive(ctx, id)
+		return err == nil && lease.TTL < 0, err
+	})
+}
+
+func (l *ledger) renewLease(ctx context.Context) error {
+	renewed, err := call(ctx, ledgerName, func(ctx context.Context) (bool, error) {
+		if _, err := l.etcd.KeepAliveOnce(ctx, l.lease); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return true, err
+		}
+		return false, nil
+	})
+	if !renewed {
+		l.lease, err = l.grantLease(ctx)
 	}
 	return err
 }
@@ -47,13 +60,11 @@ func (l *ledger) findExpired(ctx context.Context) error {
 		if expired[listing.Lease] = l.hasLapsed(listing); expired[listing.Lease] {
 			continue
 		}
-		lease, err := call(ctx, ledgerName, func(ctx context.Context) (*clientv3.LeaseTimeToLiveResponse, error) {
-			return l.etcd.TimeToLive(ctx, clientv3.LeaseID(listing.Lease))
-		})
+		isOver, err := l.hasExpired(ctx, clientv3.LeaseID(listing.Lease))
 		if err != nil {
 			return err
 		}
-		expired[listing.Lease] = lease.TTL < 0
+		expired[listing.Lease] = isOver
 	}
 	l.expired = expired
 	return nil

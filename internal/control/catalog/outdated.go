@@ -84,6 +84,7 @@ func (c *Catalog) review(ctx context.Context, all []*imported, force bool) error
 			in.refusal = cmp.Or(err, about(in.name, c.checkPlace(&in.acceptance, placeOf(in.head), in.shape.ranges.Union(uncleared), sinks, force)))
 			c.recall(in, claim)
 			in.rewind(safepoint)
+			in.recallLoss(claim)
 			if slowest := in.positions.Slowest().TS; in.mayFail && slowest < safepoint && !in.head.Lost {
 				in.head.Lost, in.head.Failure = true, historyGone(slowest, safepoint)+"; import a later export, or seek with a snapshot"
 			}
@@ -177,43 +178,17 @@ func (in *imported) makeGood(now uint64) {
 func (in *imported) supersedes(sub *Subscription) bool {
 	epoch := in.head.ExportedEpoch
 	revives := sub.Lost && sub.head.RestoredEpoch != 0 && sub.head.ImportTs == sub.Epoch && !in.head.Lost
-	rerouted := in.hasLaterSettings(sub) && !in.hasDestinationOf(sub)
+	rerouted := slices.Contains(in.laterSettings(sub), sinkSetting) && !in.hasDestinationOf(sub)
 	// A seek or a rescan that has followed an import says nothing of the keys and parts, and a consumer may seek by itself.
 	imported := cmp.Or(sub.head.RestoredEpoch, sub.head.ExportedEpoch)
 	unseen := imported != 0 && imported < epoch && epoch < sub.ImportTS()
 	return revives || unseen || rerouted || epoch > sub.stateEpoch() && epoch != sub.Epoch
 }
 
-func (in *imported) hasLaterSettings(sub *Subscription) bool {
-	return in.epoch != 0 && in.head.ExportedEpoch == sub.stateEpoch() && in.head.UpdateUnixMs > sub.head.UpdateUnixMs
-}
-
 // hasDestinationOf needs them to be of one epoch, since a move would have begun another.
 func (in *imported) hasDestinationOf(sub *Subscription) bool {
 	exported, present := in.head.Spec.Sink, sub.head.Spec.Sink
 	return (exported == "") == (present == "") && receiverOf(exported) == receiverOf(present)
-}
-
-// importSettings is for one that is left in place. Its positions stay, since they are those that its copy has.
-func (c *Catalog) importSettings(ctx context.Context, in *imported) (err error) {
-	if !in.hasLaterSettings(in.result) {
-		return nil
-	}
-	in.result, err = c.modify(ctx, in.name, func(sub *Subscription, head *catalogv1.Head) error {
-		later := in.head
-		if !in.hasLaterSettings(sub) || !in.hasDestinationOf(sub) {
-			return nil
-		}
-		if later.Spec.Sink != "" {
-			if err := sub.setSink(head, later.Spec.Sink); err != nil {
-				return err
-			}
-		}
-		head.Spec, head.PassedKeys, head.UpdateUnixMs = later.Spec, later.PassedKeys, later.UpdateUnixMs
-		head.Paused, head.ScanRowsPerSecond, head.Priority = later.Paused, later.ScanRowsPerSecond, later.Priority
-		return nil
-	})
-	return err
 }
 
 // refilledAfter reports whether each of s's keys was asked for again, or added, after ts.

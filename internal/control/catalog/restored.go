@@ -100,7 +100,7 @@ func (c *Catalog) mendAll(ctx context.Context, subs []*Subscription, how mending
 			return about(sub.Name, err)
 		}
 		in.head.RestoredEpoch, in.isMend, in.mayFail, in.hasStamp = e.sub.stateEpoch(), true, how.asked, !how.doubted
-		in.previous, in.deleted = e.sub, tombstoneOf(e)
+		in.previous, in.deleted, in.head.SettingUnixMs = e.sub, tombstoneOf(e), e.sub.head.SettingUnixMs
 		all = append(all, in)
 	}
 	if err := c.review(ctx, all, how.force); err != nil {

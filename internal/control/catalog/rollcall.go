@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -24,6 +26,9 @@ type rollCall struct {
 	// ts is when it began.
 	ts     uint64
 	isOpen bool
+	// isLong says that it awaits a witness. PD's clock can step, so that ends only once lease has run out too.
+	isLong, hasRunOut bool
+	lease             clientv3.LeaseID
 	// wasAway says that the process has just started, or has not been listed for a while.
 	wasAway bool
 	// knowsNothing says that it has no recent memory of the ledger either, and isBlank that it has none at all.
@@ -75,9 +80,24 @@ func (c *Catalog) callRoll(mayEnd bool) {
 	case roll.awaited != "" || mayBeRestored || roll.elected:
 		patience = shortRollCall
 	}
-	roll.isOpen = roll.isOpen && (!mayEnd || tso.Sub(l.now, roll.ts) < patience)
+	roll.isLong = patience == listedFor
+	roll.isOpen = roll.isOpen && (!mayEnd || tso.Sub(l.now, roll.ts) < patience || roll.isLong && !roll.hasRunOut)
 	roll.stopsAll, roll.mayBeClone = roll.isOpen && mayBeRestored && roll.wasAway, roll.isOpen && roll.mayBeClone
 	c.roll.Store(&roll)
+}
+
+// timeRollCall has etcd count the time of a long one.
+func (c *Catalog) timeRollCall(ctx context.Context) (err error) {
+	switch roll := *c.roll.Load(); {
+	case !roll.isOpen || !roll.isLong:
+	case roll.lease == 0:
+		roll.lease, err = c.ledger.grantLease(ctx)
+		c.roll.Store(&roll)
+	default:
+		roll.hasRunOut, err = c.ledger.hasExpired(ctx, roll.lease)
+		c.roll.Store(&roll)
+	}
+	return err
 }
 
 // delays is false for one that was created since, whose record no restore can have taken back.

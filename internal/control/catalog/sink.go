@@ -68,13 +68,17 @@ func (s *Subscription) setSink(head *catalogv1.Head, uri string) error {
 		return aborted("the sink of subscription %q was changed meanwhile", s.Name)
 	}
 	head.Spec.Sink = uri
-	head.SinkVersion++
 	head.NoEmptyValues = head.NoEmptyValues && uri != ""
-	noteUpdate(head)
+	noteUpdate(head, sinkSetting)
+	s.restartSink(head)
+	return nil
+}
+
+func (s *Subscription) restartSink(head *catalogv1.Head) {
+	head.SinkVersion++
 	for part, session := range head.Sessions {
 		head.Sessions[part] = nextSession(session, s.ID)
 	}
-	return nil
 }
 
 // BindSink stores the identity of a sink's destination, unless there is one. It changes nothing if check fails.

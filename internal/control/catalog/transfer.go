@@ -226,6 +226,7 @@ func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription
 			"the name %q is in use by another subscription; delete that one to import this", in.name)
 	case in.isMend || c.judgementOf(e.sub).verdict >= needsEpoch || in.supersedes(e.sub):
 		in.previous, in.deleted = e.sub, tombstoneOf(e)
+		in.keepLaterSettings(e.sub)
 		return nil, nil
 	}
 	return e.sub, nil

@@ -233,6 +233,7 @@ func merged(stored, seen *catalogv1.Claim) *catalogv1.Claim {
 	}
 	next.RowsStamp, next.Replays = max(stored.GetRowsStamp(), seen.RowsStamp), fewReplays(slices.Concat(stored.GetReplays(), seen.Replays))
 	next.Restarts = fewReplays(slices.Concat(stored.GetRestarts(), seen.Restarts))
+	next.LossStamp = max(stored.GetLossStamp(), seen.LossStamp)
 	return next
 }
 

@@ -148,10 +148,17 @@ type Claim struct {
 	RowsStamp uint64 `protobuf:"varint,11,opt,name=rows_stamp,json=rowsStamp,proto3" json:"rows_stamp,omitempty"`
 	// Stands for its rules, if it follows tables.
 	RulesDigest []byte `protobuf:"bytes,40,opt,name=rules_digest,json=rulesDigest,proto3" json:"rules_digest,omitempty"`
+	// The last stamp at which a subscription of this name failed for a loss of the store's data, and whether it has yet to be sought.
+	LossStamp uint64 `protobuf:"varint,41,opt,name=loss_stamp,json=lossStamp,proto3" json:"loss_stamp,omitempty"`
+	Lost      bool   `protobuf:"varint,42,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The latest first.
 	Replays []*Replay `protobuf:"bytes,12,rep,name=replays,proto3" json:"replays,omitempty"`
 	// For a catalog, the terms of its GC hold.
 	Holds []uint64 `protobuf:"varint,13,rep,packed,name=holds,proto3" json:"holds,omitempty"`
+	// For a catalog, the first name among its held subscriptions, which need those holds though they have no claim.
+	FirstHeld string `protobuf:"bytes,43,opt,name=first_held,json=firstHeld,proto3" json:"first_held,omitempty"`
+	// For a catalog, the highest GC safepoint that it has seen. A restore of PD takes PD's back, and brings no history back.
+	Safepoint uint64 `protobuf:"varint,44,opt,name=safepoint,proto3" json:"safepoint,omitempty"`
 	// For a process, the revision of the ledger up to which it has stopped serving what its catalog has lost.
 	Heeded int64 `protobuf:"varint,14,opt,name=heeded,proto3" json:"heeded,omitempty"`
 	// For a process, when it last asked the others to look at the ledger.
@@ -290,6 +297,20 @@ func (x *Claim) GetRulesDigest() []byte {
 	return nil
 }
 
+func (x *Claim) GetLossStamp() uint64 {
+	if x != nil {
+		return x.LossStamp
+	}
+	return 0
+}
+
+func (x *Claim) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 func (x *Claim) GetReplays() []*Replay {
 	if x != nil {
 		return x.Replays
@@ -302,6 +323,20 @@ func (x *Claim) GetHolds() []uint64 {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *Claim) GetFirstHeld() string {
+	if x != nil {
+		return x.FirstHeld
+	}
+	return ""
+}
+
+func (x *Claim) GetSafepoint() uint64 {
+	if x != nil {
+		return x.Safepoint
+	}
+	return 0
 }
 
 func (x *Claim) GetHeeded() int64 {
@@ -824,6 +859,8 @@ type Head struct {
 	Rolling bool `protobuf:"varint,15,opt,name=rolling,proto3" json:"rolling,omitempty"`
 	// Whether the failure is a loss of the store's data, which only a seek clears.
 	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
+	// As in a Claim.
+	LossStamp uint64 `protobuf:"varint,131,opt,name=loss_stamp,json=lossStamp,proto3" json:"loss_stamp,omitempty"`
 	// When it was imported. Later sessions and generations are numbered from here, above any used before.
 	ImportTs uint64 `protobuf:"varint,21,opt,name=import_ts,json=importTs,proto3" json:"import_ts,omitempty"`
 	// Stands for the keys and parts that it was created with, if it has been changed.
@@ -851,6 +888,8 @@ type Head struct {
 	UnusedSessions *v11.EndedSessions `protobuf:"bytes,84,opt,name=unused_sessions,json=unusedSessions,proto3" json:"unused_sessions,omitempty"`
 	// When its pause, scan rate, priority, sink or passed keys were last set, by that puller's clock. It only rises.
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
+	// The same for each of its pause, scan rate, priority, copy and sink, and then update_unix_ms itself. They are void if that has moved.
+	SettingUnixMs []int64 `protobuf:"varint,132,rep,packed,name=setting_unix_ms,json=settingUnixMs,proto3" json:"setting_unix_ms,omitempty"`
 	// The name's claim must have this stamp before it is served. If it is below accept_ts, an earlier release wrote that, which stands for it.
 	Stamp uint64 `protobuf:"varint,100,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The stamp that the claim had, and the ledger's last rollback, when this one was chosen.
@@ -1044,6 +1083,13 @@ func (x *Head) GetLost() bool {
 	return false
 }
 
+func (x *Head) GetLossStamp() uint64 {
+	if x != nil {
+		return x.LossStamp
+	}
+	return 0
+}
+
 func (x *Head) GetImportTs() uint64 {
 	if x != nil {
 		return x.ImportTs
@@ -1133,6 +1179,13 @@ func (x *Head) GetUpdateUnixMs() int64 {
 		return x.UpdateUnixMs
 	}
 	return 0
+}
+
+func (x *Head) GetSettingUnixMs() []int64 {
+	if x != nil {
+		return x.SettingUnixMs
+	}
+	return nil
 }
 
 func (x *Head) GetStamp() uint64 {
@@ -1998,7 +2051,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xec\x05\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xdc\x06\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
@@ -2017,9 +2070,15 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	" \x03(\v2\x15.fairfeed.v1.KeyRangeR\feverFollowed\x12\x1d\n" +
 	"\n" +
 	"rows_stamp\x18\v \x01(\x04R\trowsStamp\x12!\n" +
-	"\frules_digest\x18( \x01(\fR\vrulesDigest\x125\n" +
+	"\frules_digest\x18( \x01(\fR\vrulesDigest\x12\x1d\n" +
+	"\n" +
+	"loss_stamp\x18) \x01(\x04R\tlossStamp\x12\x12\n" +
+	"\x04lost\x18* \x01(\bR\x04lost\x125\n" +
 	"\areplays\x18\f \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\areplays\x12\x14\n" +
-	"\x05holds\x18\r \x03(\x04R\x05holds\x12\x16\n" +
+	"\x05holds\x18\r \x03(\x04R\x05holds\x12\x1d\n" +
+	"\n" +
+	"first_held\x18+ \x01(\tR\tfirstHeld\x12\x1c\n" +
+	"\tsafepoint\x18, \x01(\x04R\tsafepoint\x12\x16\n" +
 	"\x06heeded\x18\x0e \x01(\x03R\x06heeded\x12 \n" +
 	"\froll_call_ts\x18\x10 \x01(\x04R\n" +
 	"rollCallTs\x12\x14\n" +
@@ -2068,7 +2127,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x91\x10\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xda\x10\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2091,7 +2150,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fopen_unix_ms\x18\x0e \x01(\x03R\n" +
 	"openUnixMs\x12\x18\n" +
 	"\arolling\x18\x0f \x01(\bR\arolling\x12\x12\n" +
-	"\x04lost\x18\x14 \x01(\bR\x04lost\x12\x1b\n" +
+	"\x04lost\x18\x14 \x01(\bR\x04lost\x12\x1e\n" +
+	"\n" +
+	"loss_stamp\x18\x83\x01 \x01(\x04R\tlossStamp\x12\x1b\n" +
 	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\x12%\n" +
 	"\x0ecreated_digest\x18\x19 \x01(\fR\rcreatedDigest\x12!\n" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +
@@ -2104,7 +2165,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fempty_change_ts\x18$ \x01(\x04R\remptyChangeTs\x127\n" +
 	"\x05ended\x18S \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12J\n" +
 	"\x0funused_sessions\x18T \x01(\v2!.fairfeed.puller.v1.EndedSessionsR\x0eunusedSessions\x12$\n" +
-	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12\x14\n" +
+	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12'\n" +
+	"\x0fsetting_unix_ms\x18\x84\x01 \x03(\x03R\rsettingUnixMs\x12\x14\n" +
 	"\x05stamp\x18d \x01(\x04R\x05stamp\x12\x1f\n" +
 	"\vprior_stamp\x18e \x01(\x04R\n" +
 	"priorStamp\x12\x1f\n" +

@@ -20,6 +20,7 @@ type Store struct {
 
 	mu             sync.Mutex
 	now, safepoint uint64
+	raised         uint64
 	// readings counts those since the last Advance.
 	readings int
 	holds    map[string]hold
@@ -64,7 +65,14 @@ func (s *Store) Now(context.Context) (uint64, error) {
 func (s *Store) Safepoint(context.Context) (uint64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.safepoint, s.errLocked()
+	return max(s.safepoint, s.raised), s.errLocked()
+}
+
+// RaiseSafepoint sets the least that Safepoint returns.
+func (s *Store) RaiseSafepoint(ts uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.raised = max(s.raised, ts)
 }
 
 // Hold sets or releases a hold.

@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+)
+
+func (w *world) reimport(export *fairfeedv1.Export) *Subscription {
+	check(w.t, w.Delete(w.ctx, "orders"))
+	return must(w.Import(w.ctx, export, noCensus))[0]
+}
+
+func TestAStateFromBeforeALostShardFailsToo(t *testing.T) {
+	for name, prepare := range map[string]func(*world) (goBack func() *world){
+		"an export": func(w *world) func() *world {
+			export := must(w.Export(w.ctx))
+			return func() *world { w.reimport(export); w.reimport(export); return w }
+		},
+		"an export in another cluster": func(w *world) func() *world {
+			export, other := must(w.Export(w.ctx)), w.withNewEtcd()
+			return func() *world { must(other.Import(w.ctx, export, noCensus)); return other }
+		},
+		"a backup of etcd": func(w *world) func() *world {
+			backup := w.backUpEtcd()
+			return func() *world { restored := w.start(backup, Config{}); restored.claim("orders"); return restored }
+		},
+		"a backup of PD": func(w *world) func() *world {
+			backup := w.backUpEtcd()
+			return func() *world {
+				restored := w.restorePD(backup, w.config.Witness)
+				restored.claim("orders")
+				return restored
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWitnessedWorld(t)
+			w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+			goBack := prepare(w)
+			check(t, w.FailLost(w.ctx, span("m", "n"), w.fake.Advance(time.Second), "the store lost m"))
+			w = goBack()
+			if sub := w.Cached("orders"); !sub.Lost || !strings.Contains(sub.Failure, "seek with a snapshot") {
+				t.Fatalf("the failure is %q", sub.Failure)
+			}
+			sub := must(w.Seek(w.ctx, w.Cached("orders"), 0, true, admission.Census{}))
+			w.wantDuties("orders", sub.Ranges, sub.Ranges)
+		})
+	}
+}
+
+func TestALostShardFailsNoImportThatMakesUpForIt(t *testing.T) {
+	w := newWorld(t)
+	w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+	before := must(w.Export(w.ctx))
+	check(t, w.FailLost(w.ctx, span("m", "n"), w.fake.Advance(time.Second), "the store lost m"))
+	must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{}))
+	if sub := w.reimport(must(w.Export(w.ctx))); sub.Lost {
+		t.Errorf("an export from after the seek has failed: %s", sub.Failure)
+	}
+	if !w.reimport(before).Lost {
+		t.Error("an export from before the loss replays across it")
+	}
+	must(w.Seek(w.ctx, w.Cached("orders"), 0, true, admission.Census{}))
+	if sub := w.reimport(before); sub.Lost {
+		t.Errorf("an export that sends its rows again has failed: %s", sub.Failure)
+	}
+	w.wantGoesOn("orders", 0, true)
+}

@@ -1,0 +1,13 @@
+# A restore of PD took the GC safepoint back
+
+**Found by** an independent model-run test of the operator's tools, by reading. A test of the catalog then showed it.
+
+**How it showed.** PD keeps the safepoint in its etcd, and the storage nodes had collected beyond the backup's. A subscription with no snapshot went on from the backup's position, and a seek into the collected time was accepted. TiKV leaves out what it has collected, with no error.
+
+**Cause.** Only PD was asked how far history is gone.
+
+**Fix.** A catalog's heartbeat has the highest safepoint that it has seen, so [the witnesses](../witnesses.md) put that back with the rest of the ledger. Every process takes the higher of that and PD's, for its reads as well.
+
+**Cost.** None in calls. A collection that no puller saw, since none was running, is still forgotten.
+
+**Test.** `catalog.TestARestoreOfPDBringsNoCollectedHistoryBack` and `tikv.TestSafepointIsNoLowerThanItWasRaisedTo`. The stand-in keeps its safepoint outside its etcd, so no test plays this with whole processes.
