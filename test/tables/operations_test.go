@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -31,24 +32,11 @@ func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	defer cancel()
-	var all []*operator
+	var all crew
 	for number := range *operators {
 		all = append(all, newOperator(ctx, lab, source, number, uint32(1+number%3), number%2 == 0))
 	}
-	each := func(play func(*operator) error) {
-		var working sync.WaitGroup
-		for _, o := range all {
-			working.Go(func() {
-				if err := play(o); err != nil {
-					t.Errorf("%s, with -seed %d: %v\nafter:\n%s", o.name, *seed, err, strings.Join(o.log, "\n"))
-				}
-			})
-		}
-		if working.Wait(); t.Failed() {
-			t.FailNow()
-		}
-	}
-	each(func(o *operator) error {
+	all.each(t, func(o *operator) error {
 		if o.random.IntN(4) == 0 { // Its first snapshot is unfinished.
 			return nil
 		}
@@ -64,10 +52,27 @@ func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 				source.step()
 			}
 		}
-		each(func(o *operator) error {
+		all.each(t, func(o *operator) error {
 			o.quietFrom, o.quietTo = quietFrom, quietTo
 			return o.play(operationsInARound)
 		})
+	}
+}
+
+type crew []*operator
+
+// each has them all play at once, and ends the test if any fails.
+func (c crew) each(t *testing.T, play func(*operator) error) {
+	var working sync.WaitGroup
+	for _, o := range c {
+		working.Go(func() {
+			if err := play(o); err != nil {
+				t.Errorf("%s, with -seed %d: %v\nafter:\n%s", o.name, *seed, err, strings.Join(o.log, "\n"))
+			}
+		})
+	}
+	if working.Wait(); t.Failed() {
+		t.FailNow()
 	}
 }
 
@@ -103,6 +108,8 @@ type operator struct {
 
 	parts uint32
 	rules chosenRules
+	// noSnapshot says that it began before the source had rows, and must ask for those of added tables.
+	noSnapshot bool
 	// stored has each part's last position, and byEpoch that of each epoch. Both are nil if the consumers go by their acknowledgements.
 	stored  map[uint32][]byte
 	byEpoch map[[2]uint64][]byte
@@ -115,7 +122,7 @@ type operator struct {
 	createdTS, quietFrom, quietTo uint64
 }
 
-func newOperator(ctx context.Context, lab *lab, source *source, number int, parts uint32, storesPositions bool) *operator {
+func newOperator(ctx context.Context, lab *lab, source *source, number int, parts uint32, storesPositions bool, start ...fairfeedv1.SubscriptionSpec_Start) *operator {
 	o := &operator{
 		ctx: ctx, api: lab.api, source: source, random: rand.New(rand.NewPCG(*seed, uint64(number))), name: fmt.Sprint("operator-", number),
 		parts: parts, rules: chosenRules{follows: [3]bool{shop: true}}, copy: keyedCopy{}, rescanned: map[int64]uint64{},
@@ -124,6 +131,8 @@ func newOperator(ctx context.Context, lab *lab, source *source, number int, part
 		o.stored, o.byEpoch = map[uint32][]byte{}, map[[2]uint64][]byte{}
 	}
 	spec := &fairfeedv1.SubscriptionSpec{Name: o.name, Tables: []string{"shop.*", "other.*"}, Parts: o.parts, Copy: fairfeedv1.SubscriptionSpec_OWN}
+	spec.Start = cmp.Or(start...)
+	o.noSnapshot = spec.Start == fairfeedv1.SubscriptionSpec_NOW
 	must(lab.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
 	o.createdTS = source.now()
 	return o
@@ -134,7 +143,15 @@ func (o *operator) logf(format string, args ...any) {
 }
 
 func (o *operator) play(count int) error {
-	clear(o.rescanned)
+	defer clear(o.rescanned)
+	if err := o.operate(count); err != nil {
+		return err
+	}
+	return o.catchUp()
+}
+
+// operate waits for no watermark.
+func (o *operator) operate(count int) error {
 	operations := []func() error{o.changeTables, o.changeTables, o.changeView, o.changeParts, o.changeParts, o.rescan, o.seekBack, o.skipDDLs, o.exportOrImport}
 	if o.random.IntN(3) == 0 {
 		if err := o.skipDDLs(); err != nil {
@@ -154,7 +171,7 @@ func (o *operator) play(count int) error {
 			return err
 		}
 	}
-	return o.catchUp()
+	return nil
 }
 
 func (o *operator) catchUp() error {
@@ -211,7 +228,21 @@ func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
 func (o *operator) change(request *fairfeedv1.ChangeSubscriptionRequest) error {
 	request.Name = o.name
 	o.logf("change at %d: %v", o.source.now(), request)
-	_, err := o.api.ChangeSubscription(o.ctx, request)
+	return o.ask(func() (*fairfeedv1.Subscription, error) { return o.api.ChangeSubscription(o.ctx, request) })
+}
+
+// ask follows the remedy of the one refusal that is allowed: a subscription with no snapshot is sent no rows unasked.
+func (o *operator) ask(request func() (*fairfeedv1.Subscription, error)) error {
+	_, err := request()
+	if !o.noSnapshot || !strings.Contains(fmt.Sprint(err), "let every part acknowledge first") {
+		return err
+	}
+	for part := range o.parts {
+		if err := o.read(part, o.source.now(), false, true); err != nil {
+			return err
+		}
+	}
+	_, err = request()
 	return err
 }
 
@@ -223,7 +254,7 @@ func (o *operator) toggle(database int) error {
 	if o.rules.follows[database] = !o.rules.follows[database]; !o.rules.follows[database] {
 		rule = "!" + rule
 	}
-	return o.change(&fairfeedv1.ChangeSubscriptionRequest{AddTables: []string{rule}})
+	return o.change(&fairfeedv1.ChangeSubscriptionRequest{AddTables: []string{rule}, Snapshot: o.noSnapshot && o.rules.follows[database]})
 }
 
 func (o *operator) followed() []*table {
@@ -245,11 +276,11 @@ func (o *operator) changeView() error {
 }
 
 func (o *operator) changeParts() error {
-	return o.divide(1+(o.parts+o.random.Uint32N(2))%3, o.random.IntN(2) == 0)
+	return o.divide(1+(o.parts+o.random.Uint32N(2))%3, o.random.IntN(2) == 0 || o.noSnapshot)
 }
 
 func (o *operator) divide(parts uint32, changesOnly bool) error {
-	o.parts = parts
+	defer func() { o.parts = parts }()
 	return o.change(&fairfeedv1.ChangeSubscriptionRequest{Parts: parts, ChangesOnly: changesOnly})
 }
 
@@ -270,8 +301,9 @@ func (o *operator) rescanTable(t *table) error {
 
 func (o *operator) seek(ts uint64) error {
 	o.logf("seek to %d", ts)
-	_, err := o.api.SeekSubscription(o.ctx, &fairfeedv1.SeekSubscriptionRequest{Name: o.name, Ts: ts})
-	return err
+	return o.ask(func() (*fairfeedv1.Subscription, error) {
+		return o.api.SeekSubscription(o.ctx, &fairfeedv1.SeekSubscriptionRequest{Name: o.name, Ts: ts})
+	})
 }
 
 func (o *operator) seekBack() error {

@@ -29,7 +29,9 @@ type source struct {
 	dropped []*table
 	// stored is the definitions by key, and writes what the next commit has.
 	stored, writes map[string]string
-	states         []state
+	// committed has the last value that any commit gave each key.
+	committed map[string]string
+	states    []state
 }
 
 type state struct {
@@ -45,6 +47,8 @@ type table struct {
 	partitions   []int64
 	// adding is the partition that a reorganization is filling, or 0.
 	adding int64
+	// updated is the number of the commit that last defined it.
+	updated int
 	// rows is by physical id and key, and then by column.
 	rows map[[2]int64]map[int64]int64
 }
@@ -67,7 +71,7 @@ func (t *table) definition() string {
 		partitions = append(partitions, object{"id": id})
 	}
 	return string(must(json.Marshal(object{
-		"id": t.id, "name": object{"O": t.name}, "state": 5, "pk_is_handle": true, "cols": columns,
+		"id": t.id, "name": object{"O": t.name}, "state": 5, "pk_is_handle": true, "cols": columns, "update_timestamp": t.updated,
 		"partition": object{"enable": partitions != nil, "type": 2, "definitions": partitions, "adding_definitions": []object{{"id": t.adding}}[:min(t.adding, 1)]},
 	})))
 }
@@ -81,7 +85,7 @@ func rowKey(at [2]int64) string {
 }
 
 func newSource(t testing.TB, store *txnkv.Client, seed uint64) *source {
-	s := &source{t: t, store: store, random: rand.New(rand.NewPCG(seed, 0)), lastID: 10, writes: make(map[string]string)}
+	s := &source{t: t, store: store, random: rand.New(rand.NewPCG(seed, 0)), lastID: 10, writes: map[string]string{}, committed: map[string]string{}}
 	for id, name := range map[int]string{shop: "shop", attic: "attic"} {
 		s.writes[metaKey("DBs", fmt.Sprint("DB:", id))] = fmt.Sprintf(`{"id":%d,"db_name":{"O":%q},"state":5}`, id, name)
 	}
@@ -185,10 +189,46 @@ func (s *source) alter(i int) {
 	}
 }
 
+func (t *table) key() string {
+	return metaKey(fmt.Sprint("DB:", t.database), fmt.Sprint("Table:", t.id))
+}
+
 func (s *source) commit() {
+	for _, t := range s.tables {
+		if s.stored[t.key()] != t.definition() {
+			t.updated = len(s.states)
+		}
+	}
+	s.commitAsDefined()
+}
+
+// mark returns a function that flashes the cluster back to the present.
+func (s *source) mark() (flashBack func()) {
+	tables, dropped, committed := cloneTables(s.tables), cloneTables(s.dropped), maps.Clone(s.committed)
+	return func() {
+		for key, value := range s.committed {
+			if key[0] == 't' && value != committed[key] {
+				s.writes[key] = committed[key]
+			}
+		}
+		s.tables, s.dropped = tables, dropped
+		s.commitAsDefined()
+	}
+}
+
+func cloneTables(tables []*table) (clones []*table) {
+	for _, t := range tables {
+		clone := *t
+		clone.columns, clone.partitions, clone.rows = slices.Clone(t.columns), slices.Clone(t.partitions), maps.Clone(t.rows)
+		clones = append(clones, &clone)
+	}
+	return clones
+}
+
+func (s *source) commitAsDefined() {
 	definitions := map[string]string{string(codec.EncodeUint(codec.EncodeBytes([]byte("m"), []byte("NextGlobalID")), 's')): fmt.Sprint(s.lastID)}
 	for _, t := range s.tables {
-		definitions[metaKey(fmt.Sprint("DB:", t.database), fmt.Sprint("Table:", t.id))] = t.definition()
+		definitions[t.key()] = t.definition()
 	}
 	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(s.stored)), maps.Keys(definitions)) {
 		if definitions[key] != s.stored[key] {
@@ -204,6 +244,7 @@ func (s *source) commit() {
 		}
 	}
 	check(s.t, txn.Commit(s.t.Context()))
+	maps.Copy(s.committed, s.writes)
 	s.stored, s.writes = definitions, make(map[string]string)
 	s.states = append(s.states, state{transaction.TxnProbe{KVTxn: txn}.GetCommitTS(), s.text()})
 }
