@@ -43,12 +43,19 @@ func TestACopyFollowsAFlashbackOverADDL(t *testing.T) {
 	key, earlier := definitionOf(busy, "busy", "")
 	one, two := rowKey([2]int64{busy, 1}), rowKey([2]int64{busy, 2})
 	f := im.follow(busy, "busy")[0]
-	im.define(busy, "busy", `,"comment":"later","update_timestamp":7`)
+	ddl := must(im.store.Begin())
+	_, later := definitionOf(busy, "busy", fmt.Sprint(`,"comment":"later","update_timestamp":`, ddl.StartTS()))
+	check(t, errors.Join(ddl.Set([]byte(key), []byte(later)), ddl.Commit(t.Context())))
 	im.commit(one, "", two, "\x00")
 	f.gets(busy, "busy", 2)
 	im.commit(key, earlier, one, "\x00", two, "")
 	f.gets(busy, "busy", 1)
 	f.until("be refilled once", func() bool { return f.refills == 1 })
+	im.commit(key, later, one, "", two, "\x00") // A second flashback undoes the first.
+	f.gets(busy, "busy", 2)
+	if f.stop(); f.refills != 2 {
+		t.Error("the second flashback passed for a DDL")
+	}
 }
 
 // lock leaves a transaction open on key.

@@ -47,8 +47,8 @@ type table struct {
 	partitions   []int64
 	// adding is the partition that a reorganization is filling, or 0.
 	adding int64
-	// updated is the number of the commit that last defined it.
-	updated int
+	// updated is the start of the transaction that last defined it.
+	updated uint64
 	// rows is by physical id and key, and then by column.
 	rows map[[2]int64]map[int64]int64
 }
@@ -194,12 +194,13 @@ func (t *table) key() string {
 }
 
 func (s *source) commit() {
+	txn := must(s.store.Begin())
 	for _, t := range s.tables {
 		if s.stored[t.key()] != t.definition() {
-			t.updated = len(s.states)
+			t.updated = txn.StartTS()
 		}
 	}
-	s.commitAsDefined()
+	s.commitAsDefined(txn)
 }
 
 // mark returns a function that flashes the cluster back to the present.
@@ -212,7 +213,7 @@ func (s *source) mark() (flashBack func()) {
 			}
 		}
 		s.tables, s.dropped = tables, dropped
-		s.commitAsDefined()
+		s.commitAsDefined(must(s.store.Begin()))
 	}
 }
 
@@ -225,7 +226,7 @@ func cloneTables(tables []*table) (clones []*table) {
 	return clones
 }
 
-func (s *source) commitAsDefined() {
+func (s *source) commitAsDefined(txn *transaction.KVTxn) {
 	definitions := map[string]string{string(codec.EncodeUint(codec.EncodeBytes([]byte("m"), []byte("NextGlobalID")), 's')): fmt.Sprint(s.lastID)}
 	for _, t := range s.tables {
 		definitions[t.key()] = t.definition()
@@ -235,7 +236,6 @@ func (s *source) commitAsDefined() {
 			s.writes[key] = definitions[key]
 		}
 	}
-	txn := must(s.store.Begin())
 	for key, value := range s.writes {
 		if value == "" {
 			check(s.t, txn.Delete([]byte(key)))

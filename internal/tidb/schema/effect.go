@@ -44,8 +44,10 @@ func (c Commit) Effect(wanted Wanted) (changes []*fairfeedv1.TableChange, err er
 
 // goesBack reports whether a flashback has brought back an earlier definition. No DDL leads there: a column
 // returns with its values, and the rows that the same commit changes need not have fitted it.
+// A DDL leaves a definition's time as it is, or sets it to that of its own transaction.
 func (c Change) goesBack() bool {
-	return c.After.updateTS < c.Before.updateTS && !proto.Equal(c.Before.Table, c.After.Table)
+	was, is := c.Before.updateTS, c.After.updateTS
+	return is != was && is < max(was, c.After.writeTS) && !proto.Equal(c.Before.Table, c.After.Table)
 }
 
 // Replace has an effect empty its table and scan it, whatever the two definitions have in common.

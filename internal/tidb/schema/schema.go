@@ -31,8 +31,8 @@ type Definition struct {
 	// indexIDs is the public indexes, and addingIDs the partitions that a DDL is still filling.
 	indexIDs, globalIndexIDs, addingIDs []int64
 	mode                                int
-	// updateTS is when a DDL wrote it.
-	updateTS uint64
+	// updateTS is the start of the DDL's transaction that made it. writeTS is that of the one that stored it, or 0 if a scan found it.
+	updateTS, writeTS uint64
 	// importing is the prefixes that imports are filling, in order. importer names one of those.
 	importing []string
 	importer  string
@@ -106,7 +106,7 @@ func (s *Schema) Load(key, value []byte) {
 		s.lastID, _ = strconv.ParseInt(string(value), 10, 64) // Loaded allows for none.
 		s.highestID = s.lastID
 	} else if p, ok := parseKey(key); ok {
-		s.write(p, key, value)
+		s.write(p, change.Change{Key: key, Value: value})
 	}
 }
 
@@ -165,7 +165,7 @@ func (s *Schema) Apply(u Update) Commit {
 		clear(s.databases)
 	}
 	for i, w := range u.Writes {
-		s.write(places[i], w.Key, w.Value)
+		s.write(places[i], w)
 	}
 	s.LoadImports(u.Imports)
 	for _, p := range places {
@@ -233,17 +233,17 @@ func (s *Schema) collect(into map[int64]*Definition, p place) {
 	}
 }
 
-// write deletes the definition if value is empty.
-func (s *Schema) write(p place, key, value []byte) {
+// write deletes the definition if the value is empty.
+func (s *Schema) write(p place, w change.Change) {
 	d := s.databases[p.database]
 	if d == nil {
 		d = &database{tables: make(map[int64]*Definition)}
 		s.databases[p.database] = d
 	}
 	if p.table == 0 {
-		d.define(p.database, key, value)
+		d.define(p.database, w.Key, w.Value)
 	} else {
-		d.defineTable(p.table, key, value)
+		d.defineTable(p.table, w.Key, w.Value, w.StartTS)
 	}
 	if !d.visible && len(d.tables) == 0 {
 		delete(s.databases, p.database)
@@ -269,7 +269,7 @@ func (d *database) define(id int64, key, value []byte) {
 	}
 }
 
-func (d *database) defineTable(id int64, key, value []byte) {
+func (d *database) defineTable(id int64, key, value []byte, startTS uint64) {
 	var earlier *fairfeedv1.Table
 	if was := d.tables[id]; was != nil {
 		earlier = was.Table
@@ -284,7 +284,7 @@ func (d *database) defineTable(id int64, key, value []byte) {
 	if table.Err == nil && table.Id != id {
 		table.Err, table.keysUnknown = errors.New("it has another id than its key"), true
 	}
-	table.Id, table.Err = id, unreadable(key, table.Name, table.Err)
+	table.Id, table.writeTS, table.Err = id, startTS, unreadable(key, table.Name, table.Err)
 	d.tables[id] = d.own(table, earlier)
 }
 
