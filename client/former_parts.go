@@ -55,7 +55,9 @@ func loadFormerParts(ctx context.Context, options BatchOptions, reader *pullerv1
 		}
 		if by := (owner{issued.Division, issued.Part}); issued.SubscriptionId == reader.SubscriptionId && issued.Generation == reader.Generation {
 			reached[by] = max(reached[by], at.TS)
-			undone[by.division] = undone[by.division].Earliest(position.Undone(token, by.division))
+			if by.division != reader.Division || by.part == reader.Part { // Its own stream may have begun with no position.
+				undone[by.division] = undone[by.division].Earliest(position.Undone(token, by.division))
+			}
 		}
 	}
 	for _, part := range planned {
@@ -65,7 +67,7 @@ func loadFormerParts(ctx context.Context, options BatchOptions, reader *pullerv1
 		} else if given && part.Keys != nil {
 			former := formerPart{keys: keys.ShareFromProto(part.Keys), ts: ts}
 			for division, lost := range undone {
-				if division > part.Division && division < reader.Division {
+				if division > part.Division && division <= reader.Division {
 					former.undone = former.undone.Earliest(lost)
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 )
 
@@ -85,4 +86,43 @@ func TestARebuildRemovesTheKeysThatAreNotFollowedAsTheCopysOwnerSays(t *testing.
 	sh.ok(`fairfeed subscription update whose --copy own; fairfeed subscription seek whose --to now --snapshot --force`)
 	sh.equals(`fairfeed subscription describe whose | grep Copy: | tr -s ' '`, "Copy: own")
 	sh.equals(`fairfeed consume whose --ack --until now | cut -f3- | grep clear`, "clear")
+}
+
+// A rescan's clear waits until the replay is over, so it excuses no repeat.
+func TestBatchesRepeatNothingIfARescanFollowsAChangeOfParts(t *testing.T) {
+	sh := newShell(t)
+	l := &tally{t, "rescanned-move", map[uint32][]byte{}, map[[2]uint64][]byte{}, map[string]int{}}
+	sh.ok(`fairfeed subscription create rescanned-move --prefix rescanned-move/ --start now --parts 2`)
+	sh.ok(`for i in $(seq 8); do put rescanned-move/$i x; done`)
+	check(t, l.catchUp(0, client.BatchOptions{}))
+	sh.ok(`fairfeed subscription change rescanned-move --parts 1 --changes-only --force`)
+	sh.ok(`fairfeed subscription change rescanned-move --rescan-prefix rescanned-move/ --force`)
+	check(t, l.catchUp(0, client.BatchOptions{Positions: l.stored, AllowRepeats: true}))
+	if times := slices.Sorted(maps.Values(l.applied)); len(times) != 8 || times[0] != 2 || times[7] != 2 {
+		t.Errorf("of 8 changes and as many rows, these were applied: %v", l.applied)
+	}
+}
+
+func TestBatchesRepeatNothingOfRescannedKeysThatStayInTheirPart(t *testing.T) {
+	sh := newShell(t)
+	l := &tally{t, "rescanned-stay", map[uint32][]byte{}, map[[2]uint64][]byte{}, map[string]int{}}
+	sh.ok(`fairfeed subscription create rescanned-stay --prefix rescanned-stay/ --start now --parts 2`)
+	export, err := connect(t).ExportSubscriptions(t.Context(), new(fairfeedv1.ExportSubscriptionsRequest))
+	check(t, err)
+	export.Subscriptions = slices.DeleteFunc(export.Subscriptions, func(sub *fairfeedv1.ExportedSubscription) bool { return sub.Spec.Name != l.name })
+	for i, bounds := range [][2]string{{"/", "/m"}, {"/m", "0"}} { // So few keys would be divided by hash, and all would move.
+		export.Subscriptions[0].Parts[i].Ranges = []*fairfeedv1.KeyRange{{Start: []byte(l.name + bounds[0]), End: []byte(l.name + bounds[1])}}
+	}
+	sh.ok(`fairfeed subscription delete rescanned-stay --force`)
+	_, err = connect(t).ImportSubscriptions(t.Context(), export)
+	check(t, err)
+
+	sh.ok(`put rescanned-stay/a x; put rescanned-stay/z x`)
+	check(t, l.catchUp(0, client.BatchOptions{}))
+	sh.ok(`fairfeed subscription change rescanned-stay --parts 1 --snapshot --force`)
+	sh.ok(`fairfeed subscription change rescanned-stay --rescan-prefix rescanned-stay/ --force`)
+	check(t, l.catchUp(0, client.BatchOptions{}))
+	if l.applied[l.name+"/a"] != 2 || l.applied[l.name+"/z"] != 2 {
+		t.Errorf("of two changes and as many rows, these were applied: %v", l.applied)
+	}
 }

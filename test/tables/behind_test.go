@@ -78,7 +78,18 @@ func TestACopyIsRightAfterOneOperationBehindADDL(t *testing.T) {
 			}
 		})
 	}
-	play("a consumer restarts between a repeated DDL and its rows", func(t *testing.T, o *operator, fresh *table) {
+	play("other tables are added after a change of parts", func(t *testing.T, o *operator, fresh *table) {
+		source.fill(fresh)
+		o.changes = 0
+		check(t, o.read(0, source.now(), true, false))
+		check(t, o.read(1, source.now(), true, false))
+		check(t, o.divide(1, true))
+		check(t, o.toggle(attic))
+		if check(t, o.catchUp()); o.changes != len(fresh.rows) {
+			t.Errorf("it has applied %d changes of %d", o.changes, len(fresh.rows))
+		}
+	})
+	restart := func(t *testing.T, o *operator, fresh *table) {
 		fresh.columns = append(fresh.columns, source.newID())
 		source.commit()
 		altered := source.now()
@@ -87,6 +98,11 @@ func TestACopyIsRightAfterOneOperationBehindADDL(t *testing.T) {
 		check(t, o.read(0, source.now(), true, true))
 		check(t, o.divide(1, true))
 		check(t, o.read(0, altered, false, true))
+	}
+	play("a consumer restarts between a repeated DDL and its rows", restart)
+	play("it does so from its acknowledgement", func(t *testing.T, o *operator, fresh *table) {
+		restart(t, o, fresh)
+		clear(o.stored)
 	})
 	for name, part := range map[string]uint32{"a part that stays": 0, "a part that ends": 1} {
 		play("a backup is behind "+name, func(t *testing.T, o *operator, fresh *table) {

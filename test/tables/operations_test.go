@@ -116,6 +116,8 @@ type operator struct {
 	copy    keyedCopy
 	// rescanned has the physical ids whose rows must be read from the store after some time.
 	rescanned map[int64]uint64
+	// changes counts those that it has applied.
+	changes int
 	// restore imports an earlier export.
 	restore func() error
 	// No row changes between quietFrom and quietTo.
@@ -211,6 +213,11 @@ func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
 		}
 		if err != nil {
 			return fmt.Errorf("part %d: %w", part, err)
+		}
+		for row := range batch.Rows() { // apply has met any error.
+			if row.Op != fairfeedv1.Row_SNAPSHOT {
+				o.changes++
+			}
 		}
 		if o.stored != nil {
 			o.stored[part], o.byEpoch[[2]uint64{uint64(part), batch.Epoch}] = batch.Position, batch.Position

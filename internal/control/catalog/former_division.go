@@ -24,7 +24,8 @@ type formerDivision struct {
 }
 
 // FormerParts returns the parts that a change after ts has ended, if some keys left theirs with no scan.
-// Each lists the keys that it had, but for those which have been cleared or scanned since.
+// Each lists the keys that it had, but for those which have been added, removed or moved with a scan since.
+// Only a stream knows which keys new rules clear, and when a rescan does, so its consumer goes by those clears.
 func (s *Subscription) FormerParts(ts uint64) (former []*pullerv1.FormerPart) {
 	edits := s.shape.editions.after(ts)
 	if !slices.ContainsFunc(edits, func(e edit) bool { return e.former.unscanned }) {
@@ -32,7 +33,9 @@ func (s *Subscription) FormerParts(ts uint64) (former []*pullerv1.FormerPart) {
 	}
 	kept := keys.Set{keys.Everything}
 	for _, edit := range slices.Backward(edits) {
-		kept = kept.Subtract(edit.scan).Subtract(edit.clear)
+		if len(edit.formerRules.Tables) == 0 {
+			kept = kept.Subtract(edit.scan.Subtract(edit.rescan)).Subtract(edit.clear)
+		}
 		parts, hashed := edit.former.parts, edit.former.parts.Hashed()
 		if edit.former.unscanned && len(parts) == 0 {
 			former = append(former, new(pullerv1.FormerPart))

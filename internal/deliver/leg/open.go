@@ -106,11 +106,12 @@ func (s *Service) resumeDivided(sub *catalog.Subscription, reader *pullerv1.Read
 	_ catalog.Resumption, ahead keys.Timeline, _ error,
 ) {
 	// A position has the changes of its unscanned keys too, so only the keys that the edits add to those have not stayed.
+	// Those that are only rescanned have, until their clear comes.
 	edited, err := s.config.Catalog.Resume(sub, reader.Part, &position.Position{TS: from.TS}, reader.Edition)
 	if err != nil {
 		return start, nil, err
 	}
-	stayed := keys.Set{keys.Everything}.Subtract(edited.At.Unscanned)
+	stayed := keys.Set{keys.Everything}.Subtract(edited.At.Unscanned.Intersect(edited.Clear.Bounds()))
 	acked, err := s.config.Catalog.Resume(sub, reader.Part, nil, 0)
 	if err != nil || acked.At.TS >= from.TS || len(sub.Parts[reader.Part].Ranges.Intersect(start.At.Unscanned)) == 0 {
 		return start, noted.Only(stayed), err
