@@ -84,6 +84,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### What a copy is owed
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
+- [A consumer's copy that goes by tables' names is wrong after a seek](copy-by-name-is-wrong-after-seek.md)
 
 ## Fixed
 
@@ -226,6 +227,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Rows that a sink had left in a topic or a receiver escaped the next clear](left-rows-escape-clear.md)
 - [A replay to before a bulk import brings the older rows back](replay-undoes-bulk-import.md)
 - [Keys could still be sent after their removal had returned](removed-keys-still-come.md)
+- [After a change of parts, new rules or a rescan made batches apply changes twice](add-table-repeats-batches.md)
+- [Batches that resumed from an acknowledgement left out changes that their copy had lost](acknowledged-batches-forget-undone-changes.md)
 - [A webhook's change of address dropped the rows that it was owed](address-change-drops-owed-rows.md)
 - [A move with `--changes-only` dropped the rest of a snapshot](changes-only-move-drops-snapshot.md)
 - [A sink that was deleted and created again left deleted rows at its destination](created-again-keeps-deleted-rows.md)
@@ -726,6 +729,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A restore that had ended waited for every shard of the store](ended-restore-waits-for-unrelated-shard.md)
 - [A column that a flashback brought back stayed empty](flashback-leaves-column-empty.md)
 - [A flashback's rows were read under the definition that it brought back](flashback-stops-stream.md)
+- [A flashback that undid another passed for a DDL](undone-flashback-stops-replica.md)
 - [One import's scan stood in for another's](overlapping-imports-lose-rows.md)
 - [An import's record went with PD's etcd](pd-restore-empties-restored-table.md)
 - [Pullers disagreed on whether an import's end was a schema change](restart-in-import-halves-topic.md)

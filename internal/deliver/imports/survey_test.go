@@ -1,12 +1,14 @@
 package imports
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -123,4 +125,17 @@ func TestAToolMayResumeTheTablesOfItsLastRunAtAnyTime(t *testing.T) {
 	s.safepoint.Store(s.pass(time.Hour))
 	s.check(s.AwaitBegun(t.Context(), s.pass(0)))
 	s.ends(s.put(lightningPrefix+"again", ""), target)
+}
+
+func TestATableThatIsEmptiedAfterTheToolHasBegunIsScanned(t *testing.T) {
+	s := newSite(t)
+	key := s.put(lightningPrefix+"a", "")
+	s.await("the proof", func() bool { return len(s.record(key, 0).Occupied) > 0 })
+	s.write(rowOf(busy), "", s.pass(time.Minute))
+	s.fill(busy, s.pass(time.Minute))
+	var missed error
+	if len(s.record(s.remove(key), 1).Filled) == 0 {
+		missed = errors.New("no table is scanned")
+	}
+	testtool.KnownIssue(t, "writes-that-no-feed-carries", missed)
 }

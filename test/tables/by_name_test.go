@@ -1,0 +1,81 @@
+package tables
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+)
+
+// placements has the table in which a copy keeps each row.
+type placements map[string]*fairfeedv1.Table
+
+// apply is for a stream with no DDLs or deletes. same says how the copy finds its tables in a list.
+func (p placements) apply(batch *client.Batch, same func(a, b *fairfeedv1.Table) bool) {
+	for key, kept := range p {
+		i := slices.IndexFunc(batch.Tables, func(listed *fairfeedv1.Table) bool { return same(listed, kept) })
+		cleared := slices.ContainsFunc(batch.Clear, func(keys client.Keys) bool { return keys.Contains([]byte(key)) })
+		if cleared || batch.Tables != nil && i < 0 {
+			delete(p, key)
+		} else if i >= 0 {
+			p[key] = batch.Tables[i]
+		}
+	}
+	for row, err := range batch.Rows() {
+		p[string(must(row, err).Key)] = row.Table
+	}
+}
+
+func (p placements) compare(s *source) error {
+	want := make(map[string]string)
+	for _, t := range s.tables {
+		for at := range t.rows {
+			want[rowKey(at)] = t.name
+		}
+	}
+	if !maps.EqualFunc(p, want, func(kept *fairfeedv1.Table, name string) bool { return kept.Name == name }) {
+		return fmt.Errorf("not all of the copy's %d rows are in their tables, which have %d", len(p), len(want))
+	}
+	return nil
+}
+
+func TestCopiesByIDAndByNameAfterASeekOverASwapOfNames(t *testing.T) {
+	im := startImporter(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	source, byID, byName := newSource(t, im.store, *seed), placements{}, placements{}
+	first, second := source.createFilled(), source.createFilled()
+	must(im.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "shop", Tables: []string{"shop.*"}}}))
+	catchUp := func() {
+		stream := must(im.api.Subscribe(ctx, "shop", client.Options{}))
+		defer stream.Close()
+		batches := stream.Batches(client.BatchOptions{})
+		defer batches.Close()
+		for batch := new(client.Batch); batch.Watermark == 0; {
+			batch = must(batches.Next(ctx))
+			byID.apply(batch, func(a, b *fairfeedv1.Table) bool { return a.Id == b.Id })
+			byName.apply(batch, func(a, b *fairfeedv1.Table) bool { return a.Name == b.Name })
+			stream.Ack(batch.Position)
+		}
+		check(t, stream.Flush(ctx))
+		check(t, byID.compare(source))
+	}
+	catchUp()
+	check(t, byName.compare(source))
+
+	first.name, second.name = second.name, first.name
+	source.commit()
+	must(im.api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "shop"}))
+	catchUp()
+	wrong := byName.compare(source)
+
+	must(im.api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "shop", Rolling: true}))
+	catchUp()
+	check(t, byName.compare(source))
+	testtool.KnownIssue(t, "copy-by-name-is-wrong-after-seek", wrong)
+}
