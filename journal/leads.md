@@ -125,12 +125,7 @@ These come from the fixes' authors and from independent model-run tests. Each is
 
 Rules for columns and rows:
 
-- Seen once: a table is renamed out of the rules, repartitioned and added under its new name. Its withheld column is sent.
-- Seen once: a table that `--columns 'DB.T: *'` has freed is narrowed again at its next online schema change.
-- Seen once: a first `change --where` while the stream is behind a look-alike's creation narrows that too. So may `RECOVER`, a rename into the rules, and a seek that is then refused.
-- Where history is gone, a dropped withheld column has every newer column withheld.
-- An upgrade changes which rows `--where` picks, and scans nothing. `--where` on a `FLOAT(7,2)` was not looked into.
-- One `ALTER … DROP a, ADD b` stops a stream as a possible rename. An access file with no `peer` line keeps the token in use.
+- By reading: a position in mid-snapshot has the key at which a page ended. That may be the primary key of a row that is withheld.
 
 Restores, imports and holds:
 
@@ -161,12 +156,9 @@ Stalls and tests:
 
 ## Never tested
 
-- Rotating `--store-cert`.
 - Real TiKV, real Kafka, and Kafka Connect.
-- Kafka with TLS or SCRAM.
 - A live backup that spans two folders of markers, and a bucket that is restored or replicated out of order.
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
-- Replacing certificates under load.
 - The unit under systemd itself.
 - The history check fails if a sink leaves a table before it has made it, as in seed 98008.
 - The history check lets a peek open in any later import's edition, without asking that the import was outdated or had begun.

@@ -21,16 +21,26 @@ A table's or a column's *aliases* are the names under which the rules have narro
 
 ## Copies
 
-The store does not say where an `INSERT … SELECT` got its rows, and the tools' names for shadow tables can be set. But both tools create the table with the original's columns before they alter it. So a new table with a narrowed one's columns inherits its rules.
-That narrows a twin that was meant to come whole, which is the safe mistake: `describe` names it, and a change brings its rows. A table with a rule that the other lacks is no copy of it, or shards with a condition each would get them all.
+The store does not say where an `INSERT … SELECT` got its rows, and the tools' names for shadow tables can be set. But both tools create the table with the original's columns before they alter it. So at first a new table with a narrowed one's columns inherited its rules.
+That narrowed a twin that was meant to come whole, which seemed the safe mistake. A table with a rule that the other lacks is no copy of it, or shards with a condition each would get them all.
 
-An independent test showed that this mistake is not safe enough: it [emptied a table](bugs/online-alter-empties-table.md), [narrowed an old one](bugs/seek-back-narrows-older-table.md) and [stopped a stream](bugs/new-audit-table-stops-stream.md). A guess now ends when a swap refutes it.
+An independent test showed that this mistake is not safe enough: it [emptied a table](bugs/online-alter-empties-table.md), [narrowed an old one](bugs/seek-back-narrows-older-table.md) and [stopped a stream](bugs/new-audit-table-stops-stream.md). Such tables are now [held back](held-tables.md).
 
 ## What it does not do
 
 - A stream that meets a column's rename still stops if the two names disagree. `!*_new` may be waiting for `total_new` to become `total`, and dropping that column in silence would be wrong too.
-- `--table` rules go by present names. A rename into them is how tables are swapped in, so `!shop.secrets` does not follow a rename or a shadow table.
-- It cannot see values that a statement copies to another column or to a table of another shape, a copy that is older than the rule, or a column that is both added and renamed in history that is gone.
+- It cannot see values that a statement copies to another column or to a table of another shape, or a column that is both added and renamed in history that is gone.
+
+## Leads that were ruled out
+
+| Lead | Why it stays |
+|---|---|
+| One `ALTER … DROP a, ADD b` stops a stream as a possible rename | Its two definitions are those of `CHANGE a b` with a conversion, which gives the column a new id. It stops only if the two names disagree, and the remedy is that of a rename |
+| Where history is gone, a dropped withheld column has every newer column withheld | For the same reason, any of them may be that one. `describe` names them, and listing one sends it |
+| A sink that its rules have stopped says `retrying` | It does retry, and goes on by itself after the change. The subscription is `failed`, with the reason |
+| `--where` on a `FLOAT(7,2)` leaves out rows that MySQL selects | So does TiDB: in its [issue 40488](https://github.com/pingcap/tidb/issues/40488), `a = 13.33` finds no row of a `FLOAT(5,2)` |
+| The upgrade changes which rows `--where` picks, and scans nothing | Those copies were wrong already, and a scan at an upgrade would clear topics unasked. The changelog says which tables to rescan |
+| A stream sends no heartbeat while it binds a long condition for many tables | They now [share one binding](bugs/where-list-is-copied-for-each-table.md) |
 
 ## Cost
 

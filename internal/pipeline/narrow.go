@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,6 +21,20 @@ type Narrowing struct {
 	Stopped func(ts uint64, reason string)
 }
 
+// step has a rename into or out of an exclusion as one change, where the stream itself sees a table come or go.
+func (c *schemaChange) step() view.Step {
+	step, named := view.Step{TS: c.ts, Changes: slices.Clone(c.excluded)}, make(map[[2]int64]bool)
+	for _, table := range c.excluded {
+		named[[2]int64{table.Before.GetId(), 0}], named[[2]int64{0, table.After.GetId()}] = true, true
+	}
+	for _, table := range c.tables {
+		if !named[[2]int64{table.Before.GetId(), table.After.GetId()}] {
+			step.Changes = append(step.Changes, table)
+		}
+	}
+	return step
+}
+
 // narrowTo has the stream leave out the columns and rows that n's rules do.
 func (t *tableStream) narrowTo(ctx context.Context, n *Narrowing) {
 	stop := func(ts uint64, err error) error {
@@ -30,7 +45,7 @@ func (t *tableStream) narrowTo(ctx context.Context, n *Narrowing) {
 	t.schemas.amend = func(changes []*schemaChange) error {
 		learned := false
 		for _, c := range changes {
-			learned = tracer.Take(view.Step{TS: c.ts, Changes: c.tables}) || learned
+			learned = tracer.Take(c.step()) || learned
 			for _, table := range c.tables {
 				n.Rules.At(c.ts).Amend(table)
 			}
@@ -40,6 +55,7 @@ func (t *tableStream) narrowTo(ctx context.Context, n *Narrowing) {
 		}
 		return nil
 	}
+	t.shows = stream.Shows
 	t.narrow = func(whole []*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error) {
 		visible, err := stream.Alter(t.schemaTS, whole)
 		if err != nil {

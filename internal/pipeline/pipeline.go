@@ -63,7 +63,7 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 	for {
 		plan := config.Plan
 		ResumeAtStart(request, plan)
-		if isNarrowed(plan) && s.ThroughPuller != nil {
+		if plan.Narrowed && s.ThroughPuller != nil {
 			return s.ThroughPuller(ctx, request, Output{config.Changes, sharing(out.Event)})
 		}
 		err := s.merge(ctx, config)
@@ -88,10 +88,6 @@ func (s Source) merge(ctx context.Context, config merge.Config) error {
 		return mergeTableKeys(ctx, config, newSequencer(config, s.Sorting.Disk))
 	}
 	return merge.Run(ctx, config)
-}
-
-func isNarrowed(plan *pullerv1.Plan) bool {
-	return len(plan.Columns)+len(plan.Where) > 0 || plan.Tables && plan.KeysOnly
 }
 
 // ResumeAtStart makes request open plan's stream again, as the same consumer. A

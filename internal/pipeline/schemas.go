@@ -44,9 +44,13 @@ type schemaChange struct {
 	ts     uint64
 	tables []*fairfeedv1.TableChange
 	raw    []*pullerv1.SchemaStep
+	// excluded is only for amend.
+	excluded []*fairfeedv1.TableChange
 	// whole says that the puller has named every table, or shown every prefix.
 	whole bool
 }
+
+func (c *schemaChange) isEmpty() bool { return len(c.tables)+len(c.raw) == 0 && !c.whole }
 
 // awaitedImport says what watermarks wait for from ts on, if anything.
 type awaitedImport struct {
@@ -100,6 +104,8 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 				next.tables = append(next.tables, kind.Table)
 			case *pullerv1.SchemaStep_Unchanged:
 				next.tables = append(next.tables, &fairfeedv1.TableChange{Before: kind.Unchanged, After: kind.Unchanged})
+			case *pullerv1.SchemaStep_Excluded:
+				next.excluded = append(next.excluded, kind.Excluded)
 			case *pullerv1.SchemaStep_Whole:
 				next.whole = true
 			default:
@@ -107,7 +113,7 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 			}
 		}
 		r.told.reconcile(next)
-		if len(next.tables)+len(next.raw) > 0 || next.whole {
+		if !next.isEmpty() || len(next.excluded) > 0 {
 			changes = append(changes, next)
 		}
 		delete(r.unresolved, ts)
@@ -117,6 +123,7 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 			return err
 		}
 	}
+	changes = slices.DeleteFunc(changes, (*schemaChange).isEmpty)
 	r.update(func(n *schemaNews) {
 		n.changes, n.imports = append(n.changes, changes...), append(n.imports, imports...)
 		n.resolved, n.waitingFor = max(n.resolved, resolved), event.GetHeartbeat().GetWaitingFor()

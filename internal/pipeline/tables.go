@@ -21,10 +21,10 @@ import (
 
 // mergeTables is merge.Run for a subscription to tables.
 func mergeTables(ctx context.Context, config merge.Config, s *sequencer, narrow Narrow) error {
-	t := &tableStream{sequencer: s, ids: make(map[int64]bool)}
+	t := &tableStream{sequencer: s, ids: make(map[int64]bool), shows: func(int64) bool { return true }}
 	t.filter, t.begin = t.followed, t.listTables
 	t.out.Event = func(event *fairfeedv1.SubscribeResponse) error { return config.Event(t.withIDs(event)) }
-	if t.narrow = func(whole []*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error) { return whole, nil }; isNarrowed(config.Plan) {
+	if t.narrow = func(whole []*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error) { return whole, nil }; config.Plan.Narrowed {
 		n, err := narrow(ctx, config.Plan)
 		if err != nil {
 			return err
@@ -43,6 +43,8 @@ type tableStream struct {
 	renewed map[int64]bool
 	// narrow returns what the consumer may see of a schema change.
 	narrow func([]*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error)
+	// shows is false of the ids whose tables are held back.
+	shows func(id int64) bool
 
 	// selection stands for tables, which is the keys of ids, and of those that the first few of pending bring.
 	// It has those of leaving too, which have left ids since it was made.
@@ -211,7 +213,7 @@ func (t *tableStream) withIDs(event *fairfeedv1.SubscribeResponse) *fairfeedv1.S
 	bounds := keys.ShareFromProto(cleared).Bounds()
 	kept := t.part.Subtract(bounds)
 	for _, id := range slices.Sorted(maps.Keys(t.ids)) {
-		if r := row.Range(id); bounds.Overlaps(r) && !kept.Overlaps(r) {
+		if r := row.Range(id); t.shows(id) && bounds.Overlaps(r) && !kept.Overlaps(r) {
 			cleared.Ids = append(cleared.Ids, id)
 		}
 	}

@@ -42,12 +42,16 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 		if err != nil {
 			return nil, err
 		}
-		n.Rules.Begin(now)
+		trail, err := p.tables.Trail(ctx, sub.Tables, now, now)
+		if err != nil {
+			return nil, err
+		}
+		n.Rules.Begin(trail)
 		if err := n.KeepLineage(ctx); err != nil { // Its legs and the other parts must agree.
 			return nil, err
 		}
 	}
-	if err = p.traceUnacknowledged(ctx, sub, plan, n); err == nil && len(plan.Where) > 0 {
+	if err = p.traceUnacknowledged(ctx, sub, plan, n); err == nil && len(sub.Rules().Where) > 0 {
 		n.ComparesBytes, err = p.tables.ComparesBytes(ctx, plan.ResumeTs)
 	}
 	return n, err
@@ -56,7 +60,7 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 // traceUnacknowledged follows the DDLs up to a consumer's own position. After an import or a restore, the stored lineage may lack them.
 func (p *Puller) traceUnacknowledged(ctx context.Context, sub *catalog.Subscription, plan *pullerv1.Plan, n *pipeline.Narrowing) error {
 	acked := p.catalog.Progress(sub)
-	if len(plan.Columns)+len(plan.Where) == 0 || int(plan.Reader.Part) >= len(acked) || acked[plan.Reader.Part].TS >= plan.ResumeTs {
+	if !n.Rules.Traced() || int(plan.Reader.Part) >= len(acked) || acked[plan.Reader.Part].TS >= plan.ResumeTs {
 		return nil
 	}
 	trail, err := p.tables.Trail(ctx, sub.Tables, acked[plan.Reader.Part].TS, plan.ResumeTs)

@@ -78,8 +78,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Security
 
-- [A shadow table that is older than the rules is sent whole](earlier-shadow-table-is-sent-whole.md)
-- [A table that `--table '!…'` leaves out is sent once it has another name](excluded-table-is-sent-after-rename.md)
+- [A shadow table that is older than a condition or an exclusion is sent whole](earlier-shadow-table-is-sent-whole.md)
 
 ### What a copy is owed
 
@@ -666,6 +665,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A new table of history stopped a narrowed stream](new-audit-table-stops-stream.md)
 - [An online schema change gave a table its twin's condition too](online-alter-empties-table.md)
 - [A table that was added again lacked its converted columns](readded-table-lacks-columns.md)
+- [A table that `--table '!…'` left out was sent once it had another name](excluded-table-is-sent-after-rename.md)
+- [A shadow table that was older than `--columns` showed every column](earlier-shadow-table-shows-columns.md)
+- [A look-alike was narrowed on a guess](look-alike-is-narrowed-on-a-guess.md)
+- [A table that was repartitioned outside the rules came back with its withheld column](repartitioned-table-loses-its-rules.md)
 - [A seek back narrowed a table that had come whole](seek-back-narrows-older-table.md)
 
 ### The project's own tests

@@ -10,6 +10,6 @@
 
 Dropping every guess when the new name has a rule was rejected: the original may itself have inherited some, and those would be lost.
 
-**Not covered.** A twin with no rules that is swapped in two statements stays narrowed. `describe` names it.
+Such a table has since been [held back](../held-tables.md) until the swap, and given no rules on a guess.
 
 **Test.** `TestAShadowTableEndsWithOnlyItsOwnOriginalsRules`.

@@ -6,8 +6,8 @@
 
 **Cause.** No rule named the shadow table.
 
-**Fix.** A new table that has a narrowed one's columns inherits its rules, whatever it is called: see the [lineage](../lineage.md). A stored generated column now goes with the columns that it uses too.
+**Fix.** A new table that has a narrowed one's columns is [held back](../held-tables.md), whatever it is called, and gets that one's rules with its name. A stored generated column now goes with the columns that it uses too.
 
-**Cost.** An unrelated table of the same shape is narrowed until a change names it. A shadow table that is older than the subscription counts as any other table.
+**Cost.** An unrelated table of the same shape waits until a change names it.
 
 **Test.** `tables.TestWhatIsWithheldStaysSo` (`online`, `computed`).

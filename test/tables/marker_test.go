@@ -18,13 +18,13 @@ import (
 
 const planted = "PLANTED"
 
-// plantedShop has a table whose secret column has a marker, as do the rows of every tenant but the first.
+// plantedShop has a table whose secret column has a marker, as do the rows of every tenant but the first, and all of an excluded table.
 type plantedShop struct {
 	*session
-	lab           *lab
-	dir           string
-	random        *rand.Rand
-	table, secret string
+	lab                     *lab
+	dir                     string
+	random                  *rand.Rand
+	table, secret, excluded string
 	// times has the ends of the rounds.
 	times []uint64
 	count int
@@ -38,6 +38,7 @@ func (p *plantedShop) next(prefix string) string {
 func (p *plantedShop) write(note string) {
 	p.run(fmt.Sprintf("REPLACE INTO %s (id, tenant, note, %s) VALUES (%d, 1, '%s', '%s'), (%d, 2, '%[5]s', '%[5]s')",
 		p.table, p.secret, p.random.IntN(4), note, planted, 4+p.random.IntN(4)))
+	p.run(fmt.Sprintf("REPLACE INTO %s (card, holder) VALUES (%d, '%s')", p.excluded, p.random.IntN(4), planted))
 }
 
 func (p *plantedShop) ddls() []func() {
@@ -48,16 +49,26 @@ func (p *plantedShop) ddls() []func() {
 			p.secret = name
 		}
 	}
+	rename := func(table *string) func() {
+		return func() {
+			name := p.next("t")
+			p.run("RENAME TABLE " + *table + " TO " + name)
+			*table = name
+		}
+	}
 	return []func(){
 		renameSecret(" RENAME COLUMN %s TO %s"),
 		func() { renameSecret(fmt.Sprintf(" CHANGE %%s %%s CHAR(%d)", 200-p.count))() },
-		func() {
-			name := p.next("t")
-			p.run("RENAME TABLE " + p.table + " TO " + name)
-			p.table = name
+		rename(&p.table),
+		rename(&p.excluded),
+		func() { p.run(onlineAlter(p.excluded, "card, holder", "ADD "+p.next("x")+" INT")) },
+		func() { // Online schema changes that are still copying, or were abandoned.
+			for _, table := range []string{p.table, p.excluded} {
+				p.run(fmt.Sprintf("CREATE TABLE %s LIKE %s; INSERT INTO %[1]s SELECT * FROM %[2]s", p.next("s"), table))
+			}
 		},
 		func() { p.run(onlineAlter(p.table, "id, tenant, note, "+p.secret, "ADD "+p.next("x")+" INT")) },
-		func() { p.run("TRUNCATE " + p.table) },
+		func() { p.run("TRUNCATE " + p.table + "; TRUNCATE " + p.excluded) },
 		func() {
 			p.run(fmt.Sprintf("CREATE TABLE %s (id INT PRIMARY KEY, ssn TEXT, loud TEXT AS (UPPER(ssn)) STORED); INSERT INTO %[1]s (id, ssn) VALUES (1, '%s')", p.next("g"), planted))
 		},
@@ -122,15 +133,16 @@ func TestAMarkerInWithheldColumnsAndRowsNeverGetsOut(t *testing.T) {
 	}))
 	t.Cleanup(hook.Close)
 	f := startLab(t, "--keep", dir+"/logs", "--set", fmt.Sprintf("pullers.flags=[--sink-dir, %q]", dir)).addFront(t)
-	p := &plantedShop{session: f.createDatabase(t, "shop"), lab: f.lab, dir: dir, random: rand.New(rand.NewPCG(*seed, 51)), table: "orders", secret: "ssn"}
-	p.run("CREATE TABLE orders (id INT PRIMARY KEY, tenant INT, note TEXT, ssn VARCHAR(250))")
+	p := &plantedShop{session: f.createDatabase(t, "shop"), lab: f.lab, dir: dir, random: rand.New(rand.NewPCG(*seed, 51)), table: "orders", secret: "ssn", excluded: "cards"}
+	p.run("CREATE TABLE orders (id INT PRIMARY KEY, tenant INT, note TEXT, ssn VARCHAR(250)); CREATE TABLE cards (card INT PRIMARY KEY, holder TEXT)")
 	p.write("first")
 	p.times = append(p.times, p.landed())
 	p.each(`declare -A sink=([files]='file:files?` + quick + `' [hook]='` + hook.URL + `/?flush-interval=200ms&dead-letter=file:letters')
-		fairfeed subscription create $n --table 'shop.*' --columns '!ssn' --where 'shop.orders: tenant = 1' --previous-values --sink "${sink[$n]}"`)
+		fairfeed subscription create $n --table 'shop.*' --table '!shop.cards' --columns '!ssn' --where 'shop.orders: tenant = 1' --previous-values --sink "${sink[$n]}"`)
 	ddls, commands := p.ddls(), p.commands()
-	for _, command := range p.random.Perm(len(commands)) {
-		for _, ddl := range p.random.Perm(len(ddls))[:3] {
+	order := append(p.random.Perm(len(ddls)), p.random.Perm(len(ddls))...) // So every seed plays each.
+	for round, command := range p.random.Perm(len(commands)) {
+		for _, ddl := range order[3*round:][:3] {
 			ddls[ddl]()
 			p.write(p.next("note"))
 		}

@@ -21,18 +21,16 @@ func (l *lab) prints(t *testing.T, script, text string) error {
 	return nil
 }
 
-func TestNoRenameOrEarlierShadowTableLetsWithheldDataOut(t *testing.T) {
+func TestNoEarlierShadowTableLetsWithheldRowsOut(t *testing.T) {
 	t.Parallel()
 	f := startFront(t)
 	s := f.createDatabase(t, "shop")
-	s.run(`CREATE TABLE cards (number VARCHAR(20) PRIMARY KEY); INSERT INTO cards VALUES ('SECRET-CARD');
-		CREATE TABLE users (id INT PRIMARY KEY, ssn TEXT); CREATE TABLE shadow LIKE users; INSERT INTO shadow VALUES (1, 'SECRET-SSN')`)
+	s.run(`CREATE TABLE users (id INT PRIMARY KEY, ssn TEXT); INSERT INTO users VALUES (1, 'SECRET'); CREATE TABLE shadow LIKE users; INSERT INTO shadow SELECT * FROM users`)
 	s.landed()
-	f.expect(t, `fairfeed subscription create s --table 'shop.*' --table '!shop.cards' --columns 'shop.users: id'`)
-	s.run("RENAME TABLE cards TO old_cards")
-	s.landed()
-	testtool.KnownIssue(t, "excluded-table-is-sent-after-rename", f.prints(t, `fairfeed consume s --until now`, "SECRET-CARD"))
-	testtool.KnownIssue(t, "earlier-shadow-table-is-sent-whole", f.prints(t, `fairfeed consume s --until now`, "SECRET-SSN"))
+	f.expect(t, `fairfeed subscription create some --table 'shop.*' --where 'shop.users: id > 1'; fairfeed subscription create none --table 'shop.*' --table '!shop.users'`)
+	for _, name := range []string{"some", "none"} {
+		testtool.KnownIssue(t, "earlier-shadow-table-is-sent-whole", f.prints(t, "fairfeed consume "+name+" --until now", "SECRET"))
+	}
 }
 
 func TestAnAddedTableShowsItsScanAtOnce(t *testing.T) {

@@ -34,6 +34,10 @@ func (g replicaRig) narrow(t *testing.T) {
 	same("* FROM narrowed.users", "id FROM users")
 	r.command("change", `--force --columns '!ssn' --where 'narrowed.users: id > 1'`)
 	same("* FROM narrowed.users", "id, seat, age, extra FROM users WHERE id > 1")
+	s.run("CREATE TABLE next LIKE users; INSERT INTO next (id, ssn, seat, age) SELECT id, ssn, seat, age + 1 FROM users")
+	same("* FROM narrowed.users", "id, seat, age, extra FROM users WHERE id > 1")
+	s.run("RENAME TABLE users TO former, next TO users; DROP TABLE former")
+	same("* FROM narrowed.users", "id, seat, age, extra FROM users WHERE id > 1")
 }
 
 func TestATopicGetsOnlyTheChosenColumnsAndRows(t *testing.T) {

@@ -91,8 +91,8 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 	t.Parallel()
 	lab := startLab(t)
 	source, random := newSource(t, lab.store, *seed), rand.New(rand.NewPCG(*seed, 4))
-	// Tables swap names, and so come under the condition.
-	lab.expect(t, `fairfeed subscription create some --table 'shop.*' --columns '!/^c.*[0-3]$.*/' --where 'shop./[02468]$.*/: id < 3'`)
+	// Tables swap names, and so come under the condition. TRUE asks for every new one, whatever it looks like.
+	lab.expect(t, `fairfeed subscription create some --table 'shop.*' --columns '!/^c.*[0-3]$.*/' --where 'shop./[02468]$.*/: id < 3' --where 'shop.*: TRUE'`)
 	leftOut, rowLeftOut := regexp.MustCompile(`c\d*[0-3]:\d+ `), regexp.MustCompile(`^(t\d+)map.*id:[345]\]`)
 	narrowed, namesByState := make(narrowedIDs), make([]map[string]bool, len(source.states))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -127,11 +127,10 @@ type narrowedIDs map[int64]bool
 
 // step has the source take one, and returns the names of the tables that are then under the condition.
 func (n narrowedIDs) step(source *source) map[string]bool {
-	before, was, anyBare := make(map[*table]table), maps.Clone(n), false
+	before, was := make(map[*table]table), maps.Clone(n)
 	for _, t := range source.tables {
 		if t.database == shop {
 			before[t] = table{id: t.id, partitions: slices.Clone(t.physical())}
-			anyBare = anyBare || n[t.id] && len(t.columns) == 0 // Every new table has all of its columns.
 		}
 	}
 	source.step()
@@ -140,8 +139,7 @@ func (n narrowedIDs) step(source *source) map[string]bool {
 		if t.database != shop {
 			continue
 		}
-		old, stays := before[t]
-		n[t.id] = n[t.id] || strings.ContainsAny(t.name[len(t.name)-1:], "02468") || was[old.id] || !stays && anyBare
+		n[t.id] = n[t.id] || strings.ContainsAny(t.name[len(t.name)-1:], "02468") || was[before[t].id]
 		for _, other := range before {
 			exchanged := slices.ContainsFunc(t.physical(), func(id int64) bool { return slices.Contains(other.partitions, id) })
 			n[t.id] = n[t.id] || exchanged && was[other.id]

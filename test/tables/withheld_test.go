@@ -56,6 +56,38 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.commit("UPDATE people SET name = 'bo' WHERE tenant = 2")
 			n.expect(`consume; sub change --force --where "$n.users: tenant = 1" --where "$n.people: TRUE"; consume`, `"bo"`)
 		},
+		"alike": func(n narrowed) {
+			n.expect(`create --columns "$n.users: !ssn" --where "$n.users: tenant = 1"; consume`)
+			n.commit("CREATE TABLE vendors (id INT PRIMARY KEY, name TEXT, ssn TEXT); INSERT INTO vendors VALUES (5, 'acme', 'public'); UPDATE users SET name = 'bo' WHERE id = 1")
+			n.expect(`consume; test -z "$(grep vendors $n.out)"; sub describe`, `"bo"`, "--add-table` names it: alike.vendors (from alike.users)")
+			n.expect(`sub change --add-table $n.vendors; consume`, `{"id":5,"name":"acme","ssn":"public"}`)
+			n.commit("CREATE TABLE month1 LIKE users; INSERT INTO month1 VALUES (6, 2, 'cy', 'open')")
+			n.expect(`consume; sub change --force --where "$n.users: tenant = 1" --where "$n.month*: TRUE"; consume`, "open")
+		},
+		"earlier": func(n narrowed) {
+			n.commit("CREATE TABLE shadow LIKE users; INSERT INTO shadow SELECT * FROM users; CREATE TABLE twin LIKE users; INSERT INTO twin VALUES (3, 1, 'cy', 'public')")
+			n.expect(`! create --columns "$n.users: id"`, `"shadow": it looks like a copy of "earlier"."users"`)
+			n.expect(`create; ! sub change --force --columns "$n.users: id"`, "looks like a copy")
+			n.expect(`sub change --force --columns "$n.users: id" --remove-table $n.shadow --add-table $n.twin; consume`, "public")
+			n.expect(`sub delete --force; create --columns "$n.users: id" --table "!$n.shadow" --columns "$n.twin: *"; consume`, "public")
+			n.commit("INSERT INTO shadow (id) VALUES (9); RENAME TABLE users TO former; RENAME TABLE shadow TO users")
+			n.expect(`consume`, `{"id":9}`)
+		},
+		"excluded": func(n narrowed) {
+			n.commit("CREATE TABLE notes (line TEXT)")
+			n.expect(`create --table "!$n.users"; consume`)
+			n.commit(onlineAlter("users", "id, tenant, name, ssn", "ADD a INT") + "; RENAME TABLE users TO people; INSERT INTO notes VALUES ('goes on')")
+			n.expect(`consume; sub describe`, "goes on", "excluded.people (from excluded.users)")
+			n.commit(onlineAlter("people", "id, tenant, name, ssn", "ADD b INT"))
+			n.expect(`sub seek --force --snapshot --to now; consume`, "goes on")
+			n.commit("UPDATE people SET name = 'public', ssn = NULL")
+			n.expect(`consume; sub change --add-table $n.people; consume`, "public")
+		},
+		"repartitioned": func(n narrowed) {
+			n.expect(`sub create --table $n.users --columns "$n.users: !ssn, !name"`)
+			n.commit("RENAME TABLE users TO people; ALTER TABLE people PARTITION BY HASH (id) PARTITIONS 2")
+			n.expect(`consume; sub change --add-table $n.people; consume`, `{"id":2,"tenant":2}`)
+		},
 		"lagging": func(n narrowed) {
 			n.expect(`create --columns id; consume`)
 			n.commit("UPDATE users SET tenant = 7 WHERE id = 1; ALTER TABLE users RENAME COLUMN ssn TO tax; TRUNCATE users")

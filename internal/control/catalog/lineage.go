@@ -50,22 +50,22 @@ func (s *Subscription) Stopped(acked Progress) string {
 }
 
 // Inherited is view.Rules.Inherited.
-func (s *Subscription) Inherited() []string {
+func (s *Subscription) Inherited() (names, held []string) {
 	if s.inherited == nil {
-		return nil
+		return nil, nil
 	}
 	return s.inherited()
 }
 
 // inheritedBy spares each status the parsing of the rules.
-func inheritedBy(head *catalogv1.Head) func() []string {
+func inheritedBy(head *catalogv1.Head) func() (names, held []string) {
 	if len(head.Lineage) == 0 {
 		return nil
 	}
-	return sync.OnceValue(func() []string {
+	return sync.OnceValues(func() (names, held []string) {
 		rules, err := rulesIn(head).View()
 		if err != nil {
-			return nil // Its streams say why.
+			return nil, nil // Its streams say why.
 		}
 		return rules.Inherited()
 	})

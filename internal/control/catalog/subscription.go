@@ -55,7 +55,7 @@ type Subscription struct {
 	outdated chan struct{}
 	// takeovers is empty unless the cache had an earlier revision.
 	takeovers []Takeover
-	inherited func() []string
+	inherited func() (names, held []string)
 }
 
 // Part is one consumer's share of a subscription.

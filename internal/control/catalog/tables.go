@@ -34,8 +34,10 @@ func rulesIn(head *catalogv1.Head) Rules {
 	return rules
 }
 
-// Narrow reports whether they may leave out some of a table.
-func (r Rules) Narrow() bool { return len(r.Columns)+len(r.Where) > 0 || r.KeysOnly }
+// Narrow reports whether they may leave out some of a table that they follow, or hold it back.
+func (r Rules) Narrow() bool {
+	return len(r.Columns)+len(r.Where) > 0 || r.KeysOnly || filter.Withholds(r.Tables)
+}
 
 func (r Rules) equal(other Rules) bool {
 	return slices.Equal(r.Tables, other.Tables) && slices.Equal(r.Columns, other.Columns) && slices.Equal(r.Where, other.Where)
@@ -43,7 +45,7 @@ func (r Rules) equal(other Rules) bool {
 
 // View parses those for columns and rows.
 func (r Rules) View() (*view.Rules, error) {
-	parsed, err := view.Parse(r.Columns, r.Where, r.KeysOnly, r.Lineage)
+	parsed, err := view.Parse(r.Tables, r.Columns, r.Where, r.KeysOnly, r.Lineage)
 	switch {
 	case r.Narrow() && len(r.Tables) == 0:
 		return nil, invalid("columns and where need a subscription to tables")

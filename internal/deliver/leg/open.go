@@ -224,7 +224,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes, Keys: shareOfTables(sub, reader.Part),
 		ReplanTs: start.ReplanTS, Position: token, Preface: preface(start, sub.Parts[reader.Part]),
 		FormerParts:    sub.FormerParts(tso.Add(at.TS, -lease.Grace)),
-		WatermarkFloor: floor, Layout: s.config.Layout(), Columns: sub.Rules().Columns, Where: sub.Rules().Where, KeysOnly: sub.KeysOnly,
+		WatermarkFloor: floor, Layout: s.config.Layout(), Narrowed: sub.Rules().Narrow(), KeysOnly: sub.KeysOnly,
 		Rolling: start.Rolling, MinPageTs: start.MinPageTS, Tables: len(sub.Tables) > 0, PreviousValues: sub.AsksPreviousValues(),
 		Established: s.config.Starts.Established(sub, at), ProbeRestMs: s.probeRestMS(), TableKeys: s.tableKeys(ctx, sub, sub.Parts[reader.Part]),
 	}, nil

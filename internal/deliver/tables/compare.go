@@ -9,12 +9,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // Compare implements catalog.Definitions. It looks beyond ts because a copy may be ahead of its position, by what the former rules sent it.
 func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former catalog.Rules, ts uint64) (_ catalog.Difference, err error) {
 	var c comparison
 	var commits []schema.Commit
+	var trail []view.Step
 	now := max(s.config.Now(), sub.Edition, ts)
 	err = s.when(ctx, ts, now, func(k *known) {
 		c.present, c.former.wanted = k.audience(sub, sub.Ranges), k.selection(former.Tables).wanted
@@ -22,6 +24,7 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 			return c.present.wanted(database, table) || c.former.wanted(database, table)
 		}
 		commits = append([]schema.Commit{k.history.List(ts, either)}, k.between(ts, now)...)
+		trail = k.trail(sub.Tables, ts, now)
 	})
 	if err == nil {
 		c.present.view, err = sub.Rules().View()
@@ -32,7 +35,7 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	if err != nil {
 		return catalog.Difference{}, err
 	}
-	c.present.view.Retrace(trailOf(c.present.wanted, commits...))
+	c.present.view.Retrace(trail)
 	c.former.view = c.former.view.Beside(c.present.view)
 	for _, commit := range commits {
 		c.present.view, c.former.view = c.present.view.At(commit.TS), c.former.view.At(commit.TS)
@@ -42,7 +45,7 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	}
 	var listed []*schema.Definition
 	for _, change := range commits[0].Changes {
-		if c.present.wanted.Has(change.After) {
+		if c.present.wanted.Has(change.After) && c.present.view.At(ts).Sends(change.After.Table) {
 			listed = append(listed, change.After)
 		}
 	}
@@ -57,10 +60,14 @@ type comparison struct {
 
 func (c *comparison) add(change schema.Change) {
 	table, present, former := change.After, c.present.view, c.former.view
-	switch is, was := c.present.wanted.Has(table), c.former.wanted.Has(table); {
-	case is && !was:
+	var surely, possibly bool
+	if c.former.wanted.Has(table) {
+		surely, possibly = former.Sent(table.Table)
+	}
+	switch is := c.present.wanted.Has(table) && present.Sends(table.Table); {
+	case is && !surely:
 		c.added = append(c.added, table)
-	case was && !is:
+	case possibly && !is:
 		c.removed = append(c.removed, table)
 	case !is || present.Agree(former, table.Table):
 	case c.present.byAddress && schema.Address(present.Narrowed(table.Table)) != schema.Address(former.Narrowed(table.Table)):

@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
@@ -72,7 +73,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 	if err != nil {
 		return err
 	}
-	tracer := view.NewTracer(rules, max(leg.ProgressTs, leg.Selection.FromTs))
+	tracer, watched := view.NewTracer(rules, max(leg.ProgressTs, leg.Selection.FromTs)), filter.Watched(sub.Tables)
 	for sent, first := leg.ProgressTs, leg.Selection.FromTs; w.err == nil; {
 		var list schema.Commit
 		var commits []schema.Commit
@@ -82,7 +83,10 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		err := s.when(ctx, from, max(sent+1, first), func(k *known) {
 			w.audience, commits, resolved = k.audience(sub, sub.Parts[leg.Reader.Part].Ranges), k.history.After(from), k.history.To
 			if w.importing == nil {
-				list, highestID = k.list(sub.Tables, from), k.highestID
+				list, highestID = k.list(watched, from), k.highestID
+			}
+			if rules.Traced() {
+				w.watched = k.selection(watched).wanted
 			}
 		})
 		if cause := context.Cause(ctx); position.IsChanged(cause) {
@@ -91,8 +95,8 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		if err != nil {
 			return err
 		}
-		if len(sub.Rules().Columns)+len(sub.Rules().Where) > 0 {
-			for _, step := range trailOf(w.wanted, append([]schema.Commit{list}, commits...)...) {
+		if rules.Traced() {
+			for _, step := range trailOf(w.watched, append([]schema.Commit{list}, commits...)...) {
 				tracer.Take(step)
 			}
 		}
@@ -134,6 +138,8 @@ func (s *Service) ProbeSchemas(leg *pullerv1.Leg, answer *pullerv1.ProbeResponse
 // stepWriter makes the messages of a leg of schemas. It does nothing after its first error.
 type stepWriter struct {
 	audience
+	// watched is set if the rules are traced. See filter.Watched.
+	watched   schema.Wanted
 	send      func(*pullerv1.ReadResponse) error
 	importing importing
 	awaited   string
@@ -161,6 +167,9 @@ func (w *stepWriter) addCommit(commit schema.Commit) {
 }
 
 func (w *stepWriter) addTables(commit schema.Commit) error {
+	if w.watched != nil {
+		w.addExcluded(commit)
+	}
 	effects, err := w.effects(commit)
 	for i := 0; i < len(effects) && err == nil; i++ {
 		kind, table := byte('t'), effects[i].After

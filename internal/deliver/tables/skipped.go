@@ -8,26 +8,27 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // Skipped implements catalog.Definitions.
 func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, to uint64) (keys.Set, error) {
 	var a audience
 	var commits []schema.Commit
-	var list schema.Commit
+	var trail []view.Step
 	var first, last []*schema.Definition
 	err := s.when(ctx, from, to, func(k *known) {
 		if a, commits = k.audience(sub, sub.Ranges), k.between(from, to); !a.raw && len(commits) > 0 {
-			list, first, last = k.history.List(from, a.wanted), k.history.At(from, a.wanted), k.history.At(to, a.wanted)
+			trail, first, last = k.trail(sub.Tables, from, to), k.history.At(from, a.wanted), k.history.At(to, a.wanted)
 		}
 	})
-	if err != nil || a.raw {
+	if err != nil || a.raw || len(commits) == 0 {
 		return a.prefixesClearedBy(commits), err
 	}
 	if a.view, err = sub.Rules().View(); err != nil {
 		return nil, err
 	}
-	a.view.Retrace(trailOf(a.wanted, append([]schema.Commit{list}, commits...)...))
+	a.view.Retrace(trail)
 	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
 	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))
 	return a.scannedBy(commits...).Union(asOne).Union(a.undoneUpTo(sub.RewoundFrom(), commits)).Intersect(keysOf(last)), nil

@@ -1,23 +1,27 @@
 package tables
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
-// Trail returns the tables that valid rules pick at from, and their DDLs. Its last step is at to.
-func (s *Service) Trail(ctx context.Context, rules []string, from, to uint64) ([]view.Step, error) {
-	var wanted schema.Wanted
-	var commits []schema.Commit
-	err := s.when(ctx, from, to, func(k *known) {
-		wanted = k.selection(rules).wanted
-		commits = append([]schema.Commit{k.list(rules, from)}, k.between(from, to)...)
-	})
-	return append(trailOf(wanted, commits...), view.Step{TS: to}), err
+// Trail returns the tables that valid rules pick or withhold at from, and their DDLs. Its last step is at to.
+func (s *Service) Trail(ctx context.Context, rules []string, from, to uint64) (trail []view.Step, _ error) {
+	err := s.when(ctx, from, to, func(k *known) { trail = k.trail(rules, from, to) })
+	return append(trail, view.Step{TS: to}), err
+}
+
+func (k *known) trail(rules []string, from, to uint64) []view.Step {
+	rules = filter.Watched(rules)
+	return trailOf(k.selection(rules).wanted, append([]schema.Commit{k.list(rules, from)}, k.between(from, to)...)...)
 }
 
 // Databases returns the names of those that there are at ts.
@@ -44,4 +48,32 @@ func trailOf(wanted schema.Wanted, commits ...schema.Commit) (trail []view.Step)
 		trail = append(trail, step)
 	}
 	return trail
+}
+
+// addExcluded lets the stream trace where the rows of an excluded table may go.
+func (w *stepWriter) addExcluded(commit schema.Commit) {
+	for _, c := range trailOf(w.watched, commit)[0].Changes {
+		if told := (&fairfeedv1.TableChange{Before: w.outline(c.Before), After: w.outline(c.After)}); told.Before != c.Before || told.After != c.After {
+			id := binary.BigEndian.AppendUint64(nil, uint64(cmp.Or(c.After, c.Before).Id))
+			w.add('e', id, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Excluded{Excluded: told}})
+		}
+	}
+}
+
+// outline leaves an excluded table only its names and ids. It may have been excluded for a definition that no stream can carry.
+func (w *stepWriter) outline(table *fairfeedv1.Table) *fairfeedv1.Table {
+	if table == nil || w.wanted.Has(&schema.Definition{Table: table}) {
+		return table
+	}
+	outline := &fairfeedv1.Table{Id: table.Id, Database: table.Database, Name: table.Name}
+	for _, column := range table.Columns {
+		outline.Columns = append(outline.Columns, &fairfeedv1.Column{Id: column.Id, Name: column.Name})
+	}
+	if table.Partitioning != nil {
+		outline.Partitioning = new(fairfeedv1.Partitioning)
+		for _, id := range schema.PhysicalIDs(table) {
+			outline.Partitioning.Partitions = append(outline.Partitioning.Partitions, &fairfeedv1.Partitioning_Partition{Id: id})
+		}
+	}
+	return outline
 }

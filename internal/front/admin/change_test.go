@@ -11,10 +11,19 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
+
+// emptyTiDB has never had a table.
+type emptyTiDB struct{ Tables }
+
+func (emptyTiDB) Trail(_ context.Context, _ []string, from, to uint64) ([]view.Step, error) {
+	return []view.Step{{TS: from}, {TS: to}}, nil
+}
 
 func TestAChangeOfRulesThatNoScanMakesUpForWaitsForEveryPuller(t *testing.T) {
 	w := newWorld(t)
+	w.cfg.Tables = emptyTiDB{}
 	w.cfg.AwaitHeard = func(context.Context, *catalog.Subscription) error {
 		return status.Error(codes.Unavailable, "puller b has not answered")
 	}

@@ -30,7 +30,7 @@ func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, 
 		return nil, err
 	}
 	trail, err := s.trail(ctx, rules.Tables, ts)
-	if starts := parsed.LastSeen(trail); len(starts) > 0 {
+	if starts := parsed.LastSeen(trail, earlier); len(starts) > 0 {
 		trail, err = s.trail(ctx, rules.Tables, append(starts, ts)...)
 	}
 	if err != nil {
@@ -108,7 +108,7 @@ func (s *Service) resumeTS(sub *catalog.Subscription) uint64 {
 func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uint64) error {
 	rules := sub.Rules()
 	parsed, err := rules.View()
-	if err != nil || len(rules.Columns)+len(rules.Where) == 0 {
+	if err != nil || !parsed.Traced() {
 		return err
 	}
 	trail, err := s.trail(ctx, rules.Tables, ts, s.resumeTS(sub))
@@ -116,7 +116,7 @@ func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uin
 		return err
 	}
 	if parsed.LacksLineage() {
-		parsed.Begin(trail[len(trail)-1].TS)
+		parsed.Begin(trail)
 	}
 	parsed.Date(max(sub.ID, sub.Edition))
 	parsed.Retrace(trail)
@@ -128,7 +128,11 @@ func addNarrowing(out *fairfeedv1.Subscription, standing catalog.Standing) {
 	if reason := standing.Subscription.Stopped(standing.Progress); reason != "" && out.State < fairfeedv1.Subscription_PAUSED {
 		out.State, out.StateReason = fairfeedv1.Subscription_FAILED, "its stream has stopped: "+reason
 	}
-	if inherited := standing.Subscription.Inherited(); len(inherited) > 0 {
+	inherited, held := standing.Subscription.Inherited()
+	if len(held) > 0 {
+		out.StateReason = join(out.StateReason, "it holds back what may have withheld data, until `change --add-table` names it: "+monitor.Some(held))
+	}
+	if len(inherited) > 0 {
 		out.StateReason = join(out.StateReason, "its rules for columns and rows take "+monitor.Some(inherited))
 	}
 }

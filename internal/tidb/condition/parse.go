@@ -37,6 +37,9 @@ func Parse(source string) (*Condition, error) {
 	return c, p.err
 }
 
+// IsTrue reports whether it is just TRUE.
+func (c *Condition) IsTrue() bool { return c.operator == "AND" && len(c.terms) == 0 }
+
 // Columns returns the names that it uses.
 func (c *Condition) Columns() []string { return c.columns }
 

@@ -15,19 +15,24 @@ import (
 // It refuses rules that do not suit the tables. A name that matches nothing on the trail is taken for a mistake, which could let
 // a column out, unless former has it too. If it has no tables to be checked against, their rows wait until it has matched.
 func (r *Rules) Accept(trail []Step, tables []string, former *Rules) error {
+	if former = former.Beside(r); former.LacksLineage() {
+		former.settle(present(trail), trail[len(trail)-1].TS)
+	}
 	r.replace(former, trail)
-	now := present(trail)
+	formerTwins := maps.Clone(r.lineage.Twins)
+	originals := r.settle(present(trail), r.lineage.RulesTs)
+	now := slices.DeleteFunc(present(trail), func(table *fairfeedv1.Table) bool { return !r.Sends(table) })
 	for _, table := range now {
 		v := r.of(table)
 		_, err := v.narrowed()
-		if err := cmp.Or(err, r.suits(v)); err != nil {
+		if err := cmp.Or(err, r.suits(v), r.checkTwin(v, originals, former, formerTwins[twinKey(namesOf(table))] != 0 || r.lineage.hasHolds(table))); err != nil {
 			return err
 		}
 	}
 	matched := make(map[string]bool)
 	for _, step := range trail {
 		for _, c := range step.Changes {
-			if c.After != nil {
+			if c.After != nil && !r.excludes(namesOf(c.After)) {
 				r.of(c.After).match(matched)
 			}
 		}

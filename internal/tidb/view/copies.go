@@ -6,15 +6,20 @@ import (
 	"slices"
 	"strings"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
 // originals has the tables of which a copy would escape the rules, as the shadow table of an online schema change would.
-// Nothing in the store says where a table's rows come from, so a copy is told by its columns.
+// Nothing in the store says where a table's rows come from, so any table with much the same columns may be a copy.
 type originals struct {
 	families map[string]*family
 	keys     map[int64]string
+	// byColumn has each family under enough of its columns that a copy must have one of them.
+	byColumn map[string]map[*family]bool
+}
+
+func newOriginals() originals {
+	return originals{make(map[string]*family), make(map[int64]string), make(map[string]map[*family]bool)}
 }
 
 // family is tables with the same rules and columns, so that a new table is compared with thousands of shards at once.
@@ -22,45 +27,89 @@ type family struct {
 	rules []*rule
 	// renamed says that some column is left out under another name than its own.
 	renamed bool
+	// heldIn is their database, if they are held back or excluded. Tables of one shape in other databases are mostly other tenants'.
+	heldIn  string
 	columns shape
-	tables  map[int64]*fairfeedv1.Table
+	tables  map[int64]view
+	// lowestID is 0 until it is needed.
+	lowestID int64
+}
+
+func (f *family) first() view {
+	if f.lowestID == 0 {
+		f.lowestID = slices.Min(slices.Collect(maps.Keys(f.tables)))
+	}
+	return f.tables[f.lowestID]
 }
 
 func (o originals) put(v view) {
 	o.remove(v.table.Id)
 	renamed := slices.ContainsFunc(v.table.Columns, func(c *fairfeedv1.Column) bool { return v.keeps(c.Name) && v.leftOutAs(c) != "" })
-	if !renamed && !slices.ContainsFunc(v.rules, (*rule).picksTables) {
+	heldIn := ""
+	if v.isHeld() {
+		heldIn = namesOf(v.table)[0]
+	} else if !renamed && !slices.ContainsFunc(v.rules, (*rule).picksTables) {
 		return
 	}
 	columns, hashes := shapeOf(v.table), make(map[uint64]bool)
 	for _, r := range v.rules {
 		hashes[r.hash] = true
 	}
-	key := fmt.Sprint(renamed, hashes, columns)
-	if o.families[key] == nil {
-		o.families[key] = &family{v.rules, renamed, columns, make(map[int64]*fairfeedv1.Table)}
+	key := fmt.Sprint(renamed, hashes, heldIn, columns)
+	f := o.families[key]
+	if f == nil {
+		f = &family{rules: v.rules, renamed: renamed, heldIn: heldIn, columns: columns, tables: make(map[int64]view)}
+		o.families[key] = f
+		o.index(f)
 	}
-	o.families[key].tables[v.table.Id], o.keys[v.table.Id] = v.table, key
+	f.tables[v.table.Id], f.lowestID, o.keys[v.table.Id] = v, min(f.lowestID, v.table.Id), key
+}
+
+// index takes the rarest columns, since nearly every table has an id. A copy lacks at most a quarter.
+func (o originals) index(f *family) {
+	names := slices.SortedFunc(maps.Keys(f.columns), func(a, b string) int { return len(o.byColumn[a]) - len(o.byColumn[b]) })
+	for _, name := range names[:min(len(names)/4+1, len(names))] {
+		if o.byColumn[name] == nil {
+			o.byColumn[name] = make(map[*family]bool)
+		}
+		o.byColumn[name][f] = true
+	}
 }
 
 func (o originals) remove(id int64) {
-	if key, known := o.keys[id]; known {
-		delete(o.keys, id)
-		if delete(o.families[key].tables, id); len(o.families[key].tables) == 0 {
-			delete(o.families, key)
+	key, known := o.keys[id]
+	if !known {
+		return
+	}
+	f := o.families[key]
+	delete(o.keys, id)
+	if delete(f.tables, id); f.lowestID == id {
+		f.lowestID = 0
+	}
+	if len(f.tables) > 0 {
+		return
+	}
+	delete(o.families, key)
+	for name := range f.columns {
+		if delete(o.byColumn[name], f); len(o.byColumn[name]) == 0 {
+			delete(o.byColumn, name)
 		}
 	}
 }
 
-// of returns the tables that a new one may be a copy of. It is none of a table that lacks some rule of its own.
-func (o originals) of(v view) (tables []*fairfeedv1.Table) {
-	for _, f := range o.families {
-		if within(v.rules, f.rules) && (f.renamed || !within(f.rules, v.rules)) && f.columns.resembles(v.table) {
-			tables = append(tables, slices.MinFunc(slices.Collect(maps.Values(f.tables)), byID))
+// of returns the tables that v's may be a copy of, and that withhold what it may not.
+func (o originals) of(v view) (all []view) {
+	candidates, database := make(map[*family]bool), namesOf(v.table)[0]
+	for _, column := range v.table.Columns {
+		maps.Copy(candidates, o.byColumn[strings.ToLower(column.Name)])
+	}
+	for f := range candidates {
+		if (f.renamed || f.heldIn == database || !within(f.rules, v.rules)) && f.columns.resembles(v.table) {
+			all = append(all, f.first())
 		}
 	}
-	slices.SortFunc(tables, byID)
-	return tables
+	slices.SortFunc(all, func(a, b view) int { return byID(a.table, b.table) })
+	return all
 }
 
 // shape has the lower-case names of a table's columns.
@@ -74,7 +123,7 @@ func shapeOf(table *fairfeedv1.Table) shape {
 	return columns
 }
 
-// resembles reports whether table has all of s, or each has three quarters of the other's columns.
+// resembles reports whether table has all of s and no more others than that, or each has three quarters of the other's columns.
 // One that is clustered by a further column has other rows, as a table of history does.
 func (s shape) resembles(table *fairfeedv1.Table) bool {
 	isFurther := func(part *fairfeedv1.Index_Part) bool { return !s[strings.ToLower(part.Column)] }
@@ -87,56 +136,5 @@ func (s shape) resembles(table *fairfeedv1.Table) bool {
 			shared++
 		}
 	}
-	return shared == len(s) || 4*shared >= 3*max(len(s), len(table.Columns))
-}
-
-func isGuess(alias *catalogv1.Alias) bool { return len(alias.CopyOf) > 0 }
-
-// isRefuted reports whether a table that was taken for a copy of one has, by ts, succeeded another.
-func isRefuted(alias *catalogv1.Alias, all []*catalogv1.Alias, ts uint64) bool {
-	return isGuess(alias) && slices.ContainsFunc(all, func(later *catalogv1.Alias) bool {
-		return later.Succeeded && alias.SinceTs <= later.SinceTs && later.SinceTs <= ts && !slices.Equal(alias.CopyOf, []string{later.Database, later.Name})
-	})
-}
-
-// adopt puts a new table under the rules of those that it may be a copy of.
-func (t *Tracer) adopt(table *fairfeedv1.Table) {
-	if t.ts <= t.settledTS && !t.transient[table.Id] { // Whoever set the rules could see it.
-		return
-	}
-	for _, original := range t.originals.of(t.rules.ofLocked(table, 0)) {
-		names := namesOf(original)
-		t.borrow(original, table, names[:])
-	}
-}
-
-// succeed settles whose copy a table is, once it has that one's name. holder, unless nil, had the name until this step.
-func (t *Tracer) succeed(c *fairfeedv1.TableChange, holder *fairfeedv1.Table) {
-	names, aliases := namesOf(c.After), t.rules.lineage.Tables[c.After.Id].GetAliases()
-	settled := slices.ContainsFunc(aliases, func(alias *catalogv1.Alias) bool { return slices.Equal(alias.CopyOf, names[:]) })
-	switch {
-	case holder == nil || holder == c.Before:
-	case slices.ContainsFunc(aliases, isGuess) && shapeOf(holder).resembles(c.After):
-		t.borrow(holder, c.After, names[:])
-		settled = true
-	case c.Before == nil: // A column may have been renamed while it was not followed.
-		t.carryColumns(holder, c.After, 0)
-	}
-	if alias := t.aliasOf(c.After); settled {
-		alias.Succeeded = true
-		t.add(c.After, alias)
-	}
-}
-
-// transientBy returns the ids of a trail's tables that had come and gone by ts, and left no successor.
-func transientBy(trail []Step, ts uint64) map[int64]bool {
-	transient := make(map[int64]bool)
-	for _, step := range slices.Backward(trail) {
-		for _, c := range step.Changes {
-			if step.TS <= ts && c.Before != nil {
-				transient[c.Before.Id] = c.After == nil || transient[c.After.Id]
-			}
-		}
-	}
-	return transient
+	return shared == len(s) && len(table.Columns) <= 2*shared || 4*shared >= 3*max(len(s), len(table.Columns))
 }

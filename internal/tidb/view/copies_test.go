@@ -29,7 +29,7 @@ func TestAShadowTableEndsWithOnlyItsOwnOriginalsRules(t *testing.T) {
 		"1 eu id zone > 1 old id zone, 9 next id zone > 9 eu id zone":     "shop.eu: zone = 1",
 		"1 eu id zone > 1 old id zone; 9 next id zone > 9 eu id zone":     "shop.eu: zone = 1",
 		"3 rest id zone > 3 old id zone, 9 next id zone > 9 rest id zone": "",
-		"4 logs line > 4 old line, 9 next id zone > 9 logs id zone":       "shop.am: zone = 2, shop.eu: zone = 1",
+		"4 logs line > 4 old line, 9 next id zone > 9 logs id zone":       "held",
 	} {
 		rules, _ := parse(text)
 		trail := []Step{stepOf(1, "> 1 eu id zone, > 2 am id zone, > 3 rest id zone, > 4 logs line"), stepOf(2, "> 9 next id zone")}
@@ -38,10 +38,14 @@ func TestAShadowTableEndsWithOnlyItsOwnOriginalsRules(t *testing.T) {
 		}
 		rules.Retrace(trail)
 		rules, tables := reopened(t, text, rules), present(trail)
-		if got := rules.At(2).of(trail[1].Changes[0].After).conditions(); len(got) != 2 {
-			t.Errorf("before %s, it has only %q", swap, got)
+		if rules.At(2).Sends(trail[1].Changes[0].After) {
+			t.Errorf("before %s, it is sent", swap)
 		}
-		if got := strings.Join(rules.of(tables[len(tables)-1]).conditions(), ", "); got != want {
+		got := "held"
+		if v := rules.of(tables[len(tables)-1]); !v.isHeld() {
+			got = strings.Join(v.conditions(), ", ")
+		}
+		if got != want {
 			t.Errorf("after %s, it has %q, want %q", swap, got, want)
 		}
 	}
@@ -62,7 +66,7 @@ func TestAReplayNarrowsNoTableThatWasThereWhenTheRulesWereSet(t *testing.T) {
 		stream.Take(step)
 	}
 	twin, shadow := shown(rules.At(2), trail[1].Changes[0].After), shown(rules.At(2), trail[1].Changes[1].After)
-	if twin != "id age" || shadow != "id age where" {
+	if twin != "id age" || shadow != "nothing" {
 		t.Errorf("the twin shows %s, and the abandoned shadow table %s", twin, shadow)
 	}
 }
@@ -101,11 +105,11 @@ func TestRulesWithNoLineageNarrowNoTableThatACopyMayHaveWhole(t *testing.T) {
 	if !rules.LacksLineage() {
 		t.Fatal("they have a lineage")
 	}
-	rules.Begin(5)
+	rules.Begin([]Step{stepOf(5, "> 1 users id ssn age, > 2 earlier id ssn age")})
 	rules = reopened(t, tracedRules, rules)
 	earlier, later := stepOf(2, "> 2 earlier id ssn age"), stepOf(6, "> 3 later id ssn age")
 	rules.Retrace([]Step{stepOf(1, "> 1 users id ssn age"), earlier, later})
-	if a, b := shown(rules, earlier.Changes[0].After), shown(rules, later.Changes[0].After); a != "id age" || b != "id age where" {
+	if a, b := shown(rules, earlier.Changes[0].After), shown(rules, later.Changes[0].After); a != "id age" || b != "nothing" {
 		t.Errorf("the earlier table shows %s, and the later one %s", a, b)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -21,6 +22,8 @@ const (
 	maxDecodedBytes = 64 << 20
 	// keptGone is how many tables are remembered once they are gone, for a replay, a RECOVER or a rename back into the rules.
 	keptGone = 1000
+	// tracedDepartures bounds the reads of history that a change of rules may try.
+	tracedDepartures = 16
 )
 
 // lineage only gains aliases, each with its timestamp. So streams that are at different positions can share it.
@@ -30,7 +33,7 @@ type lineage struct {
 }
 
 func decodeLineage(encoded []byte) (*lineage, error) {
-	l := &lineage{Lineage: &catalogv1.Lineage{Tables: make(map[int64]*catalogv1.TableLineage)}}
+	l := &lineage{Lineage: &catalogv1.Lineage{Tables: make(map[int64]*catalogv1.TableLineage), Twins: make(map[string]uint64)}}
 	if len(encoded) == 0 {
 		return l, nil
 	}
@@ -44,7 +47,7 @@ func decodeLineage(encoded []byte) (*lineage, error) {
 func (l *lineage) encode() ([]byte, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	kept := &catalogv1.Lineage{RulesTs: l.RulesTs, BegunTs: l.BegunTs, TracedTs: l.TracedTs, HighestId: l.HighestId, Tables: maps.Clone(l.Tables), Awaited: l.Awaited}
+	kept := &catalogv1.Lineage{RulesTs: l.RulesTs, BegunTs: l.BegunTs, TracedTs: l.TracedTs, HighestId: l.HighestId, Tables: maps.Clone(l.Tables), Awaited: l.Awaited, Twins: l.Twins}
 	gone := slices.DeleteFunc(slices.Sorted(maps.Keys(l.Tables)), func(id int64) bool { return !l.Tables[id].Gone })
 	slices.SortStableFunc(gone, func(a, b int64) int { return cmp.Compare(l.Tables[a].SeenTs, l.Tables[b].SeenTs) })
 	for _, id := range gone[:max(len(gone)-keptGone, 0)] {
@@ -74,9 +77,8 @@ func (l *lineage) table(id int64) *catalogv1.TableLineage {
 func (l *lineage) add(id int64, alias *catalogv1.Alias) bool {
 	table := l.table(id)
 	for _, known := range table.Aliases {
-		same := known.ColumnId == alias.ColumnId && known.Database == alias.Database && known.Name == alias.Name &&
-			known.Succeeded == alias.Succeeded && slices.Equal(known.CopyOf, alias.CopyOf)
-		if same && (len(known.ReplacedBy) == 0 || alias.SinceTs <= l.RulesTs) {
+		same := known.ColumnId == alias.ColumnId && known.Database == alias.Database && known.Name == alias.Name && slices.Equal(known.CopyOf, alias.CopyOf)
+		if same && (len(known.ReplacedBy) == 0 || alias.SinceTs <= l.RulesTs || slices.Equal(known.ReplacedBy, alias.ReplacedBy)) {
 			older := alias.SinceTs < known.SinceTs
 			known.SinceTs = min(known.SinceTs, alias.SinceTs)
 			return older
@@ -88,17 +90,22 @@ func (l *lineage) add(id int64, alias *catalogv1.Alias) bool {
 
 // Lineage returns what Parse needs in order to follow the renames that these rules have seen.
 func (r *Rules) Lineage() ([]byte, error) {
-	if len(r.all)+len(r.lineage.Tables) == 0 { // Former rules need it too, until every stream has heard that they are gone.
+	if !r.Traced() && len(r.lineage.Tables) == 0 { // Former rules need it too, until every stream has heard that they are gone.
 		return nil, nil
 	}
 	return r.lineage.encode()
 }
 
 // LacksLineage reports whether the rules were stored with none. Begin must then precede any other use of them.
-func (r *Rules) LacksLineage() bool { return len(r.all) > 0 && r.lineage.settledTS() == 0 }
+func (r *Rules) LacksLineage() bool { return r.Traced() && r.lineage.settledTS() == 0 }
 
-// Begin starts their lineage at the present.
-func (r *Rules) Begin(now uint64) { r.lineage.BegunTs = now }
+// Begin starts their lineage at the end of a trail, which is the present.
+func (r *Rules) Begin(trail []Step) {
+	tables, now := present(trail), trail[len(trail)-1].TS
+	r.lineage.BegunTs = now
+	r.holdExcluded(tables, now)
+	r.settle(tables, now)
+}
 
 // settledTS is when new tables began to be taken for copies.
 func (l *lineage) settledTS() uint64 { return max(l.RulesTs, l.BegunTs) }
@@ -118,6 +125,9 @@ func MergeLineages(stored, traced []byte) ([]byte, error) {
 	for name := range l.Awaited {
 		l.Awaited[name] = l.Awaited[name] || other.Awaited[name]
 	}
+	for name, until := range other.Twins {
+		l.Twins[name] = min(cmp.Or(l.Twins[name], until), until)
+	}
 	for id, theirs := range other.Tables {
 		for _, alias := range theirs.Aliases {
 			l.add(id, alias)
@@ -129,15 +139,19 @@ func MergeLineages(stored, traced []byte) ([]byte, error) {
 	return l.encode()
 }
 
-// Inherited names the tables and columns that are narrowed only because of another name than their own.
-func (r *Rules) Inherited() (names []string) {
+// Inherited names the tables and columns that are narrowed only because of another name than their own, and the tables that are held back.
+func (r *Rules) Inherited() (names, held []string) {
 	r.lineage.mu.RLock()
 	defer r.lineage.mu.RUnlock()
 	for _, table := range r.lineage.Tables {
-		if table.Gone || table.Outline == nil {
+		if table.Gone || table.Outline == nil || r.excludes(namesOf(table.Outline)) {
 			continue
 		}
 		v := r.ofLocked(table.Outline, r.ts)
+		if v.isHeld() {
+			held = append(held, fmt.Sprintf("%s.%s (from %s)", v.table.Database, v.table.Name, strings.Join(v.holds[0].CopyOf, ".")))
+			continue
+		}
 		if len(v.aliases) > 0 {
 			names = append(names, fmt.Sprintf("%s.%s as %s.%s", v.table.Database, v.table.Name, v.aliases[0].Database, v.aliases[0].Name))
 		}
@@ -148,17 +162,30 @@ func (r *Rules) Inherited() (names []string) {
 		}
 	}
 	slices.Sort(names)
-	return names
+	slices.Sort(held)
+	return names, held
 }
 
-// LastSeen returns when each of a trail's tables that has withheld columns, and is back, was last followed.
-// A trail from then on says what has become of those columns.
-func (r *Rules) LastSeen(trail []Step) (times []uint64) {
+// LastSeen returns when the tables that may be back on a trail were last followed. A trail from then on says what has become of them.
+// One that is new to the former rules for tables may be any that went of late, under another name and id.
+func (r *Rules) LastSeen(trail []Step, former *Rules) (times []uint64) {
+	added := false
 	for _, table := range present(trail) {
-		if last := r.lineage.Tables[table.Id]; last.GetGone() && last.HighestColumnId != 0 {
+		last := r.lineage.Tables[table.Id]
+		if last.GetGone() && last.HighestColumnId != 0 {
 			times = append(times, last.SeenTs)
 		}
+		added = added || last == nil && !former.tables().Matches(table.Database, table.Name)
 	}
+	var departures []uint64
+	for _, last := range r.lineage.Tables {
+		if added && last.Gone {
+			departures = append(departures, last.SeenTs)
+		}
+	}
+	slices.Sort(departures)
+	departures = slices.Compact(departures)
+	times = append(times, departures[max(len(departures)-tracedDepartures, 0):]...)
 	slices.Sort(times)
 	return slices.Compact(times)
 }

@@ -23,6 +23,8 @@ type rows struct {
 	tests   []func([]row.Value) bool
 	// keySuffices says that a snapshot may have left the values unread.
 	keySuffices bool
+	// whole says that no rule concerns them.
+	whole bool
 }
 
 func (v view) bind(binder *condition.Binder) (tests []func([]row.Value) bool, _ error) {
@@ -41,7 +43,7 @@ func (v view) bind(binder *condition.Binder) (tests []func([]row.Value) bool, _ 
 }
 
 func (v view) rows(binder *condition.Binder) (r *rows, err error) {
-	r = &rows{table: v.table, keySuffices: v.keysOnly && len(v.rules) == 0 && row.KeyHoldsPrimary(v.table)}
+	r = &rows{table: v.table, whole: !v.keysOnly && len(v.rules) == 0, keySuffices: v.keysOnly && len(v.rules) == 0 && row.KeyHoldsPrimary(v.table)}
 	leftOut := v.leftOut()
 	for _, column := range v.table.Columns {
 		if leftOut[strings.ToLower(column.Name)] == "" {

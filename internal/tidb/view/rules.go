@@ -6,6 +6,7 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -35,7 +36,9 @@ type Rules struct {
 	plain    map[[2]string][]*rule
 	patterns []*rule
 	keysOnly bool
-	lineage  *lineage
+	// tables is the rules for tables. watched is filter.Watched of them, or nil if they withhold none.
+	tables, watched func() *filter.Filter
+	lineage         *lineage
 	// ts is that of the definitions which it is given.
 	ts uint64
 	// suits says why a view's conditions cannot be tested.
@@ -75,7 +78,7 @@ func (n *names) has(name string) bool {
 
 // Parse reads rules such as "shop.orders: id, total" and "!password", and conditions such as "shop.orders: total > 100".
 // With keysOnly, each table keeps just the columns of its primary key.
-func Parse(columns, where []string, keysOnly bool, encodedLineage []byte) (*Rules, error) {
+func Parse(tables, columns, where []string, keysOnly bool, encodedLineage []byte) (*Rules, error) {
 	if keysOnly && len(columns) > 0 {
 		return nil, errors.New("keys_only gives just the primary key; for other columns, drop it and list the key's among them")
 	}
@@ -88,6 +91,9 @@ func Parse(columns, where []string, keysOnly bool, encodedLineage []byte) (*Rule
 		return nil, err
 	}
 	rules, patterns := &Rules{plain: make(map[[2]string][]*rule), keysOnly: keysOnly, lineage: lineage, ts: math.MaxUint64, suits: newTrial()}, 0
+	if rules.tables = lazyFilter(tables); filter.Withholds(tables) {
+		rules.watched = lazyFilter(filter.Watched(tables))
+	}
 	for i, text := range texts {
 		hash := fnv.New64a()
 		hash.Write([]byte(text))
@@ -112,6 +118,13 @@ func Parse(columns, where []string, keysOnly bool, encodedLineage []byte) (*Rule
 	return rules, nil
 }
 
+func lazyFilter(rules []string) func() *filter.Filter {
+	return sync.OnceValue(func() *filter.Filter {
+		parsed, _ := filter.Parse(rules) // The catalog refuses those that are wrong.
+		return cmp.Or(parsed, new(filter.Filter))
+	})
+}
+
 // newTrial returns a function that binds a view's conditions only to see whether that works.
 func newTrial() func(view) error {
 	var mu sync.Mutex
@@ -126,6 +139,8 @@ func newTrial() func(view) error {
 
 // picksTables reports whether a rename could take a table out of r's reach.
 func (r *rule) picksTables() bool { return r.database != filter.Pattern{} }
+
+func (r *rule) takesAllRows() bool { return r.where != nil && r.where.IsTrue() }
 
 func (r *rule) namesOneTable() bool { return r.database.Plain != "" && r.table.Plain != "" }
 
@@ -165,6 +180,9 @@ func (r *rule) parseColumns(list string) error {
 	}
 	return nil
 }
+
+// Traced reports whether DDLs bear on what they withhold.
+func (r *Rules) Traced() bool { return len(r.all) > 0 || r.watched != nil }
 
 // At returns the rules as they hold for the definitions at ts. Those from Parse hold for the latest.
 func (r *Rules) At(ts uint64) *Rules {
@@ -212,21 +230,29 @@ func (r *Rules) asOf(table *fairfeedv1.Table, ts uint64) view {
 func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
 	own := r.named(namesOf(table))
 	v := view{table: table, rules: slices.Clone(own), groups: [][]*rule{own}, keysOnly: r.keysOnly}
-	aliases := r.lineage.Tables[table.Id].GetAliases()
-	for _, alias := range aliases {
+	for _, alias := range r.lineage.Tables[table.Id].GetAliases() {
 		switch {
-		case alias.SinceTs > ts || isRefuted(alias, aliases, ts):
+		case alias.SinceTs > ts:
 		case alias.ColumnId != 0:
 			if v.columnAliases == nil {
 				v.columnAliases = make(map[int64][]string)
 			}
 			v.columnAliases[alias.ColumnId] = append(v.columnAliases[alias.ColumnId], alias.Name)
 		default:
-			group := slices.DeleteFunc(r.named([2]string{alias.Database, alias.Name}), func(inherited *rule) bool {
+			group := slices.DeleteFunc(r.named(namesIn(alias)), func(inherited *rule) bool {
 				return len(alias.ReplacedBy) > 0 && slices.ContainsFunc(r.all, func(other *rule) bool {
 					return (other.where == nil) == (inherited.where == nil) && slices.Contains(alias.ReplacedBy, other.hash)
 				})
 			})
+			if isHold(alias) {
+				ended, succeeded := r.judge(table, alias, min(ts, r.ts)) // Its rows come at that DDL, whenever the rules were set.
+				if !ended && (r.excludes(namesIn(alias)) || !within(group, own)) {
+					v.holds = append(v.holds, alias)
+				}
+				if !succeeded {
+					continue
+				}
+			}
 			if within(group, own) {
 				continue
 			}

@@ -45,37 +45,53 @@ func (s *Stream) Alter(ts uint64, changes []*fairfeedv1.TableChange) (visible []
 			delete(s.tables, id)
 		}
 	}
+	holders := formerHolders(changes)
 	for _, c := range changes {
-		narrowed, err := s.alter(ts, c)
+		narrowed, err := s.alter(ts, c, holders)
 		if err != nil {
 			return nil, err
 		}
-		if c.Snapshot || !proto.Equal(narrowed.Before, narrowed.After) {
+		if narrowed.Snapshot || !proto.Equal(narrowed.Before, narrowed.After) {
 			visible = append(visible, narrowed)
 		}
 	}
 	return visible, nil
 }
 
-func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange) (narrowed *fairfeedv1.TableChange, err error) {
-	narrowed = &fairfeedv1.TableChange{Emptied: c.Emptied, EmptiedPartitions: c.EmptiedPartitions, Snapshot: c.Snapshot, Replaced: c.Replaced, Overwritten: c.Overwritten}
-	var before view
-	if c.Before != nil {
-		before = s.rules.At(ts - 1).of(c.Before)
+// alter tells of a table that is held back as of one that the rules for tables leave out.
+func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange, holders map[[2]string]*fairfeedv1.Table) (narrowed *fairfeedv1.TableChange, err error) {
+	narrowed = &fairfeedv1.TableChange{Snapshot: c.Snapshot}
+	before, wasSent := s.sentAt(ts-1, c.Before)
+	if wasSent {
+		narrowed.Emptied, narrowed.EmptiedPartitions, narrowed.Replaced, narrowed.Overwritten = c.Emptied, c.EmptiedPartitions, c.Replaced, c.Overwritten
 		narrowed.Before, err = before.narrowed()
 	}
-	if c.After == nil || err != nil {
-		return narrowed, err
+	after, isSent := s.sentAt(ts, c.After)
+	if !isSent || err != nil {
+		return &fairfeedv1.TableChange{Before: narrowed.Before, Emptied: wasSent}, err
 	}
-	after := &followed{view: s.rules.At(ts).of(c.After)}
+	table := &followed{view: after}
 	for _, id := range schema.PhysicalIDs(c.After) {
-		s.tables[id] = after
+		s.tables[id] = table
 	}
-	if narrowed.After, err = after.narrowed(); c.Before != nil {
-		err = cmp.Or(checkCrossings(before, after.view), err)
+	if !wasSent && c.Before != nil { // Its columns may have been renamed while it was held back.
+		before, wasSent = s.sentAt(ts-1, holders[namesOf(c.After)])
+	}
+	if narrowed.After, err = after.narrowed(); wasSent {
+		err = cmp.Or(checkCrossings(before, after), err)
 	}
 	return narrowed, err
 }
+
+func (s *Stream) sentAt(ts uint64, table *fairfeedv1.Table) (v view, sent bool) {
+	if table != nil {
+		v = s.rules.At(ts).of(table)
+	}
+	return v, table != nil && !v.isHeld()
+}
+
+// Shows reports whether the consumer knows of a physical id.
+func (s *Stream) Shows(id int64) bool { return s.tables[id] != nil }
 
 // Narrow takes encoded changes of the stream's tables.
 func (s *Stream) Narrow(encoded []byte) (_ []byte, err error) {
@@ -83,6 +99,9 @@ func (s *Stream) Narrow(encoded []byte) (_ []byte, err error) {
 	for c := range change.All(encoded) {
 		id, _, _ := row.SplitKey(c.Key)
 		table := s.tables[id]
+		if table == nil { // It is held back.
+			continue
+		}
 		if table.rows == nil {
 			if err := s.rules.checkAwaited(table.view); err != nil {
 				return nil, err
@@ -106,6 +125,9 @@ func (s *Stream) Narrow(encoded []byte) (_ []byte, err error) {
 }
 
 func (s *Stream) narrow(c *change.Change, r *rows) (sent bool, err error) {
+	if r.whole {
+		return true, nil
+	}
 	if c.Op == fairfeedv1.Change_SNAPSHOT && r.keySuffices {
 		c.Value = row.NoColumns
 		return true, nil

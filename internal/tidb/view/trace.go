@@ -13,7 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// Step is what one commit does to the followed tables. The first step of a trail creates those that it begins with.
+// Step is what one commit does to the tables of filter.Watched. The first step of a trail creates those that it begins with.
 type Step struct {
 	TS      uint64
 	Changes []*fairfeedv1.TableChange
@@ -23,6 +23,7 @@ type Step struct {
 type Tracer struct {
 	rules     *Rules
 	originals originals
+	tables    map[int64]*fairfeedv1.Table
 	// ts is that of the last step, and learned says that the lineage has gained by it.
 	start, ts uint64
 	learned   bool
@@ -33,13 +34,13 @@ type Tracer struct {
 
 // NewTracer returns one that awaits a trail that begins at start.
 func NewTracer(rules *Rules, start uint64) *Tracer {
-	return &Tracer{rules: rules, start: start, settledTS: rules.lineage.settledTS(), originals: originals{make(map[string]*family), make(map[int64]string)}}
+	return &Tracer{rules: rules, start: start, settledTS: rules.lineage.settledTS(), originals: newOriginals(), tables: make(map[int64]*fairfeedv1.Table)}
 }
 
 // Take reports whether the lineage has gained by a step. It must then be stored before any position passes that.
 func (t *Tracer) Take(step Step) (learned bool) {
 	l := t.rules.lineage
-	if len(t.rules.all) == 0 {
+	if !t.rules.Traced() {
 		return false
 	}
 	l.mu.Lock()
@@ -82,7 +83,7 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(byID)) {
 		if l.HighestId != 0 && id > l.HighestId && unknown[namesOf(byID[id])] != nil {
-			t.adopt(byID[id])
+			t.suspect(byID[id])
 		}
 		t.note(byID[id])
 	}
@@ -101,11 +102,12 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 			continue
 		case c.Before != nil:
 			t.carry(c.Before, c.After, 0)
+			t.retireTwin(c, changes)
 		case last.GetGone() && last.SeenTs < t.ts && last.Outline != nil: // It is back, and may have been altered meanwhile.
 			t.carry(last.Outline, c.After, last.HighestColumnId)
 			fallthrough
 		default:
-			t.adopt(c.After)
+			t.suspect(c.After)
 		}
 		t.succeed(c, holders[namesOf(c.After)])
 		for _, id := range schema.PhysicalIDs(c.After) {
@@ -123,6 +125,10 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 		if c.After != nil {
 			t.note(c.After)
 		}
+	}
+	// An excluded table may be made in order to replace one that is sent.
+	if t.ts > t.settledTS && slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool { return c.Before == nil && t.rules.excludes(namesOf(c.After)) }) {
+		t.noteTwins()
 	}
 }
 
@@ -163,12 +169,12 @@ func (t *Tracer) carryColumns(from, to *fairfeedv1.Table, highestColumnID int64)
 	}
 }
 
-// borrow puts a table under the rules of another, from now on. copyOf has that one's names if this is a guess.
+// borrow puts a table under the rules of another, from now on. With copyOf, it is held back until it has those names.
 func (t *Tracer) borrow(from, to *fairfeedv1.Table, copyOf []string) {
 	own := t.rules.named(namesOf(to))
 	for _, alias := range append(t.rules.ofLocked(from, t.ts).aliases, t.aliasOf(from)) {
-		if !within(t.rules.named([2]string{alias.Database, alias.Name}), own) {
-			t.add(to, &catalogv1.Alias{Database: alias.Database, Name: alias.Name, SinceTs: t.ts, CopyOf: copyOf})
+		if !within(t.rules.named(namesIn(alias)), own) {
+			t.add(to, &catalogv1.Alias{Database: alias.Database, Name: alias.Name, SinceTs: t.ts, CopyOf: copyOf, ReplacedBy: alias.ReplacedBy})
 		}
 	}
 	t.carryColumns(from, to, 0)
@@ -185,10 +191,14 @@ func (t *Tracer) add(table *fairfeedv1.Table, alias *catalogv1.Alias) {
 
 // note records the names by which a table is narrowed now.
 func (t *Tracer) note(table *fairfeedv1.Table) {
+	if t.tables[table.Id] = table; t.ts >= t.settledTS && t.rules.excludes(namesOf(table)) {
+		t.holdAsItself(table)
+	}
 	v := t.rules.ofLocked(table, t.ts)
-	t.originals.put(v)
-	t.noteAwaited(v)
-	if slices.ContainsFunc(t.rules.named(namesOf(table)), (*rule).picksTables) {
+	if t.originals.put(v); !v.isHeld() {
+		t.noteAwaited(v)
+	}
+	if t.rules.lineage.hasHolds(table) || slices.ContainsFunc(t.rules.named(namesOf(table)), (*rule).picksTables) {
 		t.add(table, t.aliasOf(table))
 	}
 	leftOut, listed := v.leftOut(), v.keepsOnlyListed()
@@ -217,17 +227,16 @@ func (t *Tracer) note(table *fairfeedv1.Table) {
 
 func (t *Tracer) noteGone(id int64) {
 	t.originals.remove(id)
+	delete(t.tables, id)
 	if last := t.rules.lineage.Tables[id]; last != nil && !last.Gone && last.SeenTs <= t.ts {
 		last.SeenTs, last.Gone, t.learned = t.ts, true, true
 	}
 }
 
 // Retrace learns all that a trail says, in both directions, for the streams that will begin anywhere on it.
-func (r *Rules) Retrace(trail []Step) { r.retrace(trail, r.lineage.settledTS()) }
-
-func (r *Rules) retrace(trail []Step, settledTS uint64) {
+func (r *Rules) Retrace(trail []Step) {
 	t := NewTracer(r, trail[0].TS)
-	t.settledTS, t.transient = settledTS, transientBy(trail, settledTS)
+	t.transient = transientBy(trail, t.settledTS)
 	for _, step := range trail {
 		t.Take(step)
 	}
@@ -257,10 +266,14 @@ func (r *Rules) retrace(trail []Step, settledTS uint64) {
 // replace takes r to be set in the place of former, at the end of a trail. A new list or condition
 // that names one table says what holds for it, so that it no longer inherits one.
 func (r *Rules) replace(former *Rules, trail []Step) {
-	l, formerTS := r.lineage, r.lineage.settledTS()
+	l, now := r.lineage, present(trail)
+	if former.Traced() && l.settledTS() != 0 { // What holds must not depend on how far its streams have come.
+		former.Retrace(trail)
+	}
 	l.RulesTs, l.HighestId = trail[len(trail)-1].TS, 0 // The tables that are added now are not new.
-	r.retrace(trail, formerTS)
-	for _, table := range present(trail) {
+	r.holdExcluded(now, l.RulesTs)
+	r.Retrace(trail)
+	for _, table := range now {
 		names := namesOf(table)
 		for _, own := range r.plain[names] {
 			if own.where == nil && own.kept.empty() || slices.ContainsFunc(former.plain[names], func(old *rule) bool { return old.text == own.text }) {

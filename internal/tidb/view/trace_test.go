@@ -43,6 +43,9 @@ func reopened(t *testing.T, text string, rules *Rules) *Rules {
 }
 
 func shown(rules *Rules, table *fairfeedv1.Table) string {
+	if !rules.Sends(table) {
+		return "nothing"
+	}
 	var words []string
 	for _, column := range rules.Narrowed(table).Columns {
 		words = append(words, column.Name)
@@ -61,8 +64,8 @@ func TestRulesOutlastDDLsWhoseHistoryIsGone(t *testing.T) {
 		"7 users id tax=9 age":                         "id age where",
 		"7 users id ssn=9 age note=10":                 "id age note where",
 		"9 users id tax age":                           "id age where",
-		"9 next id ssn age note; 7 users id ssn age":   "id age note where",
-		"9 next id tax age; 7 people id tax age":       "id age where",
+		"9 next id ssn age note; 7 users id ssn age":   "nothing",
+		"9 next id tax age; 7 people id tax age":       "nothing",
 		"9 notes id text age; 7 users id ssn age":      "id text age",
 		"8 twin id ssn age note=9; 7 users id ssn age": "id age note",
 	} {

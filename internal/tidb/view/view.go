@@ -21,9 +21,13 @@ type view struct {
 	// groups has the rules of its own name, and then those of each of aliases. A column must pass every group.
 	groups  [][]*rule
 	aliases []*catalogv1.Alias
+	// holds is why it is not sent at all.
+	holds []*catalogv1.Alias
 	// columnAliases is by id.
 	columnAliases map[int64][]string
 }
+
+func (v view) isHeld() bool { return len(v.holds) > 0 }
 
 func (v view) errorf(format string, args ...any) error {
 	return fmt.Errorf("table %q.%q: %w", v.table.Database, v.table.Name, fmt.Errorf(format, args...))
@@ -157,7 +161,7 @@ func (v view) narrowed() (*fairfeedv1.Table, error) {
 // conditions returns their texts.
 func (v view) conditions() (texts []string) {
 	for _, r := range v.rules {
-		if r.where != nil {
+		if r.where != nil && !r.takesAllRows() {
 			texts = append(texts, r.text)
 		}
 	}

@@ -30,11 +30,12 @@ func users(t testing.TB, edits ...string) *fairfeedv1.Table {
 	return table
 }
 
-// parse takes "COLUMNS; COLUMNS | CONDITION; CONDITION".
+// parse takes "COLUMNS; COLUMNS | CONDITION; CONDITION | TABLES; TABLES", where the tables follow shop.*.
 func parse(text string) (*Rules, error) {
 	split := func(s string) []string { return strings.FieldsFunc(s, func(r rune) bool { return r == ';' }) }
 	columns, where, _ := strings.Cut(text, "|")
-	return Parse(split(columns), split(where), false, nil)
+	where, tables, _ := strings.Cut(where, "|")
+	return Parse(split("shop.*;"+tables), split(columns), split(where), false, nil)
 }
 
 // listing returns the first step of a trail.

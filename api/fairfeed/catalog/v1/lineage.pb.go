@@ -35,7 +35,9 @@ type Lineage struct {
 	// The names in the rules that could not be checked, since their tables were yet to come, and whether each has matched since.
 	Awaited map[string]bool `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// If the rules were stored with no lineage, when it began. A copy may have any earlier table whole.
-	BegunTs       uint64 `protobuf:"varint,6,opt,name=begun_ts,json=begunTs,proto3" json:"begun_ts,omitempty"`
+	BegunTs uint64 `protobuf:"varint,6,opt,name=begun_ts,json=begunTs,proto3" json:"begun_ts,omitempty"`
+	// The names of tables that were sent although they looked like copies. Each ends any hold from before its timestamp.
+	Twins         map[string]uint64 `protobuf:"bytes,7,rep,name=twins,proto3" json:"twins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *Lineage) GetBegunTs() uint64 {
 		return x.BegunTs
 	}
 	return 0
+}
+
+func (x *Lineage) GetTwins() map[string]uint64 {
+	if x != nil {
+		return x.Twins
+	}
+	return nil
 }
 
 type TableLineage struct {
@@ -202,10 +211,8 @@ type Alias struct {
 	SinceTs  uint64 `protobuf:"varint,4,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
 	// FNV-1a hashes of rules that were written for the table under another name. While one stands, it replaces this name's rules of its kind.
 	ReplacedBy []uint64 `protobuf:"fixed64,5,rep,packed,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
-	// If the table has it only for looking like another, that one's database and name.
-	CopyOf []string `protobuf:"bytes,6,rep,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
-	// The table took this name from one that it looks like. From then on it is a copy of no other.
-	Succeeded     bool `protobuf:"varint,7,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	// If the table is held back for it, the database and name of the excluded table that it was, or of the one that it looked like.
+	CopyOf        []string `protobuf:"bytes,6,rep,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,18 +289,11 @@ func (x *Alias) GetCopyOf() []string {
 	return nil
 }
 
-func (x *Alias) GetSucceeded() bool {
-	if x != nil {
-		return x.Succeeded
-	}
-	return false
-}
-
 var File_fairfeed_catalog_v1_lineage_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/lineage.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x9c\x03\n" +
+	"!fairfeed/catalog/v1/lineage.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x95\x04\n" +
 	"\aLineage\x12\x19\n" +
 	"\brules_ts\x18\x01 \x01(\x04R\arulesTs\x12\x1b\n" +
 	"\ttraced_ts\x18\x02 \x01(\x04R\btracedTs\x12\x1d\n" +
@@ -301,19 +301,24 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"highest_id\x18\x03 \x01(\x03R\thighestId\x12@\n" +
 	"\x06tables\x18\x04 \x03(\v2(.fairfeed.catalog.v1.Lineage.TablesEntryR\x06tables\x12C\n" +
 	"\aawaited\x18\x05 \x03(\v2).fairfeed.catalog.v1.Lineage.AwaitedEntryR\aawaited\x12\x19\n" +
-	"\bbegun_ts\x18\x06 \x01(\x04R\abegunTs\x1a\\\n" +
+	"\bbegun_ts\x18\x06 \x01(\x04R\abegunTs\x12=\n" +
+	"\x05twins\x18\a \x03(\v2'.fairfeed.catalog.v1.Lineage.TwinsEntryR\x05twins\x1a\\\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x127\n" +
 	"\x05value\x18\x02 \x01(\v2!.fairfeed.catalog.v1.TableLineageR\x05value:\x028\x01\x1a:\n" +
 	"\fAwaitedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\xcb\x01\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"TwinsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcb\x01\n" +
 	"\fTableLineage\x124\n" +
 	"\aaliases\x18\x01 \x03(\v2\x1a.fairfeed.catalog.v1.AliasR\aaliases\x12\x17\n" +
 	"\aseen_ts\x18\x02 \x01(\x04R\x06seenTs\x12,\n" +
 	"\aoutline\x18\x03 \x01(\v2\x12.fairfeed.v1.TableR\aoutline\x12*\n" +
 	"\x11highest_column_id\x18\x04 \x01(\x03R\x0fhighestColumnId\x12\x12\n" +
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xc7\x01\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xa9\x01\n" +
 	"\x05Alias\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\x03R\bcolumnId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -321,8 +326,7 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\bsince_ts\x18\x04 \x01(\x04R\asinceTs\x12\x1f\n" +
 	"\vreplaced_by\x18\x05 \x03(\x06R\n" +
 	"replacedBy\x12\x17\n" +
-	"\acopy_of\x18\x06 \x03(\tR\x06copyOf\x12\x1c\n" +
-	"\tsucceeded\x18\a \x01(\bR\tsucceededB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
+	"\acopy_of\x18\x06 \x03(\tR\x06copyOfB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
 
 var (
 	file_fairfeed_catalog_v1_lineage_proto_rawDescOnce sync.Once
@@ -336,26 +340,28 @@ func file_fairfeed_catalog_v1_lineage_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_lineage_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fairfeed_catalog_v1_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fairfeed_catalog_v1_lineage_proto_goTypes = []any{
 	(*Lineage)(nil),      // 0: fairfeed.catalog.v1.Lineage
 	(*TableLineage)(nil), // 1: fairfeed.catalog.v1.TableLineage
 	(*Alias)(nil),        // 2: fairfeed.catalog.v1.Alias
 	nil,                  // 3: fairfeed.catalog.v1.Lineage.TablesEntry
 	nil,                  // 4: fairfeed.catalog.v1.Lineage.AwaitedEntry
-	(*v1.Table)(nil),     // 5: fairfeed.v1.Table
+	nil,                  // 5: fairfeed.catalog.v1.Lineage.TwinsEntry
+	(*v1.Table)(nil),     // 6: fairfeed.v1.Table
 }
 var file_fairfeed_catalog_v1_lineage_proto_depIdxs = []int32{
 	3, // 0: fairfeed.catalog.v1.Lineage.tables:type_name -> fairfeed.catalog.v1.Lineage.TablesEntry
 	4, // 1: fairfeed.catalog.v1.Lineage.awaited:type_name -> fairfeed.catalog.v1.Lineage.AwaitedEntry
-	2, // 2: fairfeed.catalog.v1.TableLineage.aliases:type_name -> fairfeed.catalog.v1.Alias
-	5, // 3: fairfeed.catalog.v1.TableLineage.outline:type_name -> fairfeed.v1.Table
-	1, // 4: fairfeed.catalog.v1.Lineage.TablesEntry.value:type_name -> fairfeed.catalog.v1.TableLineage
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 2: fairfeed.catalog.v1.Lineage.twins:type_name -> fairfeed.catalog.v1.Lineage.TwinsEntry
+	2, // 3: fairfeed.catalog.v1.TableLineage.aliases:type_name -> fairfeed.catalog.v1.Alias
+	6, // 4: fairfeed.catalog.v1.TableLineage.outline:type_name -> fairfeed.v1.Table
+	1, // 5: fairfeed.catalog.v1.Lineage.TablesEntry.value:type_name -> fairfeed.catalog.v1.TableLineage
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_lineage_proto_init() }
@@ -369,7 +375,7 @@ func file_fairfeed_catalog_v1_lineage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_lineage_proto_rawDesc), len(file_fairfeed_catalog_v1_lineage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

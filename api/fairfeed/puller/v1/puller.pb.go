@@ -171,10 +171,9 @@ type Plan struct {
 	// Of ranges, the stream has only the rows of some tables. A leg of schemas says which.
 	Tables         bool `protobuf:"varint,50,opt,name=tables,proto3" json:"tables,omitempty"`
 	PreviousValues bool `protobuf:"varint,51,opt,name=previous_values,json=previousValues,proto3" json:"previous_values,omitempty"`
-	// As in the spec. With either, only a puller may read the legs, and others call its Subscribe.
-	Columns []string `protobuf:"bytes,60,rep,name=columns,proto3" json:"columns,omitempty"`
-	Where   []string `protobuf:"bytes,61,rep,name=where,proto3" json:"where,omitempty"`
-	// As in the spec. For tables it counts as a rule for columns.
+	// Its rules may withhold some of what the legs have. So only a puller may read those, and others call its Subscribe.
+	Narrowed bool `protobuf:"varint,59,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
+	// As in the spec.
 	KeysOnly bool `protobuf:"varint,70,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// As in Opened.
 	Keys *v1.PartKeys `protobuf:"bytes,62,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -356,18 +355,11 @@ func (x *Plan) GetPreviousValues() bool {
 	return false
 }
 
-func (x *Plan) GetColumns() []string {
+func (x *Plan) GetNarrowed() bool {
 	if x != nil {
-		return x.Columns
+		return x.Narrowed
 	}
-	return nil
-}
-
-func (x *Plan) GetWhere() []string {
-	if x != nil {
-		return x.Where
-	}
-	return nil
+	return false
 }
 
 func (x *Plan) GetKeysOnly() bool {
@@ -775,6 +767,7 @@ type SchemaStep struct {
 	//	*SchemaStep_Awaited
 	//	*SchemaStep_Whole
 	//	*SchemaStep_Unchanged
+	//	*SchemaStep_Excluded
 	Step          isSchemaStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -889,6 +882,15 @@ func (x *SchemaStep) GetUnchanged() *v1.Table {
 	return nil
 }
 
+func (x *SchemaStep) GetExcluded() *v1.TableChange {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_Excluded); ok {
+			return x.Excluded
+		}
+	}
+	return nil
+}
+
 type isSchemaStep_Step interface {
 	isSchemaStep_Step()
 }
@@ -930,6 +932,11 @@ type SchemaStep_Unchanged struct {
 	Unchanged *v1.Table `protobuf:"bytes,8,opt,name=unchanged,proto3,oneof"`
 }
 
+type SchemaStep_Excluded struct {
+	// Both sides of a change of a table that is excluded by name before or after it. Only pullers read such legs.
+	Excluded *v1.TableChange `protobuf:"bytes,9,opt,name=excluded,proto3,oneof"`
+}
+
 func (*SchemaStep_Table) isSchemaStep_Step() {}
 
 func (*SchemaStep_Shown) isSchemaStep_Step() {}
@@ -945,6 +952,8 @@ func (*SchemaStep_Awaited) isSchemaStep_Step() {}
 func (*SchemaStep_Whole) isSchemaStep_Step() {}
 
 func (*SchemaStep_Unchanged) isSchemaStep_Step() {}
+
+func (*SchemaStep_Excluded) isSchemaStep_Step() {}
 
 // Every change in range at or below ts is delivered.
 type Progress struct {
@@ -1370,7 +1379,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x1a\n" +
 	"\bdivision\x18\a \x01(\x04R\bdivision\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05exact\x18\x14 \x01(\bR\x05exact\"\xad\b\n" +
+	"\x05exact\x18\x14 \x01(\bR\x05exact\"\xa5\b\n" +
 	"\x04Plan\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1b\n" +
@@ -1392,15 +1401,14 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\treplan_ts\x18\x12 \x01(\x04R\breplanTs\x122\n" +
 	"\x05ahead\x18\x18 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12\x16\n" +
 	"\x06tables\x182 \x01(\bR\x06tables\x12'\n" +
-	"\x0fprevious_values\x183 \x01(\bR\x0epreviousValues\x12\x18\n" +
-	"\acolumns\x18< \x03(\tR\acolumns\x12\x14\n" +
-	"\x05where\x18= \x03(\tR\x05where\x12\x1b\n" +
+	"\x0fprevious_values\x183 \x01(\bR\x0epreviousValues\x12\x1a\n" +
+	"\bnarrowed\x18; \x01(\bR\bnarrowed\x12\x1b\n" +
 	"\tkeys_only\x18F \x01(\bR\bkeysOnly\x12)\n" +
 	"\x04keys\x18> \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\x124\n" +
 	"\n" +
 	"table_keys\x184 \x01(\v2\x15.fairfeed.v1.PartKeysR\ttableKeys\x12A\n" +
 	"\fformer_parts\x18( \x03(\v2\x1e.fairfeed.puller.v1.FormerPartR\vformerPartsB\x12\n" +
-	"\x10_current_sessionJ\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0f\"|\n" +
+	"\x10_current_sessionJ\x04\b\x06\x10\aJ\x04\b\x0e\x10\x0fJ\x04\b<\x10=J\x04\b=\x10>\"|\n" +
 	"\n" +
 	"FormerPart\x12\x1a\n" +
 	"\bdivision\x18\x01 \x01(\x04R\bdivision\x12)\n" +
@@ -1425,7 +1433,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
-	"\aschemas\x18\x03 \x01(\bR\aschemas\"\x97\x02\n" +
+	"\aschemas\x18\x03 \x01(\bR\aschemas\"\xcf\x02\n" +
 	"\n" +
 	"SchemaStep\x120\n" +
 	"\x05table\x18\x01 \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\x05table\x12\x16\n" +
@@ -1435,7 +1443,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\alast_id\x18\x05 \x01(\x03H\x00R\x06lastId\x12\x1a\n" +
 	"\aawaited\x18\x06 \x01(\tH\x00R\aawaited\x12\x16\n" +
 	"\x05whole\x18\a \x01(\bH\x00R\x05whole\x122\n" +
-	"\tunchanged\x18\b \x01(\v2\x12.fairfeed.v1.TableH\x00R\tunchangedB\x06\n" +
+	"\tunchanged\x18\b \x01(\v2\x12.fairfeed.v1.TableH\x00R\tunchanged\x126\n" +
+	"\bexcluded\x18\t \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\bexcludedB\x06\n" +
 	"\x04step\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
@@ -1538,25 +1547,26 @@ var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	13, // 15: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
 	17, // 16: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
 	18, // 17: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
-	13, // 18: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 19: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	13, // 20: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	9,  // 21: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 22: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	13, // 23: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	19, // 24: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 25: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	10, // 26: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 27: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 28: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 29: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	11, // 30: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	12, // 31: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	28, // [28:32] is the sub-list for method output_type
-	24, // [24:28] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 18: fairfeed.puller.v1.SchemaStep.excluded:type_name -> fairfeed.v1.TableChange
+	13, // 19: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 20: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	13, // 21: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 22: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 23: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	13, // 24: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	19, // 25: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 26: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	10, // 27: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 28: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 29: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 30: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	11, // 31: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	12, // 32: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	29, // [29:33] is the sub-list for method output_type
+	25, // [25:29] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1574,6 +1584,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 		(*SchemaStep_Awaited)(nil),
 		(*SchemaStep_Whole)(nil),
 		(*SchemaStep_Unchanged)(nil),
+		(*SchemaStep_Excluded)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

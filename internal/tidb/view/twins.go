@@ -1,0 +1,73 @@
+package view
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// A twin looks like a copy, but was there when the rules were set. It is sent, and so are the tables that have its name after it.
+
+func twinKey(names [2]string) string { return fmt.Sprintf("%q.%q", names[0], names[1]) }
+
+// settle takes the tables that there are as the rules are set, at ts. It returns those that must not be copied.
+func (r *Rules) settle(tables []*fairfeedv1.Table, ts uint64) originals {
+	t := NewTracer(r, ts)
+	t.ts = ts
+	for _, table := range tables {
+		t.tables[table.Id] = table
+		t.originals.put(r.ofLocked(table, ts))
+	}
+	if t.noteTwins(); len(t.originals.families) > 0 {
+		r.lineage.HighestId = max(r.lineage.HighestId, slices.MaxFunc(tables, byID).Id)
+	}
+	return t.originals
+}
+
+// noteTwins passes over any table that former rules may have held back, or it would seem that they had sent it.
+func (t *Tracer) noteTwins() {
+	l := t.rules.lineage
+	for _, table := range t.tables {
+		if l.hasHolds(table) || t.rules.speaksFor(namesOf(table)) || len(t.originals.of(t.rules.ofLocked(table, t.ts))) == 0 {
+			continue
+		}
+		if key := twinKey(namesOf(table)); l.Twins[key] == 0 {
+			l.Twins[key], t.learned = math.MaxUint64, true
+		}
+	}
+}
+
+// retireTwin withdraws the name of one that turns out to be a shadow table, since the next of that name is one too.
+func (t *Tracer) retireTwin(c *fairfeedv1.TableChange, all []*fairfeedv1.TableChange) {
+	former, twins := namesOf(c.Before), t.rules.lineage.Twins
+	if key := twinKey(former); twins[key] > t.ts && t.ts > t.settledTS && !within(t.rules.named(namesOf(c.After)), t.rules.named(former)) &&
+		!slices.ContainsFunc(all, func(other *fairfeedv1.TableChange) bool { return other.After != nil && namesOf(other.After) == former }) {
+		twins[key], t.learned = t.ts, true
+	}
+}
+
+// checkTwin refuses to begin sending, with no word from the rules, what may be a shadow table with another's withheld columns.
+func (r *Rules) checkTwin(v view, all originals, former *Rules, wasSent bool) error {
+	if r.speaksFor(namesOf(v.table)) {
+		return nil
+	}
+	for _, original := range all.of(v) {
+		if original.isHeld() || !within(v.rules, original.rules) {
+			continue
+		}
+		inItsPlace := v
+		inItsPlace.table, inItsPlace.columnAliases = original.table, nil
+		withheld, asWell, own, before := original.leftOut(), inItsPlace.leftOut(), v.leftOut(), former.of(original.table).leftOut()
+		for _, column := range original.table.Columns {
+			if name := strings.ToLower(column.Name); withheld[name] != "" && asWell[name]+own[name] == "" && (!wasSent || before[name] == "") {
+				return v.errorf("it looks like a copy of %q.%q, whose column %q is left out; name it in a rule of its own, "+
+					"with --table or --add-table to send it whole, with ! or --remove-table to leave it out, or with --columns",
+					original.table.Database, original.table.Name, column.Name)
+			}
+		}
+	}
+	return nil
+}

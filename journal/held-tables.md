@@ -1,0 +1,36 @@
+# Tables that are held back
+
+A wildcard accepts names that nobody has seen. Beside a rule for one table, such a name may be that table's new one, or its shadow table's. The store records a rename, but not where `INSERT … SELECT` got its rows.
+
+| Option | Outcome |
+|---|---|
+| Give a look-alike its original's rules | [Built first](lineage.md#copies). Each wrong guess made a table that was there but wrong, or stopped the stream at a rule that did not suit |
+| Refuse a restriction beside a wildcard, unless a rule says what holds for the others | Not built. It refuses both examples of the released manual. And the answer that everybody would give, "the others come whole", sends the shadow table again |
+| Hold back every new table | Not built. It alone needs no look at columns. But after one `--remove-table`, or an upgrade of `billing`, a replica would get no new table again |
+| Stop the stream at a look-alike | Not built. Every online schema change would stop it |
+| Have the stream add a `!` rule for the new name | Not built. Readers would write the spec, and it has no ids for history that is gone |
+| **Hold back renamed exclusions and look-alikes** | Columns decide only whether to ask. No table is ever sent under rules that were guessed |
+
+So resemblance is still the test for a copy, and a copy of another shape still gets out. Both tools begin with the original's very columns.
+
+## The rule
+
+A *hold* is an alias in the [lineage](lineage.md). It counts while the rule behind it stands. It ends when the table has a name for which it is known what holds:
+
+- its original's, or that of a sent table which it replaces in one statement. It then has that table's rules;
+- one that a rule spells out, or that a condition `TRUE` matches;
+- a *twin's*: a look-alike that was sent when the rules were set. Otherwise reloading `archive`, or swapping the excluded `orders_tmp` in for `orders`, would lose a table that had always come.
+
+A consumer sees the end of a hold as a rename into the rules, with a scan. The legs still pick tables by name, and the puller that merges them drops what is held. For that it is told the names and ids of excluded tables.
+
+## Wrong turns
+
+- Holds first ended as of the rules' time, as other aliases count. A change during a lag then ended one before its swap, so the swap brought no scan, and with `--changes-only` nothing else would.
+- Former rules share the lineage. If a table that a change releases became a twin, they would seem to have sent it, and the change would owe no rows. So a table that has ever had a hold never becomes one.
+- An exclusion cannot hold for every table that once had its name. `--remove-table shop._orders_new`, given just after the swap, would remove `orders`.
+- Comparing each table with each shape is too slow at `create`, so shapes are indexed by their rarest columns.
+
+## Cost
+
+`view.BenchmarkAcceptAmongManyShapes` has 25,000 narrowed tables and as many twins, of 5,000 shapes. Accepting the rules took 6.2 s in one run on busy cores, and their lineage 243 KB.
+A held table's changes are still read, and so are its rows in a snapshot of the whole subscription.
