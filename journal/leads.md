@@ -123,10 +123,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 These come from the fixes' authors and from independent model-run tests. Each is by reading, unless it says that it was seen. Those that could lose or leak data come first in each list.
 
-Rules for columns and rows:
-
-- By reading: a position in mid-snapshot has the key at which a page ended. That may be the primary key of a row that is withheld.
-
 Restores, imports and holds:
 
 - A shard that is lost while its subscription is deleted, or its cluster's etcd is lost, may go unnoticed at the import. So may a collection while no puller runs, if PD is then restored.

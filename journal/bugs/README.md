@@ -79,6 +79,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Security
 
 - [A shadow table that is older than a condition or an exclusion is sent whole](earlier-shadow-table-is-sent-whole.md)
+- [A position has the primary key of a withheld row](position-has-withheld-key.md)
 
 ### What a copy is owed
 

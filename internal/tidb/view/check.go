@@ -16,7 +16,7 @@ import (
 // a column out, unless former has it too. If it has no tables to be checked against, their rows wait until it has matched.
 func (r *Rules) Accept(trail []Step, tables []string, former *Rules) error {
 	if former = former.Beside(r); former.LacksLineage() {
-		former.settle(present(trail), trail[len(trail)-1].TS)
+		former.Begin(trail)
 	}
 	r.replace(former, trail)
 	formerTwins := maps.Clone(r.lineage.Twins)

@@ -87,6 +87,9 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 		}
 		t.note(byID[id])
 	}
+	if l.RulesTs <= t.ts && t.ts < l.BegunTs && t.rules.watched != nil { // Nothing says which were twins by then.
+		t.noteTwins()
+	}
 }
 
 func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
@@ -127,7 +130,7 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 		}
 	}
 	// An excluded table may be made in order to replace one that is sent.
-	if t.ts > t.settledTS && slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool { return c.Before == nil && t.rules.excludes(namesOf(c.After)) }) {
+	if t.ts > t.rules.lineage.RulesTs && slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool { return c.Before == nil && t.rules.excludes(namesOf(c.After)) }) {
 		t.noteTwins()
 	}
 }
@@ -191,7 +194,7 @@ func (t *Tracer) add(table *fairfeedv1.Table, alias *catalogv1.Alias) {
 
 // note records the names by which a table is narrowed now.
 func (t *Tracer) note(table *fairfeedv1.Table) {
-	if t.tables[table.Id] = table; t.ts >= t.settledTS && t.rules.excludes(namesOf(table)) {
+	if t.tables[table.Id] = table; t.ts >= t.rules.lineage.RulesTs && t.rules.excludes(namesOf(table)) {
 		t.holdAsItself(table)
 	}
 	v := t.rules.ofLocked(table, t.ts)
