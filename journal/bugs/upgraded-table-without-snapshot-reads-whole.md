@@ -25,6 +25,9 @@ The first leaves only a higher version of the sink, as every `resume` does. The 
 
 **Test.** `catalog.TestACopyOfAReleaseThatKeptNoRecordIsWholeOnlyAfterASnapshot`.
 
-**Open.** The stored guess is the same field, with the same value, as a true record. The catalog does say whether `9d9df55` made it, so a new field could distrust every subscription of such a catalog until its next snapshot.
-That was not built: it would take the watermark from all their sound tables, also those that were rebuilt as the changelog said. `verify` tells whether a table lacks rows.
-`catalog.TestACopyThatAReleaseWronglyRecordedAsWholeIsNot` is expected to fail.
+**The stored guess.** It is the same field, with the same value, as a true record. But `9638e84` gave the catalog its first id, which is a timestamp, as a subscription's is. An older subscription now lacks rows unless it can be seen to have had a snapshot since.
+With the three releases' own programs, a table that had dead-lettered a row under `9d9df55` had a watermark under `9638e84`, and none under this one. Its neighbour, which `9638e84` had reloaded, kept its own.
+The cost is that sound tables of that age lose theirs too, until a seek with a snapshot. `catalog.TestACopyThatAReleaseWronglyRecordedAsWholeIsNot` shows it.
+
+**Open** if `9638e84` or `f4bab5e9` exported the guess, and that export was imported. In its new catalog nothing tells it from any other subscription that was moved, so only taking the watermark from all of those would catch it.
+`verify` tells whether a table lacks rows. `catalog.TestAGuessThatWasExportedIsNotTrusted` is expected to fail.

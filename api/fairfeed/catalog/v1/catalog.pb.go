@@ -876,6 +876,8 @@ type Head struct {
 	// Whether it was asked to do without some rows or changes, and has not been asked for all its rows since.
 	// Unset if only an earlier release has had a say.
 	SkippedRows *bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3,oneof" json:"skipped_rows,omitempty"`
+	// Whether skipped_rows is known to be no guess of release 9638e84, if the subscription is older than that.
+	SkipsChecked bool `protobuf:"varint,71,opt,name=skips_checked,json=skipsChecked,proto3" json:"skips_checked,omitempty"`
 	// The epoch that etcd was restored to, if import_ts is of the import that mended that.
 	RestoredEpoch uint64 `protobuf:"varint,28,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// The epoch of the export, if import_ts is of any other import.
@@ -1135,6 +1137,13 @@ func (x *Head) GetHadSnapshot() bool {
 func (x *Head) GetSkippedRows() bool {
 	if x != nil && x.SkippedRows != nil {
 		return *x.SkippedRows
+	}
+	return false
+}
+
+func (x *Head) GetSkipsChecked() bool {
+	if x != nil {
+		return x.SkipsChecked
 	}
 	return false
 }
@@ -2127,7 +2136,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xda\x10\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xff\x10\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2159,7 +2168,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12M\n" +
 	"\frenewed_from\x18\x1e \x03(\v2*.fairfeed.catalog.v1.Head.RenewedFromEntryR\vrenewedFrom\x12!\n" +
 	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12&\n" +
-	"\fskipped_rows\x18F \x01(\bH\x00R\vskippedRows\x88\x01\x01\x12%\n" +
+	"\fskipped_rows\x18F \x01(\bH\x00R\vskippedRows\x88\x01\x01\x12#\n" +
+	"\rskips_checked\x18G \x01(\bR\fskipsChecked\x12%\n" +
 	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12%\n" +
 	"\x0eexported_epoch\x18\x1f \x01(\x04R\rexportedEpoch\x12&\n" +
 	"\x0fempty_change_ts\x18$ \x01(\x04R\remptyChangeTs\x127\n" +
