@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -41,6 +42,26 @@ var limitCases = map[string]func(*replica){
 		r.deliver(at(20, t.put(2, noise(767), noise(2000), noise(3000))))
 		r.expect("SELECT id FROM @.t WHERE s = '"+noise(768)+"'", "1")
 		r.expect("SELECT id FROM @.t WHERE longer = '"+noise(2000)+"'", "1 2")
+	},
+
+	"a replay takes no round trip for each rival": func(r *replica) {
+		const rows = 3000
+		t := r.table(1, "t", 1, number("id"), text("s", "latin1_bin")).unique(0, "s")
+		var first, moved []change.Change
+		for id := range rows {
+			old := t.put(id, fmt.Sprint("é", id))
+			first, moved = append(first, old), append(moved, update(old, t.put(id, nil)), t.put(rows+id, fmt.Sprint("é", id)))
+		}
+		r.load([]table{t})
+		r.deliver(at(20, first...), at(21, moved...))
+		r.seek(createdTS, t)
+		fuse := r.newFuse(r.T)
+		r.via = fuse.address
+		r.deliver(at(20, first...), at(21, moved...))
+		r.expect("SELECT count(*), count(s), min(CASE WHEN s = 'é0' THEN id END) FROM @.t", "6000:3000:3000")
+		if r.expect(shownWatermark, "21"); fuse.answers.Load() > rows {
+			r.Errorf("the server has answered %d times", fuse.answers.Load())
+		}
 	},
 
 	"a table may have more indexes than the server's": func(r *replica) {

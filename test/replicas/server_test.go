@@ -119,6 +119,8 @@ type fuse struct {
 	address string
 	// left counts the commits until then.
 	left atomic.Int64
+	// answers counts the times that the server has spoken.
+	answers atomic.Int64
 }
 
 func (s *server) newFuse(t *testing.T) *fuse {
@@ -146,7 +148,10 @@ func (f *fuse) join(client, server net.Conn) {
 			return to.Write(data)
 		}), from)
 	}
-	go relay(client, server, func([]byte) bool { return !blown.Load() })
+	go relay(client, server, func([]byte) bool {
+		f.answers.Add(1)
+		return !blown.Load()
+	})
 	go relay(server, client, func(request []byte) bool {
 		if commits.Match(request) && f.left.Add(-1) == 0 {
 			blown.Store(true)

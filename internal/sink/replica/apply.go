@@ -187,6 +187,9 @@ func (p *part) applyTo(w *work) error {
 			return err
 		}
 	}
+	if w.replays && w.constrained && !p.progress.Stale[w.Serial] {
+		return p.replay(w, puts)
+	}
 	return p.upsert(w, puts)
 }
 
@@ -262,13 +265,19 @@ func (p *part) leaveOut(w *work, refused put, reason error) error {
 	return p.deleteFormer(w, refused)
 }
 
-// deleteFormer is for a row that is not written. The table must show no value that the source has replaced.
-func (p *part) deleteFormer(w *work, unwritten put) error {
+// deleteFormer is for rows that are not written. The table must show no value that the source has replaced.
+func (p *part) deleteFormer(w *work, unwritten ...put) error {
 	var d decoded
-	if err := w.decode(&d, unwritten.Key, unwritten.Value); err != nil || w.checkKey(&d) != nil {
-		return err
+	var keys [][]string
+	for _, next := range unwritten {
+		if err := w.decode(&d, next.Key, next.Value); err != nil {
+			return err
+		}
+		if w.checkKey(&d) == nil {
+			keys = w.appendTuple(keys, &d, w.identity)
+		}
 	}
-	return p.delete(w.encoder, w.appendTuple(nil, &d, w.identity))
+	return p.delete(w.encoder, keys)
 }
 
 // checkUnclear stops at a change to a row that the sink would have left out, and did not. It dates from before

@@ -37,6 +37,35 @@ func (e *encoder) plainUniques() (indexes []Index) {
 	return indexes
 }
 
+// askedAtOnce bounds the subqueries that a server must plan together.
+const askedAtOnce = 100
+
+// splitByRivals sees only those in the source's plain indexes.
+func (p *part) splitByRivals(w *work, puts []put) (rivalled, free []put, _ error) {
+	indexes := w.plainUniques()
+	rows, err := Query(p.conn, "SELECT "+Join(puts, func(next put) string {
+		cases, own := "CASE", w.matching(w.KeyIndex(), []put{next}, Identical)
+		for _, index := range indexes {
+			cases += fmt.Sprintf(" WHEN EXISTS (SELECT 1 FROM %s WHERE %s AND NOT (%s)) THEN 1", w.SQL(p.conn), w.matching(index, []put{next}, Equal), own)
+		}
+		return cases + " END"
+	}))
+	if faultOf(err) != Passing { // MySQL will not even compare some texts that it cannot hold.
+		return nil, puts, nil
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, found := range rows[0] {
+		if found != "" {
+			rivalled = append(rivalled, puts[i])
+		} else {
+			free = append(free, puts[i])
+		}
+	}
+	return rivalled, free, nil
+}
+
 // nameRival adds to a refusal which row is in the way. It gives only what that row's key in the store holds, as errors show no values.
 func (p *part) nameRival(w *work, refused put, reason error) error {
 	if p.skipped {

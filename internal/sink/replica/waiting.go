@@ -25,17 +25,41 @@ func (w *writer) ownWaiting() string {
 
 func digestOf(key []byte) string { return fmt.Sprintf("'%x'", sha256.Sum256(key)) }
 
-// wait sets a row aside. Its former version goes, as that may be another's rival.
-func (p *part) wait(w *work, next put) error {
+// wait sets rows aside. Their former versions go, as those may be others' rivals.
+func (p *part) wait(w *work, puts ...put) error {
 	p.waiting.Store(true)
-	physicalID, _, _ := row.SplitKey(next.Key)
-	stored := change.Change{Op: next.Op, Key: next.Key, Value: next.Value, StartTS: next.StartTS, CommitTS: next.CommitTS}
-	err := p.exec(fmt.Sprintf("INSERT INTO fairfeed.waiting_rows VALUES (%d, %s, %d, '%s')",
-		p.turn.ID, digestOf(next.Key), physicalID, base64.StdEncoding.EncodeToString(change.Append(nil, &stored))))
+	err := p.exec("INSERT INTO fairfeed.waiting_rows VALUES " + Join(puts, func(next put) string {
+		physicalID, _, _ := row.SplitKey(next.Key)
+		stored := change.Change{Op: next.Op, Key: next.Key, Value: next.Value, StartTS: next.StartTS, CommitTS: next.CommitTS}
+		return fmt.Sprintf("(%d, %s, %d, '%s')", p.turn.ID, digestOf(next.Key), physicalID, base64.StdEncoding.EncodeToString(change.Append(nil, &stored)))
+	}))
 	if err != nil {
 		return err
 	}
-	return p.deleteFormer(w, next)
+	return p.deleteFormer(w, puts...)
+}
+
+// replay is upsert where every row may have a rival. Finding those by halves would take three round trips for each.
+func (p *part) replay(w *work, puts []put) error {
+	if len(puts) == 0 || len(w.plainUniques()) == 0 {
+		return p.upsert(w, puts)
+	}
+	if err := p.write(w, puts, Upsert); faultOf(err) < InRow {
+		return err
+	}
+	for some := range slices.Chunk(puts, askedAtOnce) {
+		rivalled, free, err := p.splitByRivals(w, some)
+		if len(rivalled) > 0 {
+			err = p.wait(w, rivalled...)
+		}
+		if err == nil {
+			err = p.upsert(w, free)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // endWaits forgets the rows that some changes replace. It looks first, since a delete could wait for another part's locks.
