@@ -113,10 +113,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - An imported PostgreSQL sink cannot be taken over while PD is down.
 - An incremental backup that is laid over a resumed folder was not tried.
 - Seen once: with two sinks on a disk of 16 MiB, a rescanned table fell 113 s behind.
-- A function that a column's default or a check calls could write to another sink's table, past its guard.
 - A seek or a change of parts in mid-upgrade may stop a table's sink falsely.
 - What `9d9df55` acknowledged cannot reveal a restore to mid-snapshot until the first new flush.
-- Readers of over 500 ms that keep overlapping could keep an upgraded PostgreSQL sink from ever adding its columns.
 - In an upgrade, an old puller that mends a key which was left out may leave the table's watermark null.
 
 ## Around the fixes since `f4bab5e9`
@@ -132,13 +130,11 @@ Restores, imports and holds:
 
 Sinks:
 
-- A `latin1` key with the byte E9, and one with `é` in UTF-8, become one row in MySQL. MariaDB may compute some virtual columns otherwise.
-- A unique index that was cut short no longer keeps its table on one connection, so parts may collide on an adopted table's own.
+- If TiDB changes a `DOUBLE` to `DOUBLE(30,2)` with no rewrite, a replica in MySQL rounds values that the store keeps. The SQL front cannot play that.
 - A webhook's `schema` that empties a table comes before the parts' clears, so the copy reads as whole in between. File sinks offer to skip a row that cannot be decoded.
 - A Kafka reader that is away for longer than `delete.retention.ms` misses deletes. A twin cluster passes for a successor until the first has migrated its register. A skipped change of key leaves the former key.
 - A live backup of a folder is trusted if none of the markers that the sink reads has its files. Seen once: late uploads stay unlisted.
 - kfake's compaction raises the start offset, which stops a purge as if it were retention. Whether Kafka's does was not checked. Nor was the name of a partial index's condition, against TiDB.
-- A dump that includes `fairfeed` delays every replica's destructive DDLs. A second MySQL user may be refused the new view. An adopted table keeps its `CHECK`s, and PostgreSQL's 53200 is retried with no remedy.
 - `tail.py` acknowledges rows that a pipe still holds, and prints hashed ranges as plain ones.
 
 Stalls and tests:

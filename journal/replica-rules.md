@@ -21,8 +21,8 @@ In a replay, a row may meet a *rival*: another that has its unique value.
 | Keep the rival, and let the new row wait. **Chosen** | If the rival is truly later, the new row must change before the rival gets the value, so its wait ends by itself. Nobody need find the rival, so prefixes and expressions work too |
 
 The waiting changes are stored whole. With only their keys, `resume` and dead letters could not work, as their position is long acknowledged.
-Each such row is found by halving. A replay in which all of 20,000 rows collide takes 41 s in MySQL and 17 s in PostgreSQL, against 1.7 and 2.0 s with eviction. Each figure is of one run.
-We guessed that a row which waits needlessly does no harm, and let up to 64 wait together: 2.2 and 2.1 s. [That was wrong](bugs/replayed-backfill-stops-replica.md), and is undone.
+At first each such row was found by halving. A replay in which all of 20,000 rows collide took 41 s in MySQL and 17 s in PostgreSQL, against 1.7 and 2.0 s with eviction. Each figure is of one run.
+We guessed that a row which waits needlessly does no harm, and let up to 64 wait together: 2.2 and 2.1 s. [That was wrong](bugs/replayed-backfill-stops-replica.md), and is undone. The sink now [asks which rows have rivals](bugs/colliding-replay-crawls.md).
 
 After a seek forward a rival may be out of date for good. It gives way if it has identical values in one of the source's indexes. Otherwise the row is refused, which is new for an index over a prefix or an expression.
 
@@ -87,3 +87,13 @@ The doomed attempt goes on to its flush, so that 200 such tables cost one retry 
 | PostgreSQL, changes | 29, 29, 22 | 30, 37, 37 |
 
 An index over an expression, in a table with no primary key, crashes [the SQL front's own replica](sql-front.md). A sink's replica is not affected, and `TestReplicas` has the case.
+
+## Suspicions that were ruled out
+
+| Suspicion | What `TestRules` showed |
+|---|---|
+| Parts collide on an adopted unique index that the sink would have cut short | Values swap across four parts, as under any index of the user's |
+| A second MySQL user may not replace the view | It may, whoever defined it |
+| An adopted table's check outlives the source's | It does. The row is refused, and comes once the check is dropped |
+
+A dump that includes `fairfeed` does delay destructive DDLs. That is the price of the guard, and the manual says so.

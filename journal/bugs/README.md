@@ -25,7 +25,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A heavy stream that the puller merges is the first to fall behind](merged-stream-starves-first.md)
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
 - [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md)
-- [A distant PostgreSQL lags 25 s, where `9638e84` lagged 10](distant-postgres-lags-more.md)
+- [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
 - [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
 - [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md)
 - [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
@@ -65,6 +65,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
 - [An upgraded table that began with no snapshot read as whole once some keys had been scanned](upgraded-table-without-snapshot-reads-whole.md)
+- [MariaDB computes other values for some virtual columns](mariadb-computes-other-values.md)
 
 ### Statuses and alerts
 
@@ -726,6 +727,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Two spellings of a latin1 key became one row in MySQL](latin1-spellings-merge.md)
 - [A new table deadlocked readers of the watermark in MySQL](new-table-deadlocks-readers.md)
 - [Replicas that met a new PostgreSQL server together each replaced its view](postgres-sinks-repeat-setup.md)
+- [A replay took minutes if its unique values had moved](colliding-replay-crawls.md)
+- [A replica retried "out of shared memory" with no remedy](lack-of-locks-names-no-remedy.md)
 
 ### TiDB's imports, restores and flashbacks
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -137,6 +138,21 @@ var valueCases = map[string]func(*replica){
 		r.load([]table{t}, t.put(1, date(2024, 6, 15)))
 		r.exec("SET time_zone = '-08:00'; CREATE TABLE @.seen SELECT id FROM @.t WHERE n = 14; SET time_zone = DEFAULT")
 		r.expect("SELECT * FROM @.seen", "1")
+	},
+
+	"a virtual column compares JSON as the source does": func(r *replica) {
+		r.needMySQL()
+		t := r.table(1, "t", 1, number("id"), text("s", "utf8mb4_bin")).computing(number("n"), "json_extract(`s`, _utf8mb4'$.a') = 10")
+		r.load([]table{t}, t.put(1, `{"a": 10}`), t.put(2, `{"a": "10"}`))
+		var wrong error
+		if got := must(r.ask(r.db, "SELECT id FROM @.t WHERE n")); got != "1" {
+			wrong = fmt.Errorf("the rows %s have the number", got)
+		}
+		if r.kind == mariaDB {
+			testtool.KnownIssue(r.T, "mariadb-computes-other-values", wrong)
+			return
+		}
+		sinktest.Must(r, wrong)
 	},
 
 	"substitutes merge no keys, and outlive no row": func(r *replica) {
