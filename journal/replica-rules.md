@@ -73,7 +73,7 @@ MySQL's `latin1` lacks most characters, and InnoDB limits the sum of a row's sho
 | Let the rows wait, and alter the table after the commit | A row that waits loses its former version, and with it the user's own columns |
 | End the attempt, and alter the table at the start of the next. **Chosen** | The need is kept in memory, since after a crash the row shows it again. The result is stored in the table's definition |
 
-The doomed attempt goes on to its flush, so that 200 such tables cost one retry and not 200.
+The doomed attempt goes on to its flush, so that 200 such tables cost one retry and not 200. We first ended it before the waiting rows were written, and so would have lost one that needed a wider column. Now every commit checks.
 
 ## What it costs
 

@@ -71,6 +71,14 @@ var wideningCases = map[string]func(*replica){
 		r.expect("SELECT * FROM @.t0, @.t5", "中:中")
 	},
 
+	"a row that has waited may need a wider column": func(r *replica) {
+		t := r.plain(1, "t").with(text("s", "latin1_bin")).unique(0, "n")
+		r.exec("CREATE TABLE @.t (id bigint PRIMARY KEY, n bigint, s varchar(20), CONSTRAINT u UNIQUE (n)); INSERT INTO @.t VALUES (2, 7, 'b')")
+		r.takeOver(t)
+		sinktest.Must(r, r.persist(at(11, t.put(1, 7, "中")), at(12, remove(t.put(2, 7, "b"))), at(20)))
+		r.expectWhole("1:7:中")
+	},
+
 	"a latin1 definition holds any script": func(r *replica) {
 		t, added := r.plain(1, "t"), choice(fairfeedv1.Column_ENUM, "a", "中")
 		added.Charset, added.Collation = "latin1", "latin1_bin"

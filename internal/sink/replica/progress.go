@@ -238,7 +238,7 @@ func (p *part) commit(next progress, watermark uint64) error {
 	if p.number == 0 {
 		stored = asJSON(p.conn, next)
 	}
-	if err := p.begin(); err != nil {
+	if err := cmp.Or(p.checkOutgrown(), p.begin()); err != nil {
 		return err
 	}
 	owned, err := p.conn.Exec(fmt.Sprintf(`UPDATE fairfeed.parts SET resume_ts = %d, watermark = nullif(%d, 0), progress = %s, format = %d, subscription = %s

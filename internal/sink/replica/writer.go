@@ -211,8 +211,7 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 	next.Position, next.ResumeTS, next.Watermark, next.RewoundTS = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark, 0
 	// No part commits unless all have written their rows.
 	err := w.inEach(others, (*part).checkCascades)
-	w.lead.unfinished.Wait()
-	if err = cmp.Or(err, w.checkOutgrown()); err == nil {
+	if w.lead.unfinished.Wait(); err == nil {
 		shown := w.shown(next)
 		err = w.inEach(others, func(p *part) error { return p.commit(next, shown) })
 	}
