@@ -291,7 +291,7 @@ func (h *leaseHolder) holdAt(ctx context.Context, address string) error {
 	}
 }
 
-// unknownLeases is since when a puller has not known each one's subscription. That lasts only if it has lost etcd.
+// unknownLeases is since when each has waited for a puller to hear from etcd.
 type unknownLeases map[uint64]time.Duration
 
 // note takes in an answer, and returns the longest that any in it has lasted.

@@ -193,6 +193,8 @@ func (s *Subscription) IsCurrent(part uint32, session uint64) bool {
 type Takeover struct {
 	Revision int64
 	Learned  time.Time
+	// sinkSince is the first that it knew of with the present sink, or lack of one.
+	sinkSince int64
 }
 
 // TakeoverOf returns that of a part. Other parts' takeovers, and pauses, do not move it.
@@ -200,7 +202,7 @@ func (s *Subscription) TakeoverOf(part uint32) Takeover {
 	if int(part) < len(s.takeovers) {
 		return s.takeovers[part]
 	}
-	return Takeover{s.revision, s.Learned}
+	return Takeover{s.revision, s.Learned, s.revision}
 }
 
 // inheritTakeovers keeps those of an earlier revision whose sessions still stand. Nobody may have seen s yet.
@@ -212,6 +214,18 @@ func (s *Subscription) inheritTakeovers(earlier *Subscription) {
 			source = earlier
 		}
 		takeovers[i] = source.TakeoverOf(uint32(i))
+		if earlier.ID == s.ID && earlier.head.ImportTs == s.head.ImportTs && earlier.head.SinkVersion == s.head.SinkVersion {
+			takeovers[i].sinkSince = earlier.TakeoverOf(0).sinkSince
+		}
 	}
 	s.takeovers = takeovers
+}
+
+// IsSink reports whether s is delivered to one.
+func (s *Subscription) IsSink() bool { return s.head.Spec.Sink != "" }
+
+// HasHadOnlySinksSince reports whether every session under its name that was current at revision, or later, is a sink's.
+func (s *Subscription) HasHadOnlySinksSince(revision int64) bool {
+	isAsCreated := s.head.SinkVersion == 0 && s.head.ImportTs == 0 && !s.head.HasPredecessor
+	return s.IsSink() && (isAsCreated || s.TakeoverOf(0).sinkSince <= revision)
 }

@@ -61,11 +61,11 @@ func (h *handover) freeInNs() map[string]int64 {
 }
 
 // learn takes in the grantors' answers to one round of questions.
-func (h *handover) learn(grantors map[string]grantor, asked time.Time, answers map[string]*pullerv1.VacateResponse, term time.Duration) {
+func (h *handover) learn(request *pullerv1.VacateRequest, grantors map[string]grantor, asked time.Time, answers map[string]*pullerv1.VacateResponse, term time.Duration) {
 	for address, g := range grantors {
 		answer, first := answers[address], h.grantors[address]
 		switch {
-		case answer != nil && !answer.Occupied:
+		case answer != nil && !answer.Occupied, g.Stopped && !g.Holders.obstruct(request.Fence, request.Part):
 			h.freeIn(address, 0)
 		case g.id != first.id && asked.Sub(h.began) >= term && witnessed(address, first, answers, term):
 			h.freeIn(address, 0) // as it would be, had it stayed down

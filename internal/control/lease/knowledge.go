@@ -101,18 +101,13 @@ func (s *Service) Run(ctx context.Context) error {
 
 // withdraw takes the puller off the grantors: at once, or after a term if leases that Drain does not wait for may be in use.
 func (s *Service) withdraw(ctx context.Context) error {
-	if !s.hasPlainLeases() && !s.hasFormerLeases() {
+	left := s.stopGranting()
+	if left.areNone() {
 		return s.registry.grantors.Revoke(ctx, s.registry.id, 2*s.period())
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*s.period())
 	defer cancel()
-	return s.registry.stop(ctx, s.config.term)
-}
-
-func (s *Service) hasFormerLeases() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.registry.replaced && time.Now().Before(s.mu.formerLeasesLapse)
+	return s.registry.stop(ctx, s.config.term, left)
 }
 
 func (s *Service) askEtcd(ctx context.Context) {
@@ -157,9 +152,7 @@ func (s *Service) confirm(asked time.Time, grantors map[string]grantor) grantor 
 	s.notePeersLocked(members)
 	clear(s.mu.cutOff)
 	maps.DeleteFunc(s.mu.heard, func(_ string, h hearsay) bool { return h.at.Before(asked) })
-	if !s.registry.replaced {
-		s.mu.formerLeasesLapse = time.Time{}
-	}
+	s.mu.former = s.registry.former
 	s.mu.witnesses = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(members), maps.Keys(own.Witnesses)))))
 	storedSpares := own.Spares
 	if time.Since(s.mu.isolatedAt) >= s.config.term { // or else it has leases that no witness could have stopped

@@ -73,9 +73,11 @@ type Service struct {
 		peers      []string
 		peerLeftAt time.Time
 		knowledge
-		// Until formerLeasesLapse, those of an earlier process at this address may be in use.
+		// Until formerLeasesLapse, former may be using those of an earlier process at this address.
 		formerLeasesLapse time.Time
-		draining          bool
+		former            holders
+		// A puller that is draining serves only plain streams, and one that has stopped not even those.
+		draining, stopped bool
 	}
 }
 
@@ -88,6 +90,8 @@ type lease struct {
 	left, released chan struct{}
 	// lapses is guarded by Service.mu. It is zero for a plain stream that is not displaced.
 	lapses time.Time
+	// waiting is guarded likewise. It says that a plain stream's turn has not come, so that it has had no rows.
+	waiting bool
 }
 
 // New returns a service that grants nothing until Run has heard from etcd.
@@ -95,7 +99,9 @@ func New(config Config) *Service {
 	config.term, config.grace = cmp.Or(config.term, Term), cmp.Or(config.grace, Grace)
 	config.returnTime = arrivalTime
 	s := &Service{config: config, registry: newRegistry(config.Etcd, config.Self, config.grace)}
-	s.registry.replaced = config.Catalog.FollowsAnother()
+	if config.Catalog.FollowsAnother() {
+		s.registry.former = nil
+	}
 	s.mu.formerLeasesLapse = time.Now().Add(config.term)
 	s.mu.leases = map[string]map[*lease]struct{}{}
 	s.mu.departures = map[seat]*departure{}
@@ -216,14 +222,21 @@ func (s *Service) renew(due map[uint64]*lease, waiting map[uint64]bool) *pullerv
 		return &pullerv1.HoldResponse{}
 	}
 	lapses := s.lapsesLocked()
+	// No sink runs for long without etcd, so its successor need not wait out the grace.
+	refusesSinks := time.Since(s.mu.confirmedAt) > s.config.term
 	response := &pullerv1.HoldResponse{ValidMs: uint32(max(time.Until(lapses), 0).Milliseconds()), Endings: map[uint64]pullerv1.Ending{}}
 	for id, l := range due {
-		switch ending, ended := s.endingLocked(l.reader); {
-		case ending == pullerv1.Ending_ENDING_DELETED && s.mu.confirmedAt.Before(l.takenAt):
-			response.Unknown = append(response.Unknown, id)
-		case ended:
+		sub := s.config.Catalog.Cached(l.reader.GetName())
+		ending, ended := s.endingLocked(l.reader, sub)
+		mayBeNew := ending == pullerv1.Ending_ENDING_DELETED && s.mu.confirmedAt.Before(l.takenAt)
+		if ended && !mayBeNew {
 			response.Displaced, response.Endings[id] = append(response.Displaced, id), ending
-		case !waiting[id]:
+			continue
+		}
+		if mayBeNew || refusesSinks && sub.IsSink() {
+			response.Unknown = append(response.Unknown, id)
+		}
+		if !waiting[id] { // A client of release f4bab5e9 takes an unknown one for granted.
 			l.lapses = lapses
 		}
 	}
@@ -240,9 +253,9 @@ func (s *Service) inTouchLocked() bool { return time.Until(s.lapsesLocked()) >= 
 
 // endingLocked reports why reader may have no lease. A subscription that the cache lacks
 // counts as deleted: its fence has gone with it, so any of its consumers may have been displaced.
-func (s *Service) endingLocked(reader *pullerv1.Reader) (_ pullerv1.Ending, ended bool) {
+func (s *Service) endingLocked(reader *pullerv1.Reader, sub *catalog.Subscription) (_ pullerv1.Ending, ended bool) {
 	var cached *pullerv1.Fence
-	if sub := s.config.Catalog.Cached(reader.GetName()); sub != nil {
+	if sub != nil {
 		cached = sub.Fence()
 	}
 	for _, fence := range []*pullerv1.Fence{cached, s.mu.heard[reader.GetName()].fence} {
@@ -326,14 +339,13 @@ func (s *Service) inTheWay(request *pullerv1.VacateRequest) (leases []lease, _ *
 	for address, left := range request.FreeInNs {
 		s.handoverLocked(request).freeIn(address, time.Duration(left))
 	}
-	if !request.Current && time.Now().Before(s.mu.formerLeasesLapse) {
+	if !request.Current && time.Now().Before(s.mu.formerLeasesLapse) && s.mu.former.obstruct(request.Fence, request.Part) {
 		leases = append(leases, lease{lapses: s.mu.formerLeasesLapse})
 	}
 	for l := range s.mu.leases[request.Fence.GetName()] {
 		sameSubscription := l.reader.GetSubscriptionId() == request.Fence.GetSubscriptionId()
 		switch {
-		case sameSubscription && l.reader.GetDivision() == request.Fence.GetDivided() && l.reader.GetPart() != request.Part:
-			// It has other keys.
+		case hasOtherKeys(l.reader, request.Fence, request.Part), l.waiting && !request.Current:
 		case displaces(request.Fence, l.reader):
 			if l.lapses.IsZero() {
 				l.lapses = time.Now().Add(s.config.term)

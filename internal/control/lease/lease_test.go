@@ -119,7 +119,10 @@ func (w *world) separate(pullers ...*puller) {
 }
 
 func (w *world) takeOver(part uint32) *pullerv1.Reader {
-	sub := catalogtest.Must(w.a.catalog.TakeOver(w.t.Context(), "orders", part, nil))
+	return readerOf(catalogtest.Must(w.a.catalog.TakeOver(w.t.Context(), "orders", part, nil)), part)
+}
+
+func readerOf(sub *catalog.Subscription, part uint32) *pullerv1.Reader {
 	return &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Epoch: sub.Epoch, Part: part, Session: sub.Parts[part].Session}
 }
 
@@ -593,7 +596,7 @@ func TestAStoppedPullerKeepsItsPlainConsumersSuccessorWaiting(t *testing.T) {
 			})
 			w.b.server.Stop()
 			if !connected {
-				for w.b.hasPlainLeases() {
+				for !w.b.stopGranting().areNone() {
 					time.Sleep(time.Millisecond)
 				}
 			}

@@ -25,7 +25,10 @@ func (s *Service) Serve(ctx context.Context, reader *pullerv1.Reader, send Send,
 	err := run(func(event *fairfeedv1.SubscribeResponse) error {
 		if !opened {
 			opened = true
-			return s.open(ctx, reader, event, send)
+			s.setWaiting(l, true)
+			err := s.open(ctx, reader, event, send)
+			s.setWaiting(l, err != nil)
+			return err
 		}
 		if err := s.check(reader); err != nil {
 			return err
@@ -49,18 +52,10 @@ func (s *Service) isDraining() bool {
 	return s.mu.draining
 }
 
-// hasPlainLeases reports whether any lease has no end yet, so that Drain does not wait for it.
-func (s *Service) hasPlainLeases() bool {
+func (s *Service) setWaiting(l *lease, waiting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, leases := range s.mu.leases {
-		for l := range leases {
-			if l.lapses.IsZero() {
-				return true
-			}
-		}
-	}
-	return false
+	l.waiting = waiting
 }
 
 // open sends the first event, and then heartbeats until it is reader's turn.
@@ -89,8 +84,11 @@ func (s *Service) open(ctx context.Context, reader *pullerv1.Reader, first *fair
 func (s *Service) check(reader *pullerv1.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if ending, ended := s.endingLocked(reader); ended {
+	if ending, ended := s.endingLocked(reader, s.config.Catalog.Cached(reader.GetName())); ended {
 		return position.Ended(reader, ending)
+	}
+	if s.mu.stopped {
+		return status.Error(codes.Unavailable, "this puller is stopping; try another")
 	}
 	if !s.inTouchLocked() {
 		return status.Error(codes.Unavailable, "this puller is cut off from etcd, and cannot tell whether another consumer has taken over; try another")

@@ -27,6 +27,10 @@ type grantor struct {
 	Spares int `json:"spares,omitempty"`
 	// Stopped says that it grants no more leases.
 	Stopped bool `json:"stopped,omitempty"`
+	// Holders is then those that may still be using one.
+	Holders holders `json:"holders,omitzero"`
+	// SinksNeedEtcd says that it grants a sink no lease after a term without etcd.
+	SinksNeedEtcd bool `json:"sinks_need_etcd,omitempty"`
 
 	// id is the etcd lease that the entry is on.
 	id clientv3.LeaseID
@@ -42,12 +46,12 @@ type registry struct {
 
 	// id is that of its own entry, or 0.
 	id clientv3.LeaseID
-	// replaced says that an earlier process at its address may have left leases.
-	replaced bool
+	// former is those that may have leases from an earlier process at its address.
+	former holders
 }
 
 func newRegistry(etcd *clientv3.Client, self string, grace time.Duration) registry {
-	return registry{self: self, grantors: membership.List{Etcd: etcd, Prefix: grantorPrefix, Key: grantorPrefix + self, Lifetime: grace, Timeout: grace}}
+	return registry{self: self, former: holders{}, grantors: membership.List{Etcd: etcd, Prefix: grantorPrefix, Key: grantorPrefix + self, Lifetime: grace, Timeout: grace}}
 }
 
 // list returns the grantors by address. It alone is safe for concurrent use.
@@ -88,25 +92,26 @@ func (r *registry) renew(ctx context.Context) (map[string]grantor, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !found && !r.replaced {
+	if found {
+		r.former = r.former.and(own.Holders)
+	} else if r.former.areNone() {
 		own.Settled = revision
 	}
-	r.replaced = r.replaced || found
-	if err := r.write(ctx, grantor{Settled: own.Settled, id: id, revision: own.revision}); err != nil {
+	if err := r.write(ctx, grantor{Settled: own.Settled, SinksNeedEtcd: true, id: id, revision: own.revision}); err != nil {
 		return nil, err
 	}
 	return r.list(ctx)
 }
 
 // stop leaves an entry that says so, for a short lifetime. It spares that of a later process.
-func (r *registry) stop(ctx context.Context, lifetime time.Duration) error {
+func (r *registry) stop(ctx context.Context, lifetime time.Duration, left holders) error {
 	all, err := r.list(ctx)
 	own, found := all[r.self]
 	if err != nil || found && own.id != r.id {
 		return err
 	}
 	brief := newRegistry(r.grantors.Etcd, r.self, lifetime)
-	return brief.write(ctx, grantor{Settled: own.Settled, Stopped: true, revision: own.revision})
+	return brief.write(ctx, grantor{Settled: own.Settled, Stopped: true, Holders: left, revision: own.revision})
 }
 
 // write replaces the entry that own was made from, and no other: etcd may have been restored or replaced since that was read.

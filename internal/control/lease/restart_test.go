@@ -12,7 +12,7 @@ import (
 )
 
 // restartB gives the callers a new process at b's address. However slowly the test runs, it has only just started.
-func (w *world) restartB(callers ...*puller) {
+func (w *world) restartB(callers ...*puller) *puller {
 	w.b.server.Stop()
 	listener, p := testtool.Listen(w.t), &puller{server: grpc.NewServer(), address: w.b.address}
 	w.boot(p)
@@ -30,6 +30,7 @@ func (w *world) restartB(callers ...*puller) {
 		}
 	}
 	w.round(callers...)
+	return p
 }
 
 // vacatedAt has p ask whether the turn of part 0's latest consumer has come.

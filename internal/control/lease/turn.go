@@ -113,7 +113,7 @@ func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part u
 	answers := s.vacateAll(ctx, slices.Collect(maps.Keys(grantors)), request, patience)
 
 	s.mu.Lock()
-	h.learn(grantors, asked, answers, s.config.term)
+	h.learn(request, grantors, asked, answers, s.config.term)
 	awaited := slices.DeleteFunc(unsettled(grantors, takeover.Revision), h.isFree)
 	s.mu.Unlock()
 	if first && len(awaited) > 0 {
@@ -124,6 +124,9 @@ func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part u
 	for _, address := range awaited {
 		occupied = occupied || answers[address].GetOccupied()
 		replaced := grantors[address].id != h.grantors[address].id // Its witnesses cannot speak for a former process.
+		if g := grantors[address]; !replaced && g.SinksNeedEtcd && sub.HasHadOnlySinksSince(g.Settled) && asked.Sub(h.began) >= 2*s.config.term {
+			continue
+		}
 		if answers[address] == nil && (time.Now().Before(lapsed) || replaced || !witnessed(address, grantors[address], answers, s.config.term)) {
 			silent = append(silent, address)
 		}

@@ -233,7 +233,7 @@ type HoldResponse struct {
 	// But for these, which are displaced. Each keeps its successor waiting until it is released or lapses.
 	Displaced []uint64          `protobuf:"varint,2,rep,packed,name=displaced,proto3" json:"displaced,omitempty"`
 	Endings   map[uint64]Ending `protobuf:"bytes,3,rep,name=endings,proto3" json:"endings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=fairfeed.puller.v1.Ending"`
-	// These get no time either, since this puller cannot tell yet whether their subscriptions are new or deleted. Ask again.
+	// These get no time until this puller has heard from etcd: they are sinks', or their subscriptions may be new or deleted. Ask again.
 	Unknown       []uint64 `protobuf:"varint,4,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
