@@ -126,6 +126,9 @@ func (e entry) checkAck(reader *pullerv1.Reader) error {
 	if e.sub == nil {
 		return notFound(reader.Name)
 	}
+	if e.hasSuccessor(reader) {
+		return position.Ended(reader, pullerv1.Ending_ENDING_TAKEN_OVER)
+	}
 	if err := e.sub.checkReader(reader); err != nil {
 		return err
 	}

@@ -142,6 +142,20 @@ func packSessions(sessions []uint64) *pullerv1.EndedSessions {
 	return packed
 }
 
+// HasSuccessor reports whether an import with no tombstone has ended reader's session, and a later one of its part has acknowledged since.
+// A takeover after the export is forgotten then. Had reader's own consumer come so far, it would no longer be asking about that session.
+func (c *cache) HasSuccessor(reader *pullerv1.Reader) bool {
+	return c.entry(reader.GetName()).hasSuccessor(reader)
+}
+
+func (e entry) hasSuccessor(reader *pullerv1.Reader) bool {
+	if e.sub == nil || e.sub.head.ImportTs == 0 || e.sub.head.HasPredecessor || e.sub.ID != reader.SubscriptionId || int(reader.Part) >= len(e.progress) {
+		return false
+	}
+	imported := nextSession(0, e.sub.head.ImportTs)
+	return reader.Session != 0 && reader.Session < imported && e.progress[reader.Part].session > imported
+}
+
 // FencesAfter returns the sessions of the subscriptions that were written after revision. It reports false if one of those may have been deleted.
 func (c *cache) FencesAfter(revision int64) (fences []*pullerv1.Fence, whole bool) {
 	c.mu.RLock()

@@ -22,7 +22,11 @@ func (c *Catalog) Identify(ctx context.Context, reader *pullerv1.Reader) (*Subsc
 	if err != nil {
 		return nil, err
 	}
-	return sub, cmp.Or(c.checkServed(ctx, sub), sub.checkReader(reader))
+	ended := sub.checkReader(reader)
+	if ended != nil && c.HasSuccessor(reader) {
+		ended = position.Ended(reader, pullerv1.Ending_ENDING_TAKEN_OVER)
+	}
+	return sub, cmp.Or(c.checkServed(ctx, sub), ended)
 }
 
 // Resumes reports whether a stream of s can begin at a position that its consumer stored. It cannot after a seek, a

@@ -259,7 +259,11 @@ func (s *Service) endingLocked(reader *pullerv1.Reader, sub *catalog.Subscriptio
 		cached = sub.Fence()
 	}
 	for _, fence := range []*pullerv1.Fence{cached, s.mu.heard[reader.GetName()].fence} {
-		if displaces(fence, reader) {
+		switch {
+		case !displaces(fence, reader):
+		case s.config.Catalog.HasSuccessor(reader):
+			return pullerv1.Ending_ENDING_TAKEN_OVER, true
+		default:
 			return position.EndingOf(reader, fence), true
 		}
 	}

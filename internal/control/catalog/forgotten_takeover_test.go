@@ -1,0 +1,29 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+)
+
+func TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged(t *testing.T) {
+	w := newWorld(t)
+	displaced := w.consume("orders")
+	export := must(w.Export(w.ctx))
+	must(w.TakeOver(w.ctx, "orders", 0, nil))
+	w.fake.Advance(time.Second)
+	check(t, w.Delete(w.ctx, "orders"))
+	must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
+	must(w.Import(w.ctx, export, noCensus))
+	want := func(words string) {
+		t.Helper()
+		wantError(t, w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS)), codes.Aborted, words)
+		_, err := w.Identify(w.ctx, reader(displaced, 0))
+		wantError(t, err, codes.Aborted, words)
+	}
+	returned := must(w.TakeOver(w.ctx, "orders", 0, nil))
+	want("subscribe again") // This may be the same consumer, whose last acknowledgement was late.
+	check(t, w.Ack(w.ctx, "orders", token(returned, 0, w.fake.Advance(time.Second))))
+	want("taken over")
+}
