@@ -24,7 +24,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Keys that begin with `r` and are written without pause lag with the size of their shard](busy-r-keys-lag-with-shard-size.md)
 - [A heavy stream that the puller merges is the first to fall behind](merged-stream-starves-first.md)
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
-- [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md)
+- [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md) (partly fixed)
 - [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
 - [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
 - [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md)
@@ -51,7 +51,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
-- [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md)
+- [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)
 
 ### Kafka and webhooks
 

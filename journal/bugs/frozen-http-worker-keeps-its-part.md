@@ -17,4 +17,16 @@ The server now asks the kernel how long its packets have gone unanswered. `TCP_U
 
 **Open** for a frozen program on a live machine. A deadline for acknowledgements was not built: it would give the part of a slow worker to a spare while the first still writes its rows.
 
+Probing was tried on a bare socket. The server fills the worker's window with white space, which JSON allows, and watches whether the window opens again. Each worker had 2,000 rows of 100 bytes before that, on loopback, for 30 s:
+
+| The worker handles | Longest time with no sign of it |
+|---|---|
+| Nothing, being frozen | 30 s |
+| 1 row a second | 30 s |
+| 20 | 29 s |
+| 100 | 13 s |
+
+The kernel opens a window only once much of it is free, and the worker's own buffers hide more. So a limit of 10 s would displace all four, and three would go on writing old rows over the spare's.
+Only a sign of life that the worker sends can tell them apart. Workers that follow the manual of `f4bab5e9` owe none.
+
 **Tests.** `TestASpareSucceedsAFrozenHTTPWorker` is expected to fail. The two beside it cover the table.

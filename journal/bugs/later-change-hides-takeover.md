@@ -14,7 +14,10 @@ A part that had no consumer in between sets no mark, so one that was merely away
 
 **Cost.** Up to about 160 bytes in the head of a subscription that has had such changes, and 6 or more for each part.
 
-**Open** for a consumer that is taken over after the export, and is away until an import that finds no tombstone: after a loss of etcd, or over a day after a delete. It is told to subscribe again, and so displaces its successor. Nothing is lost.
+An import that finds no tombstone, after a loss of etcd or over a day after a delete, knows of no takeover since the export. There every earlier session of a part counts as taken over once a later one has acknowledged.
+A consumer that has come so far no longer asks about its old session, so whoever asks is another. That needs no write.
+
+**Open** for such a consumer that wakes before its successor has acknowledged anything since the import. It is told to subscribe again, and so displaces its successor. Nothing is lost.
 Nothing that is left tells that from a history with no takeover, where that answer is right. The ledger could, if every takeover wrote to it, but then no consumer could start while PD is away.
 
-**Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt` and `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, whose case with a loss of etcd is expected to fail.
+**Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt`, `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged` and `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, whose case with a loss of etcd is expected to fail.

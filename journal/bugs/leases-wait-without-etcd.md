@@ -15,6 +15,15 @@ But which one waits, and for how long, is [our choice](../takeover-lease.md#pull
 The minute is that of the silent puller's entry in etcd, and etcd gives every lease its whole lifetime again when it restarts. So a wait ends a minute after the takeover or after etcd's last restart, whichever comes first.
 The others cannot count from the death in its place: an entry that etcd has renewed looks just like one that a hidden puller has. Watching its remaining time would miss a renewal just before the restart.
 
-**Open.** Each of the first three can be removed, but only by making another worse. Left to try: go on past the minute while every puller that may give leases hears all the others, and have successors wait for one of those.
+**Fixed for sinks,** which paid for the minute and gained nothing by it, since no sink runs without etcd. A puller now grants a sink no lease after 5 s without etcd, and its entry says so.
+A sink's successor therefore waits 10 s for a silent puller that nobody vouches for. It still waits the minute if that puller may have served the subscription to a consumer, or is of `f4bab5e9`.
 
-**Test.** No test asserts a speed. `TestSuccessorOutwaitsAPullerThatMayNeverHearOfIt` holds the rule that makes them wait.
+**Open** for consumers. Each of the first three waits can be removed, but only by making another worse. These were worked through on paper, and not built:
+
+| Idea | Why not |
+|---|---|
+| Go on past the minute while all the pullers hear each other | They may all be on the far side of a partition, with a new puller beside etcd. Its successors would wait for ever, and so would those after a real loss of all the old pullers |
+| Let a lone puller stop 5 s after etcd | Its successor would wait 10 s. But its streams would stop in every outage of etcd, and the manual promises them a minute |
+| Take a refused connection for a death | A proxy or a firewall refuses in the same way, while consumers behind it go on |
+
+**Tests.** No test asserts a speed. `TestSuccessorOutwaitsAPullerThatMayNeverHearOfIt` holds the rule that makes them wait, and `TestASinksSuccessorDoesNotWaitOutTheGrace` that for sinks.

@@ -19,6 +19,12 @@ The first round does not wait, so that every live puller answers at once. Later 
 Counting 5 s from the takeover would be simpler, and wrong: a former process that had lost etcd may have granted leases until it died.
 There was a second fault in that case. If the new process missed a round, its witnesses were believed for the former one too. That now takes 5 s more.
 
-**Open.** The limit is for each session. A plain consumer that loses its puller while it waits, and comes back with no position, begins another session and another wait.
+That limit is for each session. A plain consumer that lost its puller while it waited, and came back with no position, began another session and another wait.
+So a puller that stops now lists, in its last entry, the consumers that may still have rows. One that was only waiting is not among them. Successors, and the next process at that address, wait only for those.
+With `curl` following three restarts in a row, the gap in its rows fell from 6.8 and 6.8 s to 5.3 and 5.4 s. The three restarts took under 2 s in all.
 
-**Tests.** `lease.TestARestartDoesNotBeginASuccessorsWaitAgain`, `TestASuccessorOutwaitsAFormerProcessThatNeverHeardOfIt` and `TestANewProcessesWitnessesDoNotVouchForTheFormerOne`.
+**Cost.** That entry has about 150 bytes for each such consumer, for 5 s.
+
+**Open** for a puller that crashes, or that stops with over 1,000 plain consumers. It leaves no list, so any part may have had rows from it.
+
+**Tests.** `lease.TestARestartDoesNotBeginASuccessorsWaitAgain`, `TestASuccessorOutwaitsAFormerProcessThatNeverHeardOfIt`, `TestANewProcessesWitnessesDoNotVouchForTheFormerOne` and `TestAStoppedPullerHoldsUpOnlyThePartsThatItGaveRows`.
