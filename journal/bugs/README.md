@@ -599,6 +599,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The command line and HTTP
 
+- [As text, `consume` did not say that a partition was emptied](text-hides-emptied-partitions.md)
 - [A flag that was given twice dropped its first value](second-flag-drops-first.md)
 - [The manual said that a gateway makes a late seek harmless](late-seek-through-gateway.md)
 - [`consume --ack` acknowledged rows that lay unread in a socket](consume-acknowledges-unread-socket.md)

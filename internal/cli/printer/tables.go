@@ -88,7 +88,7 @@ func (p *Printer) Tables(tables []*fairfeedv1.Table, ts uint64) {
 	}
 }
 
-// SchemaChange prints one line of JSON, or a line of text for each table.
+// SchemaChange prints one line of JSON, or a line of text for each table and one for the partitions that it empties.
 func (p *Printer) SchemaChange(changes []*fairfeedv1.TableChange, ts uint64) {
 	if p.format.JSON {
 		p.message("schema_change", ts, &fairfeedv1.SchemaChange{Tables: changes}, "tables")
@@ -109,6 +109,7 @@ func (p *Printer) SchemaChange(changes []*fairfeedv1.TableChange, ts uint64) {
 			p.text(fullName(c.After), "altered", columnList(c.After))
 		}
 		p.end()
+		p.ClearedIDs(c.EmptiedPartitions, ts)
 	}
 }
 
