@@ -228,6 +228,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Rows that a sink had left in a topic or a receiver escaped the next clear](left-rows-escape-clear.md)
 - [A replay to before a bulk import brings the older rows back](replay-undoes-bulk-import.md)
 - [Keys could still be sent after their removal had returned](removed-keys-still-come.md)
+- [A seek after the hold had expired dropped an added table's snapshot](seek-after-expiry-drops-added-table.md)
 - [After a change of parts, new rules or a rescan made batches apply changes twice](add-table-repeats-batches.md)
 - [Batches that resumed from an acknowledgement left out changes that their copy had lost](acknowledged-batches-forget-undone-changes.md)
 - [A webhook's change of address dropped the rows that it was owed](address-change-drops-owed-rows.md)

@@ -99,27 +99,38 @@ func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, ts, safepoint 
 	}
 	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
 	defer cancel()
-	unknown := c.config.Definitions().TableKeys(ctx, e.sub.Ranges)
-	if len(unknown) == 0 {
+	tableKeys := c.config.Definitions().TableKeys(ctx, e.sub.Ranges)
+	if len(tableKeys) == 0 {
 		return nil, nil
 	}
-	if !e.sub.mayHaveTakenOver() {
-		unknown = unknown.Subtract(e.sub.ChangesOnlyKeys())
+	var owed keys.Set
+	var err error
+	isGone := from < safepoint || e.sub.Lost
+	if !isGone {
+		owed, err = c.owedBetween(ctx, e.sub, edition, from, ts)
 	}
-	if from < safepoint || e.sub.Lost {
-		return unknown, nil
+	if isGone || status.Code(err) == codes.OutOfRange {
+		unasked := tableKeys.Intersect(e.sub.ChangesOnlyKeys())
+		if len(unasked) == 0 || e.sub.mayHaveTakenOver() {
+			return tableKeys, nil
+		}
+		// New rules have asked for rows all the same, and the definitions from ts on show whose.
+		owed, err = c.owedBetween(ctx, e.sub, edition, ts, ts)
+		owed = owed.Union(tableKeys.Subtract(unasked))
 	}
-	rows, _, err := c.owedByRules(ctx, e.sub, edition, from)
-	var skipped keys.Set
-	if err == nil && ts > from {
-		skipped, err = c.config.Definitions().Skipped(ctx, e.sub, from, ts)
-	}
-	switch status.Code(err) {
-	case codes.OK:
-		return rows.Union(skipped), nil
-	case codes.OutOfRange:
-		return unknown, nil
+	if err == nil || status.Code(err) == codes.OutOfRange {
+		return owed, err
 	}
 	return nil, unavailable("cannot tell yet which schema changes subscription %q would pass: %s; try again, or seek with a snapshot",
 		e.sub.Name, status.Convert(err).Message())
+}
+
+// owedBetween is owedByDefinitions for a position of some edition whose history the store has.
+func (c *Catalog) owedBetween(ctx context.Context, sub *Subscription, edition, from, to uint64) (keys.Set, error) {
+	rows, _, err := c.owedByRules(ctx, sub, edition, from)
+	if err != nil || to <= from {
+		return rows, err
+	}
+	skipped, err := c.config.Definitions().Skipped(ctx, sub, from, to)
+	return rows.Union(skipped), err
 }

@@ -224,3 +224,21 @@ func TestNoStateIsPublishedThatOwesLess(t *testing.T) {
 		wantError(t, err, codes.Internal, "would drop "+dropped)
 	}
 }
+
+func TestASeekBringsTheRowsOfNewRulesThoughTheHistoryIsGone(t *testing.T) {
+	for name, test := range map[string]struct {
+		change Change
+		want   []int64
+	}{
+		"a table":     {Change{AddTables: []string{"more.*"}, Snapshot: true}, []int64{addedID, changedID}},
+		"a condition": {Change{Where: paidOnly}, []int64{changedID}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newShopWorld(t, fairfeedv1.SubscriptionSpec_NOW, "")
+			w.changeShop(test.change)
+			w.fake.Collect(w.fake.Advance(time.Hour))
+			must(w.seekToNow())
+			w.wantRowsOf(test.want...)
+		})
+	}
+}
