@@ -16,6 +16,7 @@ No further witness closes it:
 
 - A GC hold is in PD's etcd, and is lost or put back with it. The hold that `9d9df55` left beside a lost etcd expires.
 - The store's clock shows only that time has passed, as it does after any stop.
+- What the storage nodes know beyond PD, such as their shards' epochs, is told to PD by their first heartbeats. A quiet store has nothing of the kind, nor has one that was put back whole.
 - A key in TiKV would outlast PD. But fairfeed writes no key there, and subscriptions may follow any.
 - A destination or a consumer's position speaks for one subscription, which is [mended if a consumer brings a later epoch](two-clusters-serve-one-copy.md). A webhook has neither, nor has a consumer that only acknowledges. For those, a cluster that was put back and one that was stopped at the backup are the same in every byte that a puller can read.
 
