@@ -36,7 +36,7 @@ func TestAFirstClearIsPrintedWhereACopyIsKept(t *testing.T) {
 	sh.equals(read, "snapshot")
 	sh.ok(`fairfeed subscription update copied --copy shared`)
 	sh.equals(read, "reassigned", "clear", "snapshot")
-	sh.ok(`for name in begun continued; do fairfeed subscription create anew-$name --prefix anew/; fairfeed consume anew-$name --ack --until now >> rows; done`)
+	sh.ok(`for name in begun continued; do fairfeed subscription create anew-$name --prefix copied/; fairfeed consume anew-$name --ack --until now >> rows; done`)
 	sh.equals(`cut -f3 rows`, "snapshot", "reassigned", "clear", "snapshot")
 	sh.ok(`fairfeed subscription create owned --prefix copied/ --copy own`)
 	sh.equals(`fairfeed consume owned --until now | cut -f3- | tr '\t' , | grep -v reassigned`, "clear,,", "snapshot,copied/a,1")

@@ -52,6 +52,8 @@ type barrier struct {
 
 	// awaited says that the others wait for this part's next checkpoint.
 	awaited bool
+	// ledTS is where the leader last went ahead of the others, until they have followed.
+	ledTS uint64
 }
 
 func (b *barrier) leads() bool { return b == nil || b.part == 0 }
@@ -82,6 +84,9 @@ func (b *barrier) awaitChange(ts uint64) error {
 	if b == nil {
 		return nil
 	}
+	if b.leads() {
+		b.ledTS = ts
+	}
 	return b.await(fmt.Sprint("at the schema change of ", ts), func(s Standing, part int) bool {
 		if b.leads() {
 			return s.Parts[part].TS < ts-1
@@ -107,7 +112,9 @@ func (b *barrier) await(where string, behind func(s Standing, part int) bool) er
 		}
 		switch {
 		case last < 0:
-			b.awaited = b.leads()
+			if b.awaited = b.leads(); b.awaited {
+				b.ledTS = max(b.ledTS, s.Parts[0].TS)
+			}
 			return nil
 		case s.Epoch > b.epoch:
 			// The others may be waiting for this part to begin the new epoch.
@@ -120,6 +127,18 @@ func (b *barrier) await(where string, behind func(s Standing, part int) bool) er
 			return b.ctx.Err()
 		}
 	}
+}
+
+// followed reports whether the others have passed the leader's last schema change. Until then
+// their watermarks vouch for rows that it may have taken away, so the leader must send none.
+func (b *barrier) followed() bool {
+	if b == nil || b.ledTS == 0 {
+		return true
+	}
+	if s, err := b.standing(); err == nil && !slices.ContainsFunc(s.Parts[1:], func(p PartStanding) bool { return p.TS < b.ledTS }) {
+		b.ledTS = 0
+	}
+	return b.ledTS == 0
 }
 
 // release comes at each checkpoint, and lets the others go on if they wait for it.

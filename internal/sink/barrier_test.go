@@ -103,3 +103,21 @@ func TestTheLeaderListsAnEpochsTablesOnlyOnceTheOthersHaveLeftTheLast(t *testing
 		t.Errorf("it went on with %v after %d polls", err, polls)
 	}
 }
+
+func TestTheLeaderVouchesForNothingUntilTheOthersHavePassedItsSchemaChange(t *testing.T) {
+	parts := []PartStanding{{TS: 9}, {TS: 9}}
+	newLeader := func() *barrier {
+		return &barrier{ctx: t.Context(), parts: 2, acknowledge: func() error { return nil }, standing: func() (Standing, error) { return Standing{Parts: parts}, nil }}
+	}
+	leader, successor := newLeader(), newLeader()
+	if err := leader.awaitChange(10); err != nil {
+		t.Fatal(err)
+	}
+	parts[0].TS = 10
+	if err := successor.awaitListing(0); err != nil || leader.followed() || successor.followed() {
+		t.Fatalf("a watermark may be sent while part 1 is behind, or the start failed with %v", err)
+	}
+	if parts[1].TS = 10; !leader.followed() || !successor.followed() {
+		t.Error("the watermark is still withheld")
+	}
+}

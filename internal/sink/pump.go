@@ -97,6 +97,9 @@ func (p *pump) flush() error {
 	if !p.flushable() {
 		return nil
 	}
+	if _, commits := p.writer.(destination.Committer); !commits && p.tables != nil && !p.tables.barrier.followed() {
+		p.checkpoint.Watermark = 0
+	}
 	if err := p.writer.Flush(p.checkpoint); err != nil {
 		return err
 	}

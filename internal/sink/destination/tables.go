@@ -30,14 +30,19 @@ type Schema struct {
 	Lead bool
 }
 
-// Voided returns the part's keys whose rows a schema change empties or replaces, for readers that go by versions.
+// Voided returns the part's share of s.Voided.
 func (p Part) Voided(s Schema) (keys.Share, error) {
+	scope, err := p.Scope()
+	return scope.Territory.Intersect(s.Voided()), err
+}
+
+// Voided returns the keys whose rows a schema change empties or replaces, for readers that go by versions.
+func (s Schema) Voided() keys.Set {
 	var ids []int64
 	for _, c := range s.Changes {
 		if ids = append(append(ids, c.EmptiedPartitions...), schema.Scanned(c)...); c.Emptied {
 			ids = append(ids, schema.PhysicalIDs(c.Before)...)
 		}
 	}
-	scope, err := p.Scope()
-	return scope.Territory.Intersect(row.Ranges(ids)), err
+	return row.Ranges(ids)
 }

@@ -15,13 +15,17 @@ func (w *writer) Define(schema destination.Schema) error {
 	}
 	w.decoder = schema.Decoder
 	voided, err := w.part.Voided(schema)
-	if err == nil && schema.Lead {
-		err = w.announceSchema(schema)
-	}
 	if err != nil {
 		return err
 	}
-	return w.Clear(voided, schema.TS)
+	// The schema takes every part's rows away, so a clear must first tell the receiver that its copy is no longer whole.
+	if schema.Lead && len(voided.Bounds()) == 0 {
+		voided = keys.Share{Ranges: schema.Voided()}
+	}
+	if err := w.Clear(voided, schema.TS); err != nil || !schema.Lead {
+		return err
+	}
+	return w.announceSchema(schema)
 }
 
 func (w *writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) error {

@@ -105,3 +105,13 @@ func TestAListOfTablesFitsTheReceiversLimit(t *testing.T) {
 	tables[0].Comment = strings.Repeat("x", 8<<10)
 	sinktest.Stops(t, w.Define(sinktest.Listing(tables...)), "the definition of one table")
 }
+
+func TestAClearPrecedesTheSchemaThatEmptiesATable(t *testing.T) {
+	w, taken := openTables(t, "")
+	truncation := sinktest.Listing(sinktest.Table(2, "t"))
+	truncation.Listed, truncation.Changes = nil, []*fairfeedv1.TableChange{{Before: sinktest.Table(1, "t"), After: sinktest.Table(2, "t"), Emptied: true}}
+	must(t, w.Define(truncation))
+	if last := (*taken)[len(*taken)-2:]; last[0].Clear == nil || last[1].Schema == nil {
+		t.Errorf("the receiver got %+v", last)
+	}
+}
