@@ -731,6 +731,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A new table deadlocked readers of the watermark in MySQL](new-table-deadlocks-readers.md)
 - [Replicas that met a new PostgreSQL server together each replaced its view](postgres-sinks-repeat-setup.md)
 - [A replay took minutes if its unique values had moved](colliding-replay-crawls.md)
+- [A dump from before the upgrade took the readers' guard away](older-dump-disarms-snapshot-guard.md)
 - [A replica retried "out of shared memory" with no remedy](lack-of-locks-names-no-remedy.md)
 
 ### TiDB's imports, restores and flashbacks

@@ -215,6 +215,16 @@ var upgradeCases = map[string]func(*replica){
 			DROP TABLE fairfeed.waiting_rows, fairfeed.snapshot_guard`)
 		r.deliver(at(21))
 	},
+	"a view that an older dump has put back is renewed": func(r *replica) {
+		t, other := r.plain(1, "t"), r.plain(2, "other")
+		r.load([]table{t, other}, t.put(1, 1))
+		r.exec("CREATE OR REPLACE VIEW fairfeed.replicas AS SELECT subscription, watermark, now() AS watermark_time, resume_ts, subscription_id FROM fairfeed.parts")
+		reader := r.beginReading("SELECT * FROM @.other")
+		r.deliver(ddl(20, t, t.truncated()))
+		if watermark, err := r.ask(reader, shownWatermark); err == nil && watermark != "0" {
+			r.Errorf("a snapshot from before the truncation finds the watermark %s", watermark)
+		}
+	},
 	"a server that has only the tables of format 1 gets the others": func(r *replica) {
 		t := r.plain(1, "t")
 		r.load([]table{t}, t.put(1, 1))

@@ -22,7 +22,7 @@ func (w *world) storeAsWhole(sub *Subscription) *Subscription {
 
 func TestACopyThatAReleaseWronglyRecordedAsWholeIsNot(t *testing.T) {
 	w := newWorld(t)
-	w.createTable(plainTable)
+	w.createTable()
 	w.meta.FormerIds = []uint64{w.Cached("s").ID + 1}
 	w.fake.Advance(time.Second)
 	sub := w.storeAsWhole(must(w.Seek(w.ctx, w.Cached("s"), 0, false, admission.Census{})))
@@ -41,7 +41,7 @@ func TestACopyThatAReleaseWronglyRecordedAsWholeIsNot(t *testing.T) {
 // An export has the guess in the same field as a true record.
 func TestAGuessThatWasExportedIsNotTrusted(t *testing.T) {
 	w := newWorld(t)
-	w.createTable(plainTable)
+	w.createTable()
 	w.fake.Advance(time.Second)
 	must(w.Seek(w.ctx, w.Cached("s"), 0, false, admission.Census{}))
 	exported := must(w.Export(w.ctx)).Subscriptions[0]

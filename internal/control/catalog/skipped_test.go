@@ -48,9 +48,9 @@ func TestSkippedRowsAreRememberedUntilASnapshotOfAll(t *testing.T) {
 
 const plainTable = "postgres://db/shop?table=s"
 
-func (w *world) createTable(uri string) {
+func (w *world) createTable() {
 	request := spec("s", 1, span("a", "z"))
-	request.Options.Start, request.Options.Sink = fairfeedv1.SubscriptionSpec_ROLLING, uri
+	request.Options.Start, request.Options.Sink = fairfeedv1.SubscriptionSpec_ROLLING, plainTable
 	must(w.Create(w.ctx, request, admission.Census{}))
 	w.settle("s")
 }
@@ -58,7 +58,7 @@ func (w *world) createTable(uri string) {
 // Whatever that release left out, by a seek, a pass or a dead letter, its record may look like this one.
 func TestACopyOfAReleaseThatKeptNoRecordIsWholeOnlyAfterASnapshot(t *testing.T) {
 	w := newWorld(t)
-	w.createTable(plainTable)
+	w.createTable()
 	export := must(w.Export(w.ctx))
 	export.Subscriptions[0].Epoch = 0
 	if !must(parseExported(export.Subscriptions[0])).head.GetSkippedRows() {
@@ -85,7 +85,7 @@ func (w *world) forgetSkippedRows(sub *Subscription) {
 // That release carries the record through its change, as a field that it does not know.
 func TestKeysThatAnEarlierReleaseAddsWithNoRowsOutweighTheRecord(t *testing.T) {
 	w := newWorld(t)
-	w.createTable(plainTable)
+	w.createTable()
 	head := proto.CloneOf(w.change(Change{Name: "s", Add: keys.Set{span("0", "1")}, ChangesOnly: true}).head)
 	head.SkippedRows = new(false)
 	must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))

@@ -49,6 +49,10 @@ func (d dialect) Describe(name replica.Name) replica.Describing {
 	}
 }
 
+func (d dialect) ViewText(name replica.Name) string {
+	return "SELECT view_definition FROM information_schema.views WHERE view_definition <> '' AND " + name.Condition(d)
+}
+
 func (dialect) IndexName(_ *replica.Table, index replica.Index) string {
 	if index.Primary {
 		return "primary"

@@ -20,3 +20,7 @@ func (d dialect) Describe(name replica.Name) replica.Describing {
 			WHERE indrelid = ` + oid + ` AND indimmediate AND indisvalid AND indpred IS NULL GROUP BY relname, indisprimary, indisunique, relam`,
 	}
 }
+
+func (d dialect) ViewText(name replica.Name) string {
+	return "SELECT pg_get_viewdef(" + d.regclass(name) + ")"
+}

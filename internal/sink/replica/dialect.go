@@ -72,6 +72,8 @@ type Dialect interface {
 	Setup() []string
 	// SetupTurn goes around Setup, where a sink that repeats that can deadlock with another.
 	SetupTurn() (begin, end []string)
+	// ViewText returns a query for a view's definition. It has no row if the user may not see that.
+	ViewText(Name) string
 
 	// Column reports false if the server goes without it. It leaves the ID and any constant default to its caller.
 	Column(source *fairfeedv1.Table, c *fairfeedv1.Column, virtual bool) (Column, bool)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
@@ -78,20 +79,27 @@ func listTables(conn Conn) (map[Name]bool, error) {
 	return present, err
 }
 
+// isSetUp also reads the view, since a dump from before an upgrade puts the former one back beside the newer tables.
+func isSetUp(conn Conn) (present map[Name]bool, done bool, err error) {
+	view := Name{ownDatabase, "replicas"}
+	if present, err = listTables(conn); err != nil || !present[lastOwnTable] || !present[view] {
+		return present, false, err
+	}
+	rows, err := Query(conn, conn.ViewText(view))
+	return present, len(rows) == 0 || strings.Contains(rows[0][0], "snapshot_guard"), err
+}
+
 // setUp creates the sink's own tables if it must, and returns the names of all that the server had.
 func setUp(conn Conn) (map[Name]bool, error) {
-	isSetUp := func(present map[Name]bool) bool {
-		return present[lastOwnTable] && present[Name{ownDatabase, "replicas"}]
-	}
-	present, err := listTables(conn)
-	if err != nil || isSetUp(present) {
+	present, done, err := isSetUp(conn)
+	if err != nil || done {
 		return present, err
 	}
 	begin, end := conn.SetupTurn()
 	if err = execAll(conn, begin...); err == nil {
-		present, err = listTables(conn)
+		present, done, err = isSetUp(conn)
 	}
-	if err == nil && !isSetUp(present) {
+	if err == nil && !done {
 		if err = needDatabase(conn, ownDatabase); err == nil {
 			err = execAll(conn, conn.Setup()...)
 		}
