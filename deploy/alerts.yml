@@ -16,6 +16,7 @@ groups:
       # A scan has no watermark, so only the second counts there.
       # Both start afresh with each connection, so a consumer that keeps restarting shows only in its position.
       # That gets two minutes, since acknowledgements may wait their turn. Parts that nobody tries to read are left to FairfeedNoConsumer.
+      # An exact snapshot's position stays at its start, so there it takes restarts or stalls, and no progress.
       - alert: FairfeedConsumerLags
         expr: >
           min without (instance) (
@@ -27,7 +28,11 @@ groups:
             fairfeed_checkpoint_lag_seconds - fairfeed_resolved_lag_seconds
             and max_over_time(fairfeed_connected_consumers[5m]) >= fairfeed_parts
             unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed|held"}
-            unless fairfeed_sink_lag_seconds unless fairfeed_scan_rolling == 0 unless on (job) fairfeed_etcd_failing == 1
+            unless fairfeed_sink_lag_seconds unless on (job) fairfeed_etcd_failing == 1
+            unless (fairfeed_scan_rolling == 0 unless (
+              (resets(fairfeed_connected_consumers[15m]) > 1 or resets(fairfeed_consumer_delay_seconds[15m]) > 1 and max_over_time(fairfeed_consumer_delay_seconds[15m]) > 10)
+              unless delta(fairfeed_scan_done_ratio[5m]) > 0
+            ))
           ) > 120
         for: 5m
         labels: { severity: warning }

@@ -1,8 +1,6 @@
 package test
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -42,12 +40,7 @@ func TestACrawlingSnapshotDoesNotPinHistory(t *testing.T) {
 
 	sh.ok(`fairfeed subscription create rolling --prefix k --scan-rate 20 --snapshot=rolling`)
 	rolling := sh.start(`fairfeed consume rolling --ack > /dev/null`)
-	var silence error
-	sh.ok(`fairfeed subscription create crawl --prefix k`)
-	if !strings.Contains(sh.ok(`fairfeed subscription update crawl --scan-rate 20 2>&1`), "--hold-ttl") {
-		silence = errors.New("the update does not say that the snapshot will outlast its hold")
-	}
-	testtool.KnownIssue(t, "lowered-rate-outlasts-hold", silence)
+	sh.ok(`fairfeed subscription create crawl --prefix k; fairfeed subscription update crawl --scan-rate 20`)
 	start := sh.describe("crawl").StartTS
 	sh.start(`fairfeed consume crawl --ack > /dev/null`)
 	rolling.until("collected past the snapshot", func() bool {
@@ -58,4 +51,14 @@ func TestACrawlingSnapshotDoesNotPinHistory(t *testing.T) {
 		return cluster.Safepoint > start && sh.describe("crawl").State == "FAILED"
 	})
 	sh.prints(`fairfeed subscription describe crawl`, "no longer held")
+}
+
+func TestASnapshotThatIsSlowedPastItsHoldSaysSo(t *testing.T) {
+	sh := newLab(t, "pullers.flags=[--hold-ttl=1h]").shell(t)
+	sh.ok(`fairfeed subscription create crawl --prefix k`)
+	for _, remedy := range []string{"update crawl --scan-rate 0", "seek crawl --to now --snapshot=rolling --force"} {
+		sh.prints(`fairfeed subscription update crawl --scan-rate 1`, "will fail")
+		sh.prints(`fairfeed subscription describe crawl`, "will fail")
+		sh.equals(`fairfeed subscription ` + remedy + ` > /dev/null; fairfeed subscription describe crawl | sed -n '/will fail/p'`)
+	}
 }

@@ -80,6 +80,9 @@ func (in *invocation) update(request *fairfeedv1.UpdateSubscriptionRequest) erro
 		p.linef("Subscription %s is %s.", request.GetName(), state(sub))
 		if request.ScanRowsPerSecond != nil {
 			p.row("Scan rate:", scanRate(sub.GetSpec()))
+			if sub.Scan != nil {
+				p.row("Reason:", notation.Message(sub.StateReason))
+			}
 		}
 		if request.Priority != nil {
 			p.priority(sub.GetSpec())

@@ -70,12 +70,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Statuses and alerts
 
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
-- [A consumer in a crash loop fired no alert](restarting-consumer-fires-no-alert.md) (partly fixed)
 - [A status can miss a scan, or misjudge its wait](scans-have-false-statuses.md)
-
-### GC holds
-
-- [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md)
 
 ### Security
 
@@ -220,6 +215,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`resume` did not renew the hold of a subscription that was not paused](resume-does-not-renew-hold.md)
 - [A held subscription lost its history while its cluster was stopped](stopped-cluster-loses-held-history.md)
 - [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md)
+- [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md)
 
 ### What a copy is owed
 
@@ -642,6 +638,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Second copies counted as first ones](second-copies-count-as-first.md)
 - [`ConsumerStalled` fired after five minutes, not two](stalled-alert-is-late.md)
 - [A replica that was stuck at a DDL kept saying `delivering`](stuck-replica-says-delivering.md)
+- [A consumer in a crash loop fired no alert](restarting-consumer-fires-no-alert.md)
 
 ### Security
 

@@ -6,9 +6,8 @@
 
 **Cause** Only a create and a seek made the check.
 
-**Open.** A refusal was added, and taken out again when an existing test failed on it. Lowering the rate is the manual's brake for a scan that hurts the store, so it must always work.
-Nothing is lost in silence: the rate can be raised again, `describe` gives the hold's deadline, and a snapshot that misses it fails with the reason.
+**Tried.** A refusal was added, and taken out again when an existing test failed on it. Lowering the rate is the manual's brake for a scan that hurts the store, so it must always work. To hold history for as long as the snapshot takes would let one update stop the store's garbage collection for weeks.
 
-**Left to try.** Say so in the update's answer, and in the status.
+**Fix.** The brake works, and the failure is no longer a surprise. Whenever an exact snapshot needs longer than its hold has left, for any reason, its reason says that it will fail and names two remedies. `update` and `describe` print that. If nobody acts, it still fails with the reason, and loses nothing.
 
-**Test.** `test.TestACrawlingSnapshotDoesNotPinHistory` shows that outcome, and has the expected failure.
+**Tests.** `test.TestASnapshotThatIsSlowedPastItsHoldSaysSo` carries out both remedies. `TestACrawlingSnapshotDoesNotPinHistory` shows the failure.

@@ -6,6 +6,8 @@
 
 **Cause.** Only a stream works out which tables a change of rules has added. The other two are not traced.
 
-**Open.** No fix has been tried.
+**Fix** of the first. The status asks the catalog what the stream would, and waits up to a second for the definitions.
 
-**Test.** `TestAnAddedTableShowsItsScanAtOnce` is expected to fail. The other two have none.
+**Open.** The other two take faults on a loaded machine to show, so they have no test.
+
+**Test.** `TestAnAddedTableShowsItsScanAtOnce`.

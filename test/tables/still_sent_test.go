@@ -61,5 +61,5 @@ func TestAnAddedTableShowsItsScanAtOnce(t *testing.T) {
 	s.run("CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b LIKE a; INSERT INTO b VALUES (1)")
 	s.landed()
 	f.expect(t, `fairfeed subscription create s --table shop.a; fairfeed consume s --ack --until now; fairfeed subscription change s --add-table shop.b`)
-	testtool.KnownIssue(t, "scans-have-false-statuses", f.prints(t, `fairfeed subscription describe s --json | jq -r 'if .scan then "a scan" else "no scan" end'`, "no scan"))
+	f.expect(t, `fairfeed subscription describe s --json | jq -e .scan; fairfeed consume s --ack --until now; fairfeed subscription describe s --json | jq -e ".scan == null"`)
 }

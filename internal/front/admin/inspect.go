@@ -70,10 +70,13 @@ func (s *Service) inspectSubscriptions(ctx context.Context, subs []*catalog.Subs
 		req.ScanCosts = req.ScanCosts || len(standings[i].Progress.Snapshot().Unscanned) > 0
 	}
 	in := s.inspect(ctx, req)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
 	for i, sub := range subs {
 		if latest, exists := s.cfg.Catalog.Latest(sub); exists {
 			standings[i] = latest
 		}
+		standings[i].Progress = s.cfg.Catalog.Foresee(ctx, standings[i])
 	}
 	return standings, in
 }

@@ -169,6 +169,18 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	return scan, cmp.Or(pacing, activity.reason())
 }
 
+// warnOfExpiry is for an exact snapshot that has become too slow for its hold since it was admitted.
+func warnOfExpiry(sub *fairfeedv1.Subscription) {
+	if sub.Scan == nil || sub.Scan.Rolling || sub.HoldExpireTime == nil {
+		return
+	}
+	needs, has := admission.Seconds(sub.Scan.SecondsLeftEstimate), sub.HoldExpireTime.AsTime().Sub(tso.Time(sub.NowTs))
+	if needs > has {
+		sub.StateReason = join(sub.StateReason, fmt.Sprintf("its exact snapshot needs about %s more, and will fail, since its history is held for %s (--hold-ttl): "+
+			"raise any scan rate, or seek with a rolling snapshot", needs.Round(time.Second), has.Round(time.Second)))
+	}
+}
+
 // leftAtPastPace returns how much longer a snapshot needs that has been open for so long, or 0 if it is too soon to say.
 func leftAtPastPace(open time.Duration, share float64) time.Duration {
 	// An acknowledgement is about this old. Early in a scan, taking it for the present would add many times that.

@@ -217,6 +217,7 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 		out.State, out.StateReason = o.activeState(out.Scan), join(o.consumerReason(), scanReason, o.changesReason())
 	}
 	s.addSinkStatus(out, sub)
+	warnOfExpiry(out)
 	addNarrowing(out, standing)
 	s.addImports(out, standing.Subscription)
 	out.OverCapacity, out.StateReason = o.overCapacity, join(out.StateReason, o.overCapacity)

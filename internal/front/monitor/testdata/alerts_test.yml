@@ -261,6 +261,7 @@ tests:
         eval_time: 12m
         exp_samples:
           - { labels: '{alertname="FairfeedConsumerLags",subscription="looping"}', value: 1 }
+          - { labels: '{alertname="FairfeedConsumerLags",subscription="exact"}', value: 1 }
           - { labels: '{alertname="FairfeedNoConsumer",subscription="gone"}', value: 1 }
           - { labels: '{alertname="FairfeedPullersLag",subscription="held"}', value: 1 }
           - { labels: '{alertname="FairfeedSinkLags",subscription="sink"}', value: 1 }
