@@ -675,6 +675,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The project's own tests
 
+- [A MariaDB that a test had killed could not recover](killed-test-server-tears-a-page.md)
 - [The conformance test could miss the middle of a snapshot](conformance-misses-its-snapshot.md)
 - [A test's `create` had one second to reach a webhook](late-request-test-asserts-speed.md)
 - [A test's process could escape the cut that was meant for it](host-escapes-its-cut.md)

@@ -35,11 +35,11 @@ type Server struct {
 	dir      string
 }
 
-// Nothing needs to survive a loss of power.
+// Nothing needs to survive a loss of power. The doublewrite buffer stays on, since SIGKILL too can tear a page.
 var settings = []string{
 	"--no-defaults", "--user=" + fmt.Sprint(os.Getuid()), "--skip-name-resolve", "--performance-schema=OFF", "--max-connections=1000", "--max-allowed-packet=1G",
 	"--innodb-flush-method=nosync", "--innodb-flush-log-at-trx-commit=0", "--sync-binlog=0",
-	"--innodb-doublewrite=OFF", "--innodb-use-native-aio=OFF", "--default-time-zone=+00:00",
+	"--innodb-use-native-aio=OFF", "--default-time-zone=+00:00",
 }
 
 var mySQLSettings = []string{
