@@ -37,6 +37,7 @@ An independent test showed that this mistake is not safe enough: it [emptied a t
 |---|---|
 | One `ALTER … DROP a, ADD b` stops a stream as a possible rename | Its two definitions are those of `CHANGE a b` with a conversion, which gives the column a new id. It stops only if the two names disagree, and the remedy is that of a rename |
 | Where history is gone, a dropped withheld column has every newer column withheld | For the same reason, any of them may be that one. `describe` names them, and listing one sends it |
+| `!password`, given before any table exists, ends a consumer's stream if another table has a row first | Until some table has that column, it may be a misspelling of one of this table's. The error names the remedy, `!password*` |
 | A sink that its rules have stopped never says `stopped` | It does retry, and goes on by itself after the change. The subscription is `failed`, with the reason |
 | `--where` on a `FLOAT(7,2)` leaves out rows that MySQL selects | So does TiDB: in its [issue 40488](https://github.com/pingcap/tidb/issues/40488), `a = 13.33` finds no row of a `FLOAT(5,2)` |
 | The upgrade changes which rows `--where` picks, and scans nothing | Those copies were wrong already, and a scan at an upgrade would clear topics unasked. The changelog says which tables to rescan |

@@ -17,11 +17,13 @@ func TestAConsumersTokenReadsNoLegOfANarrowedSubscription(t *testing.T) {
 	sh := (&lab{bin: demo.bin}).shell(t)
 	sh.ok(shellBlock.FindStringSubmatch(readPage(t, "docs/security.md"))[2])
 	plainPD, _ := startStoreBehindTLS(t, sh.dir)
-	_, puller := startServer(sh, `fairfeed serve --pd `+plainPD+` --listen 127.0.0.1:0 --data-dir data `+
+	_, puller := startServer(sh, `fairfeed serve --pd `+plainPD+` --listen 127.0.0.1:0 --data-dir data --sink-dir . `+
 		`--tls-cert feed1.pem --tls-key feed1.key --tls-ca ca.pem --access-file access.txt`)
 	as := ` -s ` + puller + ` --ca ca.pem --token-file `
 	sh.ok(`fairfeed subscription create orders --table 'shop.*' --columns '!card'` + as + `admin.token`)
 	sh.prints(`fairfeed consume orders --until now --watermarks`+as+`consumer.token`, "watermark")
+	// A sink reads as a peer, and by the same call.
+	sh.ok(`timeout 60 fairfeed subscription create lake --table 'shop.*' --columns '!card' --sink 'file:lake?flush-interval=200ms&idle-interval=1s' --wait` + as + `admin.token`)
 
 	call := func(method, request string) string {
 		return fmt.Sprintf(`grpcurl -max-time 60 -cacert ca.pem -H "authorization: Bearer $(cat consumer.token)" -H 'fairfeed-protocol: %d' -d '%s' %s fairfeed.puller.v1.Puller/%s`,

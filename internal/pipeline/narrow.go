@@ -47,7 +47,9 @@ func (t *tableStream) narrowTo(ctx context.Context, n *Narrowing) {
 		for _, c := range changes {
 			learned = tracer.Take(c.step()) || learned
 			for _, table := range c.tables {
-				n.Rules.At(c.ts).Amend(table)
+				rules := n.Rules.At(c.ts)
+				rules.Amend(table)
+				table.Snapshot = table.Snapshot && table.After != nil && rules.Sends(table.After) // Not in Amend, since a leg may have an older lineage.
 			}
 		}
 		if learned {

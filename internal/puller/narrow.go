@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/pipeline"
@@ -38,15 +39,9 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 		return nil, err
 	}
 	if n.Rules.LacksLineage() {
-		now, err := p.catalog.Now(ctx)
-		if err != nil {
+		if err := p.gateway.BeginLineage(ctx, sub, n.Rules); err != nil {
 			return nil, err
 		}
-		trail, err := p.tables.Trail(ctx, sub.Tables, now, now)
-		if err != nil {
-			return nil, err
-		}
-		n.Rules.Begin(trail)
 		if err := n.KeepLineage(ctx); err != nil { // Its legs and the other parts must agree.
 			return nil, err
 		}
@@ -55,6 +50,14 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 		n.ComparesBytes, err = p.tables.ComparesBytes(ctx, plan.ResumeTs)
 	}
 	return n, err
+}
+
+// dateLineages has the store remember its first such puller, although no stream may open for long.
+func (p *Puller) dateLineages(ctx context.Context) {
+	for more := true; more; {
+		_, err := p.catalog.TracedSince(ctx)
+		more = err != nil && wait.Sleep(ctx, time.Second)
+	}
 }
 
 // traceUnacknowledged follows the DDLs up to a consumer's own position. After an import or a restore, the stored lineage may lack them.

@@ -671,6 +671,11 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A shadow table that was older than `--columns` showed every column](earlier-shadow-table-shows-columns.md)
 - [A look-alike was narrowed on a guess](look-alike-is-narrowed-on-a-guess.md)
 - [A table that was repartitioned outside the rules came back with its withheld column](repartitioned-table-loses-its-rules.md)
+- [A second upgrade narrowed a table that had come whole](second-upgrade-narrows-whole-table.md)
+- [A backup from before the upgrade let a look-alike out](older-backup-widens-narrowed-table.md)
+- [A shadow table came whole to a consumer that returned late after the upgrade](late-consumer-gets-shadow-table-whole.md)
+- [An earlier release's narrowed consumer read on after the upgrade](old-narrowed-consumer-is-not-refused.md)
+- [With tokens, no narrowed sink ever delivered](narrowed-sink-never-starts-with-tokens.md)
 - [A seek back narrowed a table that had come whole](seek-back-narrows-older-table.md)
 
 ### The project's own tests

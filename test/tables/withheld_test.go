@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 )
 
@@ -172,5 +173,22 @@ func TestAnOldExportFollowsTheRenamesThatItsConsumerHasPassed(t *testing.T) {
 	n.run("INSERT INTO other VALUES (1, 1, 'ours'), (2, 2, 'SECRET')")
 	if got := strings.Join(read(), " "); strings.Contains(got, "SECRET") || !strings.Contains(got, "ours") {
 		t.Errorf("it got %q", got)
+	}
+}
+
+// With no lineage, the export is as the release before lineages wrote it.
+func TestALineageBeginsAtTheUpgradeHoweverLateItIsMissed(t *testing.T) {
+	t.Parallel()
+	f := startFront(t)
+	n := narrowed{f.createDatabase(t, "shop"), f.lab}
+	n.commit("CREATE TABLE users (id INT PRIMARY KEY, ssn TEXT); INSERT INTO users VALUES (1, 'SECRET')")
+	n.expect(`create --columns "$n.users: !ssn"`)
+	export := must(f.api.ExportSubscriptions(t.Context(), new(fairfeedv1.ExportSubscriptionsRequest)))
+	export.Subscriptions[0].Lineage = nil
+	for _, statements := range []string{"DO 0", "CREATE TABLE next LIKE users; INSERT INTO next SELECT * FROM users"} {
+		n.commit(statements)
+		n.expect(`sub delete --force`)
+		must(f.api.ImportSubscriptions(t.Context(), export))
+		n.expect(`consume`, `{"id":1}`)
 	}
 }

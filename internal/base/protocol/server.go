@@ -54,7 +54,7 @@ func (s server) stream(service any, stream grpc.ServerStream, info *grpc.StreamS
 	return handle(service, stream)
 }
 
-// greet answers a caller's header, and refuses legs and exports to one that would misread them.
+// greet answers a caller's header, and refuses streams and exports to one that would misread them.
 func (s server) greet(ctx context.Context, method string) error {
 	named := metadata.ValueFromIncomingContext(ctx, header)
 	if len(named) > 0 {
@@ -67,8 +67,10 @@ func (s server) greet(ctx context.Context, method string) error {
 		}
 	}
 	theirs := numberIn(named)
+	// Its own clients read narrowed tables through the public call, and reconnect with no new plan.
+	opensStream := len(named) > 0 && method == fairfeedv1.Fairfeed_Subscribe_FullMethodName
 	switch {
-	case theirs == s.own || !carriesLegs(method):
+	case theirs == s.own || !carriesLegs(method) && !opensStream:
 		return nil
 	case s.cluster != nil && s.cluster.AnySpeaks(theirs):
 		// The caller may be a puller that is yet to be upgraded. Its consumers and sinks should wait for that, and not fail.

@@ -2,13 +2,40 @@ package catalog
 
 import (
 	"context"
+	"strconv"
 	"strings"
 	"sync"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
+
+// tracedSinceKey is beside the ledger, so that it outlasts an import and a restore of the catalog.
+const tracedSinceKey = "/claimed-by-fairfeed-traced-since"
+
+// TracedSince returns when this store first had a puller that keeps lineages, which is now if nobody has asked before.
+// Rules that were stored with no lineage have held back no table from before then.
+func (c *Catalog) TracedSince(ctx context.Context) (uint64, error) {
+	now, err := c.Now(ctx)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	found, err := c.ledger.etcd.Txn(ctx).If(revisionIs(tracedSinceKey, 0)).
+		Then(clientv3.OpPut(tracedSinceKey, strconv.FormatUint(now, 10))).Else(clientv3.OpGet(tracedSinceKey)).Commit()
+	switch {
+	case err != nil:
+		return 0, unavailable("PD's etcd does not answer: %v", err)
+	case found.Succeeded:
+		return now, nil
+	}
+	since, _ := strconv.ParseUint(string(found.Responses[0].GetResponseRange().Kvs[0].Value), 10, 64) // A damaged one holds back more.
+	return min(since, now), nil
+}
 
 // KeepLineage adds what was traced under sub's rules to their lineage.
 func (c *Catalog) KeepLineage(ctx context.Context, sub *Subscription, traced *view.Rules) error {

@@ -68,7 +68,7 @@ func (s *Service) checkChange(ctx context.Context, change *catalog.Change) error
 	}
 	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
 	if err == nil && change.OfRules() {
-		change.Lineage, err = s.acceptRules(ctx, change.RulesFor(sub), sub.Rules(), s.resumeTS(sub))
+		change.Lineage, err = s.acceptChange(ctx, sub, change.RulesFor(sub))
 	}
 	if err != nil || change.Parts <= len(sub.Parts) {
 		return err

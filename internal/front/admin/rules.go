@@ -104,6 +104,33 @@ func (s *Service) resumeTS(sub *catalog.Subscription) uint64 {
 	return s.cfg.Catalog.Progress(sub).Slowest().TS
 }
 
+// BeginLineage gives one to sub's rules, which were stored with none. It begins at the upgrade, however late or often that is found.
+func (s *Service) BeginLineage(ctx context.Context, sub *catalog.Subscription, rules *view.Rules) error {
+	since, err := s.cfg.Catalog.TracedSince(ctx)
+	if err != nil {
+		return err
+	}
+	trail, err := s.trail(ctx, sub.Tables, max(since, s.resumeTS(sub)))
+	if err == nil {
+		rules.Begin(trail)
+	}
+	return err
+}
+
+// acceptChange is acceptRules for a change of sub's.
+func (s *Service) acceptChange(ctx context.Context, sub *catalog.Subscription, rules catalog.Rules) (lineage []byte, _ error) {
+	former, err := sub.Rules().View()
+	if err == nil && former.LacksLineage() {
+		if err = s.BeginLineage(ctx, sub, former); err == nil {
+			rules.Lineage, err = former.Lineage()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.acceptRules(ctx, rules, sub.Rules(), s.resumeTS(sub))
+}
+
 // retrace has sub's rules follow the renames that a seek to ts skips or undoes.
 func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uint64) error {
 	rules := sub.Rules()
@@ -116,7 +143,9 @@ func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uin
 		return err
 	}
 	if parsed.LacksLineage() {
-		parsed.Begin(trail)
+		if err := s.BeginLineage(ctx, sub, parsed); err != nil {
+			return err
+		}
 	}
 	parsed.Date(max(sub.ID, sub.Edition))
 	parsed.Retrace(trail)

@@ -32,7 +32,7 @@ var callers = map[string]Role{
 	fairfeedv1.Fairfeed_ListSubscriptions_FullMethodName:    Admin | Monitor,
 	fairfeedv1.Fairfeed_GetClusterStatus_FullMethodName:     Admin | Monitor,
 	fairfeedv1.Fairfeed_DescribeSubscription_FullMethodName: Admin | Monitor | Consumer,
-	fairfeedv1.Fairfeed_Subscribe_FullMethodName:            Admin | Consumer,
+	fairfeedv1.Fairfeed_Subscribe_FullMethodName:            Admin | Consumer | Peer, // A sink reads narrowed tables so.
 	fairfeedv1.Fairfeed_Ack_FullMethodName:                  Admin | Consumer | Peer, // A sink acknowledges as a peer.
 
 	pullerv1.Puller_Open_FullMethodName:      Admin | Consumer | Peer,

@@ -24,7 +24,7 @@ import (
 // A test token is its role and a suffix.
 const (
 	suffix     = "-token-for-tests"
-	accessFile = "admin admin" + suffix + "\nmonitor monitor" + suffix + "\npeer peer" + suffix + "\nconsumer consumer" + suffix + " orders eu-*\n"
+	accessFile = "admin admin" + suffix + "\nmonitor monitor" + suffix + "\npeer" + suffix + "\nconsumer consumer" + suffix + " orders eu-*\n"
 )
 
 var roles = []string{"admin", "monitor", "consumer", "peer"}
@@ -67,8 +67,8 @@ func TestWhoMayCallWhat(t *testing.T) {
 		{public + "GetClusterStatus", &emptypb.Empty{}, "admin monitor"},
 		{public + "DescribeSubscription", &fairfeedv1.DescribeSubscriptionRequest{Name: "orders"}, "admin monitor consumer"},
 		{public + "DescribeSubscription", &fairfeedv1.DescribeSubscriptionRequest{Name: "payroll"}, "admin monitor"},
-		{public + "Subscribe", &fairfeedv1.SubscribeRequest{Name: "eu-west"}, "admin consumer"},
-		{public + "Subscribe", &fairfeedv1.SubscribeRequest{Name: "orders2", Peek: true}, "admin"},
+		{public + "Subscribe", &fairfeedv1.SubscribeRequest{Name: "eu-west"}, "admin consumer peer"},
+		{public + "Subscribe", &fairfeedv1.SubscribeRequest{Name: "orders2", Peek: true}, "admin peer"},
 		{public + "Ack", &fairfeedv1.AckRequest{Name: "orders"}, "admin consumer peer"},
 		{public + "Ack", &fairfeedv1.AckRequest{Name: "payroll"}, "admin peer"},
 		{internal + "GetLayout", &emptypb.Empty{}, "admin consumer peer"},
@@ -108,8 +108,8 @@ func TestWhoMayFetchWhat(t *testing.T) {
 		"GET /metrics":                         "admin monitor",
 		"GET /debug/pprof/heap":                "admin",
 		"POST /v1/subscriptions":               "admin",
-		"GET /v1/subscriptions/orders/events":  "admin consumer",
-		"GET /v1/subscriptions/payroll/events": "admin",
+		"GET /v1/subscriptions/orders/events":  "admin consumer peer",
+		"GET /v1/subscriptions/payroll/events": "admin peer",
 	} {
 		if code, _ := f.fetch(request, ""); code != http.StatusUnauthorized {
 			t.Errorf("%s without a token: %d", request, code)

@@ -15,9 +15,7 @@ import (
 // It refuses rules that do not suit the tables. A name that matches nothing on the trail is taken for a mistake, which could let
 // a column out, unless former has it too. If it has no tables to be checked against, their rows wait until it has matched.
 func (r *Rules) Accept(trail []Step, tables []string, former *Rules) error {
-	if former = former.Beside(r); former.LacksLineage() {
-		former.Begin(trail)
-	}
+	former = former.Beside(r)
 	r.replace(former, trail)
 	formerTwins := maps.Clone(r.lineage.Twins)
 	originals := r.settle(present(trail), r.lineage.RulesTs)

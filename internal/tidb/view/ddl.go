@@ -10,14 +10,13 @@ import (
 
 // Amend has a change of a whole table replace its rows, if the narrowed ones may be others after it.
 func (r *Rules) Amend(change *fairfeedv1.TableChange) {
-	if !r.Traced() && !r.keysOnly || change.After == nil {
+	if !r.Traced() && !r.keysOnly || change.Before == nil || change.After == nil {
 		return
 	}
-	after := r.of(change.After)
-	if change.Snapshot = change.Snapshot && !after.isHeld(); after.isHeld() || change.Before == nil {
+	before, after := r.At(r.ts-1).of(change.Before), r.of(change.After)
+	if after.isHeld() {
 		return
 	}
-	before := r.At(r.ts - 1).of(change.Before)
 	shows := before.isHeld() || slices.ContainsFunc(crossings(before, after), func(c crossing) bool { return c.shown })
 	// A condition that does not suit the table stops the stream at its next row. Until then the copy keeps what it has.
 	if shows || !pickSameRows(before, after) && r.suits(after) == nil {

@@ -144,7 +144,7 @@ func TestAFreedTableStaysSoThroughAnOnlineSchemaChange(t *testing.T) {
 func TestAnExclusionHoldsInAReplayFromBeforeItsLineage(t *testing.T) {
 	const steps = "> 1 cards a b, > 2 t c d, > 3 tmp c d; 1 cards a b > 1 old a b; 2 t c d >; 3 tmp c d > 3 t c d"
 	rules, _ := parse("||!shop.cards;!shop.tmp")
-	rules.Begin(append(trailOf(steps), Step{TS: 9}))
+	rules.Begin([]Step{stepOf(9, "> 1 old a b, > 3 t c d")})
 	if got := copyAfter(rules, trailOf(steps)); got != "t2*" {
 		t.Errorf("the copy has %s", got)
 	}

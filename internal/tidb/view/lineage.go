@@ -99,19 +99,21 @@ func (r *Rules) Lineage() ([]byte, error) {
 // LacksLineage reports whether the rules were stored with none. Begin must then precede any other use of them.
 func (r *Rules) LacksLineage() bool { return r.Traced() && r.lineage.settledTS() == 0 }
 
-// Begin starts their lineage at the end of a trail, which is the present.
+// Begin starts their lineage with the tables that a trail begins with, which a copy may have whole.
 func (r *Rules) Begin(trail []Step) {
-	tables, now := present(trail), trail[len(trail)-1].TS
-	r.lineage.BegunTs = now
-	r.holdExcluded(tables, now)
-	r.settle(tables, now)
+	tables, ts := present(trail[:1]), trail[0].TS
+	r.lineage.BegunTs = ts
+	r.holdExcluded(tables, ts)
+	r.settle(tables, ts)
 }
 
 // settledTS is when new tables began to be taken for copies.
 func (l *lineage) settledTS() uint64 { return max(l.RulesTs, l.BegunTs) }
 
-// Date says when the rules were set, if they were stored with no lineage.
-func (r *Rules) Date(ts uint64) { r.lineage.RulesTs = cmp.Or(r.lineage.RulesTs, ts) }
+// Date says by when the rules were set, if they were stored with no lineage.
+func (r *Rules) Date(ts uint64) {
+	r.lineage.RulesTs = cmp.Or(r.lineage.RulesTs, min(ts, r.lineage.BegunTs))
+}
 
 // MergeLineages returns all that two lineages of the same rules know.
 func MergeLineages(stored, traced []byte) ([]byte, error) {
