@@ -31,7 +31,7 @@ type audience struct {
 	// raw says that it follows keys, and not names.
 	raw bool
 	// byAddress says that its copy finds rows by schema.Address.
-	byAddress, wantsRows bool
+	byAddress bool
 	// view is for the caller to set, since it may take long to parse.
 	view *view.Rules
 }
@@ -40,7 +40,7 @@ func (k *known) audience(sub *catalog.Subscription, set keys.Set) audience {
 	if len(sub.Tables) == 0 {
 		return audience{wanted: schema.All, keys: set, raw: true}
 	}
-	return audience{wanted: k.selection(sub.Tables).wanted, keys: set, byAddress: sub.SinkKind().ByAddress, wantsRows: sub.WantsRows()}
+	return audience{wanted: k.selection(sub.Tables).wanted, keys: set, byAddress: sub.SinkKind().ByAddress}
 }
 
 // effects is the one place that says what a commit does to a copy of tables: which rows go, and which come again.
@@ -57,7 +57,7 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 		}
 		if a.view.Amend(effect); a.byAddress {
 			effect.Before, effect.After = a.view.Narrowed(before), a.view.Narrowed(after)
-			schema.SpellOut(effect, a.wantsRows)
+			schema.SpellOut(effect)
 			effect.Before, effect.After = before, after
 		}
 	}

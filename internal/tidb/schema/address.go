@@ -48,16 +48,15 @@ func Address(table *fairfeedv1.Table) string {
 }
 
 // SpellOut suits an effect to a copy that takes only rows. It needs the definitions that this copy sees.
-// The rows come again if their Address changes, or the form of their values. They also do if they would
-// have other columns, unless the copy has never asked for existing rows.
-func SpellOut(effect *fairfeedv1.TableChange, wantsRows bool) {
+// The rows come again if their Address changes, their columns, or the form of their values.
+func SpellOut(effect *fairfeedv1.TableChange) {
 	before, after := effect.Before, effect.After
 	if before == nil || after == nil {
 		return
 	}
 	key, changed := KeyColumns(after), recoded(before, after)
 	moved := Address(before) != Address(after) || slices.ContainsFunc(key, func(place int) bool { return slices.Contains(changed, place) })
-	if !moved && changed == nil && (!wantsRows || !reshaped(before, after)) {
+	if !moved && changed == nil && !reshaped(before, after) {
 		return
 	}
 	sameRows := !effect.Emptied && !effect.Snapshot && len(effect.EmptiedPartitions) == 0

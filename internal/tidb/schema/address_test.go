@@ -49,7 +49,7 @@ func TestRowsComeAgainWheneverTheyWouldBeWrittenOtherwise(t *testing.T) {
 		"with no key":     {&column{}, &column{Name: "2"}, "", false, true, false},
 	} {
 		effect := &fairfeedv1.TableChange{Before: tableWith(c.before, c.key), After: tableWith(c.after, c.key), Emptied: c.otherRows, Snapshot: c.otherRows}
-		if SpellOut(effect, true); effect.Emptied != c.emptied || effect.Snapshot != c.emptied || effect.Overwritten != c.overwritten {
+		if SpellOut(effect); effect.Emptied != c.emptied || effect.Snapshot != c.emptied || effect.Overwritten != c.overwritten {
 			t.Errorf("%s: got %v", name, effect)
 		}
 	}
