@@ -106,10 +106,13 @@ func (s *Subscription) isAtStart(at position.Position) bool {
 	return at.TS <= s.StartTS && at.Rows == 0
 }
 
-// unbegun returns the owed keys of a snapshot, or of an addition, that a position has not begun. A rescan's clear waits for its time.
+// unbegun returns the owed keys of a snapshot, or of an addition, that a position has not begun. A rescan's clear waits for its time,
+// but takes nothing from a snapshot's: readers of files can do without the earlier ones only if that is whole.
 func (s *Subscription) unbegun(owed keys.Set, at position.Position, edition uint64) (set keys.Set) {
 	if s.isAtStart(at) {
-		set = owed
+		if set = owed; s.Snapshot {
+			return set
+		}
 	}
 	for _, edit := range s.shape.editions.after(edition) {
 		set = set.Union(edit.scan.Intersect(owed))
