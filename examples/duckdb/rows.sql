@@ -30,7 +30,7 @@ FROM read_json(getvariable('marker_paths'), hive_partitioning = false, maximum_o
     part: 'BIGINT', parts: 'BIGINT', generation: 'UBIGINT', session: 'UBIGINT', sequence: 'BIGINT', epoch: 'UBIGINT',
     files: 'STRUCT(path VARCHAR, physical_id BIGINT)[]', schema: 'STRUCT(ts BIGINT, whole BOOLEAN, files STRUCT(path VARCHAR)[])',
     clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]',
-    left_out: 'STRUCT(key VARCHAR, commit_ts BIGINT)[]', watermark: 'UBIGINT', partial: 'BOOLEAN', clears_all: 'BOOLEAN',
+    left_out: 'STRUCT(key VARCHAR, commit_ts BIGINT)[]', resume_ts: 'UBIGINT', watermark: 'UBIGINT', partial: 'BOOLEAN', clears_all: 'BOOLEAN',
     ended_parts: 'STRUCT(part BIGINT, sequence BIGINT, epoch UBIGINT)[]',
     takeovers: 'STRUCT(sequence BIGINT, session UBIGINT, trial_since UBIGINT)[]'});
 
@@ -109,9 +109,11 @@ QUALIFY is_empty AND takeovers[-1].trial_since IS NOT NULL AND session > min(ses
 
 CREATE OR REPLACE TEMP VIEW current_markers AS FROM markers QUALIFY rank() OVER (ORDER BY if(has_epoch, epoch, generation) DESC) = 1;
 
+-- A part that goes on with no watermark, as during an import, has left its last one behind.
 CREATE OR REPLACE TEMP VIEW unfinished_parts AS
 SELECT unnest(range(arg_max(parts, epoch))) AS part FROM current_markers
-EXCEPT SELECT part FROM current_markers GROUP BY part HAVING arg_max(watermark IS NOT NULL, sequence) FILTER (watermark IS NOT NULL OR clear IS NOT NULL OR NOT schema.whole);
+EXCEPT SELECT part FROM (SELECT *, resume_ts > lag(resume_ts) OVER (PARTITION BY part ORDER BY sequence) AS goes_on FROM current_markers)
+GROUP BY part HAVING arg_max(watermark IS NOT NULL, sequence) FILTER (watermark IS NOT NULL OR clear IS NOT NULL OR NOT schema.whole OR goes_on);
 
 -- This spares a reading of the files where no row was ever left out.
 SET VARIABLE refused = (SELECT if(count(left_out) > 0, 'FROM left_out', 'FROM range(0)') FROM markers);
@@ -119,7 +121,7 @@ CREATE OR REPLACE TEMP VIEW problems AS
 SELECT 1 AS rank, format('marker {} of part {} is missing. Bring it back, or seek the subscription with a snapshot', sequence, part) AS problem FROM missing_markers
 UNION ALL SELECT 1, 'a marker has no bytes. Bring it back' WHERE getvariable('marker_bytes').least = 0
 UNION ALL SELECT 2, format('marker {} of part {} is not the one that the later ones follow. Wait for the restore to end', sequence, part) FROM misplaced_markers
-UNION ALL SELECT 3, format('part {} has no watermark yet, as during a snapshot or a change. Wait for it, and read rows.sql again', part) FROM unfinished_parts
+UNION ALL SELECT 3, format('part {} has no watermark yet, as during a snapshot, an import or a change. Wait for it, and read rows.sql again', part) FROM unfinished_parts
 UNION ALL SELECT 4, 'the subscription has skipped rows or changes. Seek it with a snapshot' FROM current_markers WHERE partial
 UNION ALL SELECT 5, 'the rows of the keys in the view left_out were refused. Write or delete those keys' FROM query(getvariable('refused'));
 

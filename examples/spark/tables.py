@@ -175,7 +175,7 @@ def emptied_later(markers: list[Json]) -> Callable[[Json, Json], bool]:
 
 
 def check_chains(markers: list[Json]) -> None:
-    """Fails during a restore or a snapshot, and if the subscription has skipped rows."""
+    """Fails during a restore, a snapshot or an import, and if the subscription has skipped rows."""
     sessions = {(m["part"], m["sequence"]): m["session"] for m in markers}
     least_later: dict[int, int] = {}
     for m in reversed(markers):
@@ -189,14 +189,16 @@ def check_chains(markers: list[Json]) -> None:
             raise RowsMayBeMissing(f"part {part} has markers of both a backup and the sink; wait for the restore to end")
     newest = current(markers)
     finished: dict[int, bool] = {}
+    reached: dict[int, int] = defaultdict(int)
     for m in newest:
         if m.get("partial"):
             raise RowsMayBeMissing("the subscription has skipped rows or changes; seek it with a snapshot")
-        if m.keys() & {"watermark", "clear"} or not m.get("schema", {}).get("whole", True):
+        if m.keys() & {"watermark", "clear"} or not m.get("schema", {}).get("whole", True) or int(m["resume_ts"]) > reached[m["part"]]:
             finished[m["part"]] = "watermark" in m
+        reached[m["part"]] = int(m["resume_ts"])
     for part in range(newest[0]["parts"]):
         if not finished.get(part):
-            raise RowsMayBeMissing(f"part {part} has no watermark yet, as during a snapshot")
+            raise RowsMayBeMissing(f"part {part} has no watermark yet, as during a snapshot or an import")
 
 
 if __name__ == "__main__":

@@ -18,14 +18,20 @@ func TestNoFilterHidesARefusedRowFromSpark(t *testing.T) {
 	w, damaged := f.openTables(part, sinktest.Table(1, "t")), sinktest.Row(1, 2, "second", 3)
 	damaged.Value = damaged.Value[:5]
 	must(t, w.writeRows(sinktest.Row(1, 1, "first", 2), damaged), w.Flush(whole))
+	f.expectErrorFromSpark("a row of shop.t was refused")
+}
 
+// expectErrorFromSpark reads shop.t.
+func (f fixture) expectErrorFromSpark(want string) {
+	t := f.T
+	t.Helper()
 	here, err := os.Getwd()
 	must(t, err)
 	spark := exec.CommandContext(t.Context(), testtool.Find(t, "spark-submit"), "--master", "local[1]", "--conf", "spark.ui.enabled=false",
 		"--conf", "spark.sql.shuffle.partitions=1", "--py-files", filepath.Join(here, "../../../examples/spark/tables.py"),
 		filepath.Join(here, "testdata/filter_rows.py"), f.path(""))
 	spark.Dir, spark.Env = t.TempDir(), append(os.Environ(), "SPARK_LOCAL_IP=127.0.0.1", "PYTHONDONTWRITEBYTECODE=1")
-	if output, err := spark.CombinedOutput(); err == nil || !strings.Contains(string(output), "RowsMayBeMissing: a row of shop.t was refused") {
+	if output, err := spark.CombinedOutput(); err == nil || !strings.Contains(string(output), "RowsMayBeMissing: "+want) {
 		t.Errorf("Spark ended with %v, and printed:\n%s", err, output[max(0, len(output)-3000):])
 	}
 }
