@@ -510,6 +510,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A wider key lost a third of the rows in Flink](widened-key-changes-partition.md)
 - [A subscription that was made again refused its own topic](own-old-topic-taken-for-another-stores.md)
 - [A Kafka sink stopped at a topic that it never followed](unfollowed-expired-topic-stops-sink.md)
+- [A Debezium topic could not keep its former schema](former-debezium-schema-is-refused.md)
 - [A topic that had no snapshot kept its rows' former columns](unsnapshotted-topic-keeps-old-columns.md)
 - [A webhook's copy counted as whole while a DDL had taken another part's rows](webhook-copy-is-whole-while-emptied.md)
 

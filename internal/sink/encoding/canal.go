@@ -59,6 +59,7 @@ type canalTable struct {
 func (canal) Shape() string { return "protocol=canal-json" }
 
 func (c canal) WithPlainKeys() Protocol { return c }
+func (c canal) Unwrapped() Protocol     { return c }
 
 func (c canal) Table(table *fairfeedv1.Table) Table {
 	t := &canalTable{canal: c, members: members(table.Columns), rowKey: rowKey{columns: table.Columns, keyColumns: schema.KeyColumns(table)}}

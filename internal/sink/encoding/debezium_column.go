@@ -52,9 +52,9 @@ func (d debezium) column(c *fairfeedv1.Column) (connectSchema, valueWriter) {
 		switch {
 		case c.Unsigned && d.unsigned == "string":
 			return text, func(dst []byte, v row.Value) []byte { return append(v.AppendSQL(append(dst, '"')), '"') }
-		case d.unsigned == "long":
+		case d.unsigned == "long" && !d.unwrapped:
 			return connectSchema{Type: "int64"}, func(dst []byte, v row.Value) []byte { return strconv.AppendInt(dst, v.Int64(), 10) }
-		case c.Unsigned:
+		case c.Unsigned && d.unsigned == "exact":
 			return decimal(0), asNumber
 		}
 		return integer("int64", "int64")

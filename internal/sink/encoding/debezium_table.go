@@ -20,8 +20,8 @@ type debezium struct {
 	// wrapped puts each key and value under payload, and schemas puts its schema beside that.
 	wrapped, schemas bool
 	// These are the handling modes of DECIMAL and BIGINT UNSIGNED.
-	decimals, unsigned string
-	plainKeys          bool
+	decimals, unsigned   string
+	plainKeys, unwrapped bool
 }
 
 type debeziumTable struct {
@@ -45,12 +45,17 @@ func (d debezium) Shape() string {
 	add(d.wrapped && !d.schemas, "debezium-disable-schema=true")
 	add(d.cluster != "default", "cluster-id="+d.cluster)
 	add(d.decimals == "string", "debezium-decimal-handling-mode="+d.decimals)
-	add(d.unsigned != "exact", "debezium-bigint-unsigned-handling-mode="+d.unsigned)
+	add(d.unsigned != "exact" && !d.unwrapped, "debezium-bigint-unsigned-handling-mode="+d.unsigned)
 	return shape
 }
 
 func (d debezium) WithPlainKeys() Protocol {
 	d.plainKeys = true
+	return d
+}
+
+func (d debezium) Unwrapped() Protocol {
+	d.unwrapped = d.unsigned == "long"
 	return d
 }
 
@@ -82,6 +87,9 @@ func (d debezium) Table(table *fairfeedv1.Table) Table {
 func (d debezium) keyField(c *fairfeedv1.Column) connectSchema {
 	if d.decimals == "double" {
 		d.decimals = "exact"
+	}
+	if d.unwrapped {
+		d.unsigned = "exact"
 	}
 	field, _ := d.column(c)
 	if field.Name == connectDecimal && d.plainKeys {

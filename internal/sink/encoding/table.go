@@ -22,6 +22,8 @@ type Protocol interface {
 	Table(*fairfeedv1.Table) Table
 	// WithPlainKeys returns one whose keys' schemas say double or int64 in place of Decimal, for topics that have such keys.
 	WithPlainKeys() Protocol
+	// Unwrapped returns one that wraps no BIGINT UNSIGNED, whatever its values' schemas say, for topics that have such rows.
+	Unwrapped() Protocol
 	// AppendDeleteOf appends the delete of the row that an insert or an update has left. It reports false if Table wrote no such value.
 	AppendDeleteOf(dst, value []byte, commitTS uint64, nowMillis int64) (_ []byte, ok bool)
 	// Watermark returns the key and the value of TiCDC's message for one.

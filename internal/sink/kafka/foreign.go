@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -29,6 +30,27 @@ func (w *writer) confirmEncodings() error {
 		}
 	}
 	return reading.Wait()
+}
+
+// chooseProtocol keeps the keys and payloads of a subscription that is given the mode long once it has topics. Only its values' schemas change.
+func (w *tableWriter) chooseProtocol() error {
+	asked := w.kafka.protocol
+	unwrapped, written := asked.Unwrapped(), w.part.Identity.Shape
+	if written == "" && unwrapped.Shape() != asked.Shape() {
+		if err := w.readRegister(); err != nil {
+			return err
+		}
+		for _, entry := range slices.AppendSeq(slices.Collect(maps.Values(w.register.tables)), maps.Values(w.register.others)) {
+			if shape := w.register.topics[entry.Topic].Shape; entry.SubscriptionID == w.part.ID && shape == unwrapped.Shape() {
+				written = shape
+			}
+		}
+	}
+	if w.protocol = asked; written == unwrapped.Shape() {
+		w.protocol = unwrapped
+	}
+	w.writtenAs = []byte(w.path + "?" + w.protocol.Shape())
+	return nil
 }
 
 // check tries the one topic of a URI that names no tables. Any others are tried as their tables come.

@@ -54,7 +54,8 @@ type writer struct {
 	client          *kgo.Client
 	transactionalID string
 	records         *recordMaker
-	// writtenAs is the value of that header, for tables.
+	// protocol is the URI's, suited to what the topics hold. writtenAs is the value of that header. Both are for tables.
+	protocol  encoding.Protocol
 	writtenAs []byte
 	// batchBytes is the most in a batch of several records, and clientLimit the most that the client lets through.
 	batchBytes, clientLimit int
@@ -99,7 +100,7 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	}
 	w := &writer{kafka: k, topic: k.path, part: part, storeID: env.StoreID, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
 	if part.Tables {
-		w.topic, w.writtenAs = registerName(k.path), []byte(k.path+"?"+k.protocol.Shape())
+		w.topic = registerName(k.path)
 	}
 	w.connection = slices.Clip(append(connection, kgo.WithLogger(&w.retried)))
 	w.ctx, w.fail = context.WithCancelCause(ctx)
@@ -145,6 +146,11 @@ func (w *writer) start() error {
 		return err
 	}
 	w.deadline.Reset(w.timeout)
+	if w.part.Tables {
+		if err := newTableWriter(w).chooseProtocol(); err != nil {
+			return err
+		}
+	}
 	return w.identify()
 }
 
