@@ -2,9 +2,11 @@ package pipeline
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/contain"
@@ -48,6 +50,8 @@ type sequencer struct {
 	// started says that the merge has had a course, and uncovered that something has been passed on since the last checkpoint.
 	started, uncovered bool
 
+	// floor is the stream's lowest watermark, which its consumer may have had.
+	floor uint64
 	// imports ascend. The first is in force at the last checkpoint.
 	imports   []awaitedImport
 	explained time.Time
@@ -57,7 +61,7 @@ func newSequencer(config merge.Config, disk *scratch.Disk) *sequencer {
 	ts := config.Plan.ResumeTs
 	return &sequencer{
 		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(), held: sorter.New(config.Memory, disk), memory: config.Memory,
-		part: keys.SetFromProto(config.Plan.Ranges), schemaTS: ts, limit: ts, imports: make([]awaitedImport, 1),
+		part: keys.SetFromProto(config.Plan.Ranges), schemaTS: ts, limit: ts, floor: config.Plan.WatermarkFloor, imports: make([]awaitedImport, 1),
 	}
 }
 
@@ -198,7 +202,8 @@ func (s *sequencer) passCheckpoint(event *fairfeedv1.SubscribeResponse) error {
 		s.imports = s.imports[1:]
 	}
 	awaited := s.imports[0].what
-	if awaited != "" {
+	// A consumer that has had this watermark may have gone on to empty some rows, which are still to come again.
+	if awaited != "" || checkpoint.Watermark == s.floor && s.mayScanAt(s.floor+1) {
 		checkpoint.Watermark = 0
 	}
 	if err := s.out.Event(event); err != nil || awaited == "" || time.Since(s.explained) < merge.HeartbeatAfter {
@@ -206,6 +211,15 @@ func (s *sequencer) passCheckpoint(event *fairfeedv1.SubscribeResponse) error {
 	}
 	s.explained = time.Now()
 	return s.out.Event(heartbeat(awaited))
+}
+
+// mayScanAt reports whether the next schema change may be at ts, and bring rows anew.
+func (s *sequencer) mayScanAt(ts uint64) bool {
+	if len(s.pending) == 0 {
+		return s.resolved < ts
+	}
+	next, scansKeys := s.pending[0], func(step *pullerv1.SchemaStep) bool { return step.GetScanned() != nil }
+	return next.ts == ts && (len(scannedBy(next)) > 0 || slices.ContainsFunc(next.raw, scansKeys))
 }
 
 // awaitFirst waits for what the stream begins with.

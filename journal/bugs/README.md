@@ -419,6 +419,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A consumer of batches was told that its own latest position was stale](forgotten-departure-refuses-position.md)
 - [Deleting a subscription let a displaced consumer have a lease again](delete-revives-displaced-consumer.md)
 - [After a loss of etcd, successors no longer waited for some pullers' leases](takeover-overlaps-after-lost-etcd.md)
+- [A watermark came again over a table that had just been emptied](watermark-repeats-over-emptied-table.md)
 
 ### Destinations that are behind, or another's
 
