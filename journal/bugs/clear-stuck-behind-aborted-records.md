@@ -10,14 +10,11 @@
 
 **Test** `TestAClearGetsPastWhatTakesLongerThanTheTimeoutToRead`.
 
-**The reproduction.** The first one's limit of 120 s cannot be met while each part reads the topic: kcat takes 65 s for that, and two parts share the link. These lines measure the limit, and also forbid failures.
-On `9d9df55` both checks fail. After the fix the clear takes 129 s of 140, with none.
+**A second cause.** The clear then took 129 to 131 s, where the first reproduction allows 120. Reading the topic takes 65 s on that link, and each of two parts read it.
 
-```diff
-+began=$SECONDS; kcat -C -b "$bootstrap" -t t -e -q -X isolation.level=read_uncommitted >/dev/null || exit 2
-+LIMIT=$((2 * (SECONDS - began) + 10))
-+failures() { grep -rh --include='*.log' 'will try again' . | wc -l; }; before=$(failures)
- sub change s --remove-prefix gone/ --force; put o/later x
- check "the sink is past the clear within ${LIMIT:-120} s" settled s "${LIMIT:-120}"
-+check "no try fails" test "$(failures)" = "$before"
-```
+**Its fix.** The parts of one process share each fetch. One that is up to eight fetches ahead waits for the others, so nothing is cached. The reproduction now passes unchanged.
+A part waits only for one that is at an offset which it has itself asked for. Otherwise two whose fetches end at different offsets would pass each other in turns.
+
+**Cost.** Those parts read at the pace of the slowest. Parts in other processes still read for themselves, as all do before Kafka 2.8.
+
+**Test.** `TestPartsOfOneProcessShareTheFetchesOfAClear`.

@@ -50,6 +50,9 @@ type reader struct {
 	isolation int8
 	// stable is where the oldest open transaction begins in the partition last fetched, or else its end.
 	stable int64
+	// inConvoy says that it shares its fetches, the last of which are in trail.
+	inConvoy bool
+	trail    []fetchPoint
 
 	mu sync.Mutex
 	// deadline is the writer's, and nil once the reader is closed.
@@ -121,6 +124,8 @@ func (r *reader) renewDeadline() {
 
 // read visits a partition's committed records from next to its end, and moves next along.
 func (r *reader) read(partition int32, next *int64, visit func(*kgo.Record)) error {
+	r.joinConvoy()
+	defer r.leaveConvoy()
 	return r.readUntil(partition, next, r.ends[partition], visit)
 }
 
@@ -146,7 +151,7 @@ func (r *reader) readUntil(partition int32, next *int64, offset int64, visit fun
 
 // readSome is read for one fetch. It unpacks one batch at a time.
 func (r *reader) readSome(partition int32, next *int64, visit func(*kgo.Record)) error {
-	answer, err := r.fetch(partition, *next)
+	answer, err := r.fetchAbreast(partition, *next)
 	if errors.Is(err, kerr.TopicAuthorizationFailed) {
 		return fmt.Errorf("the user must be allowed to read the topic: %w", err)
 	}
@@ -199,18 +204,18 @@ func (r *reader) extend(partition int32) error {
 	return nil
 }
 
-func (r *reader) fetch(partition int32, offset int64) (answer kmsg.FetchResponseTopicPartition, _ error) {
+func (r *reader) prepareFetch(partition int32, offset int64) (*kmsg.FetchRequest, *kgo.Broker, error) {
 	w := r.w
 	if r.leaders == nil {
 		found := description{name: r.topic.name}
 		if err := describe(w.ctx, r.client, &found); err != nil {
-			return answer, err
+			return nil, nil, err
 		}
 		r.leaders = found.leaders
 	}
 	leader, known := r.leaders[partition]
 	if !known || leader < 0 {
-		return answer, kerr.LeaderNotAvailable
+		return nil, nil, kerr.LeaderNotAvailable
 	}
 	wanted := kmsg.NewFetchRequestTopicPartition()
 	wanted.Partition, wanted.FetchOffset, wanted.PartitionMaxBytes = partition, offset, fetchBytes
@@ -220,7 +225,11 @@ func (r *reader) fetch(partition int32, offset int64) (answer kmsg.FetchResponse
 	request := kmsg.NewPtrFetchRequest()
 	request.IsolationLevel, request.MinBytes, request.MaxBytes, request.MaxWaitMillis = r.isolation, 1, math.MaxInt32, int32(metadataAge.Milliseconds())
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: r.topic.name, TopicID: r.topic.topicID, Partitions: []kmsg.FetchRequestTopicPartition{wanted}}}
-	response, err := request.RequestWith(w.ctx, r.client.Broker(int(leader)))
+	return request, r.client.Broker(int(leader)), nil
+}
+
+func fetch(ctx context.Context, leader *kgo.Broker, request *kmsg.FetchRequest) (answer kmsg.FetchResponseTopicPartition, _ error) {
+	response, err := request.RequestWith(ctx, leader)
 	if err != nil {
 		return answer, err
 	}
