@@ -132,7 +132,7 @@ Sinks:
 
 - If TiDB changes a `DOUBLE` to `DOUBLE(30,2)` with no rewrite, a replica in MySQL rounds values that the store keeps. The SQL front cannot play that.
 - A webhook's `schema` that empties a table comes before the parts' clears, so the copy reads as whole in between. File sinks offer to skip a row that cannot be decoded.
-- A Kafka reader that is away for longer than `delete.retention.ms` misses deletes. A twin cluster passes for a successor until the first has migrated its register. A skipped change of key leaves the former key.
+- A Kafka reader that is away for longer than `delete.retention.ms` misses deletes. A skipped change of key leaves the former key.
 - A live backup of a folder is trusted if none of the markers that the sink reads has its files. Seen once: late uploads stay unlisted.
 - kfake's compaction raises the start offset, which stops a purge as if it were retention. Whether Kafka's does was not checked. Nor was the name of a partial index's condition, against TiDB.
 - `tail.py` acknowledges rows that a pipe still holds, and prints hashed ranges as plain ones.

@@ -142,6 +142,7 @@ func (d *delivery) newPart(turn Turn, refuse func(*change.Change, error) error) 
 			Rescan: func(ctx context.Context, set keys.Set) error {
 				return catalog.Rescan(ctx, d.Sink, d.part, turn.Session, set)
 			},
+			Knows: catalog.Knows,
 			Vouch: func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
 		},
 		Numbers: destination.Numbers{

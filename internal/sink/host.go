@@ -57,6 +57,8 @@ type Catalog interface {
 	// Owed and Rescan are a destination.Part's.
 	Owed(ctx context.Context, sink Sink, part int, session uint64) (keys.Set, error)
 	Rescan(ctx context.Context, sink Sink, part int, session uint64, set keys.Set) error
+	// Knows is a destination.Part's.
+	Knows(ctx context.Context, name string, id uint64) (bool, error)
 	// Standing returns, from a cache, how far every part has come. It fails with ABORTED unless session owns the part.
 	Standing(sink Sink, part int, session uint64) (Standing, error)
 	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.

@@ -56,7 +56,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
-- [A twin store takes over a topic that no upgraded sink has opened](twin-store-inherits-old-topic.md)
 
 ### PostgreSQL, files and their readers
 
@@ -510,6 +509,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A wider key lost a third of the rows in Flink](widened-key-changes-partition.md)
 - [A subscription that was made again refused its own topic](own-old-topic-taken-for-another-stores.md)
 - [A Kafka sink stopped at a topic that it never followed](unfollowed-expired-topic-stops-sink.md)
+- [A twin store took over a topic that no upgraded sink had opened](twin-store-inherits-old-topic.md)
 - [A clear never got past aborted records that took longer than `write-timeout` to read](clear-stuck-behind-aborted-records.md)
 - [A Debezium topic could not keep its former schema](former-debezium-schema-is-refused.md)
 - [A topic that had no snapshot kept its rows' former columns](unsnapshotted-topic-keeps-old-columns.md)

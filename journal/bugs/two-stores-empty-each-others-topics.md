@@ -8,7 +8,7 @@
 
 **Fix.** Format 2 of the register has the store's cluster id in each table's key, and gives each topic to one store. Records name their store too, and no purge or clear deletes another's. A sink of raw keys stops at another store's rows of its keys.
 A register for each store would have been simpler, but its name is the sink's identity, and operators have made and permitted it by hand.
-An entry of format 1 is migrated by the subscription whose id it has, or by one that follows any of that subscription's tables under the same id and name. So a twin cluster, with equal ids and names, is still taken for a successor until the first has migrated.
+An entry of format 1 is migrated by the subscription whose id it has, or by one that follows any of that subscription's tables under the same id and name, and is [known not to be a twin](twin-store-inherits-old-topic.md).
 Folders already name their subscription's id. A webhook's receiver cannot be asked who else writes to it.
 
 **Cost.** About 30 bytes in each record, before compression. A store that was restored under another cluster id needs other topics.

@@ -92,6 +92,15 @@ func (c *Catalog) succeed(ctx context.Context, a *acceptance, spec Spec) error {
 	return c.askForPlace(ctx, a, placeOf(a.head), shape.ranges.Union(owed.clear), spec.Claim)
 }
 
+// Knows reports whether this catalog has a subscription, or remembers deleting it.
+func (c *Catalog) Knows(ctx context.Context, name string, id uint64) (bool, error) {
+	if sub := c.Cached(name); sub != nil && sub.ID == id {
+		return true, nil
+	}
+	tombstone, err := c.readTombstone(ctx, &acceptance{name: name, head: new(catalogv1.Head)})
+	return tombstone.Id == id, err
+}
+
 // readTombstone returns that of a new name, which is empty if there is none. It must be called before
 // stage gives a its timestamp, and publish then fails if the name has another tombstone.
 func (c *Catalog) readTombstone(ctx context.Context, a *acceptance) (*catalogv1.Tombstone, error) {

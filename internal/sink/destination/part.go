@@ -60,6 +60,8 @@ type Catalog struct {
 	Owed func(context.Context) (keys.Set, error)
 	// Rescan begins an epoch in which some keys are cleared, and their rows come again.
 	Rescan func(context.Context, keys.Set) error
+	// Knows reports whether a subscription is this cluster's, or was until lately.
+	Knows func(ctx context.Context, name string, id uint64) (bool, error)
 	// Vouch must be asked before a Committer replaces its parts' positions. It fails
 	// if they show that rows are missing, and otherwise returns the position to put in their place.
 	Vouch func(Holdings) ([]byte, error)

@@ -33,7 +33,11 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		case err != nil:
 			return err
 		case !s.Lead:
-			maps.Copy(w.register.tables, w.findUnmigrated())
+			unmigrated, err := w.findUnmigrated()
+			if err != nil {
+				return err
+			}
+			maps.Copy(w.register.tables, unmigrated)
 			return w.follow(w.topicsOf(defined))
 		case s.Listed != nil:
 			return w.matchList(defined)

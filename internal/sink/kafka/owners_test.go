@@ -94,6 +94,7 @@ func (f fixture) writeFirstRegister(shape string, id int64, name, key string, su
 func TestEachStoreMigratesItsOwnEntriesOfTheFirstFormat(t *testing.T) {
 	f := newFixture(t)
 	one, two, heir := f.openAt(1, "{table}?"), f.openAt(2, "{table}?"), f.openAt(3, "{table}?")
+	heir.part.Knows = func(_ context.Context, _ string, id uint64) (bool, error) { return id == 50, nil }
 	for id, subscription := range []uint64{101, 101, 102, 102, 50} {
 		name := fmt.Sprint("t", id)
 		f.writeFirstRegister("protocol=canal-json", int64(id), name, "VARCHAR", subscription)

@@ -137,24 +137,37 @@ func applyTo[K comparable, V any](entries map[K]V, key K, value []byte) (underst
 	return err == nil
 }
 
-// findUnmigrated returns this store's entries of format 1, which name no store. Those of this subscription are.
-// So are those of one that has had any of its tables under the same id and name, as a predecessor has.
-func (w *tableWriter) findUnmigrated() map[int64]tableEntry {
-	old, own := map[int64]tableEntry{}, map[uint64]bool{w.part.ID: true}
+// findUnmigrated returns this store's entries of format 1, which name no store. Those of this subscription are. So are those of one
+// that has had any of its tables under the same id and name, if the catalog or the topic shows that it was not a twin store's.
+func (w *tableWriter) findUnmigrated() (_ map[int64]tableEntry, err error) {
+	old, own, ownTopics := map[int64]tableEntry{}, map[uint64]bool{w.part.ID: true}, map[string]bool{}
 	for key, entry := range w.register.others {
-		if id, err := strconv.ParseInt(strings.TrimPrefix(key, tableKind+"/"), 10, 64); err == nil {
-			if old[id] = entry; w.tables[id] != nil && w.tables[id].name() == entry.tableName {
-				own[entry.SubscriptionID] = true
+		if id, err := strconv.ParseInt(strings.TrimPrefix(key, tableKind+"/"), 10, 64); err == nil && w.register.tables[id].Topic == "" {
+			old[id], ownTopics[entry.Topic] = entry, ownTopics[entry.Topic] || entry.SubscriptionID == w.part.ID
+		}
+	}
+	for id, entry := range old {
+		switch _, asked := own[entry.SubscriptionID]; {
+		case w.tables[id] == nil || w.tables[id].name() != entry.tableName:
+		case ownTopics[entry.Topic] || w.register.topics[entry.Topic].Store == w.register.store:
+			own[entry.SubscriptionID] = true
+		case !asked:
+			if own[entry.SubscriptionID], err = w.part.Knows(w.ctx, entry.Subscription, entry.SubscriptionID); err != nil {
+				return nil, err
 			}
 		}
 	}
 	maps.DeleteFunc(old, func(_ int64, entry tableEntry) bool { return !own[entry.SubscriptionID] })
-	return old
+	return old, nil
 }
 
 // migrate gives those the present format. It leaves the others to their own stores.
 func (w *tableWriter) migrate() error {
-	for id, entry := range w.findUnmigrated() {
+	unmigrated, err := w.findUnmigrated()
+	if err != nil {
+		return err
+	}
+	for id, entry := range unmigrated {
 		if topic := w.register.topics[entry.Topic]; topic.Format == 1 {
 			if err := w.putTopic(entry.Topic, topic); err != nil {
 				return err

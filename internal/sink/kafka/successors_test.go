@@ -1,10 +1,8 @@
 package kafka
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -41,10 +39,10 @@ func TestATwinStoreIsRefusedATopicOfTheFirstFormat(t *testing.T) {
 	f := newFixture(t)
 	twin := f.openAt(2, "{table}?")
 	f.writeFirstRegister("protocol=canal-json", 5, "t", "VARCHAR", f.openAt(1, "{table}?").part.ID)
-	wrong := errors.New("the second store has taken the first one's topic")
-	if err := twin.list(newDefinition(5, "t")); err != nil {
-		sinktest.Stops(t, err, "another store")
-		wrong = nil
-	}
-	testtool.KnownIssue(t, "twin-store-inherits-old-topic", wrong)
+	sinktest.Stops(t, twin.list(newDefinition(5, "t")), "delete that one if nobody needs it")
+	must(t, f.DeleteTopic("t"))
+	twin = f.openAt(2, "{table}?")
+	must(t, twin.list(newDefinition(5, "t")), twin.deliver(edit(5, 1, "", "2=b")))
+	must(t, twin.list(newDefinition(5, "t")), twin.replace(newDefinition(5, "t"), nil))
+	f.expectMessages("t", "INSERT t 2=b", "DELETE t 2=b")
 }

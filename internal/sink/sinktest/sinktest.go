@@ -37,6 +37,7 @@ func Part(session uint64) destination.Part {
 			TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
 			Owed:           func(context.Context) (keys.Set, error) { return nil, nil },
 			Rescan:         func(context.Context, keys.Set) error { return nil },
+			Knows:          func(context.Context, string, uint64) (bool, error) { return false, nil },
 			Vouch:          func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
 		},
 		Numbers: destination.Numbers{Reserve: func(context.Context, uint64) (func(context.Context, uint64), error) {
