@@ -595,6 +595,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`verify` of idle files found their history gone](verify-idle-files-history-gone.md)
 - [A replica took an ENUM's empty member and its invalid value for one key](empty-enum-keys-collide.md)
 - [Deleting a removed table's folder stalled a file sink](deleted-table-folder-stalls-file-sink.md)
+- [A DDL's clears that went ahead in markers of their own were not known as its](shed-clears-hide-their-ddl.md)
 - [The files' readers gave a table as whole during its import](files-read-as-whole-in-import.md)
 - [A rescan just after a seek left no marker from which to read](rescan-in-seek-spoils-pruning.md)
 - [File sinks wrote to an etcd that was over 75% full](file-sinks-fill-etcd.md)

@@ -41,7 +41,7 @@ func (w *writer) shedClears() error {
 		if fitting == len(w.next.Clear) {
 			break
 		}
-		rest, cleared := w.next.Clear[fitting:], w.cleared
+		rest, cleared, schema := w.next.Clear[fitting:], w.cleared, w.next.Schema
 		w.next.Clear, w.next.Epoch, w.cleared = w.next.Clear[:fitting], w.epoch, nil
 		if err := w.describeCoverage(); err != nil {
 			return err
@@ -49,7 +49,7 @@ func (w *writer) shedClears() error {
 		if err := w.addNext(destination.Checkpoint{Position: w.last.Position, ResumeTS: w.last.ResumeTS}); err != nil {
 			return err
 		}
-		w.next.Clear, w.cleared = rest, cleared
+		w.next.Clear, w.cleared, w.next.Schema = rest, cleared, schema
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"testing"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -71,4 +72,20 @@ func TestAMarkerThatCannotBeDividedStopsTheSink(t *testing.T) {
 	must(t, w.Write(sinktest.Changes(slices.Repeat([]string{fillsAFile}, 100)...)))
 	w.Full()
 	sinktest.Stops(t, w.Flush(at("1")), "raise that limit")
+}
+
+func TestReadersKnowADDLsClearsThoughTheyGoAhead(t *testing.T) {
+	f, tables := parquetFixture(t, ""), []*fairfeedv1.Table{sinktest.Table(1, "a"), sinktest.Table(3, "b"), sinktest.Table(5, "c")}
+	w := f.openTables(tablesPart(t, 1, 1<<30), tables...)
+	ddl := destination.Schema{TS: 3}
+	for _, table := range tables {
+		must(t, w.writeRows(sinktest.Row(table.Id, 1, "text", 2)))
+		ddl.Changes = append(ddl.Changes, &fairfeedv1.TableChange{Before: table, After: table, Emptied: true})
+	}
+	must(t, w.Flush(whole))
+	w.markers.TooLarge(200)
+	if must(t, w.Define(ddl), w.Flush(whole)); w.last.Sequence < 3 {
+		t.Fatal("no clear went ahead")
+	}
+	f.expectFromDuckDB("SELECT count(*) FROM table_files; SELECT count(*) FROM table_rows('shop', 'a')", "0 0")
 }

@@ -55,6 +55,10 @@ func (t *tableWriter) Define(schema destination.Schema) error {
 	if err != nil || len(voided.Bounds()) == 0 {
 		return err
 	}
+	if err := t.fillLostNumbers(); err != nil {
+		return err
+	}
+	t.next.Schema = &markerSchema{TS: schema.TS, Files: []listed{}} // Clears that go ahead must show that they are a DDL's.
 	return t.Clear(voided, schema.TS)
 }
 
