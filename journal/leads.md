@@ -135,7 +135,6 @@ Sinks:
 - A Kafka reader that is away for longer than `delete.retention.ms` misses deletes. A skipped change of key leaves the former key.
 - A live backup of a folder is trusted if none of the markers that the sink reads has its files. Seen once: late uploads stay unlisted.
 - kfake's compaction raises the start offset, which stops a purge as if it were retention. Whether Kafka's does was not checked. Nor was the name of a partial index's condition, against TiDB.
-- `tail.py` acknowledges rows that a pipe still holds, and prints hashed ranges as plain ones.
 
 Stalls and tests:
 

@@ -11,9 +11,13 @@ packages grpcio and protobuf, and the API's messages:
 """
 
 import dataclasses
+import fcntl
 import itertools
 import os
+import select
+import stat
 import sys
+import termios
 import threading
 import time
 from collections.abc import Iterator
@@ -32,6 +36,7 @@ ACK_TIMEOUT_S = 2.0
 # A working stream has an event every second, if only a heartbeat.
 SILENCE_S = 4.0
 RETRY_S = 0.5
+PIPE_POLL_MS = 5
 # CANCELLED is how a silent stream ends.
 TEMPORARY = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.CANCELLED)
 
@@ -101,6 +106,25 @@ def subscribe(channel: grpc.Channel, request: pb.SubscribeRequest) -> Iterator[p
         yield event
 
 
+def finish_output() -> None:
+    """Returns once what was printed is on disk, or has been read from its pipe."""
+    sys.stdout.flush()
+    mode = os.fstat(sys.stdout.fileno()).st_mode
+    if stat.S_ISREG(mode):
+        os.fsync(sys.stdout)
+    closing = select.poll()
+    closing.register(sys.stdout, select.POLLERR)
+    while stat.S_ISFIFO(mode) and any(fcntl.ioctl(sys.stdout, termios.FIONREAD, bytes(4))):
+        if closing.poll(PIPE_POLL_MS):
+            sys.exit("the pipe's reader has gone")
+
+
+def describe(keys: pb.PartKeys) -> list[str]:
+    """Of a hashed range, only some keys are the part's."""
+    share = f"WHERE crc32(key) % {keys.parts} == {keys.part}"
+    return [f"{r.start!r} {r.end!r}" for r in keys.ranges] + [f"{r.start!r} {r.end!r} {share}" for r in keys.hashed_ranges]
+
+
 def follow(channel: grpc.Channel, request: pb.SubscribeRequest) -> None:
     """Reads one stream, keeping request up to date so that it resumes the next."""
     acked_at = 0.0
@@ -115,15 +139,14 @@ def follow(channel: grpc.Channel, request: pb.SubscribeRequest) -> None:
                 print(change.commit_ts, pb.Change.Op.Name(change.op), change.key, change.value)
         elif kind == "clear":
             # A program that keeps a copy must delete these keys from it.
-            for keys in (*event.clear.ranges, *event.clear.hashed_ranges):
-                print("CLEAR", keys.start, keys.end)
+            for keys in describe(event.clear):
+                print("CLEAR", keys)
         elif kind == "reassigned":
             # A part that keeps a copy of its own must delete all other keys from it.
-            kept = (*event.reassigned.ranges, *event.reassigned.hashed_ranges)
-            print("KEEP", *((keys.start, keys.end) for keys in kept))
+            print("KEEP", ", ".join(describe(event.reassigned)))
         elif kind == "checkpoint":
             # Finish with the rows before taking the position that covers them.
-            sys.stdout.flush()
+            finish_output()
             request.position = event.checkpoint.position
             # The stream has got beyond what held it up.
             if event.checkpoint.watermark > request.last_watermark:

@@ -418,6 +418,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Deleting a subscription let a displaced consumer have a lease again](delete-revives-displaced-consumer.md)
 - [After a loss of etcd, successors no longer waited for some pullers' leases](takeover-overlaps-after-lost-etcd.md)
 - [A watermark came again over a table that had just been emptied](watermark-repeats-over-emptied-table.md)
+- [The Python example acknowledged unread rows, and overstated clears](python-example-acknowledges-unread-rows.md)
 
 ### Destinations that are behind, or another's
 
