@@ -17,7 +17,9 @@ const (
 	// A row group is held until it is whole, so it should be small. But its least and greatest values are held
 	// until the file ends, so large rows need few groups. Within these sizes, it is groupRows times its largest row.
 	minGroupBytes, maxGroupBytes = 4 << 20, 16 << 20
-	groupRows                    = 512
+	groupRows                    = 32
+	// maxBoundsBytes of those values end the file, since the library cannot cut them short.
+	maxBoundsBytes = 8 << 20
 	// The columns share allPagesBytes for the pages that they are filling.
 	leastPageBytes, allPagesBytes = 1 << 10, 1536 << 10
 )
@@ -39,6 +41,8 @@ type parquetWriter struct {
 	run [][]parquet.Value
 	// These count the rows' bytes before compression.
 	runBytes, groupBytes, largestRowBytes int
+	// boundsBytes is about what the finished row groups' least and greatest values take.
+	boundsBytes int
 }
 
 type countingWriter struct {
@@ -73,11 +77,12 @@ func newLayoutWriter(l layout, codec compress.Codec, expectedBytes int) *parquet
 }
 
 func (w *parquetWriter) begin(out io.Writer) {
-	w.out = countingWriter{Writer: out}
+	w.out, w.boundsBytes = countingWriter{Writer: out}, 0
 	w.writer.Reset(&w.out)
 }
 
 func (w *parquetWriter) setTime(time.Time) {}
+func (w *parquetWriter) full() bool        { return w.boundsBytes >= maxBoundsBytes }
 func (w *parquetWriter) size() int64       { return w.out.written + int64(w.groupBytes+w.runBytes) }
 
 func (w *parquetWriter) write(c *change.Change) error {
@@ -96,6 +101,7 @@ func (w *parquetWriter) settle() error {
 	if err := w.endRun(); err != nil || w.groupBytes < min(max(groupRows*w.largestRowBytes, minGroupBytes), maxGroupBytes) {
 		return err
 	}
+	w.boundsBytes += 2 * w.largestRowBytes
 	w.groupBytes, w.largestRowBytes = 0, 0
 	return w.writer.Flush()
 }
