@@ -16,4 +16,10 @@ That is not only so for a handover. In `TestAClearThatANewProcessRepeatsTakesNot
 
 A mark for each finished partition, in a consumer group's offsets, would divide the time by the number of partitions. It would not close the bug, since one partition can outlast a process too. It also needs a right that users have not given, and risks deletes to save time, so it was not built. No refusal applies: the result is right, and only late.
 
+Three more designs were weighed, and not built:
+
+- A clear's notice shows that it is finished, so a repeat could read on from there. That would pass the test below, and help no clear that is cut short.
+- The tally could be logged in aborted records. The next process must then read that log, and every other reader must download it, so it only divides the time.
+- Reading backward needs to remember only the keys whose last record must stay: another's row, or a new one. A deleted key may be deleted again. In a topic of one subscription that set is empty at first, and the progress is just an offset. This is the one left to try. It needs another survey for tables' purges too, and a rule for readers who go by versions.
+
 **Test** `TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew`, which is expected to fail.

@@ -16,6 +16,8 @@
 
 Letting a folder take a subscription of its owner's name was built, and dropped. In a trial with the owner still alive, the namesake put its rows into the owner's chain, and the owner went on after them. It was not built for tables, to which the same reasons apply.
 
+A Kafka sink now takes [a tombstone as proof](twin-store-inherits-old-topic.md) that a predecessor was of the same store. That was weighed here too, and not built. It does not show that the owner is gone, and the manual's step leaves none.
+
 An option that gives the operator's word would be no shorter than emptying the place, which gives it already.
 The manual's step now says so, and the import's hint names its own remedies.
 

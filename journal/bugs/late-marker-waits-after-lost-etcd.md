@@ -6,7 +6,9 @@
 
 **Cause.** [A fix of lost data](forgotten-acks-hide-restore.md). With its acknowledgements forgotten, any number up to the ceiling may be the backup's. The late marker looks just like one that a restore has brought ahead of its files.
 
-**What was tried.** No change. Removing such a marker is what lost rows, and nothing tells the sink when a restore is over.
+**What was tried.** Removing such a marker is what lost rows. So it was set aside under another name, and put back at a later flush if its files had come. That passed the test below, and 40 seeded orders of a restore.
+It failed `TestABackupIsWholeAtItsRestoresEndThoughAcknowledgementsWereLost`. At the restore's end an empty marker stood in the place of the backup's, and a reader who then passed that number would miss its rows. If the sink is paused or moved, it stays there.
+The wait loses nothing, so it was kept.
 
 **To avoid it.** Once the restore is over, delete the marker. The sink then goes on by itself.
 

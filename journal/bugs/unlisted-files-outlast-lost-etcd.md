@@ -6,7 +6,9 @@
 
 **Cause.** [A fix of lost data](forgotten-acks-hide-restore.md). Without its acknowledgements, the sink cannot tell an intact folder from one whose restore has brought a marker's files and not yet the marker. So it deletes nothing of an earlier session.
 
-**What was tried.** No change. Undoing that fix would lose rows again, and nothing tells the sink when a restore is over.
+**What was tried.** A file was deleted if its writer had left an intent for the number before, and none for its own. That passed the test below, and 40 seeded orders of a restore.
+It lost rows in the order of `TestABackupIsWholeAtItsRestoresEndThoughAcknowledgementsWereLost`, which brings a file before its intent. That folder is just what a crash leaves, and etcd knows no more, so any rule that deletes in one case does so in the other.
+Waiting an hour would only make the loss rarer, since nothing tells the sink when a restore is over.
 
 **To avoid it.** Once the sink delivers again and no restore is under way, delete the files that the marker of their number does not list.
 
