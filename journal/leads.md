@@ -131,7 +131,6 @@ Restores, imports and holds:
 Sinks:
 
 - If TiDB changes a `DOUBLE` to `DOUBLE(30,2)` with no rewrite, a replica in MySQL rounds values that the store keeps. The SQL front cannot play that.
-- A Kafka sink that took over from TiCDC with no snapshot cannot delete TiCDC's rows at a `TRUNCATE` or a rename. The manual says that it never deletes those, and also that copies stay right.
 - If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
 - A Kafka reader that is away for longer than `delete.retention.ms` misses deletes. A skipped change of key leaves the former key.
 - A live backup of a folder is trusted if none of the markers that the sink reads has its files. Seen once: late uploads stay unlisted.

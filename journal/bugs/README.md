@@ -56,6 +56,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
+- [A topic that had no snapshot gets no deletes of the rows from before it](unsnapshotted-topic-keeps-truncated-rows.md)
 
 ### PostgreSQL, files and their readers
 
