@@ -141,7 +141,7 @@ Stalls and tests:
 - Under API v2, a page of a shard with a rounded end has no end key, which a node would refuse. Sorters share memory and disk with no fairness.
 - The scheduler orders a DDL's scan by its subscription's start. A piece still waits for its consumer with a message in hand. `cluster wait` ignores `--sinks=only` processes.
 - A Latin-1 `X-Forwarded-For`, or a query with both a bad escape and a Latin-1 byte, gives an internal error.
-- **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept, and the same steps passed before and after.
+- **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.
 - Seen once: `TestARowThatNoStreamCanCarryStopsTheSink` failed with a reset connection, and then passed ten runs.
 - Seen twice, beside hundreds of shell scripts: a test's process got a signal that its test had not sent. Process ids wrapped every 95 s, and those scripts signal ids that have ended, so they are the likely senders.
 

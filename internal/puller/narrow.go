@@ -28,6 +28,9 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 		return nil, position.Changed()
 	}
 	n := &pipeline.Narrowing{Stopped: func(ts uint64, reason string) {
+		if plan.Reader.Session == 0 { // A peek disturbs nobody.
+			return
+		}
 		ctx, cancel := context.WithTimeout(ctx, noteStopTimeout)
 		defer cancel()
 		if err := p.catalog.NoteStop(ctx, sub, plan.Reader.Part, ts, reason); err != nil {

@@ -641,6 +641,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A replica refused its predecessor's table although that was empty](emptied-table-still-refused.md)
 - [Held definitions were blamed on the consumer](held-definitions-blame-the-consumer.md)
 - [A stopped stream read "running", and its remedy was refused](online-alter-remedy-fails.md)
+- [A peek marked its subscription as failed](peek-fails-the-subscription.md)
 - [Leaving a table out failed at the view that had made it necessary](remove-table-remedy-fails-under-view.md)
 - [A DDL's scan was timed from the subscription's start](rescan-blames-the-wrong-limit.md)
 - [Second copies counted as first ones](second-copies-count-as-first.md)
