@@ -86,6 +86,15 @@ The doomed attempt goes on to its flush, so that 200 such tables cost one retry 
 | PostgreSQL, snapshot | 64, 55, 66 | 61, 75, 66 |
 | PostgreSQL, changes | 29, 29, 22 | 30, 37, 37 |
 
+It was the same when measured again, with widening and the other later fixes:
+
+| | `f4bab5e9` | With all the fixes |
+|---|---|---|
+| MySQL, snapshot | 38, 41, 38 | 39, 37, 48 |
+| MySQL, changes | 17, 15, 21 | 15, 16, 24 |
+| PostgreSQL, snapshot | 73, 63, 59 | 69, 76, 76 |
+| PostgreSQL, changes | 31, 30, 33 | 28, 30, 34 |
+
 An index over an expression, in a table with no primary key, crashes [the SQL front's own replica](sql-front.md). A sink's replica is not affected, and `TestReplicas` has the case.
 
 ## Suspicions that were ruled out
