@@ -19,6 +19,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -52,6 +53,8 @@ type Client struct {
 	options []grpc.DialOption
 
 	layoutCalls singleflight.Group
+	// layoutPolls lets one narrowed stream ask for all.
+	layoutPolls *rate.Limiter
 	// opening outlasts a call, since a gateway's consumers come back for another.
 	opening wait.Patience
 }
@@ -78,7 +81,7 @@ func newClient(pullers *roster, options []grpc.DialOption) *Client {
 	return &Client{
 		FairfeedClient: api, puller: pullerv1.NewPullerClient(conn), conn: conn, options: options,
 		leases: newLeaseHolder(conn, peers.New(options...)), acks: newAckQueue(api),
-		opening: wait.Patience{Least: callTimeout, Most: maxPatience},
+		opening: wait.Patience{Least: callTimeout, Most: maxPatience}, layoutPolls: rate.NewLimiter(rate.Every(layoutInterval), 1),
 	}
 }
 

@@ -54,7 +54,7 @@ func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options,
 
 // source lacks only Open.
 func (c *Client) source(memory *budget.Bytes) pipeline.Source {
-	return pipeline.Source{Merge: merge.Config{Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: memory}, ThroughPuller: c.readGateway}
+	return pipeline.Source{Merge: merge.Config{Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: memory}, ThroughPuller: c.readNarrowed}
 }
 
 // directCluster reads from each puller itself, and asks any of them for the layout.

@@ -45,6 +45,11 @@ type fakeCluster struct {
 	subscribes []*fairfeedv1.SubscribeRequest
 	tokens     []string
 	reading    int
+	// narrowed has the pullers merge. subscribeErr ends every call of Subscribe.
+	narrowed     bool
+	subscribeErr error
+	// unlisted is how many of the last pullers have yet to join.
+	unlisted int
 	// gateway has served the last call of Subscribe.
 	gateway *grpc.Server
 
@@ -111,7 +116,10 @@ func (c *fakeCluster) locked(do func()) {
 }
 
 func (c *fakeCluster) GetLayout(context.Context, *pullerv1.GetLayoutRequest) (*pullerv1.Layout, error) {
-	return &pullerv1.Layout{Version: 1, Slices: []*fairfeedv1.Slice{{Range: keys.Everything.Proto(), Pullers: c.addrs}}}, nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	listed := c.addrs[:len(c.addrs)-c.unlisted]
+	return &pullerv1.Layout{Version: uint64(len(listed)), Slices: []*fairfeedv1.Slice{{Range: keys.Everything.Proto(), Pullers: listed}}}, nil
 }
 
 func (c *fakeCluster) Probe(context.Context, *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
@@ -147,7 +155,7 @@ func (c *fakeCluster) Open(ctx context.Context, request *fairfeedv1.SubscribeReq
 	}
 	return &pullerv1.Plan{
 		TurnWaitMs: math.MaxUint32,
-		Reader:     reader, Position: token, Ranges: ranges.Proto(), ResumeTs: max(at.TS, 1), Layout: layout,
+		Reader:     reader, Position: token, Ranges: ranges.Proto(), ResumeTs: max(at.TS, 1), Layout: layout, Narrowed: c.narrowed,
 	}, err
 }
 
@@ -256,6 +264,7 @@ func (c *fakeCluster) Subscribe(request *fairfeedv1.SubscribeRequest, stream fai
 		c.subscribes, c.gateway = append(c.subscribes, request), c.servers[slices.Index(c.addrs, ends.LocalAddr.String())]
 	})
 	plan, err := c.Open(stream.Context(), request)
+	c.locked(func() { err = cmp.Or(err, c.subscribeErr) })
 	if err != nil {
 		return err
 	}

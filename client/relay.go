@@ -103,8 +103,7 @@ func (s *Stream) relay(event *fairfeedv1.SubscribeResponse, send func(*fairfeedv
 		if waitingFor == "" {
 			break
 		}
-		heartbeat := &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: &fairfeedv1.Heartbeat{WaitingFor: waitingFor}}
-		if err := send(&fairfeedv1.SubscribeResponse{Event: heartbeat}); err != nil {
+		if err := send(pipeline.Heartbeat(waitingFor)); err != nil {
 			return err
 		}
 	}

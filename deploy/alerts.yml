@@ -68,8 +68,14 @@ groups:
         annotations:
           summary: "Nobody reads {{ $value }} of the parts of {{ $labels.subscription }}, and the store keeps history for them."
 
+      # A part that is starting does not count once it has its stream, since a snapshot may wait its turn.
       - alert: FairfeedSinkFailing
-        expr: sum without (state) (max without (instance) (fairfeed_sink_parts{state!~"starting|delivering"})) > 0 unless ignoring (state) max without (instance) (fairfeed_subscription_state{state=~"paused|held"})
+        expr: >
+          sum without (state) (max without (instance) (
+            fairfeed_sink_parts{state!~"starting|delivering"}
+            or fairfeed_sink_parts{state="starting"} and ignoring (state) fairfeed_connected_consumers < fairfeed_parts
+          )) > 0
+          unless ignoring (state) max without (instance) (fairfeed_subscription_state{state=~"paused|held"})
         for: 2m
         labels: { severity: critical }
         annotations:

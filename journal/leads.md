@@ -51,7 +51,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions.
 - If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
 - After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
-- `Options.Gateway` gives no heartbeats while no puller answers.
 - Behind a slow proxy with deep buffers, a plain gRPC consumer may be dropped by the puller's keepalive.
 - Seen once: six calls of `Ack` timed out together.
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.

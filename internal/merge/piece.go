@@ -119,6 +119,11 @@ func Final(err error) bool {
 	}
 }
 
+// FailingPuller says in a heartbeat's words what a stream waits for after an error that is not final.
+func FailingPuller(address string, err error) string {
+	return fmt.Sprintf("puller %s (%s)", address, status.Convert(err).Message())
+}
+
 func (p *piece) run(ctx context.Context) error {
 	p.puller = cmp.Or(p.puller, p.owner())
 	for failures := 0; p.awaitGuide(ctx); {
@@ -137,7 +142,7 @@ func (p *piece) run(ctx context.Context) error {
 			failures = 0
 		default:
 			failures++
-			cause := fmt.Sprintf("puller %s (%s)", p.puller, status.Convert(err).Message())
+			cause := FailingPuller(p.puller, err)
 			_ = p.hand(ctx, report{message: &pullerv1.ReadResponse{WaitingFor: cause}, scanning: len(p.progress.unscanned) > 0}) // fails only with ctx
 		}
 		p.merger.layouts.refresh()

@@ -40,7 +40,7 @@ func timed(out Output) (_ Output, keepAlive func(func([]byte) error) func([]byte
 			if err := stage(encoded); err != nil || time.Since(used) < merge.HeartbeatAfter {
 				return err
 			}
-			return note(out.Event(heartbeat("the next checkpoint")))
+			return note(out.Event(Heartbeat("the next checkpoint")))
 		}
 	}
 	return Output{
@@ -49,6 +49,7 @@ func timed(out Output) (_ Output, keepAlive func(func([]byte) error) func([]byte
 	}, keepAlive
 }
 
-func heartbeat(waitingFor string) *fairfeedv1.SubscribeResponse {
+// Heartbeat returns that event.
+func Heartbeat(waitingFor string) *fairfeedv1.SubscribeResponse {
 	return &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Heartbeat{Heartbeat: &fairfeedv1.Heartbeat{WaitingFor: waitingFor}}}
 }

@@ -210,7 +210,7 @@ func (s *sequencer) passCheckpoint(event *fairfeedv1.SubscribeResponse) error {
 		return err
 	}
 	s.explained = time.Now()
-	return s.out.Event(heartbeat(awaited))
+	return s.out.Event(Heartbeat(awaited))
 }
 
 // mayScanAt reports whether the next schema change may be at ts, and bring rows anew.
@@ -230,7 +230,7 @@ func (s *sequencer) awaitFirst(ctx context.Context) (err error) {
 		case <-s.schemas.news:
 			err = s.takeNews()
 		case <-heartbeats:
-			err = s.out.Event(heartbeat(s.waitingFor))
+			err = s.out.Event(Heartbeat(s.waitingFor))
 		case <-ctx.Done():
 			err = ctx.Err()
 		}

@@ -22,7 +22,7 @@ func AwaitPlan(ctx context.Context, request *fairfeedv1.SubscribeRequest, open O
 		if !request.AnyPart || status.Code(err) != codes.AlreadyExists {
 			return plan, err
 		}
-		if err := send(heartbeat("a part to become free")); err != nil {
+		if err := send(Heartbeat("a part to become free")); err != nil {
 			return nil, err
 		}
 		if !wait.Sleep(ctx, spareRest) {

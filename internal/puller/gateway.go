@@ -3,6 +3,7 @@ package puller
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -11,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
+	"github.com/fairfeed/fairfeed/internal/front/security"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/pipeline"
@@ -37,6 +39,9 @@ func newGateway(p *Puller, service *admin.Service) *gateway {
 
 func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) error {
 	ctx := stream.Context()
+	if err := g.checkPeer(ctx, request.Name); err != nil {
+		return err
+	}
 	plan, err := pipeline.AwaitPlan(ctx, request, g.consumers.Open, stream.Send)
 	if err != nil {
 		return err
@@ -63,6 +68,18 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	if ctx.Err() != nil {
 		return status.FromContextError(ctx.Err()).Err()
+	}
+	return err
+}
+
+// checkPeer lets the peer token subscribe only as a sink or its comparison does.
+func (g *gateway) checkPeer(ctx context.Context, name string) error {
+	if !security.CallerIs(ctx, security.Peer) {
+		return nil
+	}
+	sub, err := g.consumers.catalog.Get(ctx, name)
+	if err == nil && sub.Options().Sink == "" {
+		return status.Error(codes.PermissionDenied, "a token with the role peer may subscribe only to a subscription that has a sink")
 	}
 	return err
 }

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/merge"
 )
 
 const (
@@ -45,7 +47,7 @@ func (d *delivery) connect(ctx context.Context, end context.CancelCauseFunc) (*c
 	if err != nil {
 		return nil, err
 	}
-	return d.host.Connect(ctx, grpc.WithChainUnaryInterceptor(whileUnserved(func(failure error) {
+	return d.host.Connect(ctx, whileUnserved(func(failure error) {
 		if ctx.Err() != nil {
 			return
 		}
@@ -54,32 +56,65 @@ func (d *delivery) connect(ctx context.Context, end context.CancelCauseFunc) (*c
 		if slices.ContainsFunc(running, func(address string) bool { return !slices.Contains(known, address) }) {
 			end(errPullersReplaced)
 		}
-	})))
+	})...)
 }
 
-// whileUnserved reports the latest failure every unservedAfter, for as long as no call is answered.
-func whileUnserved(report func(error)) grpc.UnaryClientInterceptor {
-	var mu sync.Mutex
-	var failingSince time.Time
-	due := func(code codes.Code) bool {
-		mu.Lock()
-		defer mu.Unlock()
-		switch {
-		case code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.Canceled:
-			failingSince = time.Time{}
-		case failingSince.IsZero():
-			failingSince = time.Now()
-		case time.Since(failingSince) >= unservedAfter:
-			failingSince = time.Now()
-			return true
-		}
-		return false
+// whileUnserved reports the latest failure every unservedAfter, for as long as no call is answered, or no stream of rows is.
+func whileUnserved(report func(error)) []grpc.DialOption {
+	calls, rows := &outage{report: report}, &outage{report: report}
+	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(calls.watchCall), grpc.WithChainStreamInterceptor(rows.watchRows)}
+}
+
+// outage times a run of failures.
+type outage struct {
+	report func(error)
+
+	mu    sync.Mutex
+	since time.Time
+}
+
+func (o *outage) note(err error) error {
+	if o.due(err) {
+		o.report(err)
 	}
-	return func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		err := invoke(ctx, method, request, reply, conn, options...)
-		if due(status.Code(err)) {
-			report(err)
-		}
-		return err
+	return err
+}
+
+func (o *outage) due(err error) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case err == nil || merge.Final(err): // The client hides only what it retries.
+		o.since = time.Time{}
+	case o.since.IsZero():
+		o.since = time.Now()
+	case time.Since(o.since) >= unservedAfter:
+		o.since = time.Now()
+		return true
 	}
+	return false
+}
+
+func (o *outage) watchCall(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	return o.note(invoke(ctx, method, request, reply, conn, options...))
+}
+
+func (o *outage) watchRows(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	stream, err := open(ctx, desc, conn, method, options...)
+	switch {
+	case method != fairfeedv1.Fairfeed_Subscribe_FullMethodName && method != pullerv1.Puller_Read_FullMethodName:
+		return stream, err
+	case err != nil:
+		return nil, o.note(err)
+	}
+	return watchedStream{stream, o}, nil
+}
+
+type watchedStream struct {
+	grpc.ClientStream
+	outage *outage
+}
+
+func (s watchedStream) RecvMsg(message any) error {
+	return s.outage.note(s.ClientStream.RecvMsg(message))
 }

@@ -197,13 +197,18 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 		ack = syncer.ack
 	}
 	startTS := cmp.Or(from.ResumeTS, turn.AckedTS)
+	watchful, _ := p.writer.(destination.Watchful)
 	flushed := func(checkpoint destination.Checkpoint, changes int) {
 		if checkpoint.Position != nil {
 			ack(checkpoint.Position)
 			d.pace.Settled()
 		}
 		d.host.written.Of(d.Name).Add(changes)
-		d.noteProgress(startTS, checkpoint, changes)
+		if watchful != nil && watchful.Flaw() != nil {
+			d.noteFlaw(watchful.Flaw())
+		} else {
+			d.noteProgress(startTS, checkpoint, changes)
+		}
 	}
 	if d.Tables {
 		p.strays, p.reachedTS = client.Keys{}, startTS
@@ -238,6 +243,13 @@ func (d *delivery) noteProgress(startTS uint64, checkpoint destination.Checkpoin
 		d.failures = 0
 	}
 	d.record(fairfeedv1.SinkStatus_DELIVERING, nil)
+}
+
+// noteFlaw keeps a flaw in the status for as long as it lasts, and logs it once.
+func (d *delivery) noteFlaw(flaw error) {
+	if shown := d.status(); shown.State != int32(fairfeedv1.SinkStatus_RETRYING) || shown.Error != describe(flaw) {
+		d.retrying(flaw)
+	}
 }
 
 // stamp puts a stamper between a pump and its committer.

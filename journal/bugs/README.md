@@ -378,6 +378,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Consumers, takeovers and gateways
 
+- [A narrowed stream never learned of new pullers](narrowed-consumer-loses-replaced-pullers.md)
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
 - [With one puller frozen, `consume --ack` displaced a live consumer](consume-displaces-when-a-puller-is-silent.md)
 - [A gateway that got SIGTERM freed its consumers' leases at once](stopped-gateway-frees-plain-lease.md)
@@ -624,6 +625,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Statuses and alerts
 
+- [A replica that lacked rows said that it was delivering](emptied-replica-fires-no-alert.md)
+- [A stream that every puller refused was retried in silence](refused-stream-is-retried-in-silence.md)
 - [Alerts depended on Prometheus's clock](alerts-trust-prometheus-clock.md)
 - [A late snapshot blamed its rate limit or its consumer, or nothing](late-snapshot-names-wrong-cause.md)
 - [An etcd that came back empty looked healthy](emptied-etcd-looks-healthy.md)

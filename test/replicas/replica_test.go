@@ -33,6 +33,8 @@ type replica struct {
 	skipped           bool
 	// kept, unless nil, serves every attempt, as in a sink that keeps running.
 	kept destination.Destination
+	// flaw is what the last owner that try started found amiss.
+	flaw error
 
 	// The present generation's stream lists some tables as of fromTS, and then brings batches.
 	fromTS  uint64
@@ -87,6 +89,7 @@ func (r *replica) try(batches ...batch) error {
 	r.batches = append(r.batches, batches...)
 	w, err := r.resume()
 	if w != nil {
+		r.flaw = w.Flaw()
 		w.Close()
 	}
 	return err
@@ -95,6 +98,7 @@ func (r *replica) try(batches ...batch) error {
 type writer interface {
 	destination.Committer
 	destination.TableWriter
+	destination.Watchful
 }
 
 func (r *replica) destination() destination.Destination {

@@ -55,12 +55,10 @@ var watermarkCases = map[string]func(*replica){
 		t := r.plain(1, "t")
 		r.load([]table{t}, t.put(1, 1))
 		for _, next := range []batch{at(20), at(30, t.put(2, 2))} {
-			var reported error
-			r.part.Report = func(err error) { reported = err }
 			r.exec("TRUNCATE @.t")
 			r.deliver(next)
 			r.expectNoWatermark()
-			sinktest.Fails(r, reported, "--rescan-table "+r.database+".t")
+			sinktest.Fails(r, r.flaw, "--rescan-table "+r.database+".t")
 			r.deliver(scan(next.ts+1, r.tables, t.put(1, 1)))
 			r.expectWhole("1:1")
 		}

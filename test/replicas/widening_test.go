@@ -170,12 +170,10 @@ var wideningCases = map[string]func(*replica){
 		r.needMySQL()
 		t := r.table(1, "t", 1, scaled("d", fairfeedv1.Column_DOUBLE, 20, 16))
 		r.exec("CREATE TABLE @.t (d double(20,16) PRIMARY KEY); INSERT INTO @.t VALUES (-0.3)")
-		var reported error
-		r.part.Report = func(err error) { reported = err }
 		r.takeOver(t)
 		r.deliver(at(20))
 		r.expectNoWatermark()
-		sinktest.Fails(r, reported, "--rescan-table")
+		sinktest.Fails(r, r.flaw, "--rescan-table")
 		r.deliver(scan(21, r.tables, t.put(-0.3)))
 		r.expectWhole("-0.3")
 	},

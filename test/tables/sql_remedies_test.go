@@ -3,6 +3,8 @@ package tables
 import (
 	"strings"
 	"testing"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
 func (g replicaRig) emptyATable(t *testing.T) {
@@ -14,8 +16,13 @@ func (g replicaRig) emptyATable(t *testing.T) {
 		t.Error("a table that was emptied has a watermark")
 	}
 	await(t, "the remedy is shown", func() bool { return strings.Contains(r.status().GetLastError(), "--rescan-table emptied.t") })
+	s.run("INSERT t VALUES (4)")
+	if r.reach("resume_ts"); r.status().GetState() != fairfeedv1.SinkStatus_RETRYING {
+		t.Errorf("a replica that lacks rows reads as %v", r.status())
+	}
 	r.command("change", "--rescan-table emptied.t --force")
 	r.mustEqual()
+	await(t, "it is delivering", func() bool { return r.status().GetState() == fairfeedv1.SinkStatus_DELIVERING })
 
 	r.pause()
 	r.command("delete", "--force")

@@ -45,18 +45,19 @@ func (p progress) lacks(t *Table) bool {
 	return slices.ContainsFunc(t.PhysicalIDs, func(id int64) bool { return p.Lacking[id] })
 }
 
-// reportLack says once for each table in turn why there is no watermark.
-func (w *writer) reportLack() {
-	if len(w.progress.Lacking) == 0 || w.skipped {
-		w.reported = nil
-		return
+// Flaw implements destination.Watchful. It names each table in turn, once nothing else keeps the watermark away.
+func (w *writer) Flaw() error {
+	p := &w.progress
+	if len(p.Lacking) == 0 || w.skipped || p.Watermark == 0 || p.Watermark < p.AheadTS {
+		return nil
 	}
-	if source := w.sources[slices.Min(slices.Collect(maps.Keys(w.progress.Lacking)))]; source != nil && source != w.reported {
-		w.reported = source
-		name := Name{source.Database, source.Name}
-		w.turn.Report(fmt.Errorf("the replica has no watermark, because %s was emptied there, never got all its rows, or has rounded some; run `fairfeed subscription change %s --rescan-table %s`",
-			name, w.turn.Name, asRule(name)))
+	source := w.sources[slices.Min(slices.Collect(maps.Keys(p.Lacking)))]
+	if source == nil {
+		return nil
 	}
+	name := Name{source.Database, source.Name}
+	return fmt.Errorf("the replica has no watermark, because %s was emptied there, never got all its rows, or has rounded some; run `fairfeed subscription change %s --rescan-table %s`",
+		name, w.turn.Name, asRule(name))
 }
 
 func anyRow(d Dialect, name Name) string { return "SELECT 1 FROM " + name.SQL(d) + " LIMIT 1" }

@@ -46,9 +46,8 @@ type writer struct {
 	guarded bool
 	// rewoundTS is where the stream began, until its first flush, if the tables had come further.
 	rewoundTS uint64
-	// unglanced has the ids of the tables that are next to be looked into. reported is the last that was said to lack rows.
+	// unglanced has the ids of the tables that are next to be looked into.
 	unglanced []int64
-	reported  *fairfeedv1.Table
 
 	// wanted has the stream's tables as of schemaTS by their ids, and sources by their physical ids.
 	wanted, sources map[int64]*fairfeedv1.Table
@@ -227,9 +226,6 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 		return err
 	}
 	w.progress, w.rewoundTS, w.guarded = next, 0, w.guarded && shown == 0
-	if next.Watermark != 0 && next.Watermark >= next.AheadTS {
-		w.reportLack()
-	}
 	w.unsynced, err = w.conn.Unsynced()
 	return err
 }
