@@ -36,7 +36,7 @@ func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options,
 		},
 	}
 	if options.Gateway {
-		return c.readGateway(ctx, s.request, out)
+		return pipeline.Relayed(ctx, s.request, out, c.readGateway)
 	}
 	for {
 		plan.Layout = c.conn.learn(plan.Layout)

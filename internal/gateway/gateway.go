@@ -91,6 +91,7 @@ func New(config Config) (*Gateway, error) {
 		}),
 	}
 	debug.SetMemoryLimit(g.heapBytes)
+	pipeline.SetHeapBytes(g.heapBytes)
 	debug.SetGCPercent(gcPercent)
 	return g, nil
 }

@@ -15,6 +15,8 @@ import (
 type Narrowing struct {
 	Rules         *view.Rules
 	ComparesBytes bool
+	// StoredBytes is the size of Rules in the catalog.
+	StoredBytes int
 	// KeepLineage stores that of Rules.
 	KeepLineage func(context.Context) error
 	// Stopped is told why the rules let the stream go no further than ts.

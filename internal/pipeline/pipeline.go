@@ -20,6 +20,9 @@ import (
 // Open returns a new plan for a request.
 type Open func(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error)
 
+// Read passes on a stream that a puller merges.
+type Read func(context.Context, *fairfeedv1.SubscribeRequest, Output) error
+
 // Narrow returns the rules of a plan that leaves out columns or rows.
 type Narrow func(context.Context, *pullerv1.Plan) (*Narrowing, error)
 
@@ -29,7 +32,7 @@ type Source struct {
 	Merge merge.Config
 	Open  Open
 	// ThroughPuller has a puller merge the stream, for good. It is nil in a puller.
-	ThroughPuller func(context.Context, *fairfeedv1.SubscribeRequest, Output) error
+	ThroughPuller Read
 	// Narrow is set only in a puller.
 	Narrow Narrow
 	// Sorting needs its Memory only if Merge.Plain is set.
@@ -64,7 +67,7 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 		plan := config.Plan
 		ResumeAtStart(request, plan)
 		if plan.Narrowed && s.ThroughPuller != nil {
-			return s.ThroughPuller(ctx, request, Output{config.Changes, sharing(out.Event)})
+			return Relayed(ctx, request, Output{config.Changes, out.Event}, s.ThroughPuller)
 		}
 		err := s.merge(ctx, config)
 		if !position.IsChanged(err) {

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -17,6 +18,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
+var errBacklogFull = errors.New("many schema changes wait for the consumer")
+
 // schemaReader reads a stream's leg of schemas. It does so through a merge of its own, which finds a puller that answers.
 type schemaReader struct {
 	news wait.Signal
@@ -25,6 +28,12 @@ type schemaReader struct {
 	// unresolved is by timestamp and then by key, so that what comes twice counts once.
 	unresolved map[uint64]map[string]*pullerv1.SchemaStep
 	told       told
+	// The tables as of startTS count among holdings as they come, and later schema changes in backlog.
+	startTS  uint64
+	holdings *holdings
+	backlog  backlog
+	// pausedTS is where the next leg begins.
+	pausedTS uint64
 
 	mu    sync.Mutex
 	fresh schemaNews
@@ -48,6 +57,8 @@ type schemaChange struct {
 	excluded []*fairfeedv1.TableChange
 	// whole says that the puller has named every table, or shown every prefix.
 	whole bool
+	// bytes is what it counts for in the backlog.
+	bytes int64
 }
 
 func (c *schemaChange) isEmpty() bool { return len(c.tables)+len(c.raw) == 0 && !c.whole }
@@ -58,18 +69,28 @@ type awaitedImport struct {
 	what string
 }
 
-func newSchemaReader() *schemaReader {
-	return &schemaReader{news: wait.NewSignal(), told: make(told), unresolved: make(map[uint64]map[string]*pullerv1.SchemaStep)}
+func newSchemaReader(rows merge.Config) *schemaReader {
+	return &schemaReader{
+		news: wait.NewSignal(), told: make(told), unresolved: make(map[uint64]map[string]*pullerv1.SchemaStep),
+		startTS: rows.Plan.ResumeTs, pausedTS: rows.Plan.ResumeTs - 1, holdings: definitions.open(), backlog: backlog{memory: rows.Memory, emptied: wait.NewSignal()},
+	}
 }
 
-func (r *schemaReader) run(ctx context.Context, rows merge.Config) error {
-	plan := rows.Plan
-	return merge.Run(ctx, merge.Config{
-		Plan: &pullerv1.Plan{
-			Reader: plan.Reader, Ranges: keys.Set{schema.Keys}.Proto(), ResumeTs: plan.ResumeTs - 1, Layout: plan.Layout, Established: true, ProbeRestMs: plan.ProbeRestMs,
-		},
-		Selection: &pullerv1.Selection{Schemas: true, FromTs: plan.ResumeTs}, Cluster: rows.Cluster, Memory: rows.Memory, Changes: r.collect, Event: r.handle,
-	})
+// run gives up its leg while the backlog is full, so that it waits with nothing that the rows may need.
+func (r *schemaReader) run(ctx context.Context, rows merge.Config) (err error) {
+	for plan := rows.Plan; err == nil; {
+		err = merge.Run(ctx, merge.Config{
+			Plan: &pullerv1.Plan{
+				Reader: plan.Reader, Ranges: keys.Set{schema.Keys}.Proto(), ResumeTs: r.pausedTS, Layout: plan.Layout, Established: true, ProbeRestMs: plan.ProbeRestMs,
+			},
+			Selection: &pullerv1.Selection{Schemas: true, FromTs: r.startTS}, Cluster: rows.Cluster, Memory: rows.Memory, Changes: r.collect, Event: r.handle,
+		})
+		if errors.Is(err, errBacklogFull) {
+			clear(r.unresolved)
+			err = r.backlog.awaitEmpty(ctx)
+		}
+	}
+	return err
 }
 
 func (r *schemaReader) collect(encoded []byte) error {
@@ -78,7 +99,11 @@ func (r *schemaReader) collect(encoded []byte) error {
 		if err := proto.Unmarshal(c.Value, step); err != nil {
 			return err
 		}
-		shareStep(step)
+		if shareStep(step); c.CommitTS == r.startTS {
+			if err := r.holdings.keep(step.GetTable().GetAfter()); err != nil {
+				return err
+			}
+		}
 		if r.unresolved[c.CommitTS] == nil {
 			r.unresolved[c.CommitTS] = make(map[string]*pullerv1.SchemaStep)
 		}
@@ -124,10 +149,19 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 		}
 	}
 	changes = slices.DeleteFunc(changes, (*schemaChange).isEmpty)
+	for _, c := range changes {
+		if c.excluded = nil; c.ts > r.startTS {
+			r.backlog.add(c)
+		}
+	}
 	r.update(func(n *schemaNews) {
 		n.changes, n.imports = append(n.changes, changes...), append(n.imports, imports...)
 		n.resolved, n.waitingFor = max(n.resolved, resolved), event.GetHeartbeat().GetWaitingFor()
 	})
+	if len(changes) > 0 && r.backlog.full() {
+		r.pausedTS = resolved
+		return errBacklogFull
+	}
 	return nil
 }
 

@@ -60,13 +60,14 @@ type sequencer struct {
 func newSequencer(config merge.Config, disk *scratch.Disk) *sequencer {
 	ts := config.Plan.ResumeTs
 	return &sequencer{
-		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(), held: sorter.New(config.Memory, disk), memory: config.Memory,
+		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(config), held: sorter.New(config.Memory, disk), memory: config.Memory,
 		part: keys.SetFromProto(config.Plan.Ranges), schemaTS: ts, limit: ts, floor: config.Plan.WatermarkFloor, imports: make([]awaitedImport, 1),
 	}
 }
 
 // merge is merge.Run, under a guide that is built on s.
 func (s *sequencer) merge(ctx context.Context, config merge.Config, guide merge.Guide) error {
+	defer s.schemas.backlog.release()
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -104,6 +105,7 @@ func (s *sequencer) plot(ts uint64, inExactSnapshot bool) (_ merge.Course, due *
 // pop takes the next schema change as passed on.
 func (s *sequencer) pop() *schemaChange {
 	next := s.pending[0]
+	s.schemas.backlog.remove(next)
 	s.pending[0], s.pending, s.schemaTS = nil, s.pending[1:], next.ts
 	return next
 }

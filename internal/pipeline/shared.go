@@ -1,6 +1,8 @@
 package pipeline
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -29,17 +31,33 @@ func shareChange(c *fairfeedv1.TableChange) {
 	}
 }
 
-// sharing is for the events of a stream that another process has merged.
-func sharing(send func(*fairfeedv1.SubscribeResponse) error) func(*fairfeedv1.SubscribeResponse) error {
-	return func(event *fairfeedv1.SubscribeResponse) error {
-		tables := event.GetTables().GetTables()
-		for i, table := range tables {
-			tables[i] = schema.Share(table, nil)
+// Relayed runs read, and shares and counts the definitions that it brings.
+func Relayed(ctx context.Context, request *fairfeedv1.SubscribeRequest, out Output, read Read) error {
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	holdings := definitions.open()
+	defer holdings.release()
+	send := holdings.counting(out.Event)
+	var refusal error
+	err := read(ctx, request, Output{out.Changes, func(event *fairfeedv1.SubscribeResponse) error {
+		if shareEvent(event); event.GetOpened() != nil {
+			holdings.release()
 		}
-		for _, c := range event.GetSchemaChange().GetTables() {
-			shareChange(c)
+		if refusal = send(event); refusal != nil {
+			refuse(refusal) // or read would blame its puller, and try another
 		}
-		return send(event)
+		return refusal
+	}})
+	return cmp.Or(refusal, err)
+}
+
+func shareEvent(event *fairfeedv1.SubscribeResponse) {
+	tables := event.GetTables().GetTables()
+	for i, table := range tables {
+		tables[i] = schema.Share(table, nil)
+	}
+	for _, c := range event.GetSchemaChange().GetTables() {
+		shareChange(c)
 	}
 }
 

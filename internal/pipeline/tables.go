@@ -23,9 +23,14 @@ import (
 func mergeTables(ctx context.Context, config merge.Config, s *sequencer, narrow Narrow) error {
 	t := &tableStream{sequencer: s, ids: make(map[int64]bool), shows: func(int64) bool { return true }}
 	t.filter, t.begin = t.followed, t.listTables
-	t.out.Event = func(event *fairfeedv1.SubscribeResponse) error { return config.Event(t.withIDs(event)) }
+	holdings := s.schemas.holdings
+	defer holdings.release()
+	t.out.Event = holdings.counting(func(event *fairfeedv1.SubscribeResponse) error { return config.Event(t.withIDs(event)) })
 	if t.narrow = func(whole []*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error) { return whole, nil }; config.Plan.Narrowed {
 		n, err := narrow(ctx, config.Plan)
+		if err == nil {
+			err = holdings.keepRules(n.StoredBytes)
+		}
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 	if sub.ID != plan.Reader.SubscriptionId || sub.Epoch != plan.Reader.Epoch {
 		return nil, position.Changed()
 	}
-	n := &pipeline.Narrowing{Stopped: func(ts uint64, reason string) {
+	n := &pipeline.Narrowing{StoredBytes: storedBytes(sub.Rules()), Stopped: func(ts uint64, reason string) {
 		if plan.Reader.Session == 0 { // A peek disturbs nobody.
 			return
 		}

@@ -61,6 +61,8 @@ const (
 	shardShare = 3
 	// catalogShare is the most that subscriptions may take, out of the others, while the largest is loaded.
 	catalogShare = 10
+	// definitionShare is the most that TiDB's definitions and their history may take, also out of the others.
+	definitionShare = 8
 	// History from the store and file sinks may take so many sixteenths of the disk from the log. Refills leave some of that to very hot keys.
 	historyDiskShare, refillDiskShare = 14, 10
 	// A longer memory tail would only save reading the disk.
@@ -139,7 +141,7 @@ type Puller struct {
 // Start connects to the store and joins the cluster. The caller then serves the
 // services of Register and calls Run.
 func Start(ctx context.Context, config Config) (*Puller, error) {
-	debug.SetMemoryLimit(heapOf(config.MemoryLimit)) // before the catalog is loaded
+	limitHeap(config.MemoryLimit) // before the catalog is loaded
 	var now uint64
 	p, err := keepConnecting(ctx, config, func(p *Puller) (err error) {
 		now, err = p.connect(ctx)
@@ -243,7 +245,7 @@ func (p *Puller) assemble(now uint64) {
 	p.starts, p.started = start.New(p.feed, p.catalog, layout), time.Now()
 	leases := lease.New(lease.Config{Catalog: p.catalog, Etcd: p.etcd, Self: config.Advertise, Peers: p.otherMembers, Dial: p.peers.Conn})
 	p.tables = tables.New(tables.Config{
-		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, Logger: config.Logger,
+		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, MemoryBytes: p.memoryShare(definitionShare), Logger: config.Logger,
 		Imports: imports.New(imports.Config{
 			Etcd: p.pdEtcd, Placement: p.store, FirstRow: p.backfill.FirstRow, Copy: scratch.Keep(filepath.Join(config.DataDir, "imports.json")), Logger: config.Logger,
 		}),
@@ -260,7 +262,7 @@ func (p *Puller) assemble(now uint64) {
 	p.sinks = p.newSinkHost(sinkShare, p.backfill.Disk)
 	p.consumers = consumers{p.legs, p.catalog, leases}
 	p.gateway = newGateway(p, admin.New(admin.Config{
-		Sinks: adminSinks{p.sinks}, AwaitHeard: leases.AwaitHeard, Tables: p.tables,
+		Sinks: adminSinks{p.sinks}, AwaitHeard: leases.AwaitHeard, CheckStreams: p.checkStreamsFit, Tables: p.tables,
 		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: config.ScanCap, Logger: config.Logger, Metrics: config.Metrics,
 	}))
 

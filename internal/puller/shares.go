@@ -1,9 +1,16 @@
 package puller
 
 import (
+	"runtime/debug"
+	"strings"
+
 	"github.com/dustin/go-humanize"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
 // programBytes is the program's own code, which is resident but outside the runtime's limit.
@@ -22,6 +29,11 @@ func shareOf(memoryLimit, sixteenths int64) int64 {
 
 // heapOf leaves an eighth of what is spared to code that is rarely run.
 func heapOf(memoryLimit int64) int64 { return shareOf(memoryLimit-spared(memoryLimit)/8, heapShare) }
+
+func limitHeap(memoryLimit int64) {
+	debug.SetMemoryLimit(heapOf(memoryLimit))
+	pipeline.SetHeapBytes(heapOf(memoryLimit))
+}
 
 func (p *Puller) memoryShare(sixteenths int64) int64 {
 	return shareOf(p.config.MemoryLimit, sixteenths)
@@ -52,4 +64,17 @@ func (p *Puller) checkCatalogFits() error {
 	}
 	return status.Errorf(codes.FailedPrecondition, "the cluster's subscriptions do not fit in this --memory-limit; raise it to %s or more",
 		humanize.IBytes(uint64(need*16/catalogShare+programBytes)))
+}
+
+// checkStreamsFit refuses a subscription to so many physical ids if the pullers must merge its parts, and could not even with no others.
+func (p *Puller) checkStreamsFit(spec *fairfeedv1.SubscriptionSpec, ids int) error {
+	rules := catalog.RulesOf(spec)
+	if len(spec.Tables) == 0 || !rules.Narrow() && (spec.Sink == "" || p.config.Sinks.Off) {
+		return nil
+	}
+	return pipeline.CheckRoom(max(int(spec.Parts)/max(len(p.member.View().Members), 1), 1), ids, storedBytes(rules))
+}
+
+func storedBytes(rules catalog.Rules) int {
+	return len(strings.Join(rules.Columns, "")) + len(strings.Join(rules.Where, "")) + len(rules.Lineage)
 }

@@ -3,7 +3,6 @@ package puller
 import (
 	"context"
 	"net"
-	"runtime/debug"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -18,7 +17,7 @@ type SinkProcess struct{ p *Puller }
 
 // StartSinks is Start for a process that runs only sinks.
 func StartSinks(ctx context.Context, config Config) (SinkProcess, error) {
-	debug.SetMemoryLimit(heapOf(config.MemoryLimit))
+	limitHeap(config.MemoryLimit)
 	p, err := keepConnecting(ctx, config, func(p *Puller) error { return p.openCatalog(ctx) })
 	if err != nil {
 		return SinkProcess{}, err

@@ -40,7 +40,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
 - [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 - [A sink's parts take more memory than is set aside for them](sink-parts-pass-their-memory.md) (partly fixed)
-- [Definitions are under no budget](definitions-have-no-budget.md)
 
 ### Exports, imports and etcd
 
@@ -184,6 +183,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Memory
 
+- [Definitions were under no budget](definitions-have-no-budget.md)
 - [One delete across many nodes took a puller to nearly three times its limit](each-node-takes-its-own-buffer.md)
 - [Every node's stream kept a large message, which no budget counted](each-node-keeps-a-large-message.md)
 - [Reads of history held messages that no budget counted](history-reads-hold-uncounted-messages.md)

@@ -8,6 +8,6 @@
 
 **Fix.** They all have [one copy](many-tables-pass-memory-limit.md) of each version, and that shares its unchanged columns and partitions with the one before. A DDL of that table now costs about 40 KiB for the whole process, or 24 MiB for the 600. The puller peaked at 1,279 and 1,379 MiB in two runs.
 
-**Cost.** A new version's columns and partitions are compared with the last one's. The queue is [still under no budget](definitions-have-no-budget.md).
+**Cost.** A new version's columns and partitions are compared with the last one's. The queue has [a budget of its own](definitions-have-no-budget.md).
 
 **Test.** `pipeline.TestStreamsKeepOneCopyOfWhatTheirDefinitionsHaveInCommon`.

@@ -10,6 +10,6 @@
 File sinks encode one definition at a time, and webhooks about one request's worth. The same run had 350 MiB of live heap. It peaked at 1,603 MiB, since the collector uses the room that the limit leaves.
 
 **Cost.** Each definition that a stream receives is encoded again and hashed. A Go consumer must not change a `Table`, since the process's other streams have it too.
-The one copy is [still under no budget](definitions-have-no-budget.md).
+The one copy has [a budget of its own](definitions-have-no-budget.md).
 
 **Test.** `pipeline.TestStreamsKeepOneCopyOfWhatTheirDefinitionsHaveInCommon` and `webhook.TestAListOfTablesIsEncodedOneRequestAtATime`.

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -26,7 +27,7 @@ const upcomingWithin = 3 * time.Second
 
 var (
 	errLoaded    = errors.New("the snapshot is whole")
-	errJobsMoved = errors.New("the jobs of IMPORT INTO have other keys")
+	errReadAgain = errors.New("later changes were shed, or the jobs of IMPORT INTO have other keys")
 )
 
 // follower keeps a history of the definitions, from a snapshot on.
@@ -39,6 +40,7 @@ type follower struct {
 
 	// These are under Service.mu. news is closed, and replaced, when history grows.
 	history   *schema.History
+	weight    weight
 	loaded    bool
 	news      chan struct{}
 	selectors map[string]*selector
@@ -52,6 +54,9 @@ type follower struct {
 	// Its goroutine owns these. unresolved is by commit timestamp and then by key, since a leg may repeat a change.
 	schema     *schema.Schema
 	unresolved map[uint64]map[string]change.Change
+	// unresolvedBytes is that of their values. From shedFrom on, unless that is 0, the present leg's changes are dropped.
+	unresolvedBytes int64
+	shedFrom        uint64
 	// updates has one for each of those timestamps, and for each at which a recorded import begins or ends, up to recordedTo.
 	updates map[uint64]*schema.Update
 	jobs    jobs
@@ -99,22 +104,20 @@ func (f *follower) run(ctx context.Context, ts uint64) error {
 	for {
 		// A leg that had begun with a snapshot would give way to live work for a while.
 		err := f.service.config.Read(ctx, keys.Set{schema.Keys}.Union(f.jobs.keys), ts, false, func(message *pullerv1.ReadResponse) (err error) {
-			if f.collect(message.Changes); message.ResolvedTs > ts {
+			f.collect(message.Changes)
+			if f.shed(); message.ResolvedTs > ts {
 				ts, err = f.resolve(ctx, message.ResolvedTs)
 			}
 			return err
 		})
-		if !errors.Is(err, errJobsMoved) {
+		if f.shedFrom = 0; !errors.Is(err, errReadAgain) {
 			return err
 		}
 	}
 }
 
 func (f *follower) load(ctx context.Context, ts uint64) error {
-	err := f.service.scan(ctx, schema.SnapshotKeys, ts, func(key, value []byte) {
-		f.service.defines(key)
-		f.schema.Load(key, value)
-	})
+	bytes, err := f.loadTables(ctx, ts)
 	if err != nil {
 		return err
 	}
@@ -130,7 +133,7 @@ func (f *follower) load(ctx context.Context, ts uint64) error {
 	f.schema.LoadImports(first.Imports)
 	tables := f.schema.Loaded()
 	f.publish(true, func() {
-		f.history, f.loaded = schema.NewHistory(ts, tables), true
+		f.history, f.weight.tables, f.loaded = schema.NewHistory(ts, tables), bytes, true
 		for id, table := range tables {
 			if table.Importing() {
 				f.importing[id] = table
@@ -138,6 +141,27 @@ func (f *follower) load(ctx context.Context, ts uint64) error {
 		}
 	})
 	return nil
+}
+
+// loadTables stops as soon as they do not fit.
+func (f *follower) loadTables(ctx context.Context, ts uint64) (bytes int64, _ error) {
+	s := f.service
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err := s.scan(ctx, schema.SnapshotKeys, ts, func(key, value []byte) {
+		s.defines(key)
+		bytes -= f.schema.WeighAt(key)
+		f.schema.Load(key, value)
+		if bytes += f.schema.WeighAt(key); bytes > s.config.MemoryBytes {
+			cancel()
+		}
+	})
+	if bytes <= s.config.MemoryBytes {
+		return bytes, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return 0, s.refuseTablesLocked(ts)
 }
 
 // scan reads the rows of some keys as of ts.
@@ -185,15 +209,22 @@ func (f *follower) collect(encoded []byte) {
 }
 
 func (f *follower) keep(c change.Change) {
+	if f.shedFrom != 0 && c.CommitTS >= f.shedFrom {
+		return
+	}
 	if f.update(c.CommitTS); f.unresolved[c.CommitTS] == nil {
 		f.unresolved[c.CommitTS] = make(map[string]change.Change)
 	}
 	c.Key, c.Value = bytes.Clone(c.Key), bytes.Clone(c.Value)
+	f.unresolvedBytes += int64(len(c.Value) - len(f.unresolved[c.CommitTS][string(c.Key)].Value))
 	f.unresolved[c.CommitTS][string(c.Key)] = c
 }
 
-// resolve extends the history up to ts, or until errJobsMoved. It returns how far that came.
+// resolve extends the history up to ts, or until errReadAgain. It returns how far that came.
 func (f *follower) resolve(ctx context.Context, ts uint64) (_ uint64, err error) {
+	if f.shedFrom != 0 && ts >= f.shedFrom {
+		ts, err = f.shedFrom-1, errReadAgain
+	}
 	if err := f.scheduleRecorded(ctx, ts); err != nil {
 		return 0, err
 	}
@@ -212,32 +243,34 @@ func (f *follower) resolve(ctx context.Context, ts uint64) (_ uint64, err error)
 			commits = append(commits, commit)
 		}
 		if !slices.Equal(jobKeys, f.jobs.keys) {
-			ts, err = next, errJobsMoved
+			ts, err = next, errReadAgain
 		}
 	}
 	importing := f.importing
 	if len(commits) > 0 {
 		importing = maps.Clone(importing) // Readers may have the former.
 	}
+	var more weight
 	for _, commit := range commits {
 		importing.apply(commit)
+		more.add(weightOf(commit))
 	}
 	f.publish(len(commits) > 0, func() {
 		f.history.Extend(commits, ts)
+		f.weight.add(more)
 		f.importing = importing
 	})
-	return ts, err
+	return ts, cmp.Or(f.fit(), err)
 }
 
 func (f *follower) apply(u *schema.Update) schema.Commit {
-	for key, c := range f.unresolved[u.TS] {
+	for key, c := range f.takeUnresolved(u.TS) {
 		if f.jobs.keys.Contains(key) {
 			f.jobs.write(u.Imports, c.Key, c.Value)
 		} else if !schema.IsTableKey(c.Key) {
 			u.Writes = append(u.Writes, c)
 		}
 	}
-	delete(f.unresolved, u.TS)
 	delete(f.updates, u.TS)
 	commit := f.schema.Apply(*u)
 	if slices.ContainsFunc(commit.Changes, func(c schema.Change) bool { return definesJobs(c.Before) || definesJobs(c.After) }) {
@@ -299,7 +332,7 @@ func (f *follower) tidy(oldestPosition uint64) {
 	if !f.loaded || time.Since(f.tidied) < unusedFor {
 		return
 	}
-	f.history.Forget(tso.Add(min(oldestPosition, f.askedTS), -sharedWithin))
+	f.forget(tso.Add(min(oldestPosition, f.askedTS), -sharedWithin))
 	maps.DeleteFunc(f.selectors, func(_ string, s *selector) bool { return s.used.Before(f.tidied) })
 	f.tidied, f.askedTS = time.Now(), math.MaxUint64
 }

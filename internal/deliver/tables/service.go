@@ -45,7 +45,9 @@ type Config struct {
 	// Upcoming is told of keys whose changes above ts a subscription is about to want.
 	Upcoming func(set keys.Set, ts uint64)
 	Imports  *imports.Watcher
-	Logger   *slog.Logger
+	// MemoryBytes bounds the definitions and their history.
+	MemoryBytes int64
+	Logger      *slog.Logger
 }
 
 // Service is safe for concurrent use.
@@ -71,6 +73,7 @@ type Service struct {
 	followers []*follower
 	// goneTS is the latest timestamp for which the store has had no history.
 	goneTS uint64
+	unfit  unfit
 }
 
 // New returns a service that follows nothing yet.
@@ -106,7 +109,7 @@ func (s *Service) upkeep() {
 	oldest, wanted := s.oldestPosition(0, now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if wanted {
+	if wanted && now > s.unfit.through() {
 		s.followerLocked(now)
 	}
 	for _, f := range s.followers {
@@ -143,7 +146,7 @@ func (s *Service) followerLocked(ts uint64) (best *follower) {
 	}
 	if best == nil {
 		// A caller's timestamp may be in the future, and a read there would push the store's transactions.
-		from, _ := s.oldestPosition(max(tso.Add(ts, -sharedWithin), s.goneTS+1), min(ts, s.config.Now()))
+		from, _ := s.oldestPosition(max(tso.Add(ts, -sharedWithin), s.goneTS+1, s.unfit.through()+1), min(ts, s.config.Now()))
 		best = s.startFollower(from)
 		s.followers = append(s.followers, best)
 	}
@@ -152,12 +155,19 @@ func (s *Service) followerLocked(ts uint64) (best *follower) {
 }
 
 // furthest returns nil if no follower has loaded.
-func (s *Service) furthest() (best *known) {
+func (s *Service) furthest() *known {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if f := s.furthestLocked(); f != nil {
+		return f.knownLocked()
+	}
+	return nil
+}
+
+func (s *Service) furthestLocked() (best *follower) {
 	for _, f := range s.followers {
 		if f.loaded && (best == nil || f.resolved() > best.history.To) {
-			best = f.knownLocked()
+			best = f
 		}
 	}
 	return best
@@ -176,6 +186,9 @@ func (s *Service) covering(from, to uint64) (f *follower, k *known, news <-chan 
 // when calls use with a history that covers from to to.
 func (s *Service) when(ctx context.Context, from, to uint64, use func(*known)) error {
 	for {
+		if err := s.CheckRoom(from); err != nil {
+			return err
+		}
 		f, k, news := s.covering(from, to)
 		if k != nil {
 			use(k)
@@ -189,7 +202,7 @@ func (s *Service) when(ctx context.Context, from, to uint64, use func(*known)) e
 			if f.resolved() < from && f.history.From == from && status.Code(f.err) == codes.OutOfRange {
 				return f.err
 			}
-			if status.Code(f.err) != codes.Canceled || s.life.Err() != nil {
+			if status.Code(f.err) != codes.Canceled && s.CheckRoom(f.history.From) == nil || s.life.Err() != nil {
 				return status.Errorf(codes.Unavailable, "cannot read TiDB's definitions: %s", status.Convert(f.err).Message())
 			}
 		}

@@ -49,6 +49,8 @@ type Config struct {
 	Tables Tables
 	// AwaitHeard returns once no stream can go on without knowing of sub, or else says whom it waits for.
 	AwaitHeard func(ctx context.Context, sub *catalog.Subscription) error
+	// CheckStreams, if set, refuses a subscription whose streams of so many ranges can never fit in memory.
+	CheckStreams func(spec *fairfeedv1.SubscriptionSpec, ranges int) error
 	// ScanCap is this puller's own, which applies while the catalog sets none.
 	ScanCap int
 	Logger  *slog.Logger

@@ -50,6 +50,9 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	}
 	var census admission.Census
 	followed, err := s.followedKeys(ctx, spec.Options.Tables, spec.Ranges)
+	if err == nil && s.cfg.CheckStreams != nil {
+		err = s.cfg.CheckStreams(spec.Options, len(followed))
+	}
 	switch {
 	case err != nil:
 	case spec.Snapshot():

@@ -26,6 +26,7 @@ type Tables interface {
 	Count(sub *catalog.Subscription) (tables int, known bool)
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
 	ImportTrouble() error
+	CheckRoom(ts uint64) error
 	CheckKeys(ctx context.Context, set keys.Set, ts uint64) error
 }
 
@@ -89,6 +90,9 @@ func (s *Service) addImports(out *fairfeedv1.Subscription, sub *catalog.Subscrip
 	}
 	if err := s.cfg.Tables.ImportTrouble(); err != nil {
 		out.StateReason = join(waitingFor("the records of imports in PD's etcd: "+err.Error()), out.StateReason)
+	}
+	if err := s.cfg.Tables.CheckRoom(out.CheckpointTs); err != nil {
+		out.StateReason = join(status.Convert(err).Message(), out.StateReason)
 	}
 	if len(tasks) > 0 {
 		out.StateReason = join(out.StateReason, "an import or restore is running, whose key in PD's etcd names no table: "+monitor.Some(tasks))

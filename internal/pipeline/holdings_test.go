@@ -1,0 +1,58 @@
+package pipeline
+
+import (
+	"errors"
+	"runtime"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+func TestStreamsAreRefusedOnlyIfTheirOneCopyOfTheDefinitionsDoesNotFit(t *testing.T) {
+	defer SetHeapBytes(definitions.heapBytes)
+	SetHeapBytes(4 << 20)
+	errListed := errors.New("all have their tables")
+	var open func(streams int, tables uint64) error
+	open = func(streams int, tables uint64) error {
+		if streams == 0 {
+			return errListed
+		}
+		return (&creator{last: tables}).stream(t.Context(), tables, budget.New(1<<20), func(event *fairfeedv1.SubscribeResponse) error {
+			if event.GetTables() == nil {
+				return nil
+			}
+			return open(streams-1, tables)
+		})
+	}
+	if err := open(1, 50); status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "--memory-limit") {
+		t.Errorf("a stream of too many tables got %v", err)
+	}
+	if err := open(10, 15); !errors.Is(err, errListed) {
+		t.Errorf("streams of the same tables got %v", err)
+	}
+	if SetHeapBytes(16 << 20); !errors.Is(open(1, 50), errListed) || definitions.used != 0 {
+		t.Errorf("a higher limit does not help, or %d bytes are still counted", definitions.used)
+	}
+}
+
+func TestADefinitionWeighsAboutWhatItTakes(t *testing.T) {
+	for _, build := range []func(int64) *fairfeedv1.Table{wideTable, partitionedFrom} {
+		tables, weight := make([]*fairfeedv1.Table, 100), 0
+		for i := range tables {
+			tables[i] = build(int64(i))
+			weight += int(schema.Weigh(tables[i], nil))
+		}
+		with := liveBytes()
+		clear(tables)
+		if taken := with - liveBytes(); weight < taken*9/10 || weight > taken*3/2 {
+			t.Errorf("tables of %d bytes weigh %d", taken, weight)
+		}
+		runtime.KeepAlive(tables)
+	}
+}
