@@ -7,7 +7,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - `KvScanLock` fails on the in-memory locks of commits in flight. The stand-in has none, so only a unit test meets them.
 - The feed's own cancelling of a stalled or crowded catch-up, and a poll's for want of memory, can still end other clients' registrations if it was the shard's first.
 - On real TiKV, a late lock that was shed may escape regrouping.
-- A hung node that answers pings and leads only polled shards may go unnoticed.
 - Seen twice, and not traced: the writers' record and the stand-in's differed by a row. One was probably an uncleared lock on a key that nobody followed.
 - Each of three batches of about 100 history seeds found a silent loss, since fixed. About 150 runs under other checkers, after `14ac61f`, found none. More seeds may.
 - Seen once: a rolling snapshot's row came after its key's later changes. A fault that fits was mended, but the run never repeated.
@@ -22,7 +21,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: consumers still waited for their predecessors 40 to 50 s after the last fault. Two of three such runs fit the wait of a minute for a silent puller. Three later ones, with faults of etcd, waited about 60 s. [A restart of etcd begins that minute again](bugs/leases-wait-without-etcd.md), but only while a puller's address stays empty, and nobody checked that in those runs.
 - By reading: `FirstConsumerWait` takes a store's time from a puller's, so a snapshot's `seconds_waiting_for_consumer` is off by as much as their clocks differ.
 - Seen once: a shard with a large purge each second lagged 16 s while four cores were shared among seven runs, and 2.5 s alone.
-- A huge message that moves slowly can hold the whole budget for sends.
 - Seen once, on a crowded machine: since `7909ac8`, healthy consumers of 450 KB rows beside 16 slow ones lagged up to 48 s, where they had 39.
 - A repair whose read hangs on an absent node keeps its other keys from being attached.
 - Seen once, at a load of about 300 on 32 cores: `narrow-return.yaml` was live at 329 s, where 240 is allowed.
@@ -59,7 +57,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: `consume --ack -n` in a rolling snapshot left a count of rows that was 0.6% too high.
 - Seen four times: after a quick delete and create, the old consumer was told that it was taken over, and not `NOT_FOUND`.
 - Seen once: under overlapping faults, a puller took 34 s to end after `SIGTERM`, where the manual says 30.
-- Gateways, relays and peeks earn no patience, so on a slow link they may never get a large row.
 - Seen: 10 to 30 Go consumers on slow links catch up at about 70 MB/s, or at under 3.
 - Reconnecting with only a session writes to etcd, which may be full.
 
@@ -137,9 +134,8 @@ Sinks:
 
 Stalls and tests:
 
-- Under API v2, a page of a shard with a rounded end has no end key, which a node would refuse. Sorters share memory and disk with no fairness.
+- Sorters share memory and disk with no fairness.
 - The scheduler orders a DDL's scan by its subscription's start. A piece still waits for its consumer with a message in hand. `cluster wait` ignores `--sinks=only` processes.
-- A Latin-1 `X-Forwarded-For`, or a query with both a bad escape and a Latin-1 byte, gives an internal error.
 - **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.
 - Seen once: `TestARowThatNoStreamCanCarryStopsTheSink` failed with a reset connection, and then passed ten runs.
 - Seen twice, beside hundreds of shell scripts: a test's process got a signal that its test had not sent. Process ids wrapped every 95 s, and those scripts signal ids that have ended, so they are the likely senders.

@@ -47,6 +47,7 @@ type fakeStore struct {
 	safepoint          *pdpb.GetGCSafePointResponse
 	etcd               fakeEtcd
 	scan               func(*kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse
+	get                func(*kvrpcpb.BatchGetRequest) *kvrpcpb.BatchGetResponse
 	compresses, secure bool
 	// nodeMoved ends nodeAddress.
 	nodeMoved atomic.Bool

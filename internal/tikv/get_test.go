@@ -13,6 +13,9 @@ import (
 
 // KvBatchGet has the row "empty" from timestamp 9 on.
 func (f *fakeStore) KvBatchGet(_ context.Context, r *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
+	if f.get != nil {
+		return f.get(r), nil
+	}
 	response := new(kvrpcpb.BatchGetResponse)
 	for _, lock := range f.locks {
 		if !slices.Contains(r.Context.ResolvedLocks, lock.LockVersion) {

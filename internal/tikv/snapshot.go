@@ -2,9 +2,11 @@ package tikv
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -42,11 +44,20 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 		Context: s.header(r.Route), StartKey: []byte(r.Span.Start), EndKey: r.Span.EndBytes(),
 		Limit: uint32(r.MaxRows), Version: r.TS, KeyOnly: r.KeyOnly,
 	}
-	if r.Route.RoundedEnd && r.Span.End == r.Route.Range.End {
-		request.EndKey = nil // A node refuses an end past the shard's, and stops there by itself.
-	}
 	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
 	s.giveWayToTransactions(request.Context)
+	if r.Route.RoundedEnd && r.Span.End == r.Route.Range.End { // A node refuses an end past the shard's.
+		switch last, isStorable := keyBefore(r.Span.End); {
+		case !tidbKeys.Contains(last) || last < r.Span.Start:
+			request.EndKey = nil // It stops there by itself. But under API v2, which has only TiDB's keys, it needs an end.
+		case last == r.Span.Start:
+			return s.readOneKey(ctx, r, request.Context)
+		case isStorable:
+			request.EndKey, r.Span.End = []byte(last), last
+		default:
+			request.EndKey = []byte(last)
+		}
+	}
 	decoder := &pageDecoder{request: &r}
 	err = conn.Do(ctx, unary.Call{Method: "/tikvpb.Tikv/KvScan", Request: request, Reply: decoder, MaxReplyBytes: r.MaxBytes, Answering: r.Answering})
 	switch {
@@ -56,6 +67,42 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 		return Page{}, err
 	}
 	s.config.Room.Sweep(ctx, len(decoder.page.Changes)+len(decoder.held))
+	return decoder.finish()
+}
+
+// keyBefore returns the highest key below end. If there is no highest, it returns one that is above all that TiDB can store there.
+func keyBefore(end string) (key string, isStorable bool) {
+	const overLongestKey = 16 << 10
+	if key, isNext := strings.CutSuffix(end, "\x00"); isNext || end == "" {
+		return key, true
+	}
+	last := len(end) - 1
+	return end[:last] + string([]byte{end[last] - 1}) + strings.Repeat("\xff", overLongestKey), false
+}
+
+// readOneKey is ReadPage for a span that has no other.
+func (s *Store) readOneKey(ctx context.Context, r PageRequest, header *kvrpcpb.Context) (Page, error) {
+	conn, err := s.readConn(ctx, r.Route.Node)
+	if err != nil {
+		return Page{}, err
+	}
+	got, err := tikvpb.NewTikvClient(conn).KvBatchGet(ctx, &kvrpcpb.BatchGetRequest{Context: header, Keys: [][]byte{[]byte(r.Span.Start)}, Version: r.TS})
+	if err != nil {
+		return Page{}, err
+	}
+	if r.Answering != nil {
+		r.Answering()
+	}
+	asScan, err := (&kvrpcpb.ScanResponse{RegionError: got.RegionError, Error: got.Error, Pairs: got.Pairs}).Marshal()
+	switch {
+	case err != nil:
+		return Page{}, err
+	case len(asScan) > r.MaxBytes:
+		return Page{}, &PageTooLargeError{Bytes: len(asScan)}
+	}
+	decoder := &pageDecoder{request: &r}
+	decoder.Begin(len(asScan))
+	decoder.Take(asScan)
 	return decoder.finish()
 }
 

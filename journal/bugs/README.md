@@ -84,6 +84,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Following the store
 
+- [Under API v2, a snapshot could not pass a boundary that is not an encoded key](api-v2-refuses-page-at-odd-boundary.md)
 - [Ending a read of history could end other registrations](first-catch-up-ends-others.md)
 - [Hibernating shards of a dead node stayed leaderless](hibernating-shards-stay-leaderless.md)
 - [A flashback was taken for a missing shard](flashback-taken-for-missing-shard.md)
@@ -152,6 +153,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Streams that hold up others
 
+- [A slow peek never got past a large row while memory was short](slow-peek-never-passes-large-row.md)
 - [One open transaction stopped a busy rolling snapshot of other shards](open-transaction-stops-portions.md)
 - [A rolling snapshot of busy keys hardly moved on a small puller](busy-rolling-snapshot-never-ends.md)
 - [Streams that were closed in mid-flow leaked the budget for sends](closed-streams-leak-send-budget.md)
@@ -606,6 +608,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### The command line and HTTP
 
+- [A Latin-1 header, or a bad escape, gave an internal error](latin1-header-gives-internal-error.md)
 - [As text, `consume` did not say that a partition was emptied](text-hides-emptied-partitions.md)
 - [A flag that was given twice dropped its first value](second-flag-drops-first.md)
 - [The manual said that a gateway makes a late seek harmless](late-seek-through-gateway.md)
@@ -625,6 +628,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Statuses and alerts
 
+- [A polled shard did not name its hung node](hung-poll-says-context-canceled.md)
 - [A replica that lacked rows said that it was delivering](emptied-replica-fires-no-alert.md)
 - [A stream that every puller refused was retried in silence](refused-stream-is-retried-in-silence.md)
 - [Alerts depended on Prometheus's clock](alerts-trust-prometheus-clock.md)

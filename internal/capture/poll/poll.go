@@ -5,7 +5,9 @@
 package poll
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -68,9 +70,14 @@ func Read(ctx context.Context, store Store, r Request) (result Result, err error
 	if r.Goal <= r.From {
 		return result, nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(r.ResolveTimeout, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer func() {
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		cancel(nil)
+	}()
+	silence := time.AfterFunc(r.ResolveTimeout, func() { cancel(fmt.Errorf("node %d does not answer a poll", r.Route.Node)) })
 	defer silence.Stop()
 	scanned := func() { silence.Reset(r.ResolveTimeout) }
 	resolve := store.Resolve

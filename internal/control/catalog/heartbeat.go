@@ -205,7 +205,9 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 	}
 	if !roll.mayBeClone && found.beat < sortable(l.now) && c.budget.checkRoom(0) == nil {
 		// A catalog that is too full for this cannot change either.
-		if resp, err := c.commit(ctx, conditions(revisionIs(beatKey, found.beatRevision)), clientv3.OpPut(beatKey, sortable(l.now))); err == nil && resp.Succeeded {
+		if resp, err := c.commit(ctx, conditions(revisionIs(beatKey, found.beatRevision)), clientv3.OpPut(beatKey, sortable(l.now))); err != nil {
+			c.config.Logger.Warn("cannot write a heartbeat to etcd; a restore to this time would be harder to notice", "error", err)
+		} else if resp.Succeeded {
 			own := l.catalog(c.ID())
 			beat := &catalogv1.Claim{
 				CatalogId: c.ID(), Stamp: l.now, Holds: next.holds, FirstHeld: next.firstHeld, Safepoint: max(own.GetSafepoint(), c.lastSafepoint.Load()),

@@ -7,10 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"path"
 	"reflect"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -88,8 +90,8 @@ func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, e
 			write(w, r, http.StatusRequestEntityTooLarge, tooLarge(limit))
 			return
 		}
-		if query, _ := url.QueryUnescape(r.URL.RawQuery); !utf8.ValidString(r.URL.Path) || !utf8.ValidString(query) {
-			WriteError(w, r, status.Error(codes.InvalidArgument, "the path and the query must be text in UTF-8"))
+		if query, err := url.QueryUnescape(r.URL.RawQuery); err != nil || !utf8.ValidString(r.URL.Path) || !utf8.ValidString(query) {
+			WriteError(w, r, status.Error(codes.InvalidArgument, "the path and the query must be text in UTF-8, with two hex digits after each percent sign"))
 			return
 		}
 		if r.Method != http.MethodGet && r.URL.RawQuery != "" && !isConditionalDelete(r) {
@@ -98,6 +100,9 @@ func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, e
 			return
 		}
 		r = r.Clone(r.Context())
+		maps.DeleteFunc(r.Header, func(_ string, values []string) bool {
+			return strings.ContainsFunc(strings.Join(values, ""), isUnfitForGRPC)
+		})
 		r.Body = http.MaxBytesReader(w, r.Body, limit)
 		if r.Method == http.MethodGet {
 			// A link or an image must not be able to take a subscription from its consumer.
@@ -113,6 +118,9 @@ func New(client fairfeedv1.FairfeedClient, guard *memory.Guard) (http.Handler, e
 		}
 	}), nil
 }
+
+// isUnfitForGRPC reports whether a header with that character would fail the call. None that the API reads has one.
+func isUnfitForGRPC(c rune) bool { return c < ' ' || c > '~' }
 
 // isConditionalDelete allows for the one field of a request that has no body.
 func isConditionalDelete(r *http.Request) bool {

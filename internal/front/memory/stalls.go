@@ -92,11 +92,11 @@ func (g *Guard) end(s stall) {
 	}
 }
 
-// seat names a consumer across its calls.
+// seat names a consumer across its calls. A part's peeks cannot be told apart, so they share one.
 type seat struct {
-	name string
-	part uint32
-	legs bool
+	name       string
+	part       uint32
+	legs, peek bool
 }
 
 type ending struct {
@@ -107,15 +107,12 @@ type ending struct {
 // recognize lets a consumer that was ended go on with the turn that it took then.
 func (c *call) recognize(request any) {
 	var at seat
-	switch r := request.(type) { // Peeks cannot be told apart.
+	switch r := request.(type) {
 	case *fairfeedv1.SubscribeRequest:
-		if !r.Peek {
-			at = seat{name: r.Name, part: r.Part}
-		}
+		at = seat{name: r.Name, part: r.Part, peek: r.Peek}
 	case *pullerv1.ReadRequest:
-		if reader := r.GetLeg().GetReader(); reader.GetSession() != 0 {
-			at = seat{name: reader.Name, part: reader.Part, legs: true}
-		}
+		reader := r.GetLeg().GetReader()
+		at = seat{name: reader.GetName(), part: reader.GetPart(), legs: true, peek: reader.GetSession() == 0}
 	}
 	if at.name == "" || len(at.name) > maxNameBytes || !c.seat.CompareAndSwap(nil, &at) {
 		return

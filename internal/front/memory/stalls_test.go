@@ -111,13 +111,21 @@ func TestAReaderThatWasEndedOnceDoesNotWaitWithTheSlowOnes(t *testing.T) {
 }
 
 func TestASlowReaderThatComesBackIsGivenTimeForALargeRow(t *testing.T) {
+	readSlowly(t, &fairfeedv1.SubscribeRequest{Name: "slow"})
+}
+
+func TestASlowPeekThatComesBackIsGivenTimeForALargeRow(t *testing.T) {
+	readSlowly(t, &fairfeedv1.SubscribeRequest{Name: "slow", Peek: true})
+}
+
+func readSlowly(t *testing.T, request *fairfeedv1.SubscribeRequest) {
 	t.Parallel()
 	guard, dial := start(t, heapBytes)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	reader{rowBytes: heapBytes, takes: quickTurn}.crowd(ctx, guard, 2) // Memory is always short.
 	for {
-		stream, err := dial().Subscribe(ctx, &fairfeedv1.SubscribeRequest{Name: "slow"})
+		stream, err := dial().Subscribe(ctx, request)
 		if err == nil {
 			_, err = stream.Recv()
 			wait.Sleep(ctx, maxPatience*3/2)
