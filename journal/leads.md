@@ -22,7 +22,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - By reading: `FirstConsumerWait` takes a store's time from a puller's, so a snapshot's `seconds_waiting_for_consumer` is off by as much as their clocks differ.
 - Seen once: a shard with a large purge each second lagged 16 s while four cores were shared among seven runs, and 2.5 s alone.
 - Seen once, on a crowded machine: since `7909ac8`, healthy consumers of 450 KB rows beside 16 slow ones lagged up to 48 s, where they had 39.
-- A repair whose read hangs on an absent node keeps its other keys from being attached.
+- A repair whose shard has no leader that answers keeps its other keys from being attached. The read itself ends after 15 s and follows a new leader, and the leg's watermark waits for that shard anyway, so only rows above it are late.
 - Seen once, at a load of about 300 on 32 cores: `narrow-return.yaml` was live at 329 s, where 240 is allowed.
 - A sink that must read previous values from the store waits for each group's round trips in turn. With 400 ms added to each, a test of 8 s took 43 s, and on a starved machine such a sink fell two minutes behind.
 - While memory stays short, a rolling snapshot whose every send blocks for over a second gets no rows.

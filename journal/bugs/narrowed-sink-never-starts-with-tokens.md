@@ -6,6 +6,6 @@
 
 **Cause.** Such a stream is read through `Subscribe`, which the role `peer` could not call.
 
-**Fix.** It can. It could read every leg already, so it gains no data.
+**Fix.** It can, for a subscription that has a sink. It could read every leg already, so it gains no data. [The silence](refused-stream-is-retried-in-silence.md) was a bug of its own.
 
 **Test.** `TestAConsumersTokenReadsNoLegOfANarrowedSubscription`.
