@@ -628,6 +628,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Statuses and alerts
 
+- [A heartbeat that etcd refused left no trace](failed-heartbeat-is-not-logged.md)
 - [A polled shard did not name its hung node](hung-poll-says-context-canceled.md)
 - [A replica that lacked rows said that it was delivering](emptied-replica-fires-no-alert.md)
 - [A stream that every puller refused was retried in silence](refused-stream-is-retried-in-silence.md)
