@@ -106,7 +106,7 @@ These tables are of the build that was examined then. Shedding, probe prices, th
 | A page of history grows | `TestHistoryPageGrowsOnlyIntoPlentyOfMemory` |
 | But only into plenty of memory | `TestHistoryPageGrowsOnlyIntoPlentyOfMemory` |
 | A hot key is spilled | `TestHotKeyIsTurnedInBoundedMemory` |
-| A long key gets a read of its own | `TestKeyThatOutgrowsTheDiskIsReadAgainOnlyInPart` |
+| A long key gets a read of its own | `TestHotKeysAreReadOnceWithNoDisk` |
 | A page frees its slot once it is built, but not after a failure | `TestAPageOnItsWayHoldsNoSlotButARefusalStillClosesOne` |
 | A node's last shards take turns | `TestANodesLastShardsEndTogether` |
 | Large rows stay in memory, in one copy | `TestJobsShareOneCopyOfALargeRow` |

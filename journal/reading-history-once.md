@@ -33,7 +33,20 @@ A key that outgrows a page is now read that way, oldest first. Scans only go bac
 
 The last is the worst size: each key ends a catch-up, and is then read again. Raw reads have not met a real TiKV, and the stand-in does not limit the rate at which it gives long values, which flatters the first rows.
 
-We meant to delete the way through the disk. But under API v2 the store refuses raw reads, so it stays for that, [with its fault](bugs/hot-key-outgrows-the-disk.md).
+### Under API v2
+
+The store refuses raw reads there, so such a key long went through the disk, [with that fault](bugs/hot-key-outgrows-the-disk.md). Now a catch-up keeps only each version's timestamps and size, and ordinary reads as of those bring the values, oldest first.
+The list goes to the disk, since any bound on memory would have held fewer changes than the default disk did.
+
+| The same key in a table, with a consumer that returns at 46 s | Fresh by |
+|---|---|
+| API v1, with raw reads | 80 s |
+| API v2, through the disk | Never. It was 190 s behind at 190 s |
+| With a list, and 32 reads at a time | Not by 190 s, when it was 112 s behind. It got 1,400 to 3,000 changes a second |
+| **With 256 at a time** | **80 s** |
+
+The four cores had up to 120 threads waiting during the middle two, and far fewer during the last, so the number of reads explains only part of that step.
+The debt is listed twice, in about 10 s each: for a refill that outgrows the disk, and then for key order. Keeping a list between repairs would save one. We left that out, since an import can add old versions in between.
 
 ## A large transaction
 

@@ -33,7 +33,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Streams that hold up others
 
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
-- [Under API v2, a consumer that owes far more of one key than the disk holds never catches up](hot-key-outgrows-the-disk.md)
 
 ### Memory
 
@@ -154,6 +153,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Streams that hold up others
 
 - [A slow peek never got past a large row while memory was short](slow-peek-never-passes-large-row.md)
+- [Under API v2, a consumer that owed far more of one key than the disk holds never caught up](hot-key-outgrows-the-disk.md)
 - [One open transaction stopped a busy rolling snapshot of other shards](open-transaction-stops-portions.md)
 - [A rolling snapshot of busy keys hardly moved on a small puller](busy-rolling-snapshot-never-ends.md)
 - [Streams that were closed in mid-flow leaked the budget for sends](closed-streams-leak-send-budget.md)

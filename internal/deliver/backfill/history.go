@@ -60,7 +60,7 @@ type historyState struct {
 	// partial is how far one of its keys is delivered, if that takes several pages.
 	partial keys.Step
 	cursor  *tikv.KeyCursor
-	// versionsHidden says that such a key can be read only by a catch-up.
+	// versionsHidden says that such a key needs a versionList.
 	versionsHidden bool
 	// pause is where its last read left a catch-up, or nil.
 	pause *pause
@@ -71,12 +71,6 @@ type historyState struct {
 // longKey returns the progress of t's first key, if a read has ended in its midst.
 func (t *task) longKey() (_ keys.Step, ok bool) {
 	return t.history.partial, t.history.partial.Contains(t.span.Start)
-}
-
-// byVersions reports whether t's next read is of a long key as the store keeps it, and no catch-up.
-func (t *task) byVersions() bool {
-	_, long := t.longKey()
-	return long && !t.history.versionsHidden
 }
 
 func (*History) maxPiledUp() int { return 4 * maxTasks }
@@ -99,7 +93,7 @@ func (h *History) plan(r *read, mostBytes int) {
 		r.maxBytes = max(r.maxBytes, int(min(r.job.pool.Gate.Memory()/pagesPerShare, maxPageBytes)))
 	}
 	r.messageBytes = max(r.task.history.messageBytes, int(h.messageBytes.Load()), smallMessageBytes)
-	if r.task.byVersions() { // Its page has room for its replies.
+	if _, long := r.task.longKey(); long { // Its page has room for its replies.
 		r.messageBytes = 0
 	}
 }
@@ -142,6 +136,9 @@ func (h *History) advance(r *read, page Page) Page {
 	switch partial, long := t.longKey(); {
 	case page.TS == t.history.newest:
 		t.span.Start = page.End
+		if long {
+			r.job.lists.drop(partial.Start)
+		}
 	case !long:
 		t.history.partial, t.history.cursor = page.Step, new(tikv.KeyCursor)
 	case page.TS > partial.TS:

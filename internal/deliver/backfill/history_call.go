@@ -23,9 +23,8 @@ const (
 type historyCall struct {
 	pool *Pool
 	// opener is a copy of the read that got the slot, which may be over before the call is.
-	opener     read
-	request    tikv.HistoryRequest
-	byVersions bool
+	opener  read
+	request tikv.HistoryRequest
 	// readers wait for pages. There are none once a pause has run out.
 	readers []*historyReader
 	pages   *historyPages
@@ -38,7 +37,7 @@ type historyCall struct {
 func newHistoryCall(readers []*historyReader) *historyCall {
 	first := readers[0]
 	span, long := first.span()
-	c := &historyCall{pool: first.job.pool, opener: *first.read, readers: readers, byVersions: first.task.byVersions()}
+	c := &historyCall{pool: first.job.pool, opener: *first.read, readers: readers}
 	c.opener.task = &task{span: first.task.span, route: first.task.route, stalls: first.task.stalls} // its job goes on writing other fields
 	c.request = tikv.HistoryRequest{
 		Route: first.task.route, Span: span, Long: long, From: math.MaxUint64, Messages: &tikv.MessageLimit{MaxBytes: first.messageBytes},
@@ -49,7 +48,7 @@ func newHistoryCall(readers []*historyReader) *historyCall {
 		if partial, alsoLong := r.task.longKey(); long && alsoLong {
 			from = max(from, partial.TS, r.source.Ahead.At([]byte(span.Start)))
 		}
-		if c.byVersions {
+		if c.request.Long {
 			to = r.source.upTo(r.task)
 		}
 		c.request.From, c.request.To = min(c.request.From, from), max(c.request.To, to)
@@ -60,8 +59,8 @@ func newHistoryCall(readers []*historyReader) *historyCall {
 
 func (c *historyCall) run(ticket *slots.Ticket) {
 	err := c.opener.inSlot(ticket, func(ctx context.Context, heard func()) error {
-		c.request.Heard = heard
-		if c.byVersions {
+		c.request.Heard, c.request.Anchored = heard, c.pool.Registered != nil && !c.pool.Registered(c.request.Route)
+		if c.request.Long {
 			return c.readVersions(ctx)
 		}
 		return c.catchUp(ctx)
@@ -74,14 +73,23 @@ func (c *historyCall) run(ticket *slots.Ticket) {
 	}
 }
 
-func (c *historyCall) readVersions(ctx context.Context) error {
-	first := c.readers[0]
-	upTo, err := c.pool.Store.KeyHistory(ctx, c.request, first.task.history.cursor, min(c.pages.maxBytes, maxPageBytes), func(row *tikv.Row) {
+// readVersions reads a long key, oldest first.
+func (c *historyCall) readVersions(ctx context.Context) (err error) {
+	first, maxBytes := c.readers[0], min(c.pages.maxBytes, maxPageBytes)
+	visit := func(row *tikv.Row) {
 		first.linkBytes += int64(2*len(row.Key) + len(row.Value) + 2*changeOverheadBytes)
 		if c.owes(row) {
 			c.pages.addInOrder(new(row.Change(first.source.PreviousValues)))
 		}
-	})
+	}
+	var upTo uint64
+	if first.task.history.versionsHidden {
+		list := first.job.lists.of(c.request.Span.Start, c.pool)
+		upTo, err = list.read(ctx, c.request, maxBytes, visit)
+		first.linkBytes, list.linkBytes = first.linkBytes+list.linkBytes, 0
+	} else {
+		upTo, err = c.pool.Store.KeyHistory(ctx, c.request, first.task.history.cursor, maxBytes, visit)
+	}
 	c.pages.endInOrder(upTo)
 	return err
 }
@@ -93,7 +101,6 @@ func (c *historyCall) catchUp(ctx context.Context) error {
 		defer c.pool.unbounded.Add(-1)
 		c.request.Messages.MaxBytes = tikv.MaxHistoryMessageBytes
 	}
-	c.request.Anchored = c.pool.Registered != nil && !c.pool.Registered(c.request.Route)
 	stopped, previousValues := false, c.readers[0].source.PreviousValues
 	err := c.pool.Store.History(ctx, c.request, func(row *tikv.Row) bool {
 		if c.flowing.IsZero() {
@@ -129,7 +136,7 @@ func (c *historyCall) serve(err error) {
 	}
 	for _, r := range c.readers {
 		r.result, r.task.deserted = result, c.opener.task.deserted
-		if bounded := messages.MaxBytes == c.opener.messageBytes; !c.byVersions && (bounded || messages.LargestBytes <= r.messageBytes) {
+		if bounded := messages.MaxBytes == c.opener.messageBytes; !c.request.Long && (bounded || messages.LargestBytes <= r.messageBytes) {
 			r.source.learn(r.task, expectedBytes)
 		}
 		switch {
@@ -137,7 +144,7 @@ func (c *historyCall) serve(err error) {
 			r.served <- nil
 		case outgrown:
 			r.served <- errPlanAgain
-		case c.byVersions && errors.Is(err, tikv.ErrVersionsHidden):
+		case c.request.Long && errors.Is(err, tikv.ErrVersionsHidden):
 			r.task.history.versionsHidden = true
 			r.served <- errPlanAgain
 		default:

@@ -17,14 +17,14 @@ type historyPages struct {
 	pool    *Pool
 	request tikv.HistoryRequest
 	// left is the keys that come after pages.
-	pages []storedPage
+	pages []Page
 	left  keys.Range
 	// key is the one that is being read, and ordered the finished changes of the keys from left.Start up to it.
 	// Its changes come newest first. The latest to arrive are in oldest, each beginning at an offset in starts,
 	// and those that arrived before have filled the pages of newer.
 	ordered, key, oldest []byte
 	starts               []int
-	newer                pageStack
+	newer                []Page
 
 	// bytes counts the changes so far, and grownBytes the memory that it has added to maxBytes.
 	bytes, maxBytes, grownBytes, largestRow int
@@ -64,16 +64,11 @@ func (p *historyPages) add(c *change.Change) bool {
 	p.keyBytes, p.largestRow = p.keyBytes+size, max(p.largestRow, size)
 	if len(p.oldest) > 0 && len(p.oldest)+size > minPageBytes {
 		// A large value comes again as the next change's previous one, so there is room for two such rows.
-		full := p.full()
-		room := p.maxBytes + 2*p.largestRow
-		if full && p.keyBytes > room && !p.request.Long {
+		if p.full() && p.keyBytes > p.maxBytes+2*p.largestRow {
 			p.postponeKey()
 			return false
 		}
-		p.newer.pages = append(p.newer.pages, keyPage(p.turn(nil)))
-		if full && p.request.Long {
-			p.bytes -= p.newer.moveToDisk(p.pool.Disk, p.bytes-room)
-		}
+		p.newer = append(p.newer, keyPage(p.turn(nil)))
 	}
 	p.bytes += size
 	p.starts = append(p.starts, len(p.oldest))
@@ -83,7 +78,7 @@ func (p *historyPages) add(c *change.Change) bool {
 
 // skip is add for a change of so many bytes that no reader wants.
 func (p *historyPages) skip(bytes int) bool {
-	if p.skippedBytes > maxPageBytes && !p.request.Long {
+	if p.skippedBytes > maxPageBytes {
 		p.postponeKey()
 		return false
 	}
@@ -130,12 +125,12 @@ func (p *historyPages) turn(dst []byte) []byte {
 	return dst
 }
 
-// endKey puts the key's changes after those of the keys before it. If some are lost, no key can follow.
+// endKey puts the key's changes after those of the keys before it.
 func (p *historyPages) endKey() {
 	if len(p.oldest) == 0 {
 		return
 	}
-	whole := len(p.newer.pages) == 0 && !p.newer.lossy
+	whole := len(p.newer) == 0
 	if !whole || len(p.ordered) > 0 && len(p.ordered)+len(p.oldest) > minPageBytes {
 		p.endPage(string(p.key))
 	}
@@ -143,27 +138,24 @@ func (p *historyPages) endKey() {
 		p.ordered = p.turn(p.ordered)
 		return
 	}
-	slices.Reverse(p.newer.pages)
-	p.pages = append(append(p.pages, keyPage(p.turn(nil))), p.newer.pages...)
-	if p.newer.lossy {
-		p.left.End = p.left.Start
-	}
-	p.newer = pageStack{}
+	slices.Reverse(p.newer)
+	p.pages = append(append(p.pages, keyPage(p.turn(nil))), p.newer...)
+	p.newer = nil
 }
 
 // postponeKey ends the read before a key with a long history. It adds an empty page of that key, which makes the task read the key alone next.
 func (p *historyPages) postponeKey() {
-	p.newer, p.oldest, p.starts = pageStack{}, p.oldest[:0], nil
+	p.newer, p.oldest, p.starts = nil, p.oldest[:0], nil
 	p.endPage(string(p.key))
 	p.left.End = p.left.Start
-	p.pages = append(p.pages, storedPage{Page: Page{Step: keyStep(p.key, p.request.From)}})
+	p.pages = append(p.pages, Page{Step: keyStep(p.key, p.request.From)})
 }
 
 // endPage makes a page of ordered, which has the keys before end.
 func (p *historyPages) endPage(end string) {
 	if p.left.Start < end {
 		done := keys.Step{Range: keys.Range{Start: p.left.Start, End: end}, TS: p.upTo}
-		p.pages = append(p.pages, storedPage{Page: Page{Step: done, Changes: p.ordered}})
+		p.pages = append(p.pages, Page{Step: done, Changes: p.ordered})
 		p.left.Start, p.ordered = end, nil
 	}
 }
@@ -181,11 +173,11 @@ func (p *historyPages) finish(readers []*historyReader) *result {
 }
 
 // keyPage is some changes of one key, in order.
-func keyPage(changes []byte) storedPage {
+func keyPage(changes []byte) Page {
 	var last change.Change
 	for last = range change.All(changes) {
 	}
-	return storedPage{Page: Page{Step: keyStep(last.Key, last.CommitTS), Changes: changes}}
+	return Page{Step: keyStep(last.Key, last.CommitTS), Changes: changes}
 }
 
 func keyStep(key []byte, ts uint64) keys.Step {

@@ -3,7 +3,6 @@ package backfill
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -77,22 +75,6 @@ func TestHistoryGoesOnPastAFrozenNode(t *testing.T) {
 		store.locked(func() { store.frozen = 0 })
 		if pages := drain(job, forever); pages != frozen || job.Err() != nil {
 			t.Errorf("it ended with %d shards of %d, and %v", pages, frozen, job.Err())
-		}
-	})
-}
-
-func TestKeyThatOutgrowsTheDiskIsReadAgainOnlyInPart(t *testing.T) {
-	const versions, valueBytes = 2000, 16 << 10
-	store := newHotStore()
-	store.hidesVersions = true
-	store.versions = func(k int) int { return map[bool]int{true: versions, false: 1}[k == hotKey] }
-	run(t, store, func(f *fixture) {
-		f.Disk = scratch.Open(f.dir, versions*valueBytes*2/3)
-		request := history(keyRange(hotKey, hotKey+2))
-		request.TS = snapshotTS + versions
-		f.read(request)
-		if long, short := store.rowsSent[true], store.rowsSent[false]; long <= versions || long > versions*4/3 || short > versions/10 {
-			t.Errorf("of %d versions, the store sent %d in long reads and %d in others", versions, long, short)
 		}
 	})
 }
@@ -202,9 +184,7 @@ func TestAHotKeyIsReadOnceFromAStoreThatHidesItsVersions(t *testing.T) {
 		f.Gate = newGate(4 << 20)
 		f.read(history(keyRange(hotKey, hotKey+1)))
 	})
-	var wrong error
 	if sent := store.rowsSent[true]; sent > 2*versions {
-		wrong = fmt.Errorf("the store sent %d versions for %d", sent, versions)
+		t.Errorf("the store sent %d versions for %d", sent, versions)
 	}
-	testtool.KnownIssue(t, "hot-key-outgrows-the-disk", wrong)
 }

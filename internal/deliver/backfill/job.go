@@ -35,6 +35,7 @@ type Store interface {
 	ResolveForRead(ctx context.Context, ts uint64, locks []*tikv.Lock, known tikv.Bypass) (_ tikv.Bypass, blocked bool, _ error)
 	History(ctx context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error
 	KeyHistory(ctx context.Context, request tikv.HistoryRequest, cursor *tikv.KeyCursor, maxBytes int, visit func(*tikv.Row)) (upTo uint64, _ error)
+	GetVersions(ctx context.Context, request tikv.HistoryRequest, versions []tikv.Version, visit func(*tikv.Row)) error
 	SafepointWithin(ctx context.Context, patience time.Duration) (uint64, error)
 }
 
@@ -93,6 +94,7 @@ type Job struct {
 	routes  router
 	outbox  outbox
 	status  status
+	lists   versionLists
 	// queuedBehind counts the other snapshots of its lane, if it is the first there.
 	queuedBehind int64
 	// scan is nil unless it reads a snapshot.
@@ -274,4 +276,5 @@ func (j *Job) stop() {
 	for r := range j.finished {
 		r.discard()
 	}
+	j.lists.dropAll()
 }

@@ -378,7 +378,7 @@ func TestHotKeyIsTurnedInBoundedMemory(t *testing.T) {
 	}
 }
 
-func TestAKeyOnDiskIsWholeWhenOtherPagesAreReadyBehindIt(t *testing.T) {
+func TestAListedKeyIsWholeWhenOtherPagesAreReadyBehindIt(t *testing.T) {
 	store := newHotStore()
 	store.hidesVersions = true
 	store.split(hotKey + 1)
@@ -387,26 +387,6 @@ func TestAKeyOnDiskIsWholeWhenOtherPagesAreReadyBehindIt(t *testing.T) {
 	run(t, store, func(f *fixture) {
 		f.pause = time.Second
 		f.read(history(keyRange(hotKey, hotKey+4)))
-	})
-}
-
-func TestDamagedPagesOnDiskAreReadAgain(t *testing.T) {
-	run(t, newHotStore(), func(f *fixture) {
-		var damaged int
-		f.store.hidesVersions = true
-		job, stop := f.start(history(keyRange(hotKey, hotKey+1)))
-		defer stop()
-		var got []byte
-		for page := range pagesOf(job) {
-			synctest.Wait()
-			if files, _ := filepath.Glob(filepath.Join(f.dir, "*")); len(files) > 0 && damaged < 2 && os.Truncate(files[0], 0) == nil {
-				damaged++
-			}
-			got = append(got, page.Changes...)
-		}
-		if want := f.want(history(keys.Everything), hotKey); damaged == 0 || !bytes.Equal(got, want) || job.Err() != nil {
-			t.Errorf("after %d damaged files, read %d bytes, want %d", damaged, len(got), len(want))
-		}
 	})
 }
 

@@ -102,18 +102,14 @@ func (r *read) perform(ctx context.Context) {
 	}
 }
 
-// nextPage reports false after the last page. So it does for one that the disk has lost, from which the task is then read again.
+// nextPage reports false after the last page.
 func (r *read) nextPage() (_ Page, ok bool) {
 	if r.taken == len(r.result.pages) {
 		return Page{}, false
 	}
-	page, err := r.result.pages[r.taken].load()
-	if err != nil {
-		return Page{}, false
-	}
-	r.taken++
 	request := &r.job.request
-	page = request.Source.advance(r, page)
+	page := request.Source.advance(r, r.result.pages[r.taken])
+	r.taken++
 	r.task.span = request.Ranges.Clip(r.task.span).Span()
 	return page, true
 }

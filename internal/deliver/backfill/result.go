@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
-	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -35,23 +34,9 @@ func (p Page) Recycle() {
 	}
 }
 
-// storedPage has its changes in memory, or else in a file.
-type storedPage struct {
-	Page
-	file   *scratch.File
-	extent scratch.Extent
-}
-
-func (s storedPage) load() (_ Page, err error) {
-	if s.file != nil {
-		s.Changes, err = s.file.Read(nil, s.extent)
-	}
-	return s.Page, err
-}
-
 // result is the pages that one call to a node brought. It is held once, however many reads share it.
 type result struct {
-	pages []storedPage
+	pages []Page
 	// memory is what it holds of gate's until its last reader has released it.
 	gate    *headroom.Gate
 	memory  int64
@@ -60,7 +45,7 @@ type result struct {
 }
 
 // newResult counts as a repair's only if no newcomer can hold on to it.
-func newResult(pages []storedPage, readers ...*read) *result {
+func newResult(pages []Page, readers ...*read) *result {
 	r := &result{pages: pages, gate: readers[0].job.pool.Gate}
 	r.repair = !slices.ContainsFunc(readers, func(reader *read) bool { return !reader.cost.Repair })
 	r.setReaders(len(readers))
@@ -88,15 +73,5 @@ func (r *result) setReaders(n int) {
 func (r *result) release() {
 	if r.readers.Add(-1) == 0 {
 		r.gate.Settle(queue.Cost{Memory: -r.memory, Repair: r.repair})
-		removeFiles(r.pages)
-	}
-}
-
-// removeFiles takes pages in which those of one file are together.
-func removeFiles(pages []storedPage) {
-	for i, page := range pages {
-		if page.file != nil && (i == 0 || page.file != pages[i-1].file) {
-			page.file.Remove()
-		}
 	}
 }

@@ -196,7 +196,7 @@ func (s *Snapshot) read(ctx context.Context, r *read) error {
 		}
 	}
 	done := keys.Step{Range: keys.Range{Start: span.Start, End: page.End}, TS: r.oldest}
-	r.result = newResult([]storedPage{{Page: Page{Step: done, Changes: s.wantedRows(r, page)}}}, r)
+	r.result = newResult([]Page{{Step: done, Changes: s.wantedRows(r, page)}}, r)
 	return nil
 }
 

@@ -284,3 +284,21 @@ func (s *fakeStore) KeyHistory(ctx context.Context, request tikv.HistoryRequest,
 	}
 	return request.To, nil
 }
+
+func (s *fakeStore) GetVersions(ctx context.Context, request tikv.HistoryRequest, versions []tikv.Version, visit func(*tikv.Row)) error {
+	if err := s.serve(ctx, request.Route, request.Span); err != nil {
+		return err
+	}
+	k, _ := strconv.Atoi(request.Span.Start[1:])
+	for _, v := range versions {
+		row := s.version(k, v.CommitTS)
+		if v.CommitTS > snapshotTS+uint64(s.versions(k)) {
+			return tikv.ErrValueMissing
+		} else if row.Version() != v {
+			panic(fmt.Sprintf("%v is listed as %v", row.Version(), v))
+		}
+		s.locked(func() { s.rowsSent[true]++ })
+		visit(row)
+	}
+	return nil
+}
