@@ -214,6 +214,8 @@ The machine's 32 cores had a load of 100 to 200 during nearly all of these.
 | `4cb15d56` | 9101, 20 times, at a load of 12 to 36 | All passed |
 | The same | 3, with `--extras all,-tables` | **Broke `takeover`,** through [a bug of the leases](bugs/delete-revives-displaced-consumer.md) |
 | With its fix | The same, three at once, at a load of 170 | Two passed. **One broke `takeover`,** [in another way](bugs/takeover-overlaps-after-lost-etcd.md) |
+| With both fixes, on four cores | 3 twelve times, 4 twice, 9101 and 41074 | None broke `takeover` or `fenced`. **Two runs of 3 broke `delivered`,** each beside a second run and other clusters on those cores. One was [a consumer that keeps crashing](bugs/restarting-consumer-outgrows-the-disk.md). In the other, calls to etcd timed out and leases kept lapsing |
 
 No run of 9101 had a failed export, so nothing shows a second bug beside [the refused import](bugs/lapsed-puller-calls-itself-old.md).
-The check still plays no overlapping or retried imports and no flashbacks. It can also count a consumer as not cut off if the run ends during a seek, as in seed 41074.
+The check still plays no overlapping or retried imports and no flashbacks. It can also count a consumer as not cut off if the run ends during a seek, since it marks a consumer as replaced before it sends the seek.
+Operators seek so late only after lost history, and the run waits for them unless its time is up. So that verdict nearly always comes beside `delivered`, as in seed 41074, whose record is gone. Trace one that comes alone.

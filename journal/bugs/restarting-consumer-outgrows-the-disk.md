@@ -30,6 +30,9 @@ Two things remain the puller's doing, and neither was tried. It uses a read for 
 
 Seed 4056 shows the second on a busy machine: in one run the busiest slice ran 80 s ahead and spent each life of 4,500 rows, so the watermark gained 0.6 s in 200 lives.
 
+Seed 3 shows it with plenty of disk, where pullers are short of CPU: a slice waits over 3 s for scan slots, the others spend the life, and the crash cancels its read. That broke `delivered` once, on four cores that two such runs and the sinks' tests shared.
+Keeping in step for 30 s while the slowest slice is being read was built, and dropped. Lives with no checkpoint fell from between 10 and 35 to 2 and 5. But in three pairs of runs side by side it ended 4 s sooner, 9 s later and 3 s later, since every stream was waiting for those slots. In a fourth pair, under more load, both failed.
+
 A hot key, as in seed 7222, is now [read only as far as it is wanted](../reading-history-once.md#a-hot-key), so the arithmetic is left for debts that are spread over many keys. The code calls a stride's length the consumer's *reach*.
 
 The remedies are a larger `--disk-limit`, a consumer that stays up, or a seek with a rolling snapshot.
