@@ -24,7 +24,7 @@ import (
 // A test token is its role and a suffix.
 const (
 	suffix     = "-token-for-tests"
-	accessFile = "admin admin" + suffix + "\nmonitor monitor" + suffix + "\npeer" + suffix + "\nconsumer consumer" + suffix + " orders eu-*\n"
+	accessFile = "admin admin" + suffix + "\nmonitor monitor" + suffix + "\npeer peer" + suffix + "\nconsumer consumer" + suffix + " orders eu-*\n"
 )
 
 var roles = []string{"admin", "monitor", "consumer", "peer"}
