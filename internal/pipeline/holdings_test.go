@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"errors"
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -43,14 +44,16 @@ func TestStreamsAreRefusedOnlyIfTheirOneCopyOfTheDefinitionsDoesNotFit(t *testin
 
 func TestADefinitionWeighsAboutWhatItTakes(t *testing.T) {
 	for _, build := range []func(int64) *fairfeedv1.Table{wideTable, partitionedFrom} {
-		tables, weight := make([]*fairfeedv1.Table, 100), 0
-		for i := range tables {
-			tables[i] = build(int64(i))
-			weight += int(schema.Weigh(tables[i], nil))
+		tables, taken := make([]*fairfeedv1.Table, 100), math.MaxInt
+		for range 3 { // What earlier tests have left may be freed along with them.
+			for i := range tables {
+				tables[i] = build(int64(i))
+			}
+			with := liveBytes()
+			clear(tables)
+			taken = min(taken, with-liveBytes())
 		}
-		with := liveBytes()
-		clear(tables)
-		if taken := with - liveBytes(); weight < taken*9/10 || weight > taken*3/2 {
+		if weight := len(tables) * int(schema.Weigh(build(0), nil)); weight < taken*9/10 || weight > taken*3/2 {
 			t.Errorf("tables of %d bytes weigh %d", taken, weight)
 		}
 		runtime.KeepAlive(tables)
