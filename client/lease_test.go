@@ -173,10 +173,11 @@ func TestSuccessorAsksForItsTurnWhereItHoldsItsLease(t *testing.T) {
 	if _, err := f.client.Ack(expired, new(fairfeedv1.AckRequest)); status.Code(err) != codes.DeadlineExceeded {
 		t.Fatalf("Ack: %v", err)
 	}
-	time.Sleep(3 * time.Second) // for the question that is under way to be asked again
-	close(f.turn)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	f.locked(func() { f.turnCalls = 0 })
+	f.eventually(func() bool { return f.turnCalls > 1 || ctx.Err() != nil }) // One question may have been on its way.
+	close(f.turn)
 	for event := (client.Event{}); !isRows(event); {
 		var err error
 		if event, err = stream.Next(ctx); err != nil {

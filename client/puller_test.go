@@ -62,7 +62,8 @@ type fakeCluster struct {
 	ending                       pullerv1.Ending
 	leases, holdCalls            int
 	// turn, if set, holds up AwaitTurn until it is closed.
-	turn chan struct{}
+	turn      chan struct{}
+	turnCalls int
 	// rowsPerMessage is 1 unless set.
 	rowsPerMessage uint64
 	// These, if set, replace the value "paid" and the range of all keys, and hold up Open.
@@ -248,7 +249,7 @@ func (c *fakeCluster) Hold(stream pullerv1.Leases_HoldServer) error {
 
 func (c *fakeCluster) AwaitTurn(ctx context.Context, _ *pullerv1.Reader) (*pullerv1.AwaitTurnResponse, error) {
 	var turn chan struct{}
-	c.locked(func() { turn = c.turn })
+	c.locked(func() { turn, c.turnCalls = c.turn, c.turnCalls+1 })
 	if turn != nil {
 		select {
 		case <-turn:

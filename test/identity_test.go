@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -121,7 +120,7 @@ func TestNobodyBelievesAnotherClustersPuller(t *testing.T) {
 			return strings.Contains(err.Error(), "another fairfeed cluster")
 		})
 	}
-	time.Sleep(2 * time.Second) // for the consumer to have met it too
+	consumer.await("another fairfeed cluster")
 	stranger.Kill()
 
 	startServer(sh, own)
