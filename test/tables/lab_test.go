@@ -57,12 +57,14 @@ func startLab(t testing.TB, options ...string) *lab {
 	process := must(proc.StartLogged(exec.Command(filepath.Join(bin, "fairfeed-lab"), append([]string{"up", "--free-ports", file}, options...)...), log))
 	t.Cleanup(func() {
 		process.Terminate()
-		<-process.Done()
+		if <-process.Done(); t.Failed() {
+			t.Log(proc.LogTail(log))
+		}
 	})
 	var addresses []string
 	for ; addresses == nil; addresses = readyLine.FindStringSubmatch(string(must(os.ReadFile(log)))) {
 		if time.Sleep(50 * time.Millisecond); !process.Running() {
-			t.Fatal(proc.LogTail(log))
+			t.FailNow()
 		}
 	}
 	l := &lab{pd: addresses[1], pullers: strings.Split(addresses[2], ",")}
