@@ -1,6 +1,6 @@
 # After a change of parts, new rules or a rescan made batches apply changes twice
 
-**Found by** an independent model-run test of the consumers.
+**Found by** an independent model-run test.
 
 **How it showed.** `change --parts --changes-only` was followed by an `--add-table` of another table, before the new part had caught up. All that a former part had stored came again in spite of `Positions`, with no `Clear`. After a rescan the repeats came before its `Clear`.
 

@@ -1,6 +1,6 @@
 # A seek after the hold had expired dropped an added table's snapshot
 
-**Found by** an independent model-run test of the consumers.
+**Found by** an independent model-run test.
 
 **How it showed.** A subscription with no snapshot was given a table with `--snapshot` while its consumer was away. Its history went, and it was sought to the present. It got a watermark, and none of that table's rows. A new `--where` lost its rows too.
 

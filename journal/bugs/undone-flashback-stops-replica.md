@@ -1,6 +1,6 @@
 # A flashback that undid another passed for a DDL
 
-**Found by** an independent model-run test of the sinks.
+**Found by** an independent model-run test.
 
 **How it showed.** Duplicates were mended, and a unique index added. One flashback went to before that, and a second to just after it. The replica built the index over the old rows, and stopped.
 

@@ -11,12 +11,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 var operators = flag.Int("operators", 16, "that each run random operations on a subscription of their own")
@@ -238,9 +240,18 @@ func (o *operator) change(request *fairfeedv1.ChangeSubscriptionRequest) error {
 	return o.ask(func() (*fairfeedv1.Subscription, error) { return o.api.ChangeSubscription(o.ctx, request) })
 }
 
+// insist repeats a request that a busy machine has made UNAVAILABLE.
+func insist[T any](ctx context.Context, request func() (T, error)) (T, error) {
+	for {
+		if answer, err := request(); status.Code(err) != codes.Unavailable || !wait.Sleep(ctx, 100*time.Millisecond) {
+			return answer, err
+		}
+	}
+}
+
 // ask follows the remedy of the one refusal that is allowed: a subscription with no snapshot is sent no rows unasked.
 func (o *operator) ask(request func() (*fairfeedv1.Subscription, error)) error {
-	_, err := request()
+	_, err := insist(o.ctx, request)
 	if !o.noSnapshot || !strings.Contains(fmt.Sprint(err), "let every part acknowledge first") {
 		return err
 	}
@@ -249,7 +260,7 @@ func (o *operator) ask(request func() (*fairfeedv1.Subscription, error)) error {
 			return err
 		}
 	}
-	_, err = request()
+	_, err = insist(o.ctx, request)
 	return err
 }
 
@@ -343,7 +354,9 @@ func (o *operator) lastCommitBy(ts uint64) uint64 {
 	return o.source.states[slices.IndexFunc(o.source.states, func(s state) bool { return s.ts > ts })-1].ts
 }
 
-func (o *operator) export() (*fairfeedv1.Export, error) { return exportOf(o.ctx, o.api, o.name) }
+func (o *operator) export() (*fairfeedv1.Export, error) {
+	return insist(o.ctx, func() (*fairfeedv1.Export, error) { return exportOf(o.ctx, o.api, o.name) })
+}
 
 func exportOf(ctx context.Context, api *client.Client, name string) (*fairfeedv1.Export, error) {
 	export, err := api.ExportSubscriptions(ctx, new(fairfeedv1.ExportSubscriptionsRequest))
@@ -363,9 +376,11 @@ func (o *operator) exportOrImport() error {
 	o.restore = func() error {
 		o.logf("delete and import")
 		o.parts, o.rules, o.restore = parts, rules, nil
-		_, err := o.api.DeleteSubscription(o.ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: o.name})
-		if err == nil {
-			_, err = o.api.ImportSubscriptions(o.ctx, export)
+		_, err := insist(o.ctx, func() (any, error) {
+			return o.api.DeleteSubscription(o.ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: o.name})
+		})
+		if err == nil || status.Code(err) == codes.NotFound { // An earlier try may have taken effect.
+			_, err = insist(o.ctx, func() (any, error) { return o.api.ImportSubscriptions(o.ctx, export) })
 		}
 		return err
 	}
