@@ -25,8 +25,8 @@ type keyedCopy map[string]keyedRow
 type keyedRow struct {
 	physical int64
 	cells    cells
-	// scannedTS is when it was last read from the store, if no change has come since.
-	scannedTS uint64
+	// ts is that of its last change or scan. A change that follows a rescan stands in for its row.
+	ts uint64
 }
 
 func (c keyedCopy) apply(batch *client.Batch) error {
@@ -61,10 +61,7 @@ func (c keyedCopy) apply(batch *client.Batch) error {
 		if err != nil {
 			return err
 		}
-		r := keyedRow{physical: cmp.Or(row.PartitionID, row.Table.Id), cells: cellsOf(row.Table, row.Values)}
-		if row.Op == fairfeedv1.Row_SNAPSHOT {
-			r.scannedTS = row.CommitTS
-		}
+		r := keyedRow{physical: cmp.Or(row.PartitionID, row.Table.Id), cells: cellsOf(row.Table, row.Values), ts: row.CommitTS}
 		if c[string(row.Key)] = r; row.Op == fairfeedv1.Row_DELETE {
 			delete(c, string(row.Key))
 		}
@@ -108,7 +105,7 @@ func (c keyedCopy) compare(s *source, rules chosenRules, rescanned map[int64]uin
 			switch got := c[rowKey(at)]; {
 			case !maps.Equal(got.cells, want):
 				return fmt.Errorf("row %v of %s is %v, and the copy has %v", at, t.name, want, got.cells)
-			case got.scannedTS < rescanned[at[0]]:
+			case got.ts < rescanned[at[0]]:
 				return fmt.Errorf("row %v of %s was not scanned again", at, t.name)
 			}
 			count++
