@@ -102,7 +102,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## PostgreSQL and files
 
-- Seen once: a table of two parts read as whole while it still had keys that had been removed.
+- Seen once: a table of two parts read as whole while it still had keys that had been removed. [A fault that fits](bugs/removed-keys-still-come.md) was mended, but the run never repeated.
 - A copy that is restored to a position whose ranges were widened, and not yet cleared, may keep rows that a range delete took.
 - Seen once: a bucket that failed now and then was left with a `.fairfeed-check-*` file.
 - File sinks reserve their numbers in etcd. That was not tried at its quota, or with hundreds of parts.
@@ -120,8 +120,8 @@ These come from the fixes' authors and from independent model-run tests. Each is
 Restores, imports and holds:
 
 - A shard that is lost while its subscription is deleted, or its cluster's etcd is lost, may go unnoticed at the import. So may a collection while no puller runs, if PD is then restored.
-- A consumer's copy that goes by tables' names, and not ids, is still wrong after a seek. A restored copy's part with no position begins at its acknowledgement.
-- The check of debts in `publish` does not cover imports. An import is missed if `DELETE` empties the table after the tool has registered. One expired part may fail the others.
+- A restored copy's part with no position begins at its acknowledgement.
+- Seen: an unacknowledged change of rules counts as a clear of every table. So a seek or a change of parts then scans them all, or is refused if the subscription began with no snapshot and has had a rescan.
 - A PD that elects more often than every 75 s keeps a dead cluster listed, since each election renews etcd's leases. That only delays a claim.
 
 Sinks:
