@@ -36,6 +36,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Memory
 
+- Seen once, and not traced: a puller of 128 MiB reached 151 while it [refused definitions that did not fit](bugs/definitions-have-no-budget.md). Several followers may load at once, each up to the bound. Its status also blamed the consumer, after the true reason.
 - Seen once: with `GOMAXPROCS=32` on four cores, a puller reached 246 MiB of 256.
 - Seen, and not traced: five heavy runs under random faults took pullers of 128 MiB to as much as 190, before the log's index was counted and large messages took turns.
 - A process weighs the catalog after loading it, so one that is far too small may pass its limit as it exits.

@@ -30,4 +30,6 @@
 **Cost.** A long backlog of DDLs opens some legs again each time that it fills. A puller whose definitions took over half of its limit, and that got by, now needs a higher one.
 The bounds overlap the buffers' shares, as that of the subscriptions does. Still uncounted are a stream's decoders, at about 130 bytes for each column that has had a row, and one commit's JSON, which after a restore has every table.
 
+A puller of 128 MiB was run while 207,000 columns were created. Its status and `create` named the limit, and `create` worked again once they were dropped. But it peaked at 151 MiB, which was not traced.
+
 **Test.** `pipeline.TestSchemaChangesThatWaitForAConsumerCountTowardsItsMemory`, `pipeline.TestStreamsAreRefusedOnlyIfTheirOneCopyOfTheDefinitionsDoesNotFit`, `deliver/tables/room_test.go`, and `test.TestACreateWhoseStreamsCannotFitIsRefused`.
