@@ -216,8 +216,8 @@ func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
 		if err != nil {
 			return fmt.Errorf("part %d: %w", part, err)
 		}
-		for row := range batch.Rows() { // apply has met any error.
-			if row.Op != fairfeedv1.Row_SNAPSHOT {
+		for row, err := range batch.Rows() {
+			if err == nil && row.Op != fairfeedv1.Row_SNAPSHOT {
 				o.changes++
 			}
 		}
