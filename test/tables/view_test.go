@@ -92,61 +92,94 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 	lab := startLab(t)
 	source, random := newSource(t, lab.store, *seed), rand.New(rand.NewPCG(*seed, 4))
 	// Tables swap names, and so come under the condition. TRUE asks for every new one, whatever it looks like.
-	lab.expect(t, `fairfeed subscription create some --table 'shop.*' --columns '!/^c.*[0-3]$.*/' --where 'shop./[02468]$.*/: id < 3' --where 'shop.*: TRUE'`)
-	leftOut, rowLeftOut := regexp.MustCompile(`c\d*[0-3]:\d+ `), regexp.MustCompile(`^(t\d+)map.*id:[345]\]`)
-	narrowed, namesByState := make(narrowedIDs), make([]map[string]bool, len(source.states))
+	const create = `fairfeed subscription create --table 'shop.*' --columns '!/^c.*[0-3]$.*/' --where 'shop./[02468]$.*/: id < 3' `
+	lab.expect(t, create+`unlike; `+create+`all --where 'shop.*: TRUE'`)
+	model := narrowing{narrowed: map[int64]bool{}, held: map[*table]bool{}, alike: map[*table]bool{}}
+	fates := make([]map[string]fate, len(source.states))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	r := new(replica)
+	replicas := map[string]*replica{"all": {}, "unlike": {}}
 	for range 12 {
 		for range 40 {
-			names := narrowed.step(source)
-			namesByState = append(namesByState, slices.Repeat([]map[string]bool{names}, len(source.states)-len(namesByState))...)
+			next := model.step(source)
+			fates = append(fates, slices.Repeat([]map[string]fate{next}, len(source.states)-len(fates))...)
 		}
-		done := func() bool {
-			return len(r.seen) > 0 && r.seen[len(r.seen)-1].ts >= source.states[len(source.states)-1].ts
-		}
-		for !done() {
-			check(t, consume(ctx, lab.api, "some", client.Options{}, r, func() bool { return done() || random.IntN(100) == 0 }))
+		for _, name := range slices.Sorted(maps.Keys(replicas)) {
+			r := replicas[name]
+			done := func() bool {
+				return len(r.seen) > 0 && r.seen[len(r.seen)-1].ts >= source.states[len(source.states)-1].ts
+			}
+			for !done() {
+				check(t, consume(ctx, lab.api, name, client.Options{}, r, func() bool { return done() || random.IntN(100) == 0 }))
+			}
 		}
 	}
-	for _, got := range r.seen {
-		state := sort.Search(len(source.states), func(i int) bool { return source.states[i].ts > got.ts }) - 1
-		lines := slices.DeleteFunc(strings.Split(leftOut.ReplaceAllString(source.states[state].text, ""), "\n"), func(line string) bool {
-			match := rowLeftOut.FindStringSubmatch(line)
-			return match != nil && namesByState[state][match[1]]
-		})
-		if want := strings.Join(slices.Sorted(slices.Values(lines)), "\n"); got.text != want {
-			t.Fatalf("at %d the copy was\n%s\nand should have been\n%s", got.ts, got.text, want)
+	for name, r := range replicas {
+		for _, seen := range r.seen {
+			state := sort.Search(len(source.states), func(i int) bool { return source.states[i].ts > seen.ts }) - 1
+			if got, want := narrowedTexts(seen.text, source.states[state].text, fates[state], name == "unlike"); got != want {
+				t.Fatalf("at %d the copy of %s was\n%s\nand should have been\n%s", seen.ts, name, got, want)
+			}
 		}
 	}
 }
 
-// narrowedIDs has the tables that have come under the condition for names that end in an even digit.
-type narrowedIDs map[int64]bool
+var columnLeftOut, rowLeftOut = regexp.MustCompile(`c\d*[0-3]:\d+ `), regexp.MustCompile(`id:[345]\]`)
 
-// step has the source take one, and returns the names of the tables that are then under the condition.
-func (n narrowedIDs) step(source *source) map[string]bool {
-	before, was := make(map[*table]table), maps.Clone(n)
-	for _, t := range source.tables {
-		if t.database == shop {
-			before[t] = table{id: t.id, partitions: slices.Clone(t.physical())}
-		}
+// narrowedTexts returns what can be judged of a copy, and what that should be.
+func narrowedTexts(copied, whole string, fates map[string]fate, holdsBack bool) (got, want string) {
+	of := func(line string) fate {
+		name, _, _ := strings.Cut(line, "map")
+		return fates[name]
 	}
-	source.step()
-	names := make(map[string]bool)
+	without := func(text string, goes func(line string) bool) string {
+		return strings.Join(slices.DeleteFunc(slices.Sorted(strings.SplitSeq(text, "\n")), goes), "\n")
+	}
+	got = without(copied, func(line string) bool { return holdsBack && of(line).alike && !of(line).held })
+	return got, without(columnLeftOut.ReplaceAllString(whole, ""), func(line string) bool {
+		return holdsBack && of(line).alike || of(line).narrowed && rowLeftOut.MatchString(line)
+	})
+}
+
+// fate says that a table is under the condition, that it has looked like one that is, and that it is surely held back for that.
+type fate struct{ narrowed, alike, held bool }
+
+// narrowing follows the condition for names that end in an even digit.
+type narrowing struct {
+	narrowed    map[int64]bool
+	alike, held map[*table]bool
+}
+
+// step has the source take one, and returns the tables' fates by name.
+func (n narrowing) step(source *source) map[string]fate {
+	before, was, wasAlike, lastID := make(map[*table]table), maps.Clone(n.narrowed), maps.Clone(n.alike), source.lastID
+	var mayHold, holds bool
 	for _, t := range source.tables {
 		if t.database != shop {
 			continue
 		}
-		n[t.id] = n[t.id] || strings.ContainsAny(t.name[len(t.name)-1:], "02468") || was[before[t].id]
-		for _, other := range before {
-			exchanged := slices.ContainsFunc(t.physical(), func(id int64) bool { return slices.Contains(other.partitions, id) })
-			n[t.id] = n[t.id] || exchanged && was[other.id]
+		if before[t] = (table{id: t.id, name: t.name, partitions: slices.Clone(t.physical())}); len(t.columns) == 0 { // Tables share no column but the key.
+			mayHold, holds = mayHold || was[t.id] || n.alike[t], holds || was[t.id] && !n.alike[t]
 		}
-		names[t.name] = n[t.id]
 	}
-	return names
+	source.step()
+	fates := make(map[string]fate)
+	for _, t := range source.tables {
+		if t.database != shop {
+			continue
+		}
+		old, stays := before[t]
+		n.narrowed[t.id] = was[t.id] || strings.ContainsAny(t.name[len(t.name)-1:], "02468") || was[old.id]
+		n.alike[t] = n.alike[t] || !stays && mayHold
+		n.held[t] = n.held[t] && t.name == old.name || holds && !stays && t.id > lastID && !n.narrowed[t.id]
+		for owner, other := range before {
+			if slices.ContainsFunc(t.physical(), func(id int64) bool { return slices.Contains(other.partitions, id) }) {
+				n.narrowed[t.id], n.alike[t] = n.narrowed[t.id] || was[other.id], n.alike[t] || wasAlike[owner]
+			}
+		}
+		fates[t.name] = fate{n.narrowed[t.id], n.alike[t], n.held[t]}
+	}
+	return fates
 }
 
 func TestAColumnThatIsLeftOutLeavesByNoInterface(t *testing.T) {
