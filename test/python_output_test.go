@@ -4,10 +4,10 @@ import "testing"
 
 func TestPythonConsumerAcknowledgesNothingThatAPipeStillHolds(t *testing.T) {
 	sh, tail := newPythonShell(t)
-	tail += `unread "$FAIRFEED_SERVER"`
-	sh.ok(`put unread/1 a; fairfeed subscription create unread --prefix unread/`)
+	tail += `piped-out "$FAIRFEED_SERVER"`
+	sh.ok(`put piped-out/1 a; fairfeed subscription create piped-out --prefix piped-out/`)
 	sh.fails(tail+` | { until read -t 0; do sleep 0.1; done; sleep 3; }`, "reader has gone")
-	sh.start(tail).await("b'unread/1'")
+	sh.start(tail).await("b'piped-out/1'")
 }
 
 func TestPythonConsumerSaysWhichKeysOfAHashedRangeAreCleared(t *testing.T) {

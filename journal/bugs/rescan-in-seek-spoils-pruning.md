@@ -11,3 +11,5 @@
 **Cost.** Those keys are cleared twice.
 
 **Test.** `catalog.TestARescanLeavesTheFirstClearOfASnapshotWhole`.
+
+The first fix went by `Snapshot`, which a rescan alone also sets. That cleared early where no snapshot was owed, and batches repeated changes. `TestBatchesRepeatNothingIfARescanFollowsAChangeOfParts` showed it.

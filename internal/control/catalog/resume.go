@@ -109,13 +109,14 @@ func (s *Subscription) isAtStart(at position.Position) bool {
 // unbegun returns the owed keys of a snapshot, or of an addition, that a position has not begun. A rescan's clear waits for its time,
 // but takes nothing from a snapshot's: readers of files can do without the earlier ones only if that is whole.
 func (s *Subscription) unbegun(owed keys.Set, at position.Position, edition uint64) (set keys.Set) {
-	if s.isAtStart(at) {
-		if set = owed; s.Snapshot {
-			return set
-		}
-	}
 	for _, edit := range s.shape.editions.after(edition) {
 		set = set.Union(edit.scan.Intersect(owed))
+	}
+	if s.isAtStart(at) {
+		if s.Snapshot && len(owed.Subtract(set)) > 0 { // A rescan alone sets Snapshot too.
+			return owed
+		}
+		set = owed
 	}
 	return set.Subtract(s.shape.editions.rescannedAfter(min(at.TS, edition)))
 }
