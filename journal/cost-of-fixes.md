@@ -61,11 +61,16 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 
 | Area | Cost |
 |---|---|
-| [Seeks and changes](debts-follow-tables.md) | They wait for TiDB's present definitions. A seek scans the tables whose DDLs it skips, or all if that history is gone. A narrowing change fails for up to a minute while a puller is silent |
+| [Seeks and changes](debts-follow-tables.md) | They wait for TiDB's present definitions. A seek scans the tables whose DDLs it skips, or all if that history is gone. A narrowing change or a removal of keys fails for up to a minute while a puller is silent |
 | [Imports](proving-imports.md) | More tables are scanned at an import's end. Each puller reads one key of each table in the background, for at most 2% of the time: a pass took 13.3 to 13.9 s for 2,000 tables, and 70 s for 10,000. All tables wait while an import cannot be recorded |
 | [Narrowed streams](lineage.md) | They write their record at DDLs, and cannot pass those without etcd. 50,000 narrowed tables add 367 KB |
-| [Replicas](replica-rules.md) | A MySQL that does not sync each commit is acknowledged 1 to 2 s later. A long reader of `fairfeed.replicas` delays DDLs, and other readers then queue for up to 32 s. A replay in which all of 20,000 rows collide took 41 s in MySQL and 17 s in PostgreSQL, where both took about 2 (one run) |
-| [Kafka](partitions-across-keys.md) | About 30 bytes a record. After a table's key changes, its records go to every partition. Requests are about 1 MB |
+| [Tables that are held back](held-tables.md) | A look-alike is absent, under a watermark, until it is named. An online schema change of a narrowed table brings a scan. A subscription that excludes a table by name is merged by one puller for each part, even for the Go client |
+| [Definitions](bugs/definitions-have-no-budget.md) | A puller whose definitions take over half of its limit refuses streams of tables. A long backlog of DDLs reopens legs each time that it fills its share |
+| Leases | A sink gets none from a puller that has not heard from etcd for 5 s. A puller without etcd stops granting them once a subscription has been both taken over and deleted |
+| Restores | A cluster that is thrown away with held subscriptions holds history for `--hold-ttl`. A process that has not reached PD for a minute starts no sink |
+| Files | The readers fail for all of a subscription's tables during an import. Parquet rows of 8 to 512 KiB get up to four times as many row groups. The sink stops when etcd is 75% full |
+| [Replicas](replica-rules.md) | A MySQL that does not sync each commit is acknowledged 1 to 2 s later. A long reader of `fairfeed.replicas` delays DDLs, and other readers then queue for up to 32 s. A replay in which all of 100,000 rows collide [took 24 s](bugs/colliding-replay-crawls.md) in MySQL, where 20,000 took about 2 in `f4bab5e9` (one run each). Widening a column rewrites its table, with no watermark meanwhile. Sound tables from `9d9df55` lose their watermark until a snapshot |
+| [Kafka](partitions-across-keys.md) | About 30 bytes a record. After a table's key changes, its records go to every partition. Requests are about 1 MB. A change of columns scans its table with no snapshot too. A process's parts read a clear at the pace of the slowest |
 | Webhooks and topics of several parts | A change or seek waits for each part, for up to 15 s |
 | [The ledger](bugs/empty-puller-serves-restored-pd.md) | After PD has restarted with no puller running, streams can wait 75 s where they waited 3 |
 | [Repairs](verify.md) | One extra row at a replica reloads its table, with no watermark meanwhile |
