@@ -219,3 +219,21 @@ The machine's 32 cores had a load of 100 to 200 during nearly all of these.
 No run of 9101 had a failed export, so nothing shows a second bug beside [the refused import](bugs/lapsed-puller-calls-itself-old.md).
 The check still plays no overlapping or retried imports and no flashbacks. It can also count a consumer as not cut off if the run ends during a seek, since it marks a consumer as replaced before it sends the seek.
 Operators seek so late only after lost history, and the run waits for them unless its time is up. So that verdict nearly always comes beside `delivered`, as in seed 41074, whose record is gone. Trace one that comes alone.
+
+### The untraced failures of `delivered`, played again
+
+These ran one at a time, on four cores that builds and other clusters shared, with up to 120 threads waiting. Those from 41072 to 41096 had `--extras etcd,tables,http,gateway,sharing`. The others but seed 4 had all extras. No verdict had a wrong row.
+
+| Seed | Build | Result |
+|---|---|---|
+| 41072, 11001 | `c127d989` | Both passed, but were fresh only once the writers had stopped |
+| 41088 | The same | **Broke `delivered`** for 18 parts, none of which had its first watermark |
+| 96136, 10002 | The same | **No verdict.** The time ran out while the subscriptions were being recovered from the loss of etcd. Neither was traced |
+| 98008 | The same | Stopped after a minute, to free the cores |
+| 41096, and 4 with the default extras | Near `3dab3a31` | Both passed, and were fresh after 19 and 36 s |
+| 41088 again, with fewer clusters beside it | The same | Passed, and was fresh after 24 s. It made 7,000 transactions, where the failed run made 23,000. Nothing was fixed for it in between |
+
+Seed 41088 is [the want of slots](bugs/small-pullers-slow-snapshots.md). In its last 100 s those parts' heartbeats said "scan slots" 1,091 times, "a puller to answer" 115 times, and nothing else more than 13 times.
+Twelve of them got rows in the last 3 s, and two had got none. The [pullers' memory](bugs/large-rows-pass-small-memory-limit.md#under-random-faults) was sampled too.
+
+Seeds 41104, 90002, 91052, 77008, 100, 7008, 504, 9100 and 9110 have not been played again.

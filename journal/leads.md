@@ -16,6 +16,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## Stalls and lag
 
 - Seen once: history seed 77008 broke `delivered` on a build with the race detector and a tiny overlay. It was not traced.
+- Seen once, on busy cores: a shard with transactions of 8 MB changed its leader every 2.3 s, and a puller of 128 MiB finished no catch-up of it in 68 s. Its status said so.
+- Seen three times, on very busy cores: `large-rows-in-little-memory.yaml` had streams that were not live after two minutes. Two of those builds had changes that were dropped.
 - Seen twice: with 128 MiB and rows of 60 KB, streams still waited for scan slots 60 s after the writes had stopped. It may be plain overload.
 - Seen once: with one lock on an `r` key, 128 MiB and 2 MB/s of other writes, polls fell 4 s behind in 30 s.
 - Seen once: consumers still waited for their predecessors 40 to 50 s after the last fault. Two of three such runs fit the wait of a minute for a silent puller. Three later ones, with faults of etcd, waited about 60 s. [A restart of etcd begins that minute again](bugs/leases-wait-without-etcd.md), but only while a puller's address stays empty, and nobody checked that in those runs.
@@ -38,7 +40,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - Seen once, and not traced: a puller of 128 MiB reached 151 while it [refused definitions that did not fit](bugs/definitions-have-no-budget.md). Several followers may load at once, each up to the bound. Its status also blamed the consumer, after the true reason.
 - Seen once: with `GOMAXPROCS=32` on four cores, a puller reached 246 MiB of 256.
-- Seen, and not traced: five heavy runs under random faults took pullers of 128 MiB to as much as 190, before the log's index was counted and large messages took turns.
 - A process weighs the catalog after loading it, so one that is far too small may pass its limit as it exits.
 - Seen once: three very large creates and an export took a puller to 1,990 MiB of 2,048.
 

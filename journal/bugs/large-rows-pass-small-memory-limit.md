@@ -41,6 +41,20 @@ The feed could refuse them too, but that would stop their shard for every subscr
 
 Two other causes grew with the number of nodes: [the feed kept each node's last message](each-node-keeps-a-large-message.md), and [reads of history did not count theirs](history-reads-hold-uncounted-messages.md).
 
+## Under random faults
+
+Five heavy runs had once taken pullers of 128 MiB to 190. The history check's even seeds, which have values of up to 5 MiB, still pass that limit. These are the highest peaks of any puller, on four busy cores and builds near `c127d989`.
+
+| Seed | 4 | 41072 | 41088 | 96136 | 10002 |
+|---|---|---|---|---|---|
+| MiB | 137 | 172 | 151 | 154 | 165 |
+
+One puller was profiled at 141 MiB. The code had 44, stacks 10, the runtime 8 and half-empty spans 13, and 60 were live. Of those the log had 19, pooled buffers 15, and one relayed row 5.
+Another held three copies of 5 MiB, one of them made by a filter of changes. So about 50 MiB may be live, and the shares alone promise 48.
+
+The two steps that were [tried for large transactions](large-transactions-pass-small-memory.md) took transactions of three 5 MB rows from 125 to 119, and left seed 4 at 138. Each is one run.
+Left to try: have the log give its share to the disk while the heap is short. That would free at most 22 MiB, which is too little for the worst of these.
+
 ## Many consumers of a large row, on a puller that is short of CPU
 
 This part is fixed. `TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers` failed in two of four runs of the whole suite, with 263 and 283 MiB of 256.

@@ -6,6 +6,23 @@
 
 **Cause.** That of [large rows](large-rows-pass-small-memory-limit.md). A heap profile at the peak had 86 MB live: 23 in the buffers of two nodes' changes on their way to the log, 29 in gRPC for three reads of history, and 13 in locks. Each stage lets in one message of up to 8 MiB, and holds it about twice.
 
-**Open.** The feeds' own messages [take turns](each-node-takes-its-own-buffer.md). Left to try: read all history on connections that take those turns too, and hand a large commit to the log in pieces. Until then, keep the default limit.
+**Open.** The feeds' own messages [take turns](each-node-takes-its-own-buffer.md). Two more steps were built, and dropped, since the peak still passed the limit.
+
+1. A node encoded a large commit into buffers of 512 KiB, where one buffer doubles. It also waited once an eighth of the feed's memory was on its way to the log, where 16 MiB may be.
+2. A read of history whose messages the gate cannot count got a connection of its own, on which they take turns and are held once. A small puller had no reads that take any message.
+
+The writer made 14 such transactions over 20 shards of three nodes, whose leaders all moved every 2.3 s. Four cores were shared with other work, and each figure is one run.
+
+| Build | Peak, in MiB | Most that was live, by samples |
+|---|---|---|
+| As it is | 118, 122, 128, 133, 141, 145, 148 | 47 to 88 |
+| Step 1 | 120, 126. With 200 rows and six nodes, 121 and 129 | 53 to 66 |
+| Both, sharing the feeds' turns | 117, 119, 121, 121, 121, 125 | 43 to 65 |
+| Both, with separate turns, on far busier cores | 120, 129, 129, 140 | 58 to 87 |
+
+The third stayed within the limit, but it makes live changes wait for history, and it was not measured on cores as busy as the last.
+At its peak, 26 MB were two blocks of the log, 16 a held catch-up, and 12 the same rows on their way to the log. The code takes 43 MiB, so about 50 may be live.
+
+Left to try, with both steps: cut a commit into several blocks, and free a held catch-up's rows as they are encoded. Until then, give it 256 MiB.
 
 **Test.** None of its own, since the peak falls on either side of the limit. `TestARowOfAThirdOfTheMemoryLimitFits` shows the same cause, and is expected to fail.

@@ -13,7 +13,7 @@ In the model, a consumer with lives of six seconds of changes and a disk of one 
 
 **Open.** In both of those runs the consumer caught up only once the writers had stopped.
 
-- A stride needs the consumer to live through one read of its debt. There a read took over 3 s, after which the merge lets the other slices run ahead, and they spend its life. Left to try: keep them in step for as long as the slowest is being read. A hung node would then hold their changes too.
+- A stride needs the consumer to live through one read of its debt. There a read took over 3 s, after which the merge lets the other slices run ahead, and they spend its life.
 - If both the disk and one life hold less than the store writes during a read, the debt must grow. Positions with progress by range were [built and dropped](../catch-up.md#the-options), since a consumer that forgets, as it may, then loses rows. Reading the store as of a series of timestamps would coalesce changes.
 
 **The arithmetic.** Let the store write W bytes a second of the consumer's keys, and read their history at R. A debt of D seconds then takes T = D × W / R to read, since a catch-up has no upper end.
@@ -26,12 +26,23 @@ So a read gains at most K + L, and the debt grows by T meanwhile. It shrinks onl
 | The model, with short lives | 1 s | 1 s | 1.4 s | Loses ground, and could gain |
 | Seed 7222 | 1 to 8 s | 12 s, less what other slices spend | 3 to 6 s | Gains slowly, and could gain faster |
 
-Two things remain the puller's doing, and neither was tried. It uses a read for a refill or for a stride, and so gains the larger of K and L where it could gain their sum: that is at most a factor of two. And other slices spend L, as above.
+Two things remain the puller's doing. It uses a read for a refill or for a stride, and so gains the larger of K and L where it could gain their sum: that is at most a factor of two. And other slices spend L, as above.
 
 Seed 4056 shows the second on a busy machine: in one run the busiest slice ran 80 s ahead and spent each life of 4,500 rows, so the watermark gained 0.6 s in 200 lives.
 
 Seed 3 shows it with plenty of disk, where pullers are short of CPU: a slice waits over 3 s for scan slots, the others spend the life, and the crash cancels its read. That broke `delivered` once, on four cores that two such runs and the sinks' tests shared.
 Keeping in step for 30 s while the slowest slice is being read was built, and dropped. Lives with no checkpoint fell from between 10 and 35 to 2 and 5. But in three pairs of runs side by side it ended 4 s sooner, 9 s later and 3 s later, since every stream was waiting for those slots. In a fourth pair, under more load, both failed.
+
+**One read for both** was built, and dropped. Each stride also began a refill from its end, which shared its read, and a later life took that refill before any new stride.
+The table has the model's lag in seconds after three minutes, before and with that change. It began at 120, and a second has about 47 changes. Each figure is one run.
+
+| Changes in a life | 20 | 45 | 70 | 100 | 150 | 300 |
+|---|---|---|---|---|---|---|
+| 16 KiB of disk | 210, 221 | 235, 215 | 241, 191 | 220, 153 | 151, **97** | 0, 0 |
+| 32 KiB | 107, **144** | 105, 116 | 105, 101 | 104, 108 | 109, 95 | 105, **0** |
+
+The expected failure, which has lives of 45, still lost ground. And the shortest lives now lost it where refills alone had gained, probably because a stride that fails wastes its refill too.
+Left to try: have a refill that overflows keep only keys and timestamps, as [a hot key's list](../reading-history-once.md#under-api-v2) does. That multiplies K by the ratio of a row to its key, and costs a read for each change.
 
 A hot key, as in seed 7222, is now [read only as far as it is wanted](../reading-history-once.md#a-hot-key), so the arithmetic is left for debts that are spread over many keys. The code calls a stride's length the consumer's *reach*.
 
