@@ -144,6 +144,13 @@ Stalls and tests:
 - Seen once: `TestARowThatNoStreamCanCarryStopsTheSink` failed with a reset connection, and then passed ten runs.
 - Seen twice, beside hundreds of shell scripts: a test's process got a signal that its test had not sent. Process ids wrapped every 95 s, and those scripts signal ids that have ended, so they are the likely senders.
 
+Widening in MySQL and MariaDB:
+
+- A virtual `ascii` or `utf8` column over a `utf8mb4` one has a `?` for what it lacks. A TiDB whose checks are switched off may show the text.
+- A column that the server would not widen is not tried again until the sink restarts, even if the obstacle has gone.
+- A virtual value that is too long still stops the widening of an `ascii` column, and may stop any other DDL that rewrites the table.
+- A former replica's table with `_fairfeed_rowid` or `_fairfeed_partition` may not be adoptable until those are dropped.
+
 ## Never tested
 
 - Real TiKV, real Kafka, and Kafka Connect.

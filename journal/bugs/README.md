@@ -751,6 +751,13 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A new table deadlocked readers of the watermark in MySQL](new-table-deadlocks-readers.md)
 - [Replicas that met a new PostgreSQL server together each replaced its view](postgres-sinks-repeat-setup.md)
 - [A replay took minutes if its unique values had moved](colliding-replay-crawls.md)
+- [Adopting a table with a latin1 key emptied it](adoption-truncates-latin1-key.md)
+- [A widening during a reload emptied the table](widening-truncates-reloading-table.md)
+- [A replay stalled a PostgreSQL replica in a single-byte encoding](replay-aborts-latin1-postgres.md)
+- [Rows that each fitted `max_allowed_packet` stopped a replay together](waiting-rows-pass-packet-limit.md)
+- [A virtual latin1 column showed `??` under a watermark](virtual-column-is-not-widened.md)
+- [A column that could not be widened held back the table's others](one-obstacle-blocks-all-widening.md)
+- [Five sound tables could not be widened](widening-meets-needless-obstacles.md)
 - [A dump from before the upgrade took the readers' guard away](older-dump-disarms-snapshot-guard.md)
 - [A replica retried "out of shared memory" with no remedy](lack-of-locks-names-no-remedy.md)
 

@@ -93,7 +93,11 @@ func (d dialect) Alter(diff replica.Diff) []string {
 	if len(clauses) == 0 {
 		return nil
 	}
-	return []string{"ALTER TABLE " + diff.After.SQL(d) + " " + strings.Join(clauses, ", ")}
+	statement := "ALTER TABLE " + diff.After.SQL(d) + " " + strings.Join(clauses, ", ")
+	if altersLeniently(diff) { // A refusal ends the session.
+		return []string{beLenient, statement, beStrict}
+	}
+	return []string{statement}
 }
 
 func (d dialect) indexName(index replica.Index) string {

@@ -91,7 +91,7 @@ func number(err error) uint16 {
 func classify(err error) error {
 	switch code := number(err); {
 	case errors.Is(err, driver.ErrPktTooLarge):
-		return &replica.Refusal{Err: errors.New("it is larger than the server's max_allowed_packet; raise that, and `resume`"), Fault: replica.InRow}
+		return &replica.Refusal{Err: replica.ErrOversized, Fault: replica.InRow}
 	case code == errLogFormat: // Only an administrator may change that, even for one session.
 		return errors.New("the server logs statements, which it cannot do under READ COMMITTED; set its binlog_format to ROW or MIXED")
 	case code == 0 || slices.Contains(passing, code) || lacksRoom.MatchString(err.Error()):

@@ -19,6 +19,8 @@ import (
 
 const errTruncated = 1265
 
+const beLenient, beStrict = "SET sql_mode = '" + lenientMode + "'", "SET sql_mode = '" + strictMode + "'"
+
 // cutOrClipped matches the errors that a lenient SQL mode turns into warnings.
 var cutOrClipped = regexp.MustCompile(`^` + fullMessage + `Error (1264|1265|1292|1366|1406|1411|1441|3751|3752)\b`)
 
@@ -32,10 +34,20 @@ func failsInExpression(t *replica.Table, err error) bool {
 	if !cutOrClipped.MatchString(said.Full) {
 		return false
 	}
-	computes := len(t.Written()) < len(t.Columns) || slices.ContainsFunc(t.Indexes, func(index replica.Index) bool {
+	return computes(t) && !slices.ContainsFunc(t.Written(), func(c replica.Column) bool { return blames(said.Full, c) })
+}
+
+func computes(t *replica.Table) bool {
+	return len(t.Written()) < len(t.Columns) || slices.ContainsFunc(t.Indexes, func(index replica.Index) bool {
 		return slices.ContainsFunc(index.Parts, func(part replica.IndexPart) bool { return part.Expression != "" })
 	})
-	return computes && !slices.ContainsFunc(t.Written(), func(c replica.Column) bool { return blames(said.Full, c) })
+}
+
+// altersLeniently reports whether a rewrite may meet such rows, and can alter no stored value. An ascii column may have bytes that are no text.
+func altersLeniently(diff replica.Diff) bool {
+	return diff.OnlyWidens && computes(diff.After) && !slices.ContainsFunc(diff.Before.Written(), func(c replica.Column) bool {
+		return strings.Contains(c.Type, " CHARACTER SET 'ascii'") && c != diff.After.Column(c.ID)
+	})
 }
 
 // writeLeniently runs a statement that has so many invalid members, and undoes it if the server has altered another value.
@@ -43,7 +55,7 @@ func (c *conn) writeLeniently(t *replica.Table, statement string, invalid int) e
 	if _, err := c.Exec("SAVEPOINT lenient"); err != nil {
 		return err
 	}
-	if _, err := c.Exec("SET sql_mode = '" + lenientMode + "'"); err != nil {
+	if _, err := c.Exec(beLenient); err != nil {
 		return err
 	}
 	var undoErr error
@@ -53,7 +65,7 @@ func (c *conn) writeLeniently(t *replica.Table, statement string, invalid int) e
 			_, undoErr = c.Exec("ROLLBACK TO lenient")
 		}
 	}
-	_, restoreErr := c.Exec("SET sql_mode = '" + strictMode + "'")
+	_, restoreErr := c.Exec(beStrict)
 	return cmp.Or(undoErr, restoreErr, err)
 }
 

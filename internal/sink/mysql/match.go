@@ -161,6 +161,9 @@ func (d dialect) Digest(t *replica.Table) string {
 		if strings.HasPrefix(c.Type, "float") { // Its text has only six digits.
 			return "CAST(" + d.Quote(c.Name) + " AS DOUBLE)"
 		}
+		if t.Spells(c) && t.Widened[c.ID]&replica.AnyCharacter != 0 { // A text that latin1 holds keeps the bytes that it had there.
+			return fmt.Sprintf("IF(hex(CONVERT(%[2]s USING utf8mb4)) = hex(%[1]s), hex(%[2]s), concat('u', hex(%[1]s)))", d.Quote(c.Name), "CONVERT("+d.Quote(c.Name)+" USING latin1)")
+		}
 		return "hex(CAST(" + d.Quote(c.Name) + " AS BINARY))"
 	}) + "), 256), 32)"
 }

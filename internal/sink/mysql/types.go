@@ -46,7 +46,14 @@ func (dialect) Setup() []string {
 }
 
 func (d dialect) Options(source *fairfeedv1.Table) string {
-	return "COMMENT " + d.Text(source.Comment) + d.collation(source.Charset, source.Collation)
+	collation := d.collation(source.Charset, source.Collation)
+	for _, c := range slices.Concat(source.Columns, source.VirtualColumns) {
+		// MariaDB reads the strings of an expression, or of a TEXT's default, in the table's character set.
+		if lacks := lacks[source.Charset]; d.mariaDB && lacks != nil && strings.ContainsFunc(c.GetDefaultValue()+c.GetOriginalDefault()+c.GeneratedExpression, lacks) {
+			collation = d.collation("utf8mb4", widerCollation(source.Collation))
+		}
+	}
+	return "COMMENT " + d.Text(source.Comment) + collation
 }
 
 func (d dialect) collation(charset, collation string) (clause string) {

@@ -73,15 +73,35 @@ func (dialect) Widenings(source *fairfeedv1.Table, refusal error, rows iter.Seq[
 		}
 	}
 	said, _ := errors.AsType[destination.Quoting](refusal)
-	// A DDL meets such text in an adopted column that was wider already.
-	inAny, computedFrom := rows == nil && badForText.MatchString(said.Full), len(needs) > 0
 	for i, c := range all {
 		virtual := i >= len(source.Columns)
-		if lacks[c.Charset] != nil && (inAny || virtual && computedFrom) {
+		// A DDL meets such text in an adopted column that was wider already.
+		if lacks[c.Charset] != nil && rows == nil && badForText.MatchString(said.Full) && blames(said.Full, replica.Column{Name: c.Name}) {
 			needs[c.Id] = replica.AnyCharacter
 		}
 		if tooLarge.MatchString(said.Full) && !virtual && isPinned(c) && !inPrimary(source, c) {
 			needs[c.Id] |= replica.OffPage
+		}
+	}
+	return needs
+}
+
+// Inherited cannot wait for a refusal, since the server puts a ? into a virtual column in silence.
+func (d dialect) Inherited(source *fairfeedv1.Table, has replica.Widenings) replica.Widenings {
+	needs, all := replica.Widenings{}, slices.Concat(source.Columns, source.VirtualColumns)
+	for _, v := range source.VirtualColumns { // Each reads only earlier ones.
+		if lacks[v.Charset] == nil {
+			continue
+		}
+		unchecked := v.Charset == "latin1" // By default TiDB holds a column to the others.
+		wider := func(c *fairfeedv1.Column) bool {
+			kind, _ := row.Describe(c)
+			anyScript := kind == row.JSON || (kind == row.Text || len(c.Members) > 0) && c.Charset != "latin1" && c.Charset != "ascii"
+			return ((has[c.Id]|needs[c.Id])&replica.AnyCharacter != 0 || unchecked && anyScript) &&
+				strings.Contains(strings.ToLower(v.GeneratedExpression), strings.ToLower(d.Quote(c.Name)))
+		}
+		if slices.ContainsFunc(all, wider) || unchecked && strings.ContainsFunc(quotedName.ReplaceAllString(v.GeneratedExpression, ""), lacks[v.Charset]) {
+			needs[v.Id] = replica.AnyCharacter
 		}
 	}
 	return needs
@@ -110,6 +130,8 @@ var largerText = map[fairfeedv1.Column_Type]fairfeedv1.Column_Type{
 // widerCollations lacks those that TiDB takes for binary.
 var widerCollations = map[string]string{"utf8_general_ci": "utf8mb4_general_ci", "utf8_unicode_ci": "utf8mb4_unicode_ci"}
 
+func widerCollation(narrow string) string { return cmp.Or(widerCollations[narrow], "utf8mb4_bin") }
+
 func (dialect) Widen(source *fairfeedv1.Table, widenings replica.Widenings) *fairfeedv1.Table {
 	if len(widenings) == 0 {
 		return source
@@ -117,7 +139,7 @@ func (dialect) Widen(source *fairfeedv1.Table, widenings replica.Widenings) *fai
 	source = proto.CloneOf(source)
 	for _, c := range slices.Concat(source.Columns, source.VirtualColumns) {
 		if widenings[c.Id]&replica.AnyCharacter != 0 && lacks[c.Charset] != nil {
-			c.Type, c.Charset, c.Collation = cmp.Or(largerText[c.Type], c.Type), "utf8mb4", cmp.Or(widerCollations[c.Collation], "utf8mb4_bin")
+			c.Type, c.Charset, c.Collation = cmp.Or(largerText[c.Type], c.Type), "utf8mb4", widerCollation(c.Collation)
 		}
 		if widenings[c.Id]&replica.OffPage != 0 && isPinned(c) {
 			c.Type, c.Length = varying[c.Type], new(max(c.GetLength(), offPageLength(c)))

@@ -100,6 +100,9 @@ func (d dialect) narrowRow(t *replica.Table, sources []*fairfeedv1.Column) {
 		if c.Type == fairfeedv1.Column_VARCHAR {
 			text = "text" + d.collation(c.Charset, c.Collation)
 		}
+		if widthOf(c) > maxRowBytes { // It has been widened, and a TEXT has the same limit.
+			text = "medium" + text
+		}
 		t.Columns[slices.Index(t.Columns, t.Column(c.Id))].Type = text
 		bytes += textBytes - widthOf(c)
 	}

@@ -227,6 +227,8 @@ func (dialect) Widenings(*fairfeedv1.Table, error, iter.Seq[[]row.Value]) replic
 	return nil
 }
 
+func (dialect) Inherited(*fairfeedv1.Table, replica.Widenings) replica.Widenings { return nil }
+
 func (dialect) Widen(source *fairfeedv1.Table, _ replica.Widenings) *fairfeedv1.Table { return source }
 
 func (dialect) ReadsBareBytes(*fairfeedv1.Column) bool { return false }

@@ -155,13 +155,22 @@ func (p progress) hadWhole(t *Table, filled bool) bool {
 
 // adopt takes a table that no subscription has made.
 func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
-	t := translate(w.conn, w.conn.Widen(source, w.widened(source, nil)), newSerial())
+	widened := w.conn.Widenings(source, nil, nil)
+	t := translate(w.conn, w.conn.Widen(source, widened), newSerial())
+	if len(widened) > 0 {
+		t.Widened = widened
+	}
 	if filled && !w.adopts {
 		return destination.Permanentf("%s already has rows; add adopt=true to the URI to take it over, drop the table and `resume`, or %s", t.Name, w.leaveOutRemedy(t.Name))
 	}
 	found, err := w.describe(t.Name)
 	if err != nil {
 		return err
+	}
+	for _, c := range source.Columns { // It may have been a replica before.
+		if spelling := spellingColumn(c); found.column(spelling.Name).name != "" {
+			t.addColumn(w.conn, source, spelling, false)
+		}
 	}
 	statements, err := w.fit(t, found, source)
 	switch {

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -17,13 +18,17 @@ type alteration struct {
 	// lost has the physical ids whose rows go, and empty says that all do.
 	lost  []int64
 	empty bool
+	// reshaped says that the present rows may not fit next, and unmarks that it would not find their marks.
+	reshaped, unmarks bool
 }
 
 // plan changes nothing. It fails if the rows that stay cannot be given the new definition.
 func (w *writer) plan(old *Table, source *fairfeedv1.Table) (a alteration, err error) {
 	a.lost = slices.DeleteFunc(slices.Clone(old.PhysicalIDs), func(id int64) bool { return w.sources[id] == source })
 	a.next = w.designFor(source, old, !old.has(rowIDColumnID))
-	a.empty = len(a.lost) == len(old.PhysicalIDs) || w.reloads(source) && reshaped(old, a.next)
+	unwidened := w.unwidened(source, old, a.next)
+	a.reshaped, a.unmarks = reshaped(old, unwidened), old.Key != "" && w.conn.Digest(old) != w.conn.Digest(unwidened)
+	a.empty = len(a.lost) == len(old.PhysicalIDs) || w.reloads(source) && a.reshaped
 	if !a.empty && needsRows(old, a.next) {
 		var filled bool
 		if filled, err = hasRows(w.conn, old.Name); filled {
@@ -42,7 +47,8 @@ func reshaped(old, next *Table) bool {
 	uniques := func(t *Table) []Index {
 		return slices.DeleteFunc(slices.Clone(t.Indexes), func(index Index) bool { return !index.Unique })
 	}
-	return !slices.Equal(old.Columns, next.Columns) || !reflect.DeepEqual(uniques(old), uniques(next))
+	columns := func(t *Table) []Column { return slices.DeleteFunc(slices.Clone(t.Columns), Column.isSpelling) }
+	return !slices.Equal(columns(old), columns(next)) || !reflect.DeepEqual(uniques(old), uniques(next))
 }
 
 // alter gives a table the definition of source, and deletes the rows that source no longer has.
@@ -60,7 +66,9 @@ func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
 	if err == nil && a.empty {
 		err = w.becomeEmpty(old, filled)
 	} else if err == nil {
-		err = w.become(old, filled, w.conn.Alter(compare(old, filled, false)))
+		diff := compare(old, filled, false)
+		diff.OnlyWidens = !a.reshaped && !maps.Equal(old.Widened, filled.Widened)
+		err = w.become(old, filled, w.conn.Alter(diff))
 	}
 	if err == nil && filled.Partitioned {
 		merged, partitions := *filled, source.GetPartitioning().GetPartitions()
@@ -82,7 +90,7 @@ func (w *writer) prepareRows(old *Table, a alteration) (*Table, error) {
 	if len(a.lost) > 0 {
 		deletes = append(deletes, fmt.Sprintf("DELETE FROM %s WHERE %s IN %s", old.SQL(w.conn), PartitionColumn, listIDs(a.lost)))
 	}
-	if w.progress.Stale[old.Serial] && reshaped(old, a.next) {
+	if w.progress.Stale[old.Serial] && (a.reshaped || a.unmarks) {
 		deletes = append(deletes, w.deleteStale(old, "TRUE"), w.unmarkAll(old))
 	}
 	if len(deletes) > 0 {

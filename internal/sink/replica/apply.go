@@ -234,7 +234,7 @@ func (p *part) delete(e *encoder, keys [][]string) error {
 
 func (p *part) deleteByKey(t *Table, keys [][]string) error {
 	for some := range slices.Chunk(keys, deletedAtOnce) {
-		if err := p.exec(p.conn.DeleteByKey(t, some)); err != nil {
+		if err := inPackets(some, func(some [][]string) error { return p.exec(p.conn.DeleteByKey(t, some)) }); err != nil {
 			return err
 		}
 	}

@@ -116,7 +116,7 @@ func (f *frozen) Expect(c *change.Change, source *fairfeedv1.Table, values []row
 	if d == nil {
 		t := f.owned[source.Id]
 		if t == nil {
-			t = design(f.conn, source, "", false)
+			t = design(f.conn, source, nil, "", false)
 		}
 		d = newDigester(f.conn, source, t)
 		f.expected[source.Id] = d

@@ -83,6 +83,8 @@ type Dialect interface {
 	Narrow(t *Table, sources []*fairfeedv1.Column)
 	// Widenings returns those that a table needs for its own definition, for some rows, and to get past a refusal. Both may be nil.
 	Widenings(source *fairfeedv1.Table, refusal error, rows iter.Seq[[]row.Value]) Widenings
+	// Inherited returns those that virtual columns need for what they read, once a table has some.
+	Inherited(source *fairfeedv1.Table, has Widenings) Widenings
 	// Widen returns the definition to follow in the place of the source's.
 	Widen(source *fairfeedv1.Table, _ Widenings) *fairfeedv1.Table
 	// ReadsBareBytes reports whether a column's text is taken for a character in each byte if it is not UTF-8.
@@ -108,7 +110,7 @@ type Dialect interface {
 	Truncate(*Table) string
 	// Rehearse tries Alter on an empty copy of the table. It returns nothing if a refusal would roll Truncate back anyway.
 	Rehearse(diff Diff, copied Name) []string
-	// Alter has no statement if the server's table is to stay as it is. Only its last may commit by itself.
+	// Alter has no statement if the server's table is to stay as it is. Only one may commit by itself, and none after it changes the table.
 	Alter(Diff) []string
 	// Rename has the effect of each move in turn. Only its last statement may commit by itself.
 	Rename([]Move) []string
@@ -130,7 +132,7 @@ type Dialect interface {
 	DeleteByKey(t *Table, tuples [][]string) string
 	// LimitLockWaits returns a statement after which the session waits for no lock for over a second.
 	LimitLockWaits() string
-	// Digest returns an expression that makes 32 hex digits of a row's key.
+	// Digest returns an expression that makes 32 hex digits of a row's key. A widening does not change them.
 	Digest(*Table) string
 	// InsertNew returns an INSERT of those rows of a query that a table lacks.
 	InsertNew(table, query string) string

@@ -38,6 +38,20 @@ func faultOf(err error) Fault {
 	return Passing
 }
 
+// ErrOversized refuses a statement that was never sent.
+var ErrOversized = errors.New("it is larger than the server's max_allowed_packet; raise that, and `resume`")
+
+// inPackets halves some items until the statement that send makes of them is short enough.
+func inPackets[T any](items []T, send func([]T) error) error {
+	if err := send(items); len(items) < 2 || !errors.Is(err, ErrOversized) {
+		return err
+	}
+	if err := inPackets(items[:len(items)/2], send); err != nil {
+		return err
+	}
+	return inPackets(items[len(items)/2:], send)
+}
+
 // WriteByHalves finds the rows that a server refuses, since its error does not name them.
 // write stores all of a piece or none. evict deletes rows that are in its way and out of date, and reports whether another try could succeed.
 func WriteByHalves[Row any](rows []Row, write func([]Row) error, evict func([]Row) (bool, error), refuse func(Row, *Refusal) error) error {

@@ -8,8 +8,21 @@ import (
 
 // evict deletes those rivals of puts that are proven to be out of date. A stale row is. After changes were skipped, so is
 // one that has the very same bytes in one of the source's unique indexes. In neither case is there a watermark.
-func (p *part) evict(w *work, puts []put) (evicted bool, _ error) {
-	var statements []string
+func (p *part) evict(w *work, puts []put) (evicted bool, err error) {
+	err = inPackets(puts, func(some []put) error {
+		for _, statement := range p.evictions(w, some) {
+			deleted, err := p.conn.Exec(statement)
+			if p.touched[w.Table] = true; err != nil {
+				return err
+			}
+			evicted = evicted || deleted > 0
+		}
+		return nil
+	})
+	return evicted, err
+}
+
+func (p *part) evictions(w *work, puts []put) (statements []string) {
 	for _, index := range w.plainUniques() {
 		if p.progress.Stale[w.Serial] {
 			statements = append(statements, p.deleteStale(w.Table, w.matching(index, puts, Equal)))
@@ -18,14 +31,7 @@ func (p *part) evict(w *work, puts []put) (evicted bool, _ error) {
 			statements = append(statements, "DELETE FROM "+w.SQL(p.conn)+" WHERE "+w.matching(index, puts, Identical))
 		}
 	}
-	for _, statement := range statements {
-		deleted, err := p.conn.Exec(statement)
-		if p.touched[w.Table] = true; err != nil {
-			return false, err
-		}
-		evicted = evicted || deleted > 0
-	}
-	return evicted, nil
+	return statements
 }
 
 func (e *encoder) plainUniques() (indexes []Index) {
@@ -42,6 +48,9 @@ const askedAtOnce = 100
 
 // splitByRivals sees only those in the source's plain indexes.
 func (p *part) splitByRivals(w *work, puts []put) (rivalled, free []put, _ error) {
+	if err := p.exec("SAVEPOINT rivals"); err != nil {
+		return nil, nil, err
+	}
 	indexes := w.plainUniques()
 	rows, err := Query(p.conn, "SELECT "+Join(puts, func(next put) string {
 		cases, own := "CASE", w.matching(w.KeyIndex(), []put{next}, Identical)
@@ -50,8 +59,11 @@ func (p *part) splitByRivals(w *work, puts []put) (rivalled, free []put, _ error
 		}
 		return cases + " END"
 	}))
-	if faultOf(err) != Passing { // MySQL will not even compare some texts that it cannot hold.
-		return nil, puts, nil
+	if faultOf(err) != Passing { // A server will not even compare some texts that it cannot hold.
+		return nil, puts, p.exec("ROLLBACK TO SAVEPOINT rivals", "RELEASE SAVEPOINT rivals")
+	}
+	if err == nil {
+		err = p.exec("RELEASE SAVEPOINT rivals")
 	}
 	if err != nil {
 		return nil, nil, err

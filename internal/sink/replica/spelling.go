@@ -21,8 +21,13 @@ func spellingColumn(of *fairfeedv1.Column) *fairfeedv1.Column {
 
 // Spellings returns those columns.
 func (t *Table) Spellings() []Column {
-	return slices.DeleteFunc(slices.Clone(t.Columns), func(c Column) bool { return c.ID >= partitionColumnID })
+	return slices.DeleteFunc(slices.Clone(t.Columns), func(c Column) bool { return !c.isSpelling() })
 }
+
+func (c Column) isSpelling() bool { return c.ID < partitionColumnID }
+
+// Spells reports whether a column has one beside it.
+func (t *Table) Spells(c Column) bool { return t.has(spellingID(c.ID)) }
 
 func spellingOf(text []byte) row.Value {
 	switch {

@@ -203,8 +203,10 @@ func (t *Table) withOwnColumns(source *fairfeedv1.Table) []*fairfeedv1.Column {
 
 // design returns the table that the server should have. With no clustered key, it finds rows by their ids in the store,
 // so that its keys may come and go. If ownKey is set it uses a key of its own if it can, as an adopted table must.
-func design(d Dialect, source *fairfeedv1.Table, serial string, ownKey bool) *Table {
+func design(d Dialect, narrow *fairfeedv1.Table, widened Widenings, serial string, ownKey bool) *Table {
+	source := d.Widen(narrow, widened)
 	t := translate(d, source, serial)
+	t.Widened = widened
 	key := Index{Name: RowIDColumn, Unique: true, Parts: []IndexPart{{Column: rowIDColumnID}}}
 	if source.Partitioning != nil {
 		t.addColumn(d, source, ownColumn(partitionColumnID, 0), false)
@@ -215,7 +217,7 @@ func design(d Dialect, source *fairfeedv1.Table, serial string, ownKey bool) *Ta
 		key.Primary = len(t.Indexes) == 0 || !t.Indexes[0].Primary
 		t.Indexes, t.Key = append(t.Indexes, key), key.Name
 	}
-	for _, c := range source.Columns {
+	for _, c := range narrow.Columns {
 		if d.ReadsBareBytes(c) && slices.Contains(t.KeyColumns(), t.Column(c.Id)) {
 			t.addColumn(d, source, spellingColumn(c), false)
 		}

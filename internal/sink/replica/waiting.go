@@ -28,11 +28,12 @@ func digestOf(key []byte) string { return fmt.Sprintf("'%x'", sha256.Sum256(key)
 // wait sets rows aside. Their former versions go, as those may be others' rivals.
 func (p *part) wait(w *work, puts ...put) error {
 	p.waiting.Store(true)
-	err := p.exec("INSERT INTO fairfeed.waiting_rows VALUES " + Join(puts, func(next put) string {
+	tuple := func(next put) string {
 		physicalID, _, _ := row.SplitKey(next.Key)
 		stored := change.Change{Op: next.Op, Key: next.Key, Value: next.Value, StartTS: next.StartTS, CommitTS: next.CommitTS}
 		return fmt.Sprintf("(%d, %s, %d, '%s')", p.turn.ID, digestOf(next.Key), physicalID, base64.StdEncoding.EncodeToString(change.Append(nil, &stored)))
-	}))
+	}
+	err := inPackets(puts, func(some []put) error { return p.exec("INSERT INTO fairfeed.waiting_rows VALUES " + Join(some, tuple)) })
 	if err != nil {
 		return err
 	}
@@ -67,11 +68,13 @@ func (p *part) endWaits(puts []put) error {
 	if !p.waiting.Load() || len(puts) == 0 {
 		return nil
 	}
-	found, err := Query(p.conn, "SELECT digest"+p.ownWaiting()+" AND digest IN ("+Join(puts, func(next put) string { return digestOf(next.Key) })+")")
-	if err != nil {
-		return err
-	}
-	return p.forgetWaiting(slices.Concat(found...))
+	return inPackets(puts, func(some []put) error {
+		found, err := Query(p.conn, "SELECT digest"+p.ownWaiting()+" AND digest IN ("+Join(some, func(next put) string { return digestOf(next.Key) })+")")
+		if err != nil {
+			return err
+		}
+		return p.forgetWaiting(slices.Concat(found...))
+	})
 }
 
 func (p *part) forgetWaiting(digests []string) error {

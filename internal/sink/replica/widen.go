@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -24,50 +26,93 @@ const (
 // Widenings is by the columns' ids.
 type Widenings map[int64]Widening
 
-// growth is what refusals have shown about a table.
-type growth struct {
-	needed Widenings
-	// untried says that the server has yet to take all those. obstacle is why it would not.
-	untried  bool
-	obstacle error
+func (all Widenings) add(more Widenings) {
+	for id, widening := range more {
+		all[id] |= widening
+	}
 }
 
-// widened returns those that a table should have. It never loses one, since its rows may need it. old may be nil.
-func (w *writer) widened(source *fairfeedv1.Table, old *Table) Widenings {
-	all := Widenings{}
-	reasons := []Widenings{w.growths[source.Id].needed, w.conn.Widenings(source, nil, nil)}
-	if old != nil {
-		reasons = append(reasons, old.Widened)
-	}
-	for _, c := range slices.Concat(source.Columns, source.VirtualColumns) {
-		for _, some := range reasons {
-			if some[c.Id] != 0 {
-				all[c.Id] |= some[c.Id]
-			}
+// split returns the smallest sets that are of use alone. A row may need all its strings off the page.
+func (all Widenings) split() (sets []Widenings) {
+	offPage := Widenings{}
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		if all[id]&AnyCharacter != 0 {
+			sets = append(sets, Widenings{id: AnyCharacter})
+		}
+		if all[id]&OffPage != 0 {
+			offPage[id] = OffPage
 		}
 	}
-	if len(all) == 0 {
+	if len(offPage) > 0 {
+		sets = append(sets, offPage)
+	}
+	return sets
+}
+
+// growth is what refusals have shown about a table.
+type growth struct {
+	// The server has taken some widenings, has yet to be asked for others, and has refused the rest, last because of obstacle.
+	taken, untried, refused Widenings
+	obstacle                error
+	// singly says that it has refused several together, which does not tell whose fault that was.
+	singly bool
+}
+
+func (w *writer) growthOf(id int64) growth {
+	if g, known := w.growths[id]; known {
+		return g
+	}
+	return growth{taken: Widenings{}, untried: Widenings{}, refused: Widenings{}}
+}
+
+// widened returns those that a table should have. It never loses one, since its rows may need it.
+func (w *writer) widened(source *fairfeedv1.Table, old *Table) Widenings {
+	all, g := Widenings{}, w.growths[source.Id]
+	for _, c := range slices.Concat(source.Columns, source.VirtualColumns) {
+		all[c.Id] = g.taken[c.Id] | g.untried[c.Id]
+		if old.ID == source.Id || old.Column(c.Id).Name == c.Name { // Another table's ids mean other columns.
+			all[c.Id] |= old.Widened[c.Id]
+		}
+	}
+	all.add(w.conn.Widenings(source, nil, nil))
+	all.add(w.conn.Inherited(source, all))
+	if maps.DeleteFunc(all, func(_ int64, widening Widening) bool { return widening == 0 }); len(all) == 0 {
 		return nil
 	}
 	return all
 }
 
-// grow reports whether the next attempt will give a table more than it has.
-func (w *writer) grow(id int64, has, needs Widenings) (grows bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	g := w.growths[id]
-	if g.needed == nil {
-		g.needed = Widenings{}
-	}
-	for column, need := range needs {
-		if need&^has[column] != 0 && g.obstacle == nil {
-			g.needed[column] |= need
-			g.untried, grows = true, true
-			w.growths[id] = g
+// unwidened returns next without the new widenings that every row of old fits. A narrow column may have garbled its members.
+func (w *writer) unwidened(source *fairfeedv1.Table, old, next *Table) *Table {
+	kept := Widenings{}
+	for id, widening := range next.Widened {
+		if kept[id] = widening; len(storedColumn(source, id).GetMembers()) == 0 {
+			kept[id] &= old.Widened[id]
 		}
 	}
-	return grows
+	return design(w.conn, source, kept, old.Serial, !old.has(rowIDColumnID))
+}
+
+// grow reports whether the next attempt will give a table more than it has. A DDL's needs add up, but rows can do with a part of theirs.
+func (w *writer) grow(id int64, has, needs Widenings, forRows bool) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	g, lacked := w.growthOf(id), Widenings{}
+	for column, need := range needs {
+		if need &^= has[column] | g.refused[column]; need != 0 {
+			lacked[column] = need
+		}
+	}
+	if len(lacked) == 0 {
+		return false
+	}
+	if g.singly && forRows {
+		clear(g.untried)
+		lacked = lacked.split()[0]
+	}
+	g.untried.add(lacked)
+	w.growths[id] = g
+	return true
 }
 
 func errOutgrown(name Name, refusal error) error {
@@ -85,7 +130,7 @@ func (p *part) outgrows(w *work, puts []put, refusal error) bool {
 			}
 		}
 	})
-	if !p.grow(w.ID, w.Widened, needs) {
+	if !p.grow(w.ID, w.Widened, needs, true) {
 		return false
 	}
 	p.mu.Lock()
@@ -112,19 +157,35 @@ func (p *part) nameObstacle(w *work, reason error) error {
 
 // resize makes the refusal of a DDL pass if the next attempt will try a wider table, or else go back to the narrower.
 func (w *writer) resize(source *fairfeedv1.Table, refusal error) error {
-	switch name := nameOf(w.conn, source); {
-	case faultOf(refusal) == Passing:
-	case w.grow(source.Id, w.widened(source, w.owned[source.Id]), w.conn.Widenings(source, refusal, nil)):
-		return errOutgrown(name, refusal)
-	case w.growths[source.Id].untried:
-		w.growths[source.Id] = growth{obstacle: refusal}
-		return fmt.Errorf("%s cannot be widened: %s", name, refusal.Error())
+	if faultOf(refusal) == Passing {
+		return refusal
 	}
-	return refusal
+	name, tried := nameOf(w.conn, source), w.widened(source, cmp.Or(w.owned[source.Id], &Table{}))
+	if w.grow(source.Id, tried, w.conn.Widenings(source, refusal, nil), false) {
+		return errOutgrown(name, refusal)
+	}
+	g := w.growths[source.Id]
+	switch sets := len(g.untried.split()); {
+	case sets == 0:
+		return refusal
+	case sets > 1 && !g.singly:
+		g.singly = true
+	default:
+		g.refused.add(g.untried)
+		g.obstacle = refusal
+	}
+	clear(g.untried)
+	w.growths[source.Id] = g
+	return fmt.Errorf("%s cannot be widened: %s", name, refusal.Error())
 }
 
+// noteResized leaves untried the columns that a later DDL adds.
 func (w *writer) noteResized(id int64) {
-	if g := w.growths[id]; g.untried {
-		w.growths[id] = growth{needed: g.needed}
+	g := w.growths[id]
+	for column, widening := range g.untried {
+		if w.owned[id].has(column) {
+			g.taken[column] |= widening
+			delete(g.untried, column)
+		}
 	}
 }
