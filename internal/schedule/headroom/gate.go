@@ -132,10 +132,10 @@ func (g *Gate) MemoryShortage() (short bool, lasted time.Duration) {
 	return g.budget.MemoryShortage(time.Since(g.origin))
 }
 
-func (g *Gate) setRates(all, newcomers float64, shortage string) {
+func (g *Gate) setRates(all, newcomers, pagesPerSecond float64, shortage string) {
 	g.change(func() {
 		g.budget.SetRate(all, time.Since(g.origin))
-		g.budget.SetPageRate(newcomers, time.Since(g.origin))
+		g.budget.SetPageRates(newcomers, pagesPerSecond, time.Since(g.origin))
 		g.shortage = shortage
 	})
 }
@@ -147,10 +147,10 @@ func (g *Gate) Used() queue.Cost {
 	return g.budget.Used()
 }
 
-func (g *Gate) newcomerBytes() int64 {
+func (g *Gate) newcomersUsed() (requests, bytes int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.budget.PageBytes()
+	return g.budget.PagesUsed()
 }
 
 // change applies an event to the budget, and grants what can then go.

@@ -21,6 +21,8 @@ const (
 	processorTarget = 5 * time.Millisecond
 	// Bulk work gets at least so many bytes a second of a link, and of each processor.
 	linkFloor, processorFloor = 64 << 10, 4 << 20
+	// For the processors a snapshot's page counts as at least leastPageBytes. A call to a node costs them more than that, however few rows it brings.
+	leastPageBytes = 32 << 10
 	// An alarm holds for alarmFor, and is repeated after half of that.
 	alarmFor = 4 * step
 )
@@ -82,6 +84,7 @@ type totals struct {
 	at                           time.Time
 	readBytes, sentBytes         int64
 	newcomersRead, newcomersSent int64
+	pagesRead                    int64
 	processorTime                time.Duration
 }
 
@@ -106,13 +109,15 @@ func (g *Governor) Run(ctx context.Context) {
 		sensors.Go(func() { timeEchoes(ctx, g.config.Echo, &g.echoes[i]) })
 	}
 	for wait.Sleep(ctx, step) {
-		g.step()
+		g.step(g.runQueue.delay())
 	}
 }
 
-func (g *Governor) step() {
+// step takes how long goroutines have waited for a processor since the last.
+func (g *Governor) step(runnable time.Duration) {
 	now := totals{at: time.Now(), readBytes: g.Reads.Used().Bytes, sentBytes: g.Sends.Used().Bytes, processorTime: processorTime()}
-	now.newcomersRead, now.newcomersSent = g.Reads.newcomerBytes(), g.Sends.newcomerBytes()
+	now.pagesRead, now.newcomersRead = g.Reads.newcomersUsed()
+	_, now.newcomersSent = g.Sends.newcomersUsed()
 	in, out, sending := g.config.Sockets.sense(now.at)
 	receiving := g.senseNodes(now.at)
 
@@ -137,8 +142,7 @@ func (g *Governor) step() {
 		inQueue, outQueue = outQueue, inQueue
 	}
 	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
-	runnable := g.runQueue.delay()
-	g.processors.step(runnable, 0, max(read, sent))
+	g.processors.step(runnable, 0, max(read, sent, leastPageBytes*float64(now.pagesRead-g.last.pagesRead)/seconds))
 	if 2*runnable > trip.target() || !g.config.Sockets.useLink() { // a wait for the processors delays echoes too
 		inQueue, outQueue = 0, 0
 	}
@@ -246,7 +250,11 @@ func (g *Governor) limitLocked(gate *Gate, link *resource, minQuantum float64) {
 	case newcomers <= rate:
 		shortage = "its rate to recover from giving way to established subscriptions, which lately needed " + g.shortPath
 	}
-	gate.setRates(rate, newcomers, shortage)
+	pagesPerSecond := math.Inf(1)
+	if gate == g.Reads {
+		pagesPerSecond = g.processors.rate / leastPageBytes
+	}
+	gate.setRates(rate, newcomers, pagesPerSecond, shortage)
 	room := newcomers
 	if tightest.scarce() {
 		room = min(room, rate)

@@ -33,16 +33,15 @@ type Budget[T Costly] struct {
 	savingFor int64
 	spent     int64
 	memory    memory[T]
-	// The class Page has a lower rate of its own, unless that is infinite. It may go while it owes nothing at that rate.
-	pageBytesPerSecond, pageDebt float64
-	pageBytes                    int64
+	// The class Page also has limits of its own, on its bytes and on its number of tasks.
+	pageBytes, pages meter
 	// served is the bytes that each class has had, divided by its weight. The class with the least goes next.
 	served [Classes]float64
 }
 
 // NewBudget returns an empty budget.
 func NewBudget[T Costly](bytesPerSecond float64, memory int64) *Budget[T] {
-	return &Budget[T]{bytesPerSecond: bytesPerSecond, pageBytesPerSecond: math.Inf(1), memory: newMemory[T](memory)}
+	return &Budget[T]{bytesPerSecond: bytesPerSecond, pageBytes: unlimited, pages: unlimited, memory: newMemory[T](memory)}
 }
 
 // Add makes a task wait.
@@ -63,14 +62,14 @@ func (b *Budget[T]) SetRate(bytesPerSecond float64, now time.Duration) {
 	b.bytesPerSecond = bytesPerSecond
 }
 
-// SetPageRate limits the class Page from now on. What that leaves goes to the other classes.
-func (b *Budget[T]) SetPageRate(bytesPerSecond float64, now time.Duration) {
+// SetPageRates limits the class Page from now on. What that leaves goes to the other classes.
+func (b *Budget[T]) SetPageRates(bytesPerSecond, tasksPerSecond float64, now time.Duration) {
 	b.accrue(now)
-	b.pageBytesPerSecond = bytesPerSecond
+	b.pageBytes.perSecond, b.pages.perSecond = bytesPerSecond, tasksPerSecond
 }
 
-// PageBytes returns all the bytes that tasks of the class Page have asked for and got.
-func (b *Budget[T]) PageBytes() int64 { return b.pageBytes }
+// PagesUsed returns how many tasks of the class Page have started, and the bytes that they asked for.
+func (b *Budget[T]) PagesUsed() (tasks, bytes int64) { return b.pages.used, b.pageBytes.used }
 
 // Used returns all the bytes spent so far, and the memory that is held now.
 func (b *Budget[T]) Used() Cost { return Cost{Bytes: b.spent, Memory: b.memory.used} }
@@ -101,8 +100,8 @@ func (b *Budget[T]) Next(now time.Duration) (_ *Task[T], wait time.Duration) {
 		if inTurn == nil {
 			b.savingFor = 0
 		}
-		if b.Len(Page) > 0 && b.pageDebt > 0 {
-			return nil, time.Duration(math.Ceil(b.pageDebt / b.pageBytesPerSecond * float64(time.Second)))
+		if wait := b.pageWait(); b.Len(Page) > 0 && wait > 0 {
+			return nil, wait
 		}
 		return nil, Forever
 	}
@@ -111,7 +110,8 @@ func (b *Budget[T]) Next(now time.Duration) (_ *Task[T], wait time.Duration) {
 		return nil, time.Duration(math.Ceil(short / b.bytesPerSecond * float64(time.Second)))
 	}
 	if t.Class == Page {
-		b.pageDebt, b.pageBytes = b.pageDebt+float64(cost.Bytes), b.pageBytes+cost.Bytes
+		b.pageBytes.use(cost.Bytes)
+		b.pages.use(1)
 	}
 	if t == inTurn {
 		b.useTurn(t)
@@ -140,7 +140,7 @@ func (b *Budget[T]) useTurn(t *Task[T]) {
 // then have had the least for its weight.
 func (b *Budget[T]) pick() (best *Task[T]) {
 	for class := range Classes {
-		if class == Page && b.pageDebt > 0 {
+		if class == Page && b.pageWait() > 0 {
 			continue
 		}
 		if t := b.inTurnOf(class); t != nil && (best == nil || b.servedWith(t) < b.servedWith(best)) {
@@ -156,10 +156,31 @@ func (b *Budget[T]) servedWith(t *Task[T]) float64 {
 
 func (b *Budget[T]) accrue(now time.Duration) {
 	b.credit += b.bytesPerSecond * (now - b.creditAt).Seconds()
-	if math.IsInf(b.pageBytesPerSecond, 1) {
-		b.pageDebt = 0
-	} else {
-		b.pageDebt = max(b.pageDebt-b.pageBytesPerSecond*(now-b.creditAt).Seconds(), -b.pageBytesPerSecond*burst.Seconds())
-	}
+	b.pageBytes.accrue(now - b.creditAt)
+	b.pages.accrue(now - b.creditAt)
 	b.creditAt = now
+}
+
+func (b *Budget[T]) pageWait() time.Duration { return max(b.pageBytes.wait(), b.pages.wait()) }
+
+// meter holds something to a rate, which may be infinite. More may be used while nothing is owed at that rate.
+type meter struct {
+	perSecond, debt float64
+	used            int64
+}
+
+var unlimited = meter{perSecond: math.Inf(1)}
+
+func (m *meter) use(amount int64) { m.debt, m.used = m.debt+float64(amount), m.used+amount }
+
+func (m *meter) accrue(elapsed time.Duration) {
+	if math.IsInf(m.perSecond, 1) {
+		m.debt = 0
+	} else {
+		m.debt = max(m.debt-m.perSecond*elapsed.Seconds(), -m.perSecond*burst.Seconds())
+	}
+}
+
+func (m *meter) wait() time.Duration {
+	return time.Duration(math.Ceil(max(m.debt, 0) / m.perSecond * float64(time.Second)))
 }

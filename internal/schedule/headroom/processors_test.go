@@ -1,0 +1,62 @@
+package headroom
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// Two cores have room for 2,000 pages a second beside live changes. The store would serve 10,000, whose bytes are far below any floor.
+func TestAScanOfTinyShardsIsHeldToWhatTheProcessorsCanSpare(t *testing.T) {
+	const spare, readers, pageTime, pageBytes = 2000, 150, 15 * time.Millisecond, 400
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Config{Self: "a:1", Sockets: new(Sockets), Feeds: func(func(uint64, time.Duration, uint64)) {}, LinkQueue: func(time.Duration) {}})
+		g.processors.controller = newController(processorTarget, 2*processorFloor)
+		ctx, stop := context.WithCancel(t.Context())
+		var (
+			reading sync.WaitGroup
+			pages   atomic.Int64
+		)
+		defer reading.Wait()
+		defer stop()
+		for range readers {
+			reading.Go(func() {
+				for ctx.Err() == nil && g.Reads.Wait(ctx, Request{Lane: queue.Lane{Class: queue.Page}, Cost: queue.Cost{Bytes: pageBytes}}) == nil {
+					pages.Add(1)
+					time.Sleep(pageTime)
+				}
+			})
+		}
+		// run returns the pages of each second, and the longest that live changes waited behind them.
+		run := func(length time.Duration, spare int64) (perSecond float64, longest time.Duration) {
+			var backlog time.Duration
+			for range length / step {
+				time.Sleep(step)
+				synctest.Wait()
+				read := pages.Swap(0)
+				backlog = max(backlog+time.Duration(read)*time.Second/time.Duration(spare)-step, 0)
+				perSecond, longest = perSecond+float64(read)/length.Seconds(), max(longest, backlog)
+				if g.step(backlog); g.Pressure().ProcessorsFull {
+					t.Fatalf("behind %v of pages, it says that live changes alone do not fit", backlog)
+				}
+			}
+			return perSecond, longest
+		}
+		if got, longest := run(30*time.Second, spare); got < spare/2 || longest > 500*time.Millisecond {
+			t.Errorf("with room for %d pages a second it read %.0f, and live changes waited up to %v", spare, got, longest)
+		}
+		if reason, _ := g.Reads.Shortage(); !strings.Contains(reason, "spare capacity on the CPU") {
+			t.Errorf("the scan waits for %q", reason)
+		}
+		run(10*time.Second, 100*spare)
+		if got, _ := run(time.Second, 100*spare); got < 4*spare {
+			t.Errorf("with the processors free again, it read %.0f pages a second", got)
+		}
+	})
+}
