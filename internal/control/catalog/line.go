@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // lineReuse is how long the line is reused for each hundred subscriptions. Drawing it up
@@ -95,4 +97,20 @@ func (p Progress) Snapshot() position.Position {
 	}
 	sum.Unscanned = keys.NewSet(owed...)
 	return sum
+}
+
+// ScanBegan returns when the oldest of the parts' scans was accepted, or brought by a DDL, and how long it waited for its first consumer.
+func (s *Subscription) ScanBegan(progress Progress) (_ time.Time, firstWait time.Duration) {
+	var owing []uint64
+	for _, part := range progress {
+		if len(part.Owed) > 0 {
+			owing = append(owing, part.ScanBeganTS)
+		}
+	}
+	if len(owing) > 0 {
+		if began := tso.Time(slices.Min(owing)); began.After(s.StartTime) {
+			return began, 0
+		}
+	}
+	return s.StartTime, s.FirstConsumerWait()
 }

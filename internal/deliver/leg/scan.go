@@ -119,10 +119,15 @@ func (l *leg) scanClock(unscanned keys.Set) func(n int) (since, due time.Time) {
 
 // scanBegan returns when a snapshot could first have been read, by this puller's clock. The store's may be minutes off.
 func (s *Service) scanBegan(sub *catalog.Subscription) time.Time {
-	if wait := sub.FirstConsumerWait(); wait > 0 { // that ends at a puller's time
-		return sub.StartTime.Add(wait)
+	acked := s.config.Catalog.Progress(sub)
+	began, wait := sub.ScanBegan(acked)
+	switch {
+	case !slices.ContainsFunc(acked, func(part catalog.PartProgress) bool { return len(part.Owed) > 0 }):
+		return time.Now() // A DDL has brought it since the last acknowledgement.
+	case wait > 0: // that ends at a puller's time
+		return began.Add(wait)
 	}
-	return time.Now().Add(sub.StartTime.Sub(tso.Time(s.config.Feed.Now())))
+	return time.Now().Add(began.Sub(tso.Time(s.config.Feed.Now())))
 }
 
 func (l *leg) forecast() admission.Forecast {

@@ -70,22 +70,6 @@ func (o *observation) isRolling() bool {
 	return o.sub.Rolling
 }
 
-// scanBegan returns when the oldest of the parts' scans was accepted, or brought by a DDL, and how long it waited for its first consumer.
-func (o *observation) scanBegan() (_ time.Time, firstWait time.Duration) {
-	var owing []uint64
-	for _, part := range o.progress {
-		if len(part.Owed) > 0 {
-			owing = append(owing, part.ScanBeganTS)
-		}
-	}
-	if len(owing) > 0 {
-		if began := tso.Time(slices.Min(owing)); began.After(o.sub.StartTime) {
-			return began, 0
-		}
-	}
-	return o.sub.StartTime, o.sub.FirstConsumerWait()
-}
-
 // scanStatus describes the snapshot and what it waits for. It returns nil once that is finished.
 func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	activity, census, acked := o.scanActivity(), o.sub.Census, o.progress.Snapshot()
@@ -95,7 +79,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 		return nil, ""
 	}
 	progress := census.Progress(acked.Unscanned, acked.Rows)
-	began, firstWait := o.scanBegan()
+	began, firstWait := o.sub.ScanBegan(o.progress)
 	elapsed := max(tso.Time(o.now).Sub(began), 0)
 	consumerWait := min(firstWait+admission.Seconds(o.consumerWait), elapsed)
 	var spent time.Duration
