@@ -73,7 +73,7 @@ func (a answer) outscans(other answer) bool { return a.GetScanRoom() > roomToMov
 // If its puller is gone and no other would serve it, it goes to one that would end it. That leg then brings the reason.
 func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 	here := answers[current]
-	gone := here.ProbeResponse == nil && !here.final && (here.refused || at.silent > goneAfter)
+	gone := here.ProbeResponse == nil && !here.final && (here.refused || at.silentTooLong())
 	for i, other := range answers {
 		cheap := other.ready() && !at.wary
 		switch {
@@ -81,7 +81,7 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 		case i < current && other.Abreast && (other.Covers || here.lacks()) && other.hearsAsMuch(here) && (!at.scanning || !at.movedForRoom):
 			return i, false
 		case here.ProbeResponse == nil: // it may be too busy sending to answer, so its leg must be silent as well
-			if here.refused || at.silent > goneAfter || cheap && (at.suspected || at.silent >= probeTimeout) {
+			if here.refused || at.silentTooLong() || cheap && (at.suspected || at.silent >= probeTimeout) {
 				return i, false
 			}
 		case other.frees(here) && (at.stalled || cheap):

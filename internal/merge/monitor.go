@@ -50,6 +50,9 @@ type place struct {
 // watched reports whether the piece probes its pullers even while it makes progress.
 func (at place) watched() bool { return at.away || at.scanning }
 
+// silentTooLong allows for a crowded puller's being slow to speak. Its heir is likely as crowded, and would have to register the slice.
+func (at place) silentTooLong() bool { return at.silent > min(goneAfter+at.probeRest, deadAfter) }
+
 func (p *piece) place() place {
 	return place{
 		progress: p.progress.Progress, established: p.progress.established, scanning: len(p.progress.unscanned) > 0,

@@ -255,7 +255,7 @@ func (p *Puller) assemble(now uint64) {
 		},
 	})
 	p.legs = leg.NewService(leg.Config{
-		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Refills: p.refills, Sends: p.headroom.Sends, Metrics: config.Metrics,
+		Catalog: p.catalog, Feed: p.feed, Log: p.log, Backfill: p.backfill, Refills: p.refills, Sends: p.headroom.Sends, Crowding: p.headroom.Crowding.Factor, Metrics: config.Metrics,
 		Logger: config.Logger, Sockets: &p.sockets, Self: config.Advertise, Starts: p.starts, Offers: p.offers, Layout: layout,
 		Selector: p.tables, CheckListed: func() error { return cmp.Or(leases.CheckListed(), p.catalog.CheckLedger()) },
 	})

@@ -22,6 +22,8 @@ const (
 	bytesPerFreeMessage, maxFreeMessages = 8 << 10, 32
 	// All legs share the other messages, which take about a tenth of each core. A leg that exceeds that rests, and then sends more at once.
 	smallMessagesPerCoreSecond, maxRest = 2500, 500 * time.Millisecond
+	// On a crowded puller they share fewer, and a rest lasts up to maxCrowdedRest.
+	maxCrowdedRest = time.Second
 )
 
 func newSmallMessageLimit() *rate.Limiter {
@@ -79,16 +81,17 @@ func (p *pace) rest(ctx context.Context, bytes int, live bool) error {
 	if p.earnedBytes = max(left, 0); left >= 0 || !live {
 		return nil
 	}
-	now := time.Now()
-	turn := p.leg.service.smallMessages.ReserveN(now, 1)
+	now, service := time.Now(), p.leg.service
+	turn := service.smallMessages.ReserveN(now, int(math.Round(service.crowding())))
 	delay := turn.DelayFrom(now)
 	if delay == 0 {
 		return nil
 	}
-	if delay > maxRest {
+	most := service.stretched(maxRest, maxCrowdedRest)
+	if delay > most {
 		turn.CancelAt(now)
 	}
-	_, _, err := await(ctx, p.leg, time.After(min(delay, maxRest)))
+	_, _, err := await(ctx, p.leg, time.After(min(delay, most)))
 	return err
 }
 

@@ -16,11 +16,11 @@ import (
 func TestLegsOfFewChangesShareALimitThatSparesTheOthers(t *testing.T) {
 	const limit, ticks, tick = 1000, 200, 10 * time.Millisecond
 	// sent returns the messages of so many small legs, and of one large one, that all have changes in every tick.
-	sent := func(smallLegs int) (small, large int64) {
+	sent := func(smallLegs int, crowding float64) (small, large int64) {
 		var counts [2]atomic.Int64
 		synctest.Test(t, func(t *testing.T) {
 			_, service := startModel(t, 1, 1<<30, time.Second, 0)
-			service.smallMessages = rate.NewLimiter(limit, 10)
+			service.smallMessages, service.config.Crowding = rate.NewLimiter(limit, 10), func() float64 { return crowding }
 			sub, end := &catalog.Subscription{Parts: make([]catalog.Part, 1)}, time.Now().Add(ticks*tick)
 			var legs sync.WaitGroup
 			for i := range smallLegs + 1 {
@@ -44,10 +44,27 @@ func TestLegsOfFewChangesShareALimitThatSparesTheOthers(t *testing.T) {
 		})
 		return counts[0].Load(), counts[1].Load()
 	}
-	if small, large := sent(5); small != 5*ticks || large != ticks {
+	if small, large := sent(5, 1); small != 5*ticks || large != ticks {
 		t.Errorf("within the limit, the small legs sent %d messages and the large one %d", small, large)
 	}
-	if small, large := sent(300); small > 3*limit || large != ticks {
+	if small, large := sent(300, 1); small > 3*limit || large != ticks {
 		t.Errorf("in two seconds the small legs sent %d messages, and the large one %d", small, large)
+	}
+	if small, large := sent(100, 8); small > limit || large != ticks {
+		t.Errorf("on a crowded puller the small legs sent %d messages, and the large one %d", small, large)
+	}
+}
+
+func TestACrowdedPullerAsksItsLegsToProbeLess(t *testing.T) {
+	for _, c := range []struct {
+		legs     int64
+		crowding float64
+		wantMS   uint32
+	}{{100, 1, 100}, {100, 8, 800}, {1000, 8, 2000}, {5000, 8, 5000}} {
+		s := newService(emptyCatalog{})
+		s.probeRestPerLeg, s.config.Crowding = time.Millisecond, func() float64 { return c.crowding }
+		if s.legCount.Store(c.legs); s.probeRestMS() != c.wantMS {
+			t.Errorf("%+v: they rest for %d ms", c, s.probeRestMS())
+		}
 	}
 }

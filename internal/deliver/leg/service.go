@@ -8,6 +8,7 @@ package leg
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,8 +38,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 )
 
-// maxComparisonsPerSecond is how often all of a puller's legs together may probe their pullers.
-const maxComparisonsPerSecond = 2000
+const (
+	// All of a puller's legs together may probe their pullers so often, which takes about a tenth of each core. Any pause sets them all off.
+	comparisonsPerCoreSecond, maxComparisonsPerSecond = 500, 2000
+	// maxCrowdedProbeRest still lets a leg leave a puller that is cut off from the store in time.
+	maxCrowdedProbeRest = 2 * time.Second
+)
 
 // Feed is the part of feed.Feed that legs use.
 type Feed interface {
@@ -84,6 +89,8 @@ type Config struct {
 	Refills  *refill.Shelf
 	// Sends is where all but live changes wait to be sent.
 	Sends *headroom.Gate
+	// Crowding, if set, says how many times rarer than usual small messages and probes must be.
+	Crowding func() float64
 	// Sockets watches the connections of established legs. Self is the puller's address, by which a status names it.
 	Sockets  *headroom.Sockets
 	Self     string
@@ -104,6 +111,7 @@ type Service struct {
 	config                  Config
 	sentBytes, snapshotRows *throughput.Counter
 	recheckTimeout          time.Duration
+	probeRestPerLeg         time.Duration
 	legCount                atomic.Int64
 	overlays                overlayMemory
 	smallMessages           *rate.Limiter
@@ -135,8 +143,9 @@ func NewService(config Config) *Service {
 	}, func() float64 { return float64(config.Backfill.SharedBytes()) })
 	return &Service{
 		config: config, recheckTimeout: 500 * time.Millisecond, open: make(map[string]*openStreams), smallMessages: newSmallMessageLimit(),
-		sentBytes:    throughput.NewCounter(config.Metrics, "delivered_bytes_total", "Encoded changes and snapshot rows sent to consumers and gateways."),
-		snapshotRows: throughput.NewCounter(config.Metrics, "snapshot_rows_total", "Snapshot rows sent."),
+		probeRestPerLeg: time.Second / time.Duration(min(comparisonsPerCoreSecond*runtime.GOMAXPROCS(0), maxComparisonsPerSecond)),
+		sentBytes:       throughput.NewCounter(config.Metrics, "delivered_bytes_total", "Encoded changes and snapshot rows sent to consumers and gateways."),
+		snapshotRows:    throughput.NewCounter(config.Metrics, "snapshot_rows_total", "Snapshot rows sent."),
 	}
 }
 
@@ -231,7 +240,20 @@ func (s *Service) enrol(name string, added stream) (_ *openStreams, leave func()
 
 // probeRestMS returns the least time between one leg's comparisons of its pullers.
 func (s *Service) probeRestMS() uint32 {
-	return uint32(s.legCount.Load() * 1000 / maxComparisonsPerSecond)
+	usual := time.Duration(s.legCount.Load()) * s.probeRestPerLeg
+	return uint32(s.stretched(usual, maxCrowdedProbeRest).Milliseconds())
+}
+
+func (s *Service) crowding() float64 {
+	if s.config.Crowding == nil {
+		return 1
+	}
+	return s.config.Crowding()
+}
+
+// stretched lengthens a usual rest by the puller's crowding, as far as most.
+func (s *Service) stretched(usual, most time.Duration) time.Duration {
+	return max(usual, min(time.Duration(float64(usual)*s.crowding()), most))
 }
 
 // HeldBack lists the subscriptions that the puller holds back to spare others.

@@ -51,6 +51,8 @@ type Governor struct {
 	config   Config
 	echoes   echoes
 	runQueue runQueue
+	// Crowding says how much rarer than usual streams must make their small messages.
+	Crowding Crowding
 
 	mu                            sync.Mutex
 	inbound, outbound, processors resource
@@ -143,6 +145,7 @@ func (g *Governor) step(runnable time.Duration) {
 	}
 	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
 	g.processors.step(runnable, 0, max(read, sent, leastPageBytes*float64(now.pagesRead-g.last.pagesRead)/seconds))
+	g.Crowding.step(g.processors.controller)
 	if 2*runnable > trip.target() || !g.config.Sockets.useLink() { // a wait for the processors delays echoes too
 		inQueue, outQueue = 0, 0
 	}

@@ -60,3 +60,25 @@ func TestAScanOfTinyShardsIsHeldToWhatTheProcessorsCanSpare(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamsSpeakLessOnlyWhileBulkWorkHasNoMoreToGive(t *testing.T) {
+	var crowding Crowding
+	processors := newController(processorTarget, processorFloor)
+	after := func(steps int, delay time.Duration) float64 {
+		for range steps {
+			processors.step(delay, 0, min(processors.rate, 100*processorFloor))
+			crowding.step(processors)
+		}
+		return crowding.Factor()
+	}
+	after(5*window, 0)
+	if factor := after(window/2, 2*processorTarget); factor != 1 {
+		t.Errorf("they speak %.1f times less while bulk work still gets %.0f bytes a second", factor, processors.rate)
+	}
+	if factor := after(2*window, time.Second); factor != 8 {
+		t.Errorf("with bulk work at its floor, they speak %.1f times less", factor)
+	}
+	if factor := after(10*window, 0); factor != 1 {
+		t.Errorf("ten seconds after the queue has gone, they speak %.1f times less", factor)
+	}
+}
