@@ -137,7 +137,7 @@ Sinks:
 Stalls and tests:
 
 - Sorters share memory and disk with no fairness.
-- The scheduler orders a DDL's scan by its subscription's start. A piece still waits for its consumer with a message in hand. `cluster wait` ignores `--sinks=only` processes.
+- A piece still waits for its consumer with a message in hand. `cluster wait` ignores `--sinks=only` processes.
 - **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.
 - Seen once, at a load of 200: the SQL front could not commit for two minutes at its start, with an empty error, which is how its client reports a timeout at PD.
 - Seen once, at a load of 450: five tests of file sinks gave up after two minutes, one with no acknowledgement while it said `delivering`. A stalled disk is likely, and not shown. They now print their sinks' stacks.

@@ -27,7 +27,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md) (partly fixed)
 - [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
 - [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
-- [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md)
+- [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md) (partly fixed)
 - [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
 
 ### Streams that hold up others
@@ -132,6 +132,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Lag and the scan cap
 
+- [Once its processors were full, a cluster with many consumers never recovered](overloaded-cluster-never-recovers.md)
+- [A scan that a DDL brought was overdue at once](ddl-scan-is-overdue-at-once.md)
 - [Lag goes on rising after a short outage of placement](placement-outage-lag.md)
 - [Pages behind a window of registrations pass the scan cap](catch-ups-of-wide-rows.md)
 - [A graceful restart of the storage nodes takes lag past 5 s](store-upgrade.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Not traced. We suspect reads that refuse a large message, and ask again with more memory.
 
-**Open.** It has not been played on a quiet machine since. No test asserts a rate. This shows it:
+**Open.** On eight cores that ran nothing else, one run kept every promise, and still had nine such reads. No fix was tried. No test asserts a rate. This shows it:
 
 ```sh
 bin/fairfeed-lab run scenarios/huge-transaction.yaml

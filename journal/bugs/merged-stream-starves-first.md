@@ -6,3 +6,5 @@ The status says that the puller is over capacity.
 To see it, give the small subscriptions of `scenarios/cases/gateway-beside-many-subscriptions.yaml` 30,000 changes a second. On two puller cores, one run had a lag p99 of 4.8 s and another 24 s.
 
 Each of the stream's messages waits for its connection's writer, and that for every other goroutine. [Idle subscriptions](../idle-subscriptions.md) has the trace, and what was tried.
+
+[Crowding](../crowding.md) shows no clear gain here. In alternate runs of 28 s on eight cores, the p99 was 4.9 and 3.2 s without it, and 3.3 and 4.3 s with it. Neither build fell behind without bound in those.

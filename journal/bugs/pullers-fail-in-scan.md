@@ -59,8 +59,30 @@ Those runs do not cover the scenario below, whose faults last longer and whose s
 
 **Open.** In two runs in which the host kept four to five processors waiting, it was 4.3 and **16.9 s**. The second was not traced.
 
+With second copies and [crowding](../crowding.md), the scenario below passed its one run on 32 quiet cores, with a p99 of 3.0 s. It was not played on a starved machine.
+
 **Tests.** `feed.TestTheNextRoutesAreAskedForWhileTheLastAreUsed`, `feed.TestAQuietNodeIsListedAndThenNamedBeforeItIsDoubted`, `feed.TestAQuietNodeIsListedWhilePlacementIsAway` and `merge.TestALegLeavesACutOffPullerSoonerForOneThatHearsItsNode` hold the fix. No test asserts a speed. This fails its `lag` check on a machine that is short of CPU:
 
 ```sh
 bin/fairfeed-lab run scenarios/known/pullers-fail-in-scan.yaml
 ```
+
+## A stall of the shared disk
+
+`pullers-fail.yaml` no longer passes every time. These are all of its runs on four machines of 32 cores that ran nothing else. Those on machine D were cut to 116 s.
+
+| Machine | Seed | Build | Host's wait | Lag p99 | Longest lag from 100 to 110 s |
+|---|---|---|---|---|---|
+| A | 53103 | With crowding | 5 s | **8.4 s** | Not recorded |
+| B | 53103 | `48125e27` | 245 s | 4.5 s | 1.6 s |
+| B | 53103 | With crowding | 118 s | 3.7 s | 2.3 s |
+| C | 53104, 53105, 53106 | And [two rules that were dropped](../crowding.md#what-we-guessed-wrong) | 24, 7, 15 s | **6.7,** 4.2, 4.97 s | 7.2, 4.6, 6.1 s |
+| D | 53104 | `48125e27`, twice | 1,428 and 1,318 s | **8.8** and 4.3 s | 9.4 and 1.7 s |
+| D | 53104 | With crowding | 1,130 s | **8.0 s** | 8.8 s |
+| D | 53104 | The same, with every process's files in memory | 1,443 s | **5.4 s** | 1.3 s |
+
+The peak comes about ten seconds after the kill, and is worst for the subscriptions that have the store's clients' keys. In D's two runs that had it, three to six processes were blocked on the disk for as long as it lasted; in the other two, at most one was.
+Calls to etcd and to the nodes timed out meanwhile, transactions outlived their locks, and 1,600 to 2,000 shards were regrouped.
+So the stand-in itself stalls, probably because the pullers' logs saturate the one disk that all share. Whether `f4bab5e9` writes less, or only met quicker disks, was not measured.
+
+The last run's worst stream is merged by the puller that freezes. That freeze cost it 4.8 to 5.0 s on machine C, which leaves no slack, and was not traced.

@@ -18,6 +18,10 @@ The scan's figures are of `5017cfbb`: the whole scenario has not been run since.
 **As the zone wakes,** its nodes and pullers share the machine with those that never froze, and [fill it for one to five seconds](../zones.md#the-lag-as-the-zone-wakes).
 Two things prolong the lag where processors are short. Clients' transactions stay open, and their shards wait to be regrouped. And a piece whose puller is silent for 1.5 s may move to one that is not ready.
 
+**With [crowding](../crowding.md),** one whole run was fresh by 77 s, and its newcomer was live at 251 s. Its lag still reached **6.3 s** as the zone woke, and a run of the shorter copy **5.1 s.** The host kept the processors waiting for 60 and 113 s in all.
+In the second, the machine was 93 to 96% busy for four seconds from the waking, and the kernel's share went from 16% to 48%. Every subscription that we sampled peaked then, at 2.6 to 5.1 s, and all were fresh three seconds later.
+A tenth of the size, on eight cores with room to spare, peaked at 1.8 s. So the shared machine is the likely cause, but only separate ones could prove it.
+
 **Open.** Left to try:
 
 - A shard could keep its registration until it has a slot for the next, when many are regrouped at once.

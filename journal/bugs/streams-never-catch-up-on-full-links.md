@@ -16,6 +16,8 @@ In each minute two kills and a freeze move a third of the 100,000 shards each, a
 
 We had guessed that the scan took the room. It had 2.5 million of the 120 million rows that were sent, so stopping it would not help.
 
+[Crowding](../crowding.md) does not help here, since there are only 25 subscriptions. In one more run on four cores, lag was 215 s at 235 s.
+
 **What the status says.** Twice in mid-run, `cluster status` said "Sizing: Too small", and the subscriptions named the shards that were queued or the link that was full. [One figure was far off](false-statuses-under-overload.md).
 
 **Open.** No puller catches up without room to do it in. [Earlier designs](../registration-window.md#bound-the-pages-not-the-window) were tried on four cores, and the best still fell 60 s behind. Leave links and processors the room that the manual asks for.

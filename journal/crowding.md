@@ -1,0 +1,37 @@
+# When live changes fill the processors
+
+## The problem
+
+Once bulk work was at its floor and the second copies were gone, nothing else gave way, and [a cluster could stay down](bugs/overloaded-cluster-never-recovers.md).
+Its profile was flat. Receiving changes took under a tenth, small messages and their writers about a quarter, probes and reopened legs about a seventh, and the collector up to a fifth.
+Small messages and probes can wait, and lose nothing by it.
+
+## The runs
+
+These are single runs of [scan-then-overload.yaml](scenarios/scan-then-overload.yaml), on eight cores of a busy machine. The writes double at 35 s, a node dies at 55 s and its shards have leaders at 70 s. One of the two pullers is away from 90 to 100 s.
+
+| Build | Lag at 55 s | Fresh after the node | Lag at 185 s | Rows delivered |
+|---|---|---|---|---|
+| `48125e27`, at first beside a compiler | 10.7 s | **Never** | **141 s, and rising** | 13.9 million |
+| [Pages counted](bugs/scan-stalls-quiet-shards.md), and longer rests when crowded. No puller was killed | 2.0 s | By 85 s | | |
+| And Go readers wait longer, and probes follow the cores | 2.4 s | By 75 s | 18 s, down from 68 | 19.8 million |
+
+In the second run, readers still left a busy puller, and its heir queued 19,000 needless registrations. In the third none left for a cold heir before the kill. No run isolates the last two changes from each other.
+
+## The main job
+
+On 32 cores that ran nothing else. The host's wait is how long it kept the processors waiting, in all.
+
+| Scenario | Seed | Build | Host's wait | Lag p99 | Go-live |
+|---|---|---|---|---|---|
+| `larkspur` | 53101 | `48125e27` | 9 s | 0.51 s | 108.8 s |
+| `larkspur` | 53101 | With these changes | Under 7 s | 0.52 s | 108.4 s |
+| `larkspur-tables` | 53102 | The same | Under 7 s | 1.64 s | 127.1 s |
+
+`pullers-fail` [failed in some runs of both builds](bugs/pullers-fail-in-scan.md#a-stall-of-the-shared-disk).
+
+## What we guessed wrong
+
+- **That slowing the scan would be enough.** The scan's own goroutines took only about a tenth of the processors.
+- **That second copies are given up too soon.** We took that for the cause of an 8 s lag in `pullers-fail`, and built two rules to keep them through their own recovery and through a shrinking backlog.
+  No puller gave up a copy in the five runs whose logs we read, with or without those rules, nor in five small runs that were made to provoke it. Both rules were dropped.
