@@ -41,7 +41,10 @@ func (w *tableWriter) chooseProtocol() error {
 			return err
 		}
 		for _, entry := range slices.AppendSeq(slices.Collect(maps.Values(w.register.tables)), maps.Values(w.register.others)) {
-			if shape := w.register.topics[entry.Topic].Shape; entry.SubscriptionID == w.part.ID && shape == unwrapped.Shape() {
+			// Its tables are not known yet. One that is created again has a new id.
+			willWrite := entry.SubscriptionID == w.part.ID || entry.Topic == w.path ||
+				entry.Subscription == w.part.Name && w.register.topics[entry.Topic].Store == w.register.store
+			if shape := w.register.topics[entry.Topic].Shape; willWrite && shape == unwrapped.Shape() {
 				written = shape
 			}
 		}

@@ -50,3 +50,14 @@ func TestATopicThatHasEveryDigitTakesTheSchemasOfTheModeLong(t *testing.T) {
 	}
 	sinktest.Fails(t, sinktest.Check(t, f.tableSink("fresh"+exact), noEnv, first.part.Source), "choose an empty topic")
 }
+
+func TestASinkThatWasGivenTheModeLongCanBeCreatedAgain(t *testing.T) {
+	const exact = "k.{table}?protocol=debezium"
+	f, table := newFixture(t), newDefinition(5, "t")
+	table.Columns[0].Type, table.Columns[0].Unsigned = fairfeedv1.Column_BIGINT, true
+	insert := edit(5, 1, "", string(binary.LittleEndian.AppendUint64(nil, math.MaxUint64))+"=a")
+	first := f.openTables(exact)
+	must(t, first.list(table), first.deliver(insert))
+	again := f.openTables(exact+"&debezium-bigint-unsigned-handling-mode=long", func(part *destination.Part) { part.ID++ })
+	must(t, again.list(table), again.deliver(insert))
+}
