@@ -17,11 +17,22 @@ So resemblance is still the test for a copy, and a copy of another shape still g
 
 A *hold* is an alias in the [lineage](lineage.md). It counts while the rule behind it stands. It ends when the table has a name for which it is known what holds:
 
-- its original's, or that of a sent table which it replaces in one statement. It then has that table's rules;
+- that of a sent table which it looked like at its creation, or which it replaces in one statement. It then has that table's rules;
 - one that a rule spells out, or that a condition `TRUE` matches;
 - a *twin's*: a look-alike that was sent when the rules were set. Otherwise reloading `archive`, or swapping the excluded `orders_tmp` in for `orders`, would lose a table that had always come.
 
+A table that gets a partition of a held one is held too, and only the second kind of name ends that.
+
 A consumer sees the end of a hold as a rename into the rules, with a scan. The legs still pick tables by name, and the puller that merges them drops what is held. For that it is told the names and ids of excluded tables.
+
+## The past is recorded
+
+At first a hold's end was worked out anew each time, from every name that the table had had and from the present rules and twins. So it could end in retrospect. That [sent withheld tables](bugs/add-table-releases-former-namesake.md), and since former rules share the lineage, [no rows were owed](bugs/added-held-table-comes-without-rows.md).
+
+Now a table that gives up a name records whether it was held back until then. The first record stands, and a change traces the backlog under the former rules first. A past name counts only if the table was sent under it and ever since.
+
+- A plain mark of "released" would not do. Former rules must still see the table as held when a stream hears of a change late, so each set of rules also tries the recorded name itself.
+- A table keeps its last 32 renames. One that is released, and then renamed that often among names that nothing speaks for, is held back again.
 
 ## Wrong turns
 

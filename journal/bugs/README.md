@@ -518,6 +518,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A Kafka sink stopped at a topic that it never followed](unfollowed-expired-topic-stops-sink.md)
 - [A twin store took over a topic that no upgraded sink had opened](twin-store-inherits-old-topic.md)
 - [A clear never got past aborted records that took longer than `write-timeout` to read](clear-stuck-behind-aborted-records.md)
+- [A sink that was given the mode `long` could not be created again](recreated-long-sink-refuses-own-topic.md)
 - [A Debezium topic could not keep its former schema](former-debezium-schema-is-refused.md)
 - [A topic that had no snapshot kept its rows' former columns](unsnapshotted-topic-keeps-old-columns.md)
 - [A webhook's copy counted as whole while a DDL had taken another part's rows](webhook-copy-is-whole-while-emptied.md)
@@ -696,6 +697,15 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [An earlier release's narrowed consumer read on after the upgrade](old-narrowed-consumer-is-not-refused.md)
 - [With tokens, no narrowed sink ever delivered](narrowed-sink-never-starts-with-tokens.md)
 - [A seek back narrowed a table that had come whole](seek-back-narrows-older-table.md)
+- [A held table came without its rows once it was added](added-held-table-comes-without-rows.md)
+- [An excluded table came, without its rows, once a twin took a name that it had had](later-twin-releases-without-rows.md)
+- [`--add-table` also sent a held table that had once had that name](add-table-releases-former-namesake.md)
+- [An excluded table that was rotated with a spare was sent](rotated-excluded-table-is-sent.md)
+- [A table that was swapped in by two renames stayed held back](two-step-swap-loses-table.md)
+- [A pattern that matched a copy by chance let it out](pattern-rule-lets-look-alike-out.md)
+- [A copy of a table that was truncated in lost history was sent](expired-seek-sends-look-alike.md)
+- [A partition of an excluded table was sent after an exchange](excluded-partition-is-sent.md)
+- [A column that was renamed and converted in an unfollowed shadow table got out](converted-column-in-unfollowed-shadow.md)
 
 ### The project's own tests
 

@@ -97,19 +97,54 @@ func (o originals) remove(id int64) {
 	}
 }
 
-// of returns the tables that v's may be a copy of, and that withhold what it may not.
-func (o originals) of(v view) (all []view) {
-	candidates, database := make(map[*family]bool), namesOf(v.table)[0]
-	for _, column := range v.table.Columns {
+// like returns the families that a table resembles.
+func (o originals) like(table *fairfeedv1.Table) []*family {
+	candidates := make(map[*family]bool)
+	for _, column := range table.Columns {
 		maps.Copy(candidates, o.byColumn[strings.ToLower(column.Name)])
 	}
-	for f := range candidates {
-		if (f.renamed || f.heldIn == database || !within(f.rules, v.rules)) && f.columns.resembles(v.table) {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(candidates)), func(f *family) bool { return !f.columns.resembles(table) })
+}
+
+// of returns the tables that v's may be a copy of, and that withhold what it may not.
+func (o originals) of(v view) (all []view) {
+	for _, f := range o.like(v.table) {
+		if f.renamed || f.heldIn == namesOf(v.table)[0] || !within(f.rules, v.rules) {
 			all = append(all, f.first())
 		}
 	}
 	slices.SortFunc(all, func(a, b view) int { return byID(a.table, b.table) })
 	return all
+}
+
+// setsApart reports whether v has rules that were written for it in the place of original's. A pattern may match a copy by chance.
+// So it must withhold the same columns, and may stand in for a condition only with one that like tables have, as among shards.
+func (o originals) setsApart(v, original view) bool {
+	own := without(v.rules, original.rules)
+	switch {
+	case slices.ContainsFunc(own, (*rule).namesOneTable):
+		return true
+	case len(own) == 0 || original.isHeld() || len(v.exposes(original)) > 0:
+		return false
+	}
+	isSibling := func(f *family) bool { return f.heldIn == "" && within(f.rules, v.rules) && within(v.rules, f.rules) }
+	return !slices.ContainsFunc(without(original.rules, v.rules), (*rule).picksRows) ||
+		slices.ContainsFunc(own, (*rule).picksRows) && slices.ContainsFunc(o.like(v.table), isSibling)
+}
+
+func without(all, some []*rule) []*rule {
+	return slices.DeleteFunc(slices.Clone(all), func(r *rule) bool { return slices.Contains(some, r) })
+}
+
+// exposes returns the columns that original withholds, and that v would show if it were a copy.
+func (v view) exposes(original view) []*fairfeedv1.Column {
+	inItsPlace := v
+	inItsPlace.table, inItsPlace.columnAliases = original.table, nil
+	withheld, asWell, own := original.leftOut(), inItsPlace.leftOut(), v.leftOut()
+	return slices.DeleteFunc(slices.Clone(original.table.Columns), func(column *fairfeedv1.Column) bool {
+		name := strings.ToLower(column.Name)
+		return withheld[name] == "" || asWell[name]+own[name] != ""
+	})
 }
 
 // shape has the lower-case names of a table's columns.

@@ -2,6 +2,7 @@ package view
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -33,6 +34,9 @@ func pickSameRows(a, b view) bool {
 	})
 }
 
+// noneConverted is the highestColumnID for a table that may have nothing to do with the other.
+const noneConverted = math.MaxInt64
+
 // origins yields each stored column of from with the columns of to that may have its values. If from
 // lacks some that to has had all along, highestColumnID is the highest of theirs.
 func origins(from, to *fairfeedv1.Table, highestColumnID int64) iter.Seq2[*fairfeedv1.Column, *fairfeedv1.Column] {
@@ -57,7 +61,7 @@ func origins(from, to *fairfeedv1.Table, highestColumnID int64) iter.Seq2[*fairf
 		}
 		// A converted column has a new id. If it has a new name too, it may be any of those that went.
 		for _, column := range came {
-			for i := 0; i < len(went) && from.Id == to.Id && column.Id > highestColumnID; i++ {
+			for i := 0; i < len(went) && column.Id > highestColumnID; i++ {
 				pairs = append(pairs, [2]*fairfeedv1.Column{went[i], column})
 			}
 		}
@@ -77,7 +81,11 @@ type crossing struct {
 
 func crossings(before, after view) (all []crossing) {
 	earlier, later := before.leftOut(), after.leftOut()
-	for origin, column := range origins(before.table, after.table, 0) {
+	highest := int64(0)
+	if before.table.Id != after.table.Id {
+		highest = noneConverted
+	}
+	for origin, column := range origins(before.table, after.table, highest) {
 		if shown := later[strings.ToLower(column.Name)] == ""; shown != (earlier[strings.ToLower(origin.Name)] == "") {
 			all = append(all, crossing{origin.Name, column.Name, shown})
 		}

@@ -25,30 +25,30 @@ func (r *Rules) speaksFor(names [2]string) bool {
 	return r.tables().Spells(names[0], names[1]) || slices.ContainsFunc(r.named(names), func(r *rule) bool { return r.namesOneTable() || r.takesAllRows() })
 }
 
-// namesSince returns those that a table has had from its hold until ts.
-func (l *lineage) namesSince(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint64) [][2]string {
-	all := [][2]string{namesOf(table)}
-	for _, alias := range l.Tables[table.Id].GetAliases() {
-		if alias.ColumnId == 0 && !isHold(alias) && hold.SinceTs <= alias.SinceTs && alias.SinceTs <= ts {
-			all = append(all, namesIn(alias))
-		}
+// hasEnded reports whether a hold no longer counts at ts.
+func (r *Rules) hasEnded(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint64) bool {
+	l, present := r.lineage, namesOf(table)
+	if r.excludes(present) {
+		return false
 	}
-	return all
+	if until := l.staysHeldUntil(table, ts); until != 0 { // Later rules and twins mean another table of that name.
+		return l.RulesTs < until && r.speaksFor(present)
+	}
+	return slices.ContainsFunc(append(l.sentNames(table, hold, ts), present), func(names [2]string) bool {
+		if r.excludes(names) {
+			return false
+		}
+		isOfName := func(alias *catalogv1.Alias) bool { return alias.SinceTs <= ts && slices.Equal(alias.CopyOf, names[:]) }
+		return r.speaksFor(names) || !hold.Exchanged && (hold.SinceTs < l.Twins[twinKey(names)] || slices.ContainsFunc(l.Tables[table.Id].Aliases, isOfName))
+	})
 }
 
-// judge reports whether a hold has ended by ts, and whether that is because the table has taken its original's place.
-func (r *Rules) judge(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint64) (ended, succeeded bool) {
-	for _, names := range r.lineage.namesSince(table, hold, ts) {
-		isOfName := func(alias *catalogv1.Alias) bool { return alias.SinceTs <= ts && slices.Equal(alias.CopyOf, names[:]) }
-		switch {
-		case r.excludes(names):
-		case isOfName(hold):
-			return true, true
-		case r.speaksFor(names), hold.SinceTs < r.lineage.Twins[twinKey(names)], slices.ContainsFunc(r.lineage.Tables[table.Id].Aliases, isOfName):
-			ended = true
-		}
-	}
-	return ended, false
+// hasSucceeded reports whether a table has taken the place of a hold's original by ts.
+func (r *Rules) hasSucceeded(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint64) bool {
+	isOriginals := func(names [2]string) bool { return slices.Equal(hold.CopyOf, names[:]) && !r.excludes(names) }
+	return hold.SinceTs <= ts && (isOriginals(namesOf(table)) || slices.ContainsFunc(r.lineage.Tables[table.Id].Aliases, func(alias *catalogv1.Alias) bool {
+		return alias.ColumnId == 0 && !isHold(alias) && alias.SinceTs <= ts && isOriginals(namesIn(alias))
+	}))
 }
 
 // Sends reports whether streams show a table that the rules for tables accept.
@@ -61,8 +61,11 @@ func (r *Rules) Sent(table *fairfeedv1.Table) (surely, possibly bool) {
 }
 
 // holdAsItself lets a table be sent under its present name unless that is excluded, and if so holds it under every other.
-func (t *Tracer) holdAsItself(table *fairfeedv1.Table) {
-	alias := t.aliasOf(table)
+func (t *Tracer) holdAsItself(table *fairfeedv1.Table) { t.holdAs(table, table) }
+
+// holdAs lets a table be sent under the present name of another.
+func (t *Tracer) holdAs(table, other *fairfeedv1.Table) {
+	alias := t.aliasOf(other)
 	alias.CopyOf = []string{alias.Database, alias.Name}
 	t.add(table, alias)
 }
@@ -84,18 +87,46 @@ func (t *Tracer) suspect(table *fairfeedv1.Table) {
 	}
 	v := t.rules.ofLocked(table, 0)
 	for _, original := range t.originals.of(v) {
-		if !within(v.rules, original.rules) { // A rule was written for it, and not for that one.
+		if t.originals.setsApart(v, original) {
 			continue
 		}
-		for _, hold := range original.holds {
-			t.add(table, &catalogv1.Alias{Database: hold.Database, Name: hold.Name, SinceTs: t.ts, CopyOf: hold.CopyOf, ReplacedBy: hold.ReplacedBy})
-		}
+		t.shareHolds(original.holds, table, false)
 		if names := namesOf(original.table); original.isHeld() {
-			t.carryColumns(original.table, table, 0)
+			t.carryColumns(original.table, table, noneConverted)
 		} else {
 			t.borrow(original.table, table, names[:])
 		}
 	}
+	if t.rules.ofLocked(table, t.ts).isHeld() {
+		t.noteSentOriginals(table)
+	}
+}
+
+// noteSentOriginals lets a new table that is held back replace any that it looks like, in however many statements.
+func (t *Tracer) noteSentOriginals(table *fairfeedv1.Table) {
+	for _, other := range t.tables {
+		if other.Database != table.Database || !shapeOf(other).resembles(table) {
+			continue
+		}
+		if names := namesOf(other); t.rules.lineage.Twins[twinKey(names)] == 0 && !t.rules.speaksFor(names) && !t.rules.ofLocked(other, t.ts).isHeld() {
+			t.holdAs(table, other)
+		}
+	}
+}
+
+func (t *Tracer) shareHolds(holds []*catalogv1.Alias, to *fairfeedv1.Table, exchanged bool) {
+	for _, hold := range holds {
+		t.add(to, &catalogv1.Alias{Database: hold.Database, Name: hold.Name, SinceTs: t.ts, CopyOf: hold.CopyOf, ReplacedBy: hold.ReplacedBy, Exchanged: exchanged})
+	}
+}
+
+// exchange takes a table to which EXCHANGE PARTITION has brought rows of owner.
+// A whole table that becomes a partition is swapped in, as by a rename, unless it was a withheld partition itself.
+func (t *Tracer) exchange(owner, table *fairfeedv1.Table) {
+	t.borrow(owner, table, nil)
+	t.shareHolds(slices.DeleteFunc(t.rules.ofLocked(owner, t.ts-1).holds, func(hold *catalogv1.Alias) bool {
+		return owner.Partitioning == nil && !hold.Exchanged
+	}), table, true)
 }
 
 // succeed gives a table the rules of the one whose place it takes. holder, unless nil, had its name until this step.
@@ -107,7 +138,8 @@ func (t *Tracer) succeed(c *fairfeedv1.TableChange, holder *fairfeedv1.Table) {
 	if wasOutside { // A column may have been renamed while it was not followed.
 		t.carryColumns(holder, c.After, 0)
 	}
-	if t.rules.lineage.hasHolds(c.After) && !t.rules.ofLocked(holder, t.ts).isHeld() && (wasOutside || shapeOf(holder).resembles(c.After)) {
+	wasSent := !t.rules.lineage.wasHeldUntil(holder, t.ts) && !t.rules.ofLocked(holder, t.ts-1).isHeld()
+	if t.rules.lineage.hasHolds(c.After) && wasSent && (wasOutside || shapeOf(holder).resembles(c.After)) {
 		t.borrow(holder, c.After, names[:])
 		t.holdAsItself(c.After)
 	}

@@ -78,7 +78,7 @@ func (l *lineage) add(id int64, alias *catalogv1.Alias) bool {
 	table := l.table(id)
 	for _, known := range table.Aliases {
 		same := known.ColumnId == alias.ColumnId && known.Database == alias.Database && known.Name == alias.Name && slices.Equal(known.CopyOf, alias.CopyOf)
-		if same && (len(known.ReplacedBy) == 0 || alias.SinceTs <= l.RulesTs || slices.Equal(known.ReplacedBy, alias.ReplacedBy)) {
+		if same && known.Exchanged == alias.Exchanged && (len(known.ReplacedBy) == 0 || alias.SinceTs <= l.RulesTs || slices.Equal(known.ReplacedBy, alias.ReplacedBy)) {
 			older := alias.SinceTs < known.SinceTs
 			known.SinceTs = min(known.SinceTs, alias.SinceTs)
 			return older
@@ -134,8 +134,11 @@ func MergeLineages(stored, traced []byte) ([]byte, error) {
 		for _, alias := range theirs.Aliases {
 			l.add(id, alias)
 		}
+		for _, rename := range theirs.Renames {
+			l.addRename(id, rename)
+		}
 		if ours := l.table(id); theirs.SeenTs > ours.SeenTs {
-			theirs.Aliases, l.Tables[id] = ours.Aliases, theirs
+			theirs.Aliases, theirs.Renames, l.Tables[id] = ours.Aliases, ours.Renames, theirs
 		}
 	}
 	return l.encode()

@@ -142,6 +142,8 @@ func (r *rule) picksTables() bool { return r.database != filter.Pattern{} }
 
 func (r *rule) takesAllRows() bool { return r.where != nil && r.where.IsTrue() }
 
+func (r *rule) picksRows() bool { return r.where != nil && !r.where.IsTrue() }
+
 func (r *rule) namesOneTable() bool { return r.database.Plain != "" && r.table.Plain != "" }
 
 func (r *rule) parse(ofColumns bool) (err error) {
@@ -245,11 +247,11 @@ func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
 				})
 			})
 			if isHold(alias) {
-				ended, succeeded := r.judge(table, alias, min(ts, r.ts)) // Its rows come at that DDL, whenever the rules were set.
-				if !ended && (r.excludes(namesIn(alias)) || !within(group, own)) {
+				at := min(ts, r.ts) // Its rows come at the DDL that ends it, whenever the rules were set.
+				if !r.hasEnded(table, alias, at) && (r.excludes(namesIn(alias)) || !within(group, own)) {
 					v.holds = append(v.holds, alias)
 				}
-				if !succeeded {
+				if !r.hasSucceeded(table, alias, at) {
 					continue
 				}
 			}

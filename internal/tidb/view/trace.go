@@ -73,7 +73,11 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 		if t.ts <= l.TracedTs || last.Outline == nil || last.Gone && byID[id] == nil {
 			continue
 		}
-		if successor := cmp.Or(byID[id], unknown[namesOf(last.Outline)]); successor != nil {
+		successor := cmp.Or(byID[id], unknown[namesOf(last.Outline)])
+		if !last.Gone && (successor == nil || namesOf(successor) != namesOf(last.Outline)) {
+			t.noteRename(last.Outline)
+		}
+		if successor != nil {
 			t.carry(last.Outline, successor, last.HighestColumnId)
 			delete(unknown, namesOf(successor))
 		}
@@ -81,11 +85,21 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 			t.noteGone(id)
 		}
 	}
+	var added []*fairfeedv1.Table
 	for _, id := range slices.Sorted(maps.Keys(byID)) {
-		if l.HighestId != 0 && id > l.HighestId && unknown[namesOf(byID[id])] != nil {
-			t.suspect(byID[id])
+		if names := namesOf(byID[id]); l.HighestId != 0 && id > l.HighestId && unknown[names] != nil && !t.rules.excludes(names) {
+			added = append(added, byID[id])
+		} else {
+			t.note(byID[id])
 		}
-		t.note(byID[id])
+	}
+	// Originals go first. Their ids do not say which they are, since TRUNCATE gives a new one.
+	slices.SortStableFunc(added, func(a, b *fairfeedv1.Table) int {
+		return len(t.rules.named(namesOf(b))) - len(t.rules.named(namesOf(a)))
+	})
+	for _, table := range added {
+		t.suspect(table)
+		t.note(table)
 	}
 	if l.RulesTs <= t.ts && t.ts < l.BegunTs && t.rules.watched != nil { // Nothing says which were twins by then.
 		t.noteTwins()
@@ -97,6 +111,9 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 	for _, c := range changes {
 		for _, id := range schema.PhysicalIDs(c.Before) {
 			owners[id] = c.Before
+		}
+		if c.Before != nil && (c.After == nil || namesOf(c.After) != namesOf(c.Before)) {
+			t.noteRename(c.Before)
 		}
 	}
 	for _, c := range changes {
@@ -114,8 +131,8 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 		}
 		t.succeed(c, holders[namesOf(c.After)])
 		for _, id := range schema.PhysicalIDs(c.After) {
-			if owner := owners[id]; owner != nil && owner != c.Before { // EXCHANGE PARTITION has brought it that table's rows.
-				t.borrow(owner, c.After, nil)
+			if owner := owners[id]; owner != nil && owner != c.Before {
+				t.exchange(owner, c.After)
 			}
 		}
 	}
@@ -158,6 +175,9 @@ func (t *Tracer) carry(from, to *fairfeedv1.Table, highestColumnID int64) {
 			t.add(to, alias)
 		}
 	}
+	for _, rename := range l.Tables[from.Id].GetRenames() {
+		t.learned = l.addRename(to.Id, rename) || t.learned
+	}
 	t.carryColumns(from, to, highestColumnID)
 }
 
@@ -180,7 +200,7 @@ func (t *Tracer) borrow(from, to *fairfeedv1.Table, copyOf []string) {
 			t.add(to, &catalogv1.Alias{Database: alias.Database, Name: alias.Name, SinceTs: t.ts, CopyOf: copyOf, ReplacedBy: alias.ReplacedBy})
 		}
 	}
-	t.carryColumns(from, to, 0)
+	t.carryColumns(from, to, noneConverted)
 }
 
 func (t *Tracer) aliasOf(table *fairfeedv1.Table) *catalogv1.Alias {

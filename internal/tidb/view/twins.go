@@ -55,14 +55,12 @@ func (r *Rules) checkTwin(v view, all originals, former *Rules, wasSent bool) er
 		return nil
 	}
 	for _, original := range all.of(v) {
-		if original.isHeld() || !within(v.rules, original.rules) {
+		if original.isHeld() || all.setsApart(v, original) {
 			continue
 		}
-		inItsPlace := v
-		inItsPlace.table, inItsPlace.columnAliases = original.table, nil
-		withheld, asWell, own, before := original.leftOut(), inItsPlace.leftOut(), v.leftOut(), former.of(original.table).leftOut()
-		for _, column := range original.table.Columns {
-			if name := strings.ToLower(column.Name); withheld[name] != "" && asWell[name]+own[name] == "" && (!wasSent || before[name] == "") {
+		before := former.of(original.table).leftOut()
+		for _, column := range v.exposes(original) {
+			if !wasSent || before[strings.ToLower(column.Name)] == "" {
 				return v.errorf("it looks like a copy of %q.%q, whose column %q is left out; name it in a rule of its own, "+
 					"with --table or --add-table to send it whole, with ! or --remove-table to leave it out, or with --columns",
 					original.table.Database, original.table.Name, column.Name)

@@ -161,7 +161,7 @@ func (v view) narrowed() (*fairfeedv1.Table, error) {
 // conditions returns their texts.
 func (v view) conditions() (texts []string) {
 	for _, r := range v.rules {
-		if r.where != nil && !r.takesAllRows() {
+		if r.picksRows() {
 			texts = append(texts, r.text)
 		}
 	}

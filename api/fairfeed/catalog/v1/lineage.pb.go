@@ -131,7 +131,9 @@ type TableLineage struct {
 	// Set if the outline has columns.
 	HighestColumnId int64 `protobuf:"varint,4,opt,name=highest_column_id,json=highestColumnId,proto3" json:"highest_column_id,omitempty"`
 	// It was dropped, given another id, or no longer followed.
-	Gone          bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	Gone bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	// The latest since it got a hold, in order.
+	Renames       []*Rename `protobuf:"bytes,6,rep,name=renames,proto3" json:"renames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,92 @@ func (x *TableLineage) GetGone() bool {
 	return false
 }
 
+func (x *TableLineage) GetRenames() []*Rename {
+	if x != nil {
+		return x.Renames
+	}
+	return nil
+}
+
+// A name that a table gave up, as it was renamed or dropped.
+type Rename struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Ts       uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	Database string                 `protobuf:"bytes,2,opt,name=database,proto3" json:"database,omitempty"`
+	Name     string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// The rules of that time did not send the table.
+	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// They left out that very name.
+	Excluded      bool `protobuf:"varint,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rename) Reset() {
+	*x = Rename{}
+	mi := &file_fairfeed_catalog_v1_lineage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rename) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rename) ProtoMessage() {}
+
+func (x *Rename) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_lineage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rename.ProtoReflect.Descriptor instead.
+func (*Rename) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_lineage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Rename) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *Rename) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Rename) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Rename) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Rename) GetExcluded() bool {
+	if x != nil {
+		return x.Excluded
+	}
+	return false
+}
+
 // A name that a table or column has or had, or that of one which it may be a copy of.
 type Alias struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -212,14 +300,16 @@ type Alias struct {
 	// FNV-1a hashes of rules that were written for the table under another name. While one stands, it replaces this name's rules of its kind.
 	ReplacedBy []uint64 `protobuf:"fixed64,5,rep,packed,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	// If the table is held back for it, the database and name of the excluded table that it was, or of the one that it looked like.
-	CopyOf        []string `protobuf:"bytes,6,rep,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	CopyOf []string `protobuf:"bytes,6,rep,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	// It is held back for having got a partition of that table.
+	Exchanged     bool `protobuf:"varint,7,opt,name=exchanged,proto3" json:"exchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Alias) Reset() {
 	*x = Alias{}
-	mi := &file_fairfeed_catalog_v1_lineage_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_lineage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +321,7 @@ func (x *Alias) String() string {
 func (*Alias) ProtoMessage() {}
 
 func (x *Alias) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_lineage_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_lineage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +334,7 @@ func (x *Alias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alias.ProtoReflect.Descriptor instead.
 func (*Alias) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_lineage_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_catalog_v1_lineage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Alias) GetColumnId() int64 {
@@ -289,6 +379,13 @@ func (x *Alias) GetCopyOf() []string {
 	return nil
 }
 
+func (x *Alias) GetExchanged() bool {
+	if x != nil {
+		return x.Exchanged
+	}
+	return false
+}
+
 var File_fairfeed_catalog_v1_lineage_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
@@ -312,13 +409,20 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\n" +
 	"TwinsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcb\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x82\x02\n" +
 	"\fTableLineage\x124\n" +
 	"\aaliases\x18\x01 \x03(\v2\x1a.fairfeed.catalog.v1.AliasR\aaliases\x12\x17\n" +
 	"\aseen_ts\x18\x02 \x01(\x04R\x06seenTs\x12,\n" +
 	"\aoutline\x18\x03 \x01(\v2\x12.fairfeed.v1.TableR\aoutline\x12*\n" +
 	"\x11highest_column_id\x18\x04 \x01(\x03R\x0fhighestColumnId\x12\x12\n" +
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xa9\x01\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\x125\n" +
+	"\arenames\x18\x06 \x03(\v2\x1b.fairfeed.catalog.v1.RenameR\arenames\"x\n" +
+	"\x06Rename\x12\x0e\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1a\n" +
+	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1a\n" +
+	"\bexcluded\x18\x05 \x01(\bR\bexcluded\"\xc7\x01\n" +
 	"\x05Alias\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\x03R\bcolumnId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -326,7 +430,8 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\bsince_ts\x18\x04 \x01(\x04R\asinceTs\x12\x1f\n" +
 	"\vreplaced_by\x18\x05 \x03(\x06R\n" +
 	"replacedBy\x12\x17\n" +
-	"\acopy_of\x18\x06 \x03(\tR\x06copyOfB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
+	"\acopy_of\x18\x06 \x03(\tR\x06copyOf\x12\x1c\n" +
+	"\texchanged\x18\a \x01(\bR\texchangedB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
 
 var (
 	file_fairfeed_catalog_v1_lineage_proto_rawDescOnce sync.Once
@@ -340,28 +445,30 @@ func file_fairfeed_catalog_v1_lineage_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_lineage_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fairfeed_catalog_v1_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fairfeed_catalog_v1_lineage_proto_goTypes = []any{
 	(*Lineage)(nil),      // 0: fairfeed.catalog.v1.Lineage
 	(*TableLineage)(nil), // 1: fairfeed.catalog.v1.TableLineage
-	(*Alias)(nil),        // 2: fairfeed.catalog.v1.Alias
-	nil,                  // 3: fairfeed.catalog.v1.Lineage.TablesEntry
-	nil,                  // 4: fairfeed.catalog.v1.Lineage.AwaitedEntry
-	nil,                  // 5: fairfeed.catalog.v1.Lineage.TwinsEntry
-	(*v1.Table)(nil),     // 6: fairfeed.v1.Table
+	(*Rename)(nil),       // 2: fairfeed.catalog.v1.Rename
+	(*Alias)(nil),        // 3: fairfeed.catalog.v1.Alias
+	nil,                  // 4: fairfeed.catalog.v1.Lineage.TablesEntry
+	nil,                  // 5: fairfeed.catalog.v1.Lineage.AwaitedEntry
+	nil,                  // 6: fairfeed.catalog.v1.Lineage.TwinsEntry
+	(*v1.Table)(nil),     // 7: fairfeed.v1.Table
 }
 var file_fairfeed_catalog_v1_lineage_proto_depIdxs = []int32{
-	3, // 0: fairfeed.catalog.v1.Lineage.tables:type_name -> fairfeed.catalog.v1.Lineage.TablesEntry
-	4, // 1: fairfeed.catalog.v1.Lineage.awaited:type_name -> fairfeed.catalog.v1.Lineage.AwaitedEntry
-	5, // 2: fairfeed.catalog.v1.Lineage.twins:type_name -> fairfeed.catalog.v1.Lineage.TwinsEntry
-	2, // 3: fairfeed.catalog.v1.TableLineage.aliases:type_name -> fairfeed.catalog.v1.Alias
-	6, // 4: fairfeed.catalog.v1.TableLineage.outline:type_name -> fairfeed.v1.Table
-	1, // 5: fairfeed.catalog.v1.Lineage.TablesEntry.value:type_name -> fairfeed.catalog.v1.TableLineage
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: fairfeed.catalog.v1.Lineage.tables:type_name -> fairfeed.catalog.v1.Lineage.TablesEntry
+	5, // 1: fairfeed.catalog.v1.Lineage.awaited:type_name -> fairfeed.catalog.v1.Lineage.AwaitedEntry
+	6, // 2: fairfeed.catalog.v1.Lineage.twins:type_name -> fairfeed.catalog.v1.Lineage.TwinsEntry
+	3, // 3: fairfeed.catalog.v1.TableLineage.aliases:type_name -> fairfeed.catalog.v1.Alias
+	7, // 4: fairfeed.catalog.v1.TableLineage.outline:type_name -> fairfeed.v1.Table
+	2, // 5: fairfeed.catalog.v1.TableLineage.renames:type_name -> fairfeed.catalog.v1.Rename
+	1, // 6: fairfeed.catalog.v1.Lineage.TablesEntry.value:type_name -> fairfeed.catalog.v1.TableLineage
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_lineage_proto_init() }
@@ -375,7 +482,7 @@ func file_fairfeed_catalog_v1_lineage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_lineage_proto_rawDesc), len(file_fairfeed_catalog_v1_lineage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

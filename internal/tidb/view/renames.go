@@ -1,0 +1,72 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+// Whether a table was held back under a name is recorded as it gives that name up, so that no later rule or twin can change it.
+
+// keptRenames bounds the record of tables that are swapped for ever. A name that is forgotten ends no hold.
+const keptRenames = 32
+
+// findRename returns the place of the one at ts.
+func findRename(renames []*catalogv1.Rename, ts uint64) (i int, found bool) {
+	return slices.BinarySearchFunc(renames, ts, func(r *catalogv1.Rename, ts uint64) int { return cmp.Compare(r.Ts, ts) })
+}
+
+// addRename reports whether it is new. The first record stands, since it was made under the rules of its time.
+func (l *lineage) addRename(id int64, rename *catalogv1.Rename) bool {
+	table := l.table(id)
+	i, found := findRename(table.Renames, rename.Ts)
+	if found {
+		return false
+	}
+	excess := max(len(table.Renames)+1-keptRenames, 0)
+	table.Renames = slices.Insert(table.Renames, i, rename)[excess:]
+	return i >= excess
+}
+
+// noteRename takes a table that gives up its name at this step.
+func (t *Tracer) noteRename(table *fairfeedv1.Table) {
+	l, names := t.rules.lineage, namesOf(table)
+	if slices.ContainsFunc(l.Tables[table.Id].GetAliases(), func(alias *catalogv1.Alias) bool { return isHold(alias) && alias.SinceTs < t.ts }) {
+		rename := &catalogv1.Rename{Ts: t.ts, Database: names[0], Name: names[1], Held: t.rules.ofLocked(table, t.ts-1).isHeld(), Excluded: t.rules.excludes(names)}
+		t.learned = l.addRename(table.Id, rename) || t.learned
+	}
+}
+
+// wasHeldUntil reports whether a table gave up its name at ts, and was held back until then.
+func (l *lineage) wasHeldUntil(table *fairfeedv1.Table, ts uint64) bool {
+	renames := l.Tables[table.Id].GetRenames()
+	i, found := findRename(renames, ts)
+	return found && renames[i].Held
+}
+
+// staysHeldUntil returns when a table gives up its name of ts, if it is known that just a hold keeps it back by then. Otherwise it returns 0.
+func (l *lineage) staysHeldUntil(table *fairfeedv1.Table, ts uint64) uint64 {
+	renames := l.Tables[table.Id].GetRenames()
+	if i, _ := findRename(renames, max(ts, ts+1)); i < len(renames) {
+		if next := renames[i]; next.Held && !next.Excluded && namesOf(table) == [2]string{next.Database, next.Name} {
+			return next.Ts
+		}
+	}
+	return 0
+}
+
+// sentNames returns those that a table has given up between its hold and ts, since it was last held back.
+func (l *lineage) sentNames(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint64) (all [][2]string) {
+	for _, rename := range l.Tables[table.Id].GetRenames() {
+		switch {
+		case rename.Ts <= hold.SinceTs || rename.Ts > ts:
+		case rename.Held:
+			all = nil
+		default:
+			all = append(all, [2]string{rename.Database, rename.Name})
+		}
+	}
+	return all
+}
