@@ -66,6 +66,8 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 | [Narrowed streams](lineage.md) | They write their record at DDLs, and cannot pass those without etcd. 50,000 narrowed tables add 367 KB |
 | [Tables that are held back](held-tables.md) | A look-alike is absent, under a watermark, until it is named. An online schema change of a narrowed table brings a scan. A subscription that excludes a table by name is merged by one puller for each part, even for the Go client |
 | [Definitions](bugs/definitions-have-no-budget.md) | A puller whose definitions take over half of its limit refuses streams of tables. A long backlog of DDLs reopens legs each time that it fills its share |
+| [Crowded pullers](crowding.md) | Where live work leaves almost no CPU, a scan of tiny shards is five to ten times slower, a light stream lags up to 0.5 s more, and a frozen puller with no ready heir is left up to 1.5 s later |
+| [Hot keys under API v2](bugs/hot-key-outgrows-the-disk.md) | The store sends their old values twice |
 | Leases | A sink gets none from a puller that has not heard from etcd for 5 s. A puller without etcd stops granting them once a subscription has been both taken over and deleted |
 | Restores | A cluster that is thrown away with held subscriptions holds history for `--hold-ttl`. A process that has not reached PD for a minute starts no sink |
 | Files | The readers fail for all of a subscription's tables during an import. Parquet rows of 8 to 512 KiB get up to four times as many row groups. The sink stops when etcd is 75% full |

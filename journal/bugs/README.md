@@ -78,6 +78,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 - [A consumer's copy that goes by tables' names is wrong after a seek](copy-by-name-is-wrong-after-seek.md)
+- [A narrowed subscription cannot seek past more DDLs than fit in memory](advised-seek-is-refused.md)
 
 ## Fixed
 
