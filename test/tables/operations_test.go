@@ -376,10 +376,12 @@ func (o *operator) exportOrImport() error {
 	o.restore = func() error {
 		o.logf("delete and import")
 		o.parts, o.rules, o.restore = parts, rules, nil
+		tries := 0
 		_, err := insist(o.ctx, func() (any, error) {
+			tries++
 			return o.api.DeleteSubscription(o.ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: o.name})
 		})
-		if err == nil || status.Code(err) == codes.NotFound { // An earlier try may have taken effect.
+		if err == nil || tries > 1 && status.Code(err) == codes.NotFound { // An earlier try may have taken effect.
 			_, err = insist(o.ctx, func() (any, error) { return o.api.ImportSubscriptions(o.ctx, export) })
 		}
 		return err

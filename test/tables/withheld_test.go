@@ -103,7 +103,7 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 		"forward": func(n narrowed) {
 			n.expect(`create --columns '!ssn' --where 'tenant = 1'`)
 			n.commit("CREATE TABLE later (id INT PRIMARY KEY, tenant INT, ssn TEXT); INSERT INTO later VALUES (8, 1, 'SECRET'); ALTER TABLE later RENAME COLUMN ssn TO tax")
-			n.expect(`! fairfeed consume $n --until now; [[ $(sub describe) != *"has stopped"* ]]`)
+			n.expect(`! fairfeed consume $n --until now && [[ $(sub describe) != *"has stopped"* ]]`)
 			n.expect(`! consume; sub describe`, "failed", `its stream has stopped: table "forward"."later": its column "tax"`)
 			n.expect(`sub seek --force --snapshot --to now; consume; sub describe`, `{"id":8,"tenant":1}`, "running")
 			n.commit("UPDATE later SET tax = 'public'")

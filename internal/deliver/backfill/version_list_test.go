@@ -41,6 +41,9 @@ func TestAListThatOutgrowsTheDiskIsMadeAgainOnlyInPart(t *testing.T) {
 		if listed := store.rowsSent[true] - longList; listed > mostListed || (listed == longList) != (diskBytes == plenty) {
 			t.Errorf("with %d bytes of disk, the store listed %d versions for %d", diskBytes, listed, longList)
 		}
+		if short := store.rowsSent[false]; short > longList/3 { // One short read has a quarter of them.
+			t.Errorf("with %d bytes of disk, the store sent %d versions of %d in short reads", diskBytes, short, longList)
+		}
 	}
 }
 
