@@ -300,7 +300,7 @@ Seconds until fresh in two of the campaign's hard seeds, one run each, two at a 
 
 ## Since `f4bab5e9`
 
-An independent model-run review read every altered line of the tests and the lab, up to `b63616ac`. It planted no faults. Later changes have had no review.
+An independent model-run review read every altered line of the tests and the lab, up to `b63616ac`. It planted no faults.
 
 | Change | Verdict | Since then |
 |---|---|---|
@@ -322,3 +322,40 @@ It also found these statements of the manual narrower than before. All stand.
 - After a table's key changes, its records go to every partition for good.
 - Noted by its author: after a change of parts, `Batches` repeats the changes that follow a replayed DDL.
 - A replica needs `fsync` and certain encodings, and its sink may drop a foreign key.
+
+## Since `b63616ac`
+
+Another independent model-run review read every altered line of the tests and the lab, up to `5a1bb222`. The stand-in, the scenarios and the history check's judges were unchanged.
+Nobody else has read the review's own changes, which are in the last column.
+
+| Change | Verdict | Since then |
+|---|---|---|
+| The narrowed copies among random DDLs got `--where 'shop.*: TRUE'` | **Kinder.** See the planted faults below | A second subscription lacks that rule. It must hold back each new look-alike, and no table that never looked alike. A look-alike is not judged there after a rename |
+| The random operators repeat a request that is `UNAVAILABLE` | **Kinder:** a needless refusal that passes no longer shows. The copies are judged as before | Unchanged, since a busy machine does time out |
+| They excuse `NOT_FOUND` from a delete | Kinder | Only from a repeated one |
+| A change after a rescan stands in for the row's scan; an operator with no snapshot follows one refusal's remedy | As strict for the older tests, which write nothing after a rescan and all have snapshots | |
+| Two tests of a hot key's pages on disk went with their code | Their successors lacked the bound on short reads | It is back, as one short read. That is a quarter of these smaller versions, where the old bound was a tenth |
+| The test of a large Parquet file weighs its footer, and no longer its last row group | Kinder | The row group has an expected failure of its own |
+| A copy that a release wrongly recorded as whole is now older than its catalog | Narrower. That no release makes the old state in place is its author's finding | The imported form is an expected failure |
+| A peer may call `Subscribe` | Right, since narrowed sinks need it. A new test demands that it is refused where there is no sink | A slip in the same edit failed the server's tests of tokens, and is mended |
+| Shadow tables are held back and not narrowed; a restarting exact snapshot fires an alert; an import's record lasts from its last run; a topic's heir must know its predecessor | Right: the old expectations were the bugs | |
+| The marker test spreads its 15 DDLs over nine kinds, and not six | Each comes less often, but none is missed, and it has an excluded table | |
+| The replicas' suite no longer retries deadlocks; expected failures became tests; an `ENUM` key's `DELETE`, a label's order and a restart in a roll call were added | Stricter. The new cases of widening allow four or eight attempts | |
+| Panics are contained | As strict in tests, the history check and `make test-faults`, which all crash at one. **A scenario that is run by hand needs `GOTRACEBACK=crash`** | Unchanged |
+| `Flaw` in place of `Report`, InnoDB's doublewrite buffer, the fake cluster's layouts, stubs, signatures and further logs | They change no demand | |
+
+Faults planted in `internal/tidb/view`, with the test's own seed:
+
+| Fault | The test at `b63616ac` | With `TRUE` | Now |
+|---|---|---|---|
+| No table is taken for a copy | Fails | **Passes** | Fails |
+| Every table looks like every other | Fails | **Passes** | Fails |
+| An exchanged partition brings no rules | Fails | Fails | Not run |
+| `TRUE` frees no table | Does not apply | Fails | Not run |
+| A new id loses the table's former names | Passes | Passes | Not run. `TestRulesOutlastDDLsWhoseHistoryIsGone` fails |
+
+The tests that were added since `f4bab5e9` were also read for ways to fail by chance, and most were repeated. One failed so, in 1 run of 15:
+`TestADefinitionWeighsAboutWhatItTakes` saw 5 MB too much freed, which we take for an earlier test's garbage. It now takes the least of three readings, within the same bounds.
+Two older tests slept where they now wait for a state.
+
+Tests on the shared lab of `test` cannot be repeated with `-count`, since their names stay taken. Run the package again instead.
