@@ -6,8 +6,8 @@
 
 **Cause.** A column that went was paired with those that came only within one table.
 
-**Fix.** They are also paired between a table and one that is swapped in for it from outside the rules.
+**Fix.** They are also paired between a table and one that is swapped in for it from outside the rules. If the swap takes two statements, the lineage says which table last had the name.
 
 **Cost.** If such a change drops a withheld column and adds another, that one stays out until it is listed. `describe` names it.
 
-**Test.** `view.TestWhatEndsAHold` (`converted`).
+**Test.** `view.TestWhatEndsAHold` (`converted`, `renamed column`), and `tables.TestWhatIsWithheldStaysSo` (`unfollowed`).

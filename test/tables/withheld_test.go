@@ -84,6 +84,15 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.commit("UPDATE people SET name = 'public', ssn = NULL")
 			n.expect(`consume; sub change --add-table $n.people; consume`, "public")
 		},
+		"unfollowed": func(n narrowed) {
+			n.expect(`sub create --table $n.users --columns '!ssn, !name'; consume`)
+			n.commit("CREATE TABLE next LIKE users; ALTER TABLE next RENAME COLUMN ssn TO tax; INSERT INTO next SELECT * FROM users; RENAME TABLE users TO former")
+			n.expect(`consume`)
+			n.commit("RENAME TABLE next TO users")
+			n.expect(`consume`, `{"id":2,"tenant":2}`)
+			n.commit("DROP TABLE users; CREATE TABLE users (id INT PRIMARY KEY, a INT, b INT, c INT); INSERT INTO users VALUES (1, 2, 3, 4)")
+			n.expect(`sub seek --force --snapshot --to now; consume`, `{"id":1,"a":2,"b":3,"c":4}`)
+		},
 		"repartitioned": func(n narrowed) {
 			n.expect(`sub create --table $n.users --columns "$n.users: !ssn, !name"`)
 			n.commit("RENAME TABLE users TO people; ALTER TABLE people PARTITION BY HASH (id) PARTITIONS 2")

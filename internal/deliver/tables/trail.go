@@ -42,7 +42,7 @@ func trailOf(wanted schema.Wanted, commits ...schema.Commit) (trail []view.Step)
 		step := view.Step{TS: commit.TS}
 		for _, change := range commit.Changes {
 			if before, after := ifWanted(change.Before), ifWanted(change.After); before != nil || after != nil {
-				step.Changes = append(step.Changes, &fairfeedv1.TableChange{Before: before, After: after})
+				step.Changes = append(step.Changes, &fairfeedv1.TableChange{Before: before, After: after, Snapshot: before == nil && !commit.Creates(after)})
 			}
 		}
 		trail = append(trail, step)

@@ -55,6 +55,11 @@ func Replace(effect *fairfeedv1.TableChange) {
 	effect.Replaced, effect.Emptied, effect.EmptiedPartitions, effect.Snapshot = true, true, nil, true
 }
 
+// Creates reports whether a table is known to be a new one.
+func (c Commit) Creates(table *fairfeedv1.Table) bool {
+	return !slices.ContainsFunc(PhysicalIDs(table), func(id int64) bool { return !c.unused[id] })
+}
+
 // findRows says which rows go, and whether others come. It takes an id to be empty only if its table is new
 // or has been truncated: a reorganization copies rows under ids that are new too. A needless scan costs little.
 func (c Commit) findRows(effect *fairfeedv1.TableChange) {

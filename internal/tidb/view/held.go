@@ -131,10 +131,15 @@ func (t *Tracer) exchange(owner, table *fairfeedv1.Table) {
 
 // succeed gives a table the rules of the one whose place it takes. holder, unless nil, had its name until this step.
 func (t *Tracer) succeed(c *fairfeedv1.TableChange, holder *fairfeedv1.Table) {
+	names, wasOutside := namesOf(c.After), c.Before == nil || t.rules.excludes(namesOf(c.Before))
+	if holder == nil && wasOutside && (c.Before != nil || c.Snapshot) { // A swap may take two statements.
+		if last := t.rules.lineage.lastHolder(names, t.ts); last != nil && last.Outline.Id != c.After.Id {
+			t.carryColumns(last.Outline, c.After, last.HighestColumnId)
+		}
+	}
 	if holder == nil || holder == c.Before {
 		return
 	}
-	names, wasOutside := namesOf(c.After), c.Before == nil || t.rules.excludes(namesOf(c.Before))
 	if wasOutside { // A column may have been renamed while it was not followed.
 		t.carryColumns(holder, c.After, 0)
 	}

@@ -33,10 +33,27 @@ func (l *lineage) addRename(id int64, rename *catalogv1.Rename) bool {
 // noteRename takes a table that gives up its name at this step.
 func (t *Tracer) noteRename(table *fairfeedv1.Table) {
 	l, names := t.rules.lineage, namesOf(table)
-	if slices.ContainsFunc(l.Tables[table.Id].GetAliases(), func(alias *catalogv1.Alias) bool { return isHold(alias) && alias.SinceTs < t.ts }) {
+	withholds := func(alias *catalogv1.Alias) bool {
+		return (isHold(alias) || alias.ColumnId != 0) && alias.SinceTs < t.ts
+	}
+	if slices.ContainsFunc(l.Tables[table.Id].GetAliases(), withholds) {
 		rename := &catalogv1.Rename{Ts: t.ts, Database: names[0], Name: names[1], Held: t.rules.ofLocked(table, t.ts-1).isHeld(), Excluded: t.rules.excludes(names)}
 		t.learned = l.addRename(table.Id, rename) || t.learned
 	}
+}
+
+// lastHolder returns the table that was the last to give up some names before ts, of those whose renames are recorded, or nil.
+func (l *lineage) lastHolder(names [2]string, ts uint64) (last *catalogv1.TableLineage) {
+	var lastTS uint64
+	for id, table := range l.Tables {
+		for _, rename := range table.Renames {
+			isLater := cmp.Or(cmp.Compare(rename.Ts, lastTS), cmp.Compare(id, last.GetOutline().GetId())) > 0
+			if isLater && rename.Ts < ts && table.Outline != nil && names == [2]string{rename.Database, rename.Name} {
+				last, lastTS = table, rename.Ts
+			}
+		}
+	}
+	return last
 }
 
 // wasHeldUntil reports whether a table gave up its name at ts, and was held back until then.

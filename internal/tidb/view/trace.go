@@ -14,6 +14,7 @@ import (
 )
 
 // Step is what one commit does to the tables of filter.Watched. The first step of a trail creates those that it begins with.
+// A table that comes later has Snapshot set unless it is new.
 type Step struct {
 	TS      uint64
 	Changes []*fairfeedv1.TableChange

@@ -132,7 +132,7 @@ type TableLineage struct {
 	HighestColumnId int64 `protobuf:"varint,4,opt,name=highest_column_id,json=highestColumnId,proto3" json:"highest_column_id,omitempty"`
 	// It was dropped, given another id, or no longer followed.
 	Gone bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
-	// The latest since it got a hold, in order.
+	// The latest since it got a hold or a withheld column, in order.
 	Renames       []*Rename `protobuf:"bytes,6,rep,name=renames,proto3" json:"renames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
