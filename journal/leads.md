@@ -134,8 +134,17 @@ Sinks:
 - A live backup of a folder is trusted if none of the markers that the sink reads has its files. Seen once: late uploads stay unlisted.
 - The name of a partial index's condition was not checked against TiDB.
 
+Tables that are held back:
+
+- A withheld table that is both renamed and truncated in history that is gone leaves no original, so its copies are sent.
+- A new held table may take the name of any sent table that it looked like, and then comes whole, even if its rows were copied from the withheld one.
+- A partition that is exchanged out of a table before that is excluded stays sent, as any twin does.
+- Seen twice, with seeks and `MODIFY COLUMN`: a PostgreSQL replica stopped, and asked for a table's rows again since a column was converted. That may be as intended.
+- A Debezium sink that was given the mode `long` keeps its digits, but wraps them once it is moved to new topics with the same parameters.
+
 Stalls and tests:
 
+- A convoy's leader waits for a follower with no deadline, in `isFollowed`. No stall could be made of it.
 - Sorters share memory and disk with no fairness.
 - A piece still waits for its consumer with a message in hand. `cluster wait` ignores `--sinks=only` processes.
 - **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.

@@ -72,6 +72,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Security
 
 - [A shadow table that is older than a condition or an exclusion is sent whole](earlier-shadow-table-is-sent-whole.md)
+- [An excluded table is sent if it takes the name of a look-alike that was sent](excluded-table-takes-twins-name.md)
+- [A withheld table that is repartitioned outside the rules comes back whole](repartitioned-table-returns-whole.md)
 - [A position has the primary key of a withheld row](position-has-withheld-key.md)
 
 ### What a copy is owed

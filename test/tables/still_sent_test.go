@@ -63,3 +63,20 @@ func TestAnAddedTableShowsItsScanAtOnce(t *testing.T) {
 	f.expect(t, `fairfeed subscription create s --table shop.a; fairfeed consume s --ack --until now; fairfeed subscription change s --add-table shop.b`)
 	f.expect(t, `fairfeed subscription describe s --json | jq -e .scan; fairfeed consume s --ack --until now; fairfeed subscription describe s --json | jq -e ".scan == null"`)
 }
+
+func TestNoRenameLetsAnExcludedTableOut(t *testing.T) {
+	t.Parallel()
+	f := startFront(t)
+	leakAfter := func(name, statements string) error {
+		s := f.createDatabase(t, name)
+		s.run(`CREATE TABLE cards (id INT PRIMARY KEY, pan TEXT); INSERT INTO cards VALUES (1, 'SECRET'); CREATE TABLE leftover LIKE cards`)
+		s.landed()
+		f.expect(t, "n="+name+`; fairfeed subscription create $n --table "$n.*" --table "!$n.cards"`)
+		s.run(statements)
+		s.landed()
+		return f.prints(t, "fairfeed consume "+name+" --until now", "SECRET")
+	}
+	testtool.KnownIssue(t, "excluded-table-takes-twins-name", leakAfter("reused", "DROP TABLE leftover; RENAME TABLE cards TO leftover"))
+	testtool.KnownIssue(t, "repartitioned-table-returns-whole", leakAfter("away", `CREATE DATABASE other; RENAME TABLE cards TO other.cards;
+		ALTER TABLE other.cards PARTITION BY HASH (id) PARTITIONS 2; RENAME TABLE other.cards TO back`))
+}
