@@ -6,7 +6,7 @@
 
 **Cause.** A column that went was paired with those that came only within one table.
 
-**Fix.** They are also paired between a table and one that is swapped in for it from outside the rules. If the swap takes two statements, the lineage says which table last had the name.
+**Fix.** They are also paired between a table and one that is swapped in for it from outside the rules. If the swap takes two statements, the lineage says which table last had the name. The two must share a column outside the key: at first any namesake counted, and the test of random DDL showed an unrelated table losing a column.
 
 **Cost.** If such a change drops a withheld column and adds another, that one stays out until it is listed. `describe` names it.
 

@@ -133,7 +133,7 @@ func (t *Tracer) exchange(owner, table *fairfeedv1.Table) {
 func (t *Tracer) succeed(c *fairfeedv1.TableChange, holder *fairfeedv1.Table) {
 	names, wasOutside := namesOf(c.After), c.Before == nil || t.rules.excludes(namesOf(c.Before))
 	if holder == nil && wasOutside && (c.Before != nil || c.Snapshot) { // A swap may take two statements.
-		if last := t.rules.lineage.lastHolder(names, t.ts); last != nil && last.Outline.Id != c.After.Id {
+		if last := t.rules.lineage.predecessor(c.After, t.ts); last != nil && last.Outline.Id != c.After.Id {
 			t.carryColumns(last.Outline, c.After, last.HighestColumnId)
 		}
 	}

@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -12,6 +13,9 @@ import (
 
 // keptRenames bounds the record of tables that are swapped for ever. A name that is forgotten ends no hold.
 const keptRenames = 32
+
+// sampledColumns keeps that record small for wide tables.
+const sampledColumns = 4
 
 // findRename returns the place of the one at ts.
 func findRename(renames []*catalogv1.Rename, ts uint64) (i int, found bool) {
@@ -38,18 +42,30 @@ func (t *Tracer) noteRename(table *fairfeedv1.Table) {
 	}
 	if slices.ContainsFunc(l.Tables[table.Id].GetAliases(), withholds) {
 		rename := &catalogv1.Rename{Ts: t.ts, Database: names[0], Name: names[1], Held: t.rules.ofLocked(table, t.ts-1).isHeld(), Excluded: t.rules.excludes(names)}
+		rename.Columns = sampleColumns(table)
 		t.learned = l.addRename(table.Id, rename) || t.learned
 	}
 }
 
-// lastHolder returns the table that was the last to give up some names before ts, of those whose renames are recorded, or nil.
-func (l *lineage) lastHolder(names [2]string, ts uint64) (last *catalogv1.TableLineage) {
-	var lastTS uint64
-	for id, table := range l.Tables {
-		for _, rename := range table.Renames {
-			isLater := cmp.Or(cmp.Compare(rename.Ts, lastTS), cmp.Compare(id, last.GetOutline().GetId())) > 0
-			if isLater && rename.Ts < ts && table.Outline != nil && names == [2]string{rename.Database, rename.Name} {
-				last, lastTS = table, rename.Ts
+func sampleColumns(table *fairfeedv1.Table) (names []string) {
+	key := view{table: table, keysOnly: true}
+	for _, column := range table.Columns[min(1, len(table.Columns)):] { // Nearly every table begins with an id, with or without an index.
+		if len(names) < sampledColumns && !key.keeps(column.Name) {
+			names = append(names, strings.ToLower(column.Name))
+		}
+	}
+	return names
+}
+
+// predecessor returns the last table that gave up a table's name before ts and shares a column with it, or nil.
+func (l *lineage) predecessor(table *fairfeedv1.Table, ts uint64) (last *catalogv1.TableLineage) {
+	names, columns, lastTS := namesOf(table), shapeOf(table), uint64(0)
+	isShared := func(name string) bool { return columns[name] }
+	for _, other := range l.Tables {
+		for _, rename := range other.Renames {
+			isLater := cmp.Or(cmp.Compare(rename.Ts, lastTS), cmp.Compare(other.Outline.GetId(), last.GetOutline().GetId())) > 0
+			if isLater && rename.Ts < ts && other.Outline != nil && names == [2]string{rename.Database, rename.Name} && slices.ContainsFunc(rename.Columns, isShared) {
+				last, lastTS = other, rename.Ts
 			}
 		}
 	}

@@ -28,6 +28,7 @@ func TestWhatEndsAHold(t *testing.T) {
 		"chance where":    {"|shop.t: a = 1;shop.t_*: a > 0", "> 1 t a b, > 2 t_log a c d; > 3 t_new a b", "t2 t_log3"},
 		"shards":          {"|shop.eu*: a = 1;shop.am*: a = 2", "> 1 eu a b, > 2 am a b; > 3 eux a b", "am2 eu2 eux2"},
 		"renamed column":  {"!d||!shop.tmp", "> 1 t a b c d; > 2 tmp a b c x; 1 t a b c d > 1 old a b c d; 2 tmp a b c x > 2 t a b c x", "old3 t3*"},
+		"namesake":        {"!b||!shop.tmp;shop.t", "> 1 t a b, > 2 tmp a x; 1 t a b >; 2 tmp a x > 2 t a x", "t2*"},
 		"made anew":       {"!b", "> 1 t a b; 1 t a b >; > 2 t a x", "t2"},
 		"converted":       {"!b", "> 1 t a b; 1 t a b >, > 2 t a x=3", "t1"},
 	} {

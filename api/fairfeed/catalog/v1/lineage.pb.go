@@ -219,7 +219,9 @@ type Rename struct {
 	// The rules of that time did not send the table.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// They left out that very name.
-	Excluded      bool `protobuf:"varint,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	Excluded bool `protobuf:"varint,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	// A few of its columns outside the primary key, by which its shadow table is told from a mere namesake.
+	Columns       []string `protobuf:"bytes,6,rep,name=columns,proto3" json:"columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *Rename) GetExcluded() bool {
 		return x.Excluded
 	}
 	return false
+}
+
+func (x *Rename) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
 }
 
 // A name that a table or column has or had, or that of one which it may be a copy of.
@@ -416,13 +425,14 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\aoutline\x18\x03 \x01(\v2\x12.fairfeed.v1.TableR\aoutline\x12*\n" +
 	"\x11highest_column_id\x18\x04 \x01(\x03R\x0fhighestColumnId\x12\x12\n" +
 	"\x04gone\x18\x05 \x01(\bR\x04gone\x125\n" +
-	"\arenames\x18\x06 \x03(\v2\x1b.fairfeed.catalog.v1.RenameR\arenames\"x\n" +
+	"\arenames\x18\x06 \x03(\v2\x1b.fairfeed.catalog.v1.RenameR\arenames\"\x92\x01\n" +
 	"\x06Rename\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1a\n" +
-	"\bexcluded\x18\x05 \x01(\bR\bexcluded\"\xc7\x01\n" +
+	"\bexcluded\x18\x05 \x01(\bR\bexcluded\x12\x18\n" +
+	"\acolumns\x18\x06 \x03(\tR\acolumns\"\xc7\x01\n" +
 	"\x05Alias\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\x03R\bcolumnId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
