@@ -64,7 +64,7 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 | [Seeks and changes](debts-follow-tables.md) | They wait for TiDB's present definitions. A seek scans the tables whose DDLs it skips, or all if that history is gone. A narrowing change or a removal of keys fails for up to a minute while a puller is silent |
 | [Imports](proving-imports.md) | More tables are scanned at an import's end. Each puller reads one key of each table in the background, for at most 2% of the time: a pass took 13.3 to 13.9 s for 2,000 tables, and 70 s for 10,000. All tables wait while an import cannot be recorded |
 | [Narrowed streams](lineage.md) | They write their record at DDLs, and cannot pass those without etcd. 50,000 narrowed tables add 367 KB |
-| [Tables that are held back](held-tables.md) | A look-alike is absent, under a watermark, until it is named. An online schema change of a narrowed table brings a scan. A subscription that excludes a table by name is merged by one puller for each part, even for the Go client |
+| [Tables that are held back](held-tables.md) | A look-alike, or a table that has had an excluded partition, is absent, under a watermark, until it is named. An online schema change of a narrowed table brings a scan. A subscription that excludes a table by name is merged by one puller for each part, even for the Go client |
 | [Definitions](bugs/definitions-have-no-budget.md) | A puller whose definitions take over half of its limit refuses streams of tables. A long backlog of DDLs reopens legs each time that it fills its share |
 | [Crowded pullers](crowding.md) | Where live work leaves almost no CPU, a scan of tiny shards is five to ten times slower, a light stream lags up to 0.5 s more, and a frozen puller with no ready heir is left up to 1.5 s later |
 | [Hot keys under API v2](bugs/hot-key-outgrows-the-disk.md) | The store sends their old values twice |
