@@ -325,7 +325,7 @@ It also found these statements of the manual narrower than before. All stand.
 
 ## Since `b63616ac`
 
-Another independent model-run review read every altered line of the tests and the lab, up to `5a1bb222`. The stand-in, the scenarios and the history check's judges were unchanged.
+Another independent model-run review read every altered line of the tests and the lab, up to `ecc73952`. The stand-in, the scenarios and the history check's judges were unchanged.
 Nobody else has read the review's own changes, which are in the last column.
 
 | Change | Verdict | Since then |
