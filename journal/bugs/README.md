@@ -39,6 +39,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
 - [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 - [A sink's parts take more memory than is set aside for them](sink-parts-pass-their-memory.md) (partly fixed)
+- [Definitions that fill their share take a puller of 128 MiB past it](definitions-pass-small-memory.md)
 
 ### Exports, imports and etcd
 
@@ -81,6 +82,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 - [A consumer's copy that goes by tables' names is wrong after a seek](copy-by-name-is-wrong-after-seek.md)
 - [A narrowed subscription cannot seek past more DDLs than fit in memory](advised-seek-is-refused.md)
+- [A consumer that was away for a change of rules and many DDLs gets no stream](changed-rules-never-catch-up.md)
 
 ## Fixed
 

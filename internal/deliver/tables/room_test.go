@@ -11,6 +11,7 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -122,5 +123,17 @@ func TestTheFurthestFollowerForgetsWhatDoesNotFit(t *testing.T) {
 		if history := s.furthest().history; history.To != lastDDL || len(history.After(0)) > 40 {
 			t.Errorf("it has %d DDLs, up to %d", len(history.After(0)), history.To)
 		}
+	})
+}
+
+func TestRulesAreComparedAcrossMoreDDLsThanFit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := (&commenter{tables: 1}).serve(t, 40)
+		expectComments(t, s, lastDDL, 1)
+		_, err := s.Compare(t.Context(), &catalog.Subscription{Tables: []string{"*.*"}}, catalog.Rules{Tables: []string{"other.*"}}, 1)
+		if err != nil && !strings.Contains(err.Error(), "--memory-limit") {
+			t.Fatal(err)
+		}
+		testtool.KnownIssue(t, "changed-rules-never-catch-up", err)
 	})
 }
