@@ -30,6 +30,15 @@ On 32 cores that ran nothing else. The host's wait is how long it kept the proce
 
 `pullers-fail` [failed in some runs of both builds](bugs/pullers-fail-in-scan.md#a-stall-of-the-shared-disk).
 
+**The last runs, of `5ad3d1be`, all failed.** That build also has other fixes that the runs above lack. Its host kept 7 to 18 of the 32 processors waiting on average, and no older build ran beside it, so they neither show a regression nor rule one out.
+
+| Scenario | Seed | Host's wait | Result |
+|---|---|---|---|
+| `known/scan-stalls-quiet-shards` | 6021 | 7,308 s, with the next | Invalid: a create failed in the set-up |
+| `larkspur` | 53107 | | **Lag p99 94 s,** and not drained |
+| `larkspur-tables` | 53108 | 2,657 s | Invalid: **the cold start did not end** in 260 s |
+| `pullers-fail` | 53109 | 1,869 s | **Lag p99 10.0 s,** after a cold start of 37 s |
+
 ## What we guessed wrong
 
 - **That slowing the scan would be enough.** The scan's own goroutines took only about a tenth of the processors.

@@ -69,7 +69,7 @@ bin/fairfeed-lab run scenarios/known/pullers-fail-in-scan.yaml
 
 ## A stall of the shared disk
 
-`pullers-fail.yaml` no longer passes every time. These are all of its runs on four machines of 32 cores that ran nothing else. Those on machine D were cut to 116 s.
+`pullers-fail.yaml` no longer passes every time. These are its runs on four machines of 32 cores that ran nothing else; [one more](../crowding.md#the-main-job) failed on a starved host. Those on machine D were cut to 116 s.
 
 | Machine | Seed | Build | Host's wait | Lag p99 | Longest lag from 100 to 110 s |
 |---|---|---|---|---|---|

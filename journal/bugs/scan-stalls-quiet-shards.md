@@ -17,7 +17,7 @@ With bulk work at its floor, the puller took the queue for an overload of live c
 | This fix alone, beside a compiler and a profiler | | **7.4 s** | 17,000 |
 | And [crowding](../crowding.md) | 2.3 s | 3.2 and 3.6 s | 23,000 in the first |
 
-The last run also had [two rules that were dropped](../crowding.md#what-we-guessed-wrong).
+The last run also had [two rules that were dropped](../crowding.md#what-we-guessed-wrong). A later one at full size [was invalid](../crowding.md#the-main-job).
 
 **The 6.0 s did not come back with the old build, so these runs do not show that it is gone.** They show that the scan now gives way.
 

@@ -22,8 +22,8 @@ Seed 70024 keeps 12 s of history, and splits had made 473 shards. Polls were wai
 The first in line got to about two thirds, was outlived, was sought again and was first again. Three others of its size did not pass 7% in the last two minutes. The pages of each node were not counted, so that share of the slots is inferred.
 
 **Seed 10002 with `--extras all` is not only short of slots.** It broke `delivered` in both of two runs on eight cores, for 77 and 64 streams. The second shared them with other work, and we sampled it every 10 s.
-For about 50 s after the last fault, 140 to 380 pages were queued, and 25 to 85 were read a second. Then the queues emptied, with 30 of 56 subscriptions still scanning.
-Eleven waited for "memory for its messages" at one puller of 128 MiB, which used 1.55 of its two cores. Thirteen waited for their streams to reach a puller, and one puller had refused 1,583 requests for want of memory.
+For about 50 s after the last fault, 140 to 380 pages were queued, and 25 to 85 were read a second. Then the queues emptied, with 29 of 56 subscriptions still scanning.
+Eleven waited for "memory for its messages" at one puller of 128 MiB, which used 1.55 of its two cores. Fifteen waited for their streams to reach a puller, and one puller had refused 1,583 requests for want of memory.
 No other order of snapshots would mend that, so none was tried. Left to trace: why those pullers sent 2.4 GB in about two minutes.
 
 **What the status says.** Nearly all said "waiting for scan slots". [Three kinds of wait were misnamed](late-snapshot-names-wrong-cause.md), which is fixed.
