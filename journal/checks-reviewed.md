@@ -357,7 +357,7 @@ Faults planted in `internal/tidb/view`, with the test's own seed:
 The tests that were added since `f4bab5e9` were also read for ways to fail by chance, and most were repeated. Two failed so:
 
 - `TestADefinitionWeighsAboutWhatItTakes`, in 1 run of 15, saw 5 MB too much freed, which we take for an earlier test's garbage. It now takes the least of three readings, within the same bounds.
-- In 1 run of 5, MariaDB's emptied table kept its watermark for a commit. We infer that the sink's look at it ran out of its 20 ms. **That is the product's weakness, since the manual promises one commit, and the test is now kinder:** on MySQL and MariaDB it waits until the sink has seen rows, and an idle table gets ten more commits. A write must still show it at once, and PostgreSQL gets no more than before.
+- In 1 run of 5, MariaDB's emptied table kept its watermark for a commit. We infer that the sink's look at it ran out of its 20 ms. That was [the product's bug](bugs/busy-replica-hides-emptied-table.md). The test was made kinder at first, and is as it was again.
 
 Two older tests slept where they now wait for a state.
 

@@ -71,7 +71,7 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 | Leases | A sink gets none from a puller that has not heard from etcd for 5 s. A puller without etcd stops granting them once a subscription has been both taken over and deleted |
 | Restores | A cluster that is thrown away with held subscriptions holds history for `--hold-ttl`. A process that has not reached PD for a minute starts no sink |
 | Files | The readers fail for all of a subscription's tables during an import. Parquet rows of 8 to 512 KiB get up to four times as many row groups. The sink stops when etcd is 75% full |
-| [Replicas](replica-rules.md) | A MySQL that does not sync each commit is acknowledged 1 to 2 s later. A long reader of `fairfeed.replicas` delays DDLs, and other readers then queue for up to 32 s. A replay in which all of 100,000 rows collide [took 24 s](bugs/colliding-replay-crawls.md) in MySQL, where 20,000 took about 2 in `f4bab5e9` (one run each). Widening a column rewrites its table, with no watermark meanwhile. Sound tables from `9d9df55` lose their watermark until a snapshot |
+| [Replicas](replica-rules.md) | A MySQL that does not sync each commit is acknowledged 1 to 2 s later. A long reader of `fairfeed.replicas` delays DDLs, and other readers then queue for up to 32 s. A replay in which all of 100,000 rows collide [took 24 s](bugs/colliding-replay-crawls.md) in MySQL, where 20,000 took about 2 in `f4bab5e9` (one run each). In MySQL a table that somebody has locked exclusively delays each commit by a second. Widening a column rewrites its table, with no watermark meanwhile. Sound tables from `9d9df55` lose their watermark until a snapshot |
 | [Kafka](partitions-across-keys.md) | About 30 bytes a record. After a table's key changes, its records go to every partition. Requests are about 1 MB. A change of columns scans its table with no snapshot too. A process's parts read a clear at the pace of the slowest |
 | Webhooks and topics of several parts | A change or seek waits for each part, for up to 15 s |
 | [The ledger](bugs/empty-puller-serves-restored-pd.md) | After PD has restarted with no puller running, streams can wait 75 s where they waited 3 |

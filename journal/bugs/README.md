@@ -777,6 +777,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Five sound tables could not be widened](widening-meets-needless-obstacles.md)
 - [A dump from before the upgrade took the readers' guard away](older-dump-disarms-snapshot-guard.md)
 - [A replica retried "out of shared memory" with no remedy](lack-of-locks-names-no-remedy.md)
+- [A busy MySQL or MariaDB hid that a table had been emptied](busy-replica-hides-emptied-table.md)
 
 ### TiDB's imports, restores and flashbacks
 

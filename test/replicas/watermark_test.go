@@ -54,22 +54,12 @@ var watermarkCases = map[string]func(*replica){
 	"a table that somebody has emptied has none until a rescan": func(r *replica) {
 		t := r.plain(1, "t")
 		r.load([]table{t}, t.put(1, 1))
-		next := func() uint64 { return r.batches[len(r.batches)-1].ts + 1 }
-		// MySQL and MariaDB get 20 ms for a look at an idle table, so a busy one needs further commits.
-		idleUntil := func(query, want string) {
-			for left := 10; left > 0 && r.kind != postgreSQL && must(r.ask(r.db, query)) != want; left-- {
-				r.deliver(at(next()))
-			}
-		}
-		for _, rows := range [][]change.Change{nil, {t.put(2, 2)}} {
-			idleUntil("SELECT count(*) FROM fairfeed.parts WHERE subscription = '@' AND progress LIKE '%Filled%'", "1")
+		for _, next := range []batch{at(20), at(30, t.put(2, 2))} {
 			r.exec("TRUNCATE @.t")
-			if r.deliver(at(next(), rows...)); rows == nil {
-				idleUntil(shownWatermark, "0")
-			}
+			r.deliver(next)
 			r.expectNoWatermark()
 			sinktest.Fails(r, r.flaw, "--rescan-table "+r.database+".t")
-			r.deliver(scan(next(), r.tables, t.put(1, 1)))
+			r.deliver(scan(next.ts+1, r.tables, t.put(1, 1)))
 			r.expectWhole("1:1")
 		}
 	},

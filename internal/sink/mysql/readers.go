@@ -30,13 +30,14 @@ func (c *conn) RenewGuard(patience time.Duration) (bool, error) {
 	return err == nil, cmp.Or(err, restoreErr)
 }
 
+// Glance allows a busy server a second. MySQL cannot be told to wait less than that for a table's lock.
 func (c *conn) Glance(query string) (found, answered bool, _ error) {
-	limited := strings.Replace(query, "SELECT", "SELECT /*+ MAX_EXECUTION_TIME(20) */", 1)
+	limited := strings.Replace(query, "SELECT", "SELECT /*+ MAX_EXECUTION_TIME(1000) */", 1)
 	if c.mariaDB {
-		limited = "SET STATEMENT max_statement_time = 0.02 FOR " + query
+		limited = "SET STATEMENT lock_wait_timeout = 0, max_statement_time = 1 FOR " + query
 	}
 	rows, err := replica.Query(c, limited)
-	if number(err) == errMySQLTimeout || number(err) == errMariaDBTimeout {
+	if n := number(err); n == errMySQLTimeout || n == errMariaDBTimeout || n == errLockTimeout {
 		return false, false, nil
 	}
 	return len(rows) > 0, err == nil, err
