@@ -312,3 +312,17 @@ No check was changed for these failures:
 
 **That release did not pass twice running.** Every other check held in all six runs. We took the last change for a cure, since no puller had passed 381 MiB after seven minutes.
 But the peaks came back later, so the spares are not the whole cause, or counting them is not enough. `fd49b62` itself was not soaked. [The cause](memory.md#the-log-earned-the-heap-room-to-grow) was found later.
+
+## Whole runs since `f4bab5e9`
+
+| Build | Run | Result |
+|---|---|---|
+| `4cb15d56` | `.ci/run` | Seed 3 broke `takeover`: [a delete](bugs/delete-revives-displaced-consumer.md) |
+| `48125e27` | `.ci/run` | `TestRules` failed, probably at a deadlock that the sink caused, and that is fixed |
+| `2e496f3f` | `make test`, at a load of up to 450 | Seven tests of sinks timed out, or outlasted the store's history. [Not traced](leads.md) |
+| `4ec2f922` | `make test`, at a load of 200 | Two tests shared a subscription's name, and [two fixes collided](bugs/rescan-in-seek-spoils-pruning.md) |
+| `72a07bd8` | `.ci/run`, on 24 busy cores | Passed in 25 minutes |
+| `27a604b1` | `.ci/run`, on 32 idle cores | Passed in 23 minutes |
+
+Seed 3 also broke `delivered` in several runs on overloaded cores. No five runs of `make test` in a row have been made.
+These fixes have had no independent test: the second round on [held tables](held-tables.md) and on widening, [crowding](crowding.md), and those of restores and flashbacks.

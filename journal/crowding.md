@@ -30,7 +30,7 @@ On 32 cores that ran nothing else. The host's wait is how long it kept the proce
 
 `pullers-fail` [failed in some runs of both builds](bugs/pullers-fail-in-scan.md#a-stall-of-the-shared-disk).
 
-**The last runs, of `5ad3d1be`, all failed.** That build also has other fixes that the runs above lack. Its host kept 7 to 18 of the 32 processors waiting on average, and no older build ran beside it, so they neither show a regression nor rule one out.
+**The runs of `5ad3d1be` all failed.** That build also has other fixes that the runs above lack. Its host kept 7 to 18 of the 32 processors waiting on average, and no older build ran beside it, so they neither show a regression nor rule one out.
 
 | Scenario | Seed | Host's wait | Result |
 |---|---|---|---|
@@ -38,6 +38,15 @@ On 32 cores that ran nothing else. The host's wait is how long it kept the proce
 | `larkspur` | 53107 | | **Lag p99 94 s,** and not drained |
 | `larkspur-tables` | 53108 | 2,657 s | Invalid: **the cold start did not end** in 260 s |
 | `pullers-fail` | 53109 | 1,869 s | **Lag p99 10.0 s,** after a cold start of 37 s |
+
+`27a604b1` then kept its promises on another machine, in this order. It missed goals that `f4bab5e9` met, but the host was busier, so whether it is slower is not known.
+
+| Scenario | Seed | Build | Stolen time | Lag p99 in the scan | Goals missed |
+|---|---|---|---|---|---|
+| `larkspur` | 53202 | `27a604b1` | Not recorded | 1.08 s | Four |
+| `larkspur-tables` | 53203 | `27a604b1` | 28 s | 2.02 s | Lag, and go-live |
+| `larkspur` | 53202 | `f4bab5e9` | 6 s | 0.57 s | None |
+| `larkspur` | 53202 | `27a604b1` | 445 s | 0.69 s | Excess lag, and rows' latency |
 
 ## What we guessed wrong
 

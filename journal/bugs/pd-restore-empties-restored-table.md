@@ -12,3 +12,5 @@ If every data directory goes back too, [nobody knows of the loss](etcd-lost-with
 **Cost.** Those tables are scanned once more, for every subscription.
 
 **Test.** `imports.TestALostOrDamagedRecordHasItsTablesScannedAgain`.
+
+On `27a604b1` its script failed once in four runs. It counted three rows, saw a scan under way, and then counted another number. That fits the purge before the scan above, but the copy's end was not seen.

@@ -86,3 +86,5 @@ Calls to etcd and to the nodes timed out meanwhile, transactions outlived their 
 So the stand-in itself stalls, probably because the pullers' logs saturate the one disk that all share. Whether `f4bab5e9` writes less, or only met quicker disks, was not measured.
 
 The last run's worst stream is merged by the puller that freezes. That freeze cost it 4.8 to 5.0 s on machine C, which leaves no slack, and was not traced.
+
+The release fails too. With seed 53201, in turn on one idle machine, the lag p99 was 4.4, **8.0** and **5.9** s for `f4bab5e9`, and 4.2, **6.6** and **8.1** s for `27a604b1`. The host's wait was under 20 s in all but the first. The disk was not watched.
