@@ -63,7 +63,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
 - [An upgraded table that began with no snapshot read as whole once some keys had been scanned](upgraded-table-without-snapshot-reads-whole.md)
-- [MariaDB computes other values for some virtual columns](mariadb-computes-other-values.md)
 
 ### Statuses and alerts
 
@@ -532,6 +531,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [A replica's parts waited for each other's locks](replicas-parts-wait-for-each-other.md)
 - [A MySQL replica had other values in its stored generated columns than the source](replica-computes-other-values.md)
+- [MariaDB computed other values for some virtual columns](mariadb-computes-other-values.md)
 - [A repair stopped a replica whose wrong rows had each other's unique values](repair-stops-the-replica.md)
 - [An adopted replica never showed a watermark again after a seek back](adopted-replica-never-whole-after-seek.md)
 - [A table's constraints made its sink retry for ever](constraints-retry-for-ever.md)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -34,6 +33,21 @@ func (t table) computing(c *fairfeedv1.Column, expression string) table {
 		c.Id, c.GeneratedExpression = int64(c.Position+1), expression
 		t.VirtualColumns = append(t.VirtualColumns, c)
 	})
+}
+
+// compareJSON has a column that MariaDB would find true for both rows, one that reads it, and a harmless one.
+func (r *replica) compareJSON(existing string) {
+	if r.needMySQL(); existing != "" {
+		r.exec(existing)
+	}
+	t := r.table(1, "t", 1, number("id"), text("s", "utf8mb4_bin")).computing(number("n"), "json_extract(`s`, _utf8mb4'$.a') = 10").
+		computing(number("m"), "`n` + 1").computing(number("twice"), "`id` * 2").unique(0, "n", "twice")
+	r.load([]table{t}, t.put(1, `{"a":10}`), t.put(2, `{"a":"10"}`))
+	if r.kind == mariaDB {
+		r.expectWhole(`1:{"a":10}:2 2:{"a":"10"}:4`)
+	} else {
+		r.expectWhole(`1:{"a":10}:1:2:2 2:{"a":"10"}:0:1:4`)
+	}
 }
 
 // findEach reloads some rows of the table t, which number themselves in n from 0, and then deletes all but one, for each in turn.
@@ -140,19 +154,10 @@ var valueCases = map[string]func(*replica){
 		r.expect("SELECT * FROM @.seen", "1")
 	},
 
-	"a virtual column compares JSON as the source does": func(r *replica) {
-		r.needMySQL()
-		t := r.table(1, "t", 1, number("id"), text("s", "utf8mb4_bin")).computing(number("n"), "json_extract(`s`, _utf8mb4'$.a') = 10")
-		r.load([]table{t}, t.put(1, `{"a": 10}`), t.put(2, `{"a": "10"}`))
-		var wrong error
-		if got := must(r.ask(r.db, "SELECT id FROM @.t WHERE n")); got != "1" {
-			wrong = fmt.Errorf("the rows %s have the number", got)
-		}
-		if r.kind == mariaDB {
-			testtool.KnownIssue(r.T, "mariadb-computes-other-values", wrong)
-			return
-		}
-		sinktest.Must(r, wrong)
+	"a virtual column has the source's values, or is left out": func(r *replica) { r.compareJSON("") },
+	"an adopted virtual column has the source's values, or is dropped": func(r *replica) {
+		r.compareJSON(`CREATE TABLE @.t (id bigint PRIMARY KEY, s varchar(20), n bigint AS (json_extract(s, '$.a') = 10), m bigint AS (n + 1),
+			twice bigint AS (id * 2), UNIQUE u (n, twice))`)
 	},
 
 	"substitutes merge no keys, and outlive no row": func(r *replica) {

@@ -6,18 +6,16 @@ import (
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/mysql/expression"
 	"github.com/fairfeed/fairfeed/internal/sink/replica"
 )
 
 // A stored generated column holds what the writer's session computed, in its time zone and with TiDB's functions.
 // Another server may lack those, or come to another value. So the replica computes only what is the same everywhere.
 
-var (
-	quotedName   = regexp.MustCompile("`(?:``|[^`])+`")
-	exactNumbers = []fairfeedv1.Column_Type{
-		fairfeedv1.Column_TINYINT, fairfeedv1.Column_SMALLINT, fairfeedv1.Column_MEDIUMINT, fairfeedv1.Column_INT, fairfeedv1.Column_BIGINT, fairfeedv1.Column_DECIMAL,
-	}
-)
+var exactNumbers = []fairfeedv1.Column_Type{
+	fairfeedv1.Column_TINYINT, fairfeedv1.Column_SMALLINT, fairfeedv1.Column_MEDIUMINT, fairfeedv1.Column_INT, fairfeedv1.Column_BIGINT, fairfeedv1.Column_DECIMAL,
+}
 
 // The servers cut a product of more digits or decimals in different ways.
 const maxDigits, maxDecimals = 65, 30
@@ -27,7 +25,7 @@ const maxDigits, maxDecimals = 65, 30
 func (d dialect) isExactArithmetic(source *fairfeedv1.Table, generated *fairfeedv1.Column) bool {
 	var digits, decimals uint32
 	var unsigned bool
-	rest := quotedName.ReplaceAllStringFunc(generated.GeneratedExpression, func(name string) string {
+	rest := expression.Name.ReplaceAllStringFunc(generated.GeneratedExpression, func(name string) string {
 		for _, c := range source.Columns {
 			if strings.EqualFold(d.Quote(c.Name), name) && slices.Contains(exactNumbers, c.Type) {
 				if unsigned = unsigned || c.Unsigned; c.Type == fairfeedv1.Column_DECIMAL {
@@ -46,10 +44,10 @@ var usesZone = regexp.MustCompile(`(?i)\b(from_unixtime|unix_timestamp)\s*\(`)
 
 // dependsOnSession reports whether an expression's value may differ between the sink's session and a reader's, by their time zones.
 // For MariaDB it also counts what the SQL mode decides, since that server refuses to index it.
-func (d dialect) dependsOnSession(t *replica.Table, expression string) bool {
+func (d dialect) dependsOnSession(t *replica.Table, computed string) bool {
 	seen := make(map[int64]bool)
-	for queue := []string{expression}; len(queue) > 0; queue = queue[1:] {
-		text, operators := strings.ToLower(queue[0]), nameOrString.ReplaceAllString(queue[0], "")
+	for queue := []string{computed}; len(queue) > 0; queue = queue[1:] {
+		text, operators := strings.ToLower(queue[0]), expression.NameOrString.ReplaceAllString(queue[0], "")
 		if usesZone.MatchString(operators) {
 			return true
 		}
@@ -69,12 +67,9 @@ func (d dialect) dependsOnSession(t *replica.Table, expression string) bool {
 	return false
 }
 
-var nameOrString = regexp.MustCompile(`(?s)(` + quotedName.String() + `)|(?:_utf8(?:mb[34])?)?('(?:[^'\\]|\\.)*')`)
-
-// expression names no character set to MariaDB, which garbles such a string unless it is plain ASCII.
 func (d dialect) expression(text string) string {
 	if d.mariaDB {
-		text = nameOrString.ReplaceAllString(text, "$1$2")
+		text = expression.WithoutCharsets(text)
 	}
 	return "(" + text + ")"
 }

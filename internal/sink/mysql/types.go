@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/mysql/expression"
 	"github.com/fairfeed/fairfeed/internal/sink/replica"
 )
 
@@ -79,6 +80,12 @@ func (d dialect) Column(source *fairfeedv1.Table, from *fairfeedv1.Column, virtu
 	c := replica.Column{Name: from.Name, Type: d.typeOf(from), NotNull: !from.Nullable}
 	leads := func(index *fairfeedv1.Index) bool { return index.Parts[0].Column == from.Name }
 	switch {
+	case virtual && d.mariaDB:
+		text, ok := expression.ForMariaDB(source, from)
+		if !ok {
+			return c, false
+		}
+		c.Generated = d.expression(text) + " VIRTUAL"
 	case virtual:
 		c.Generated = d.expression(from.GeneratedExpression) + " VIRTUAL"
 	case from.GeneratedExpression != "" && d.isExactArithmetic(source, from) && (!d.mariaDB || !inPrimary(source, from)):

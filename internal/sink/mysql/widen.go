@@ -14,6 +14,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/mysql/expression"
 	"github.com/fairfeed/fairfeed/internal/sink/replica"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -100,7 +101,7 @@ func (d dialect) Inherited(source *fairfeedv1.Table, has replica.Widenings) repl
 			return ((has[c.Id]|needs[c.Id])&replica.AnyCharacter != 0 || unchecked && anyScript) &&
 				strings.Contains(strings.ToLower(v.GeneratedExpression), strings.ToLower(d.Quote(c.Name)))
 		}
-		if slices.ContainsFunc(all, wider) || unchecked && strings.ContainsFunc(quotedName.ReplaceAllString(v.GeneratedExpression, ""), lacks[v.Charset]) {
+		if slices.ContainsFunc(all, wider) || unchecked && strings.ContainsFunc(expression.Name.ReplaceAllString(v.GeneratedExpression, ""), lacks[v.Charset]) {
 			needs[v.Id] = replica.AnyCharacter
 		}
 	}

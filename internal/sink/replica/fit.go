@@ -39,6 +39,11 @@ func (w *writer) fit(t *Table, found description, source *fairfeedv1.Table) (sta
 		}
 		c.NotNull, c.Differs = has.notNull, has.sqlType != need.sqlType || has.manner != need.manner || has.expression != need.expression
 	}
+	for _, c := range source.VirtualColumns { // One that the sink would leave out is dropped.
+		if has := found.column(strings.ToLower(c.Name)); has.virtual && !t.has(c.Id) {
+			t.Columns = append(t.Columns, Column{ID: c.Id, Name: c.Name, Type: has.sqlType, Generated: "(" + has.expression + ") VIRTUAL"})
+		}
+	}
 	var indexes []Index
 	for _, index := range t.Indexes {
 		need := needed.index(w.conn.IndexName(t, index))
@@ -56,7 +61,7 @@ func (w *writer) fit(t *Table, found description, source *fairfeedv1.Table) (sta
 		}
 		indexes = append(indexes, index)
 	}
-	for _, from := range source.Indexes { // One that the sink would leave out is dropped.
+	for _, from := range source.Indexes { // So is such an index.
 		index := Index{Name: from.Name}
 		if name := w.conn.IndexName(t, index); !from.Primary && needed.index(name).name == "" && found.index(name).name != "" {
 			indexes = append(indexes, index)
