@@ -75,8 +75,8 @@ func (p *Puller) traceUnacknowledged(ctx context.Context, sub *catalog.Subscript
 	} else if err != nil {
 		return err
 	}
-	tracer, learned := view.NewTracer(n.Rules, trail[0].TS), false
-	for _, step := range trail {
+	tracer, learned := view.NewTracer(n.Rules, trail[0]().TS), false
+	for step := range trail.Steps() {
 		learned = tracer.Take(step) || learned
 	}
 	if learned {

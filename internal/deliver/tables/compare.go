@@ -35,7 +35,7 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	if err != nil {
 		return catalog.Difference{}, err
 	}
-	c.present.view.Retrace(trail)
+	c.present.view.Retrace(view.TrailOf(trail))
 	c.former.view = c.former.view.Beside(c.present.view)
 	for _, commit := range commits {
 		c.present.view, c.former.view = c.present.view.At(commit.TS), c.former.view.At(commit.TS)

@@ -28,7 +28,7 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 	if a.view, err = sub.Rules().View(); err != nil {
 		return nil, err
 	}
-	a.view.Retrace(trail)
+	a.view.Retrace(view.TrailOf(trail))
 	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
 	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))
 	return a.scannedBy(commits...).Union(asOne).Union(a.undoneUpTo(sub.RewoundFrom(), commits)).Intersect(keysOf(last)), nil

@@ -14,9 +14,10 @@ import (
 )
 
 // Trail returns the tables that valid rules pick or withhold at from, and their DDLs. Its last step is at to.
-func (s *Service) Trail(ctx context.Context, rules []string, from, to uint64) (trail []view.Step, _ error) {
+func (s *Service) Trail(ctx context.Context, rules []string, from, to uint64) (view.Trail, error) {
+	var trail []view.Step
 	err := s.when(ctx, from, to, func(k *known) { trail = k.trail(rules, from, to) })
-	return append(trail, view.Step{TS: to}), err
+	return view.TrailOf(append(trail, view.Step{TS: to})), err
 }
 
 func (k *known) trail(rules []string, from, to uint64) []view.Step {

@@ -17,8 +17,8 @@ import (
 // emptyTiDB has never had a table.
 type emptyTiDB struct{ Tables }
 
-func (emptyTiDB) Trail(_ context.Context, _ []string, from, to uint64) ([]view.Step, error) {
-	return []view.Step{{TS: from}, {TS: to}}, nil
+func (emptyTiDB) Trail(_ context.Context, _ []string, from, to uint64) (view.Trail, error) {
+	return view.TrailOf([]view.Step{{TS: from}, {TS: to}}), nil
 }
 
 func TestAChangeOfRulesThatNoScanMakesUpForWaitsForEveryPuller(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 // busyTiDB has so many DDLs that only a minute of them fits in memory.
 type busyTiDB struct{ emptyTiDB }
 
-func (b busyTiDB) Trail(ctx context.Context, rules []string, from, to uint64) ([]view.Step, error) {
+func (b busyTiDB) Trail(ctx context.Context, rules []string, from, to uint64) (view.Trail, error) {
 	if tso.Sub(to, from) > time.Minute {
 		return nil, status.Error(codes.ResourceExhausted, "too many DDLs")
 	}

@@ -80,7 +80,7 @@ func (s *Service) checkExclusions(ctx context.Context, rules, former []string, t
 }
 
 // trail leads up to now, from the earliest of starts whose history the store still has.
-func (s *Service) trail(ctx context.Context, rules []string, starts ...uint64) ([]view.Step, error) {
+func (s *Service) trail(ctx context.Context, rules []string, starts ...uint64) (view.Trail, error) {
 	now, err := s.cfg.Catalog.Now(ctx)
 	if err != nil {
 		return nil, err

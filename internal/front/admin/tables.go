@@ -20,7 +20,7 @@ import (
 type Tables interface {
 	Keys(ctx context.Context, rules []string) (keys.Set, error)
 	Definitions(ctx context.Context, rules []string, ts uint64) ([]*fairfeedv1.Table, error)
-	Trail(ctx context.Context, rules []string, from, to uint64) ([]view.Step, error)
+	Trail(ctx context.Context, rules []string, from, to uint64) (view.Trail, error)
 	Databases(ctx context.Context, ts uint64) ([]string, error)
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)

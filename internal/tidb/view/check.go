@@ -14,7 +14,7 @@ import (
 //
 // It refuses rules that do not suit the tables. A name that matches nothing on the trail is taken for a mistake, which could let
 // a column out, unless former has it too. If it has no tables to be checked against, their rows wait until it has matched.
-func (r *Rules) Accept(trail []Step, tables []string, former *Rules) error {
+func (r *Rules) Accept(trail Trail, tables []string, former *Rules) error {
 	former = former.Beside(r)
 	r.replace(former, trail)
 	formerTwins := maps.Clone(r.lineage.Twins)
@@ -28,7 +28,7 @@ func (r *Rules) Accept(trail []Step, tables []string, former *Rules) error {
 		}
 	}
 	matched := make(map[string]bool)
-	for _, step := range trail {
+	for step := range trail.Steps() {
 		for _, c := range step.Changes {
 			if c.After != nil && !r.excludes(namesOf(c.After)) {
 				r.of(c.After).match(matched)
@@ -61,9 +61,9 @@ func (r *Rules) Accept(trail []Step, tables []string, former *Rules) error {
 }
 
 // NamesOn returns those of a trail's tables, and those that valid rules for tables spell out.
-func NamesOn(trail []Step, tables []string) *filter.Names {
+func NamesOn(trail Trail, tables []string) *filter.Names {
 	names := filter.NewNames(tables)
-	for _, step := range trail {
+	for step := range trail.Steps() {
 		for _, c := range step.Changes {
 			if c.After != nil {
 				names.Add(c.After.Database, c.After.Name)

@@ -36,8 +36,8 @@ func TestAShadowTableEndsWithOnlyItsOwnOriginalsRules(t *testing.T) {
 		for i, one := range strings.Split(swap, ";") {
 			trail = append(trail, stepOf(uint64(3+i), one))
 		}
-		rules.Retrace(trail)
-		rules, tables := reopened(t, text, rules), present(trail)
+		rules.Retrace(TrailOf(trail))
+		rules, tables := reopened(t, text, rules), present(TrailOf(trail))
 		if rules.At(2).Sends(trail[1].Changes[0].After) {
 			t.Errorf("before %s, it is sent", swap)
 		}
@@ -53,14 +53,14 @@ func TestAShadowTableEndsWithOnlyItsOwnOriginalsRules(t *testing.T) {
 
 func TestAReplayNarrowsNoTableThatWasThereWhenTheRulesWereSet(t *testing.T) {
 	rules, _ := parse(tracedRules)
-	if err := rules.Accept([]Step{stepOf(9, "> 1 users id ssn age, > 4 twin id ssn age")}, nil, new(Rules)); err != nil {
+	if err := rules.Accept(TrailOf([]Step{stepOf(9, "> 1 users id ssn age, > 4 twin id ssn age")}), nil, new(Rules)); err != nil {
 		t.Fatal(err)
 	}
 	trail := []Step{
 		stepOf(1, "> 1 users id ssn age"), stepOf(2, "> 2 twin id ssn age, > 3 shadow id ssn age"),
 		stepOf(3, "2 twin id ssn age > 4 twin id ssn age, 3 shadow id ssn age >"),
 	}
-	rules.Retrace(trail)
+	rules.Retrace(TrailOf(trail))
 	stream := NewTracer(rules, 1)
 	for _, step := range trail {
 		stream.Take(step)
@@ -74,7 +74,7 @@ func TestAReplayNarrowsNoTableThatWasThereWhenTheRulesWereSet(t *testing.T) {
 func TestARenamedTableKeepsItsColumnOut(t *testing.T) {
 	rules, _ := parse("shop.users: !ssn")
 	rename := stepOf(2, "1 users id ssn > 1 old id ssn")
-	rules.Retrace([]Step{stepOf(1, "> 1 users id ssn"), rename})
+	rules.Retrace(TrailOf([]Step{stepOf(1, "> 1 users id ssn"), rename}))
 	if got := shown(rules, rename.Changes[0].After); got != "id" {
 		t.Errorf("it shows %s", got)
 	}
@@ -83,7 +83,7 @@ func TestARenamedTableKeepsItsColumnOut(t *testing.T) {
 func TestATableThatIsSwappedInKeepsItsRenamedColumnOut(t *testing.T) {
 	rules, _ := parse("!ssn")
 	swap := stepOf(2, "1 users id ssn >, > 2 users id tax")
-	rules.Retrace([]Step{stepOf(1, "> 1 users id ssn"), swap})
+	rules.Retrace(TrailOf([]Step{stepOf(1, "> 1 users id ssn"), swap}))
 	if got := shown(rules, swap.Changes[1].After); got != "id" {
 		t.Errorf("it shows %s", got)
 	}
@@ -94,7 +94,7 @@ func TestATableWithAKeyOfItsOwnIsNoCopy(t *testing.T) {
 	created := stepOf(2, "> 2 history seq id name")
 	history := created.Changes[0].After
 	history.Handle, history.Indexes = fairfeedv1.Table_INTEGER, []*fairfeedv1.Index{{Primary: true, Parts: []*fairfeedv1.Index_Part{{Column: "seq"}}}}
-	rules.Retrace([]Step{stepOf(1, "> 1 users id name"), created})
+	rules.Retrace(TrailOf([]Step{stepOf(1, "> 1 users id name"), created}))
 	if _, err := rules.of(history).narrowed(); err != nil {
 		t.Error(err)
 	}
@@ -105,10 +105,10 @@ func TestRulesWithNoLineageNarrowNoTableThatACopyMayHaveWhole(t *testing.T) {
 	if !rules.LacksLineage() {
 		t.Fatal("they have a lineage")
 	}
-	rules.Begin([]Step{stepOf(5, "> 1 users id ssn age, > 2 earlier id ssn age")})
+	rules.Begin(TrailOf([]Step{stepOf(5, "> 1 users id ssn age, > 2 earlier id ssn age")}))
 	rules = reopened(t, tracedRules, rules)
 	earlier, later := stepOf(2, "> 2 earlier id ssn age"), stepOf(6, "> 3 later id ssn age")
-	rules.Retrace([]Step{stepOf(1, "> 1 users id ssn age"), earlier, later})
+	rules.Retrace(TrailOf([]Step{stepOf(1, "> 1 users id ssn age"), earlier, later}))
 	if a, b := shown(rules, earlier.Changes[0].After), shown(rules, later.Changes[0].After); a != "id age" || b != "nothing" {
 		t.Errorf("the earlier table shows %s, and the later one %s", a, b)
 	}

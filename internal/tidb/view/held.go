@@ -155,9 +155,9 @@ func (l *lineage) hasHolds(table *fairfeedv1.Table) bool {
 }
 
 // transientBy returns the ids of a trail's tables that had come and gone by ts, and left no successor.
-func transientBy(trail []Step, ts uint64) map[int64]bool {
+func transientBy(trail Trail, ts uint64) map[int64]bool {
 	transient := make(map[int64]bool)
-	for _, step := range slices.Backward(trail) {
+	for step := range trail.backward() {
 		for _, c := range step.Changes {
 			if step.TS <= ts && c.Before != nil {
 				transient[c.Before.Id] = c.After == nil || transient[c.After.Id]

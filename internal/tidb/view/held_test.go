@@ -65,8 +65,8 @@ func TestWhichTablesAreHeldBack(t *testing.T) {
 			rules, _ := parse(c.rules)
 			none, _ := parse("")
 			if first := trailOf(c.trail)[:1]; stored {
-				rules.Begin(first)
-			} else if err := rules.Accept(first, nil, none); err != nil {
+				rules.Begin(TrailOf(first))
+			} else if err := rules.Accept(TrailOf(first), nil, none); err != nil {
 				t.Fatal(name, err)
 			}
 			rules = reopened(t, c.rules, rules)
@@ -86,11 +86,11 @@ func TestNewRulesMeanTheTablesAsTheyAreHoweverFarTheStreamLags(t *testing.T) {
 	} {
 		rules, _ := parse(text)
 		former, _ := parse("")
-		if err := rules.Accept(append(trailOf(trail), Step{TS: 9}), nil, former); err != nil {
+		if err := rules.Accept(TrailOf(append(trailOf(trail), Step{TS: 9})), nil, former); err != nil {
 			t.Fatal(err)
 		}
 		copyAfter(rules, trailOf(trail))
-		if tables := present(trailOf(trail)); shown(rules, tables[len(tables)-1]) != "a b" {
+		if tables := present(TrailOf(trailOf(trail))); shown(rules, tables[len(tables)-1]) != "a b" {
 			t.Errorf("under %s, the last table of %s does not come whole", text, trail)
 		}
 	}
@@ -100,8 +100,8 @@ func TestNewRulesMeanTheTablesAsTheyAreHoweverFarTheStreamLags(t *testing.T) {
 func TestAChangeOfRulesDoesNotEndAHoldBeforeItsSwap(t *testing.T) {
 	const text, steps = "|shop.t: a = 1", "> 1 t a b; > 2 next a b; 1 t a b >, 2 next a b > 2 t a b"
 	rules, _ := parse(text)
-	rules.Begin(trailOf(steps)[:1])
-	if err := rules.Accept(append(trailOf(steps), Step{TS: 9}), nil, reopened(t, text, rules)); err != nil {
+	rules.Begin(TrailOf(trailOf(steps)[:1]))
+	if err := rules.Accept(TrailOf(append(trailOf(steps), Step{TS: 9})), nil, reopened(t, text, rules)); err != nil {
 		t.Fatal(err)
 	}
 	if got := copyAfter(rules, trailOf(steps)); got != "t2*" {
@@ -117,7 +117,7 @@ func BenchmarkAcceptAmongManyShapes(b *testing.B) {
 	trail := []Step{listing(tablesOf(strings.Join(tables, ";"))...)}
 	for none, _ := parse(""); b.Loop(); {
 		rules, _ := parse("|shop.a*: id > 0")
-		if err := rules.Accept(trail, nil, none); err != nil {
+		if err := rules.Accept(TrailOf(trail), nil, none); err != nil {
 			b.Fatal(err)
 		}
 		stored, err := rules.Lineage()
@@ -130,9 +130,9 @@ func BenchmarkAcceptAmongManyShapes(b *testing.B) {
 func TestAFreedTableStaysSoThroughAnOnlineSchemaChange(t *testing.T) {
 	trail := trailOf("> 1 t a b; 1 t a b > 1 v a b; > 2 next a b; 1 v a b >, 2 next a b > 2 v a b")
 	former, _ := parse("shop.t: !b")
-	former.Begin(trail[:1])
+	former.Begin(TrailOf(trail[:1]))
 	rules := reopened(t, "shop.t: !b;shop.v: *", former)
-	if err := rules.Accept(trail[:2], nil, former); err != nil {
+	if err := rules.Accept(TrailOf(trail[:2]), nil, former); err != nil {
 		t.Fatal(err)
 	}
 	if got := copyAfter(rules, append([]Step{stepOf(2, "> 1 v a b")}, trail[2:]...)); got != "v2*" {
@@ -144,7 +144,7 @@ func TestAFreedTableStaysSoThroughAnOnlineSchemaChange(t *testing.T) {
 func TestAnExclusionHoldsInAReplayFromBeforeItsLineage(t *testing.T) {
 	const steps = "> 1 cards a b, > 2 t c d, > 3 tmp c d; 1 cards a b > 1 old a b; 2 t c d >; 3 tmp c d > 3 t c d"
 	rules, _ := parse("||!shop.cards;!shop.tmp")
-	rules.Begin([]Step{stepOf(9, "> 1 old a b, > 3 t c d")})
+	rules.Begin(TrailOf([]Step{stepOf(9, "> 1 old a b, > 3 t c d")}))
 	if got := copyAfter(rules, trailOf(steps)); got != "t2*" {
 		t.Errorf("the copy has %s", got)
 	}

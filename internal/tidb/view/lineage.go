@@ -100,8 +100,8 @@ func (r *Rules) Lineage() ([]byte, error) {
 func (r *Rules) LacksLineage() bool { return r.Traced() && r.lineage.settledTS() == 0 }
 
 // Begin starts their lineage with the tables that a trail begins with, which a copy may have whole.
-func (r *Rules) Begin(trail []Step) {
-	tables, ts := present(trail[:1]), trail[0].TS
+func (r *Rules) Begin(trail Trail) {
+	tables, ts := present(trail[:1]), trail[0]().TS
 	r.lineage.BegunTs = ts
 	r.holdExcluded(tables, ts)
 	r.settle(tables, ts)
@@ -173,7 +173,7 @@ func (r *Rules) Inherited() (names, held []string) {
 
 // LastSeen returns when the tables that may be back on a trail were last followed. A trail from then on says what has become of them.
 // One that is new to the former rules for tables may be any that went of late, under another name and id.
-func (r *Rules) LastSeen(trail []Step, former *Rules) (times []uint64) {
+func (r *Rules) LastSeen(trail Trail, former *Rules) (times []uint64) {
 	added := false
 	for _, table := range present(trail) {
 		last := r.lineage.Tables[table.Id]

@@ -12,7 +12,7 @@ func acceptedAt(t *testing.T, text string, trail []Step) *Rules {
 	t.Helper()
 	rules, _ := parse(text)
 	none, _ := parse("")
-	if err := rules.Accept(trail[:1], nil, none); err != nil {
+	if err := rules.Accept(TrailOf(trail[:1]), nil, none); err != nil {
 		t.Fatal(err)
 	}
 	return reopened(t, text, rules)
@@ -57,12 +57,12 @@ func TestAChangeOfRulesEndsNoHoldInRetrospect(t *testing.T) {
 		trail := trailOf(c.trail)
 		former := acceptedAt(t, text, trail)
 		rules := reopened(t, text+c.added, former)
-		if err := rules.Accept(append(trailOf(c.trail), Step{TS: 9}), nil, former); err != nil {
+		if err := rules.Accept(TrailOf(append(trailOf(c.trail), Step{TS: 9})), nil, former); err != nil {
 			t.Fatal(err)
 		}
 		copyAfter(rules, trailOf(c.trail))
 		for i, step := range trail {
-			for _, table := range present(trail[:i+1]) {
+			for _, table := range present(TrailOf(trail[:i+1])) {
 				_, possibly := former.Beside(rules).At(step.TS).Sent(table)
 				if is := rules.At(step.TS).Sends(table); table.Id == 3 && (possibly || is != (c.released && i == len(trail)-1)) {
 					t.Errorf("%s: at %d the former rules send %s: %v, and the new ones: %v", name, step.TS, table.Name, possibly, is)

@@ -258,17 +258,17 @@ func (t *Tracer) noteGone(id int64) {
 }
 
 // Retrace learns all that a trail says, in both directions, for the streams that will begin anywhere on it.
-func (r *Rules) Retrace(trail []Step) {
-	t := NewTracer(r, trail[0].TS)
+func (r *Rules) Retrace(trail Trail) {
+	t := NewTracer(r, trail[0]().TS)
 	t.transient = transientBy(trail, t.settledTS)
-	for _, step := range trail {
+	for step := range trail.Steps() {
 		t.Take(step)
 	}
 	r.lineage.mu.Lock()
 	defer r.lineage.mu.Unlock()
 	// displaced has, by the id of a table, the one whose name it took. An online schema change may have renamed a column on the way.
 	displaced := make(map[int64]*fairfeedv1.Table)
-	for _, step := range slices.Backward(trail) {
+	for step := range trail.backward() {
 		if step.TS > r.lineage.RulesTs {
 			continue
 		}
@@ -289,12 +289,12 @@ func (r *Rules) Retrace(trail []Step) {
 
 // replace takes r to be set in the place of former, at the end of a trail. A new list or condition
 // that names one table says what holds for it, so that it no longer inherits one.
-func (r *Rules) replace(former *Rules, trail []Step) {
+func (r *Rules) replace(former *Rules, trail Trail) {
 	l, now := r.lineage, present(trail)
 	if former.Traced() && l.settledTS() != 0 { // What holds must not depend on how far its streams have come.
 		former.Retrace(trail)
 	}
-	l.RulesTs, l.HighestId = trail[len(trail)-1].TS, 0 // The tables that are added now are not new.
+	l.RulesTs, l.HighestId = trail[len(trail)-1]().TS, 0 // The tables that are added now are not new.
 	r.holdExcluded(now, l.RulesTs)
 	r.Retrace(trail)
 	for _, table := range now {
@@ -313,9 +313,9 @@ func (r *Rules) replace(former *Rules, trail []Step) {
 }
 
 // present returns the tables at the end of a trail, by id.
-func present(trail []Step) []*fairfeedv1.Table {
+func present(trail Trail) []*fairfeedv1.Table {
 	tables := make(map[int64]*fairfeedv1.Table)
-	for _, step := range trail {
+	for step := range trail.Steps() {
 		for _, c := range step.Changes {
 			delete(tables, c.Before.GetId())
 		}

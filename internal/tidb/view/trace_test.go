@@ -70,11 +70,11 @@ func TestRulesOutlastDDLsWhoseHistoryIsGone(t *testing.T) {
 		"8 twin id ssn age note=9; 7 users id ssn age": "id age note",
 	} {
 		rules, _ := parse(tracedRules)
-		if err := rules.Accept([]Step{listing(tablesOf("7 users id ssn age; 8 twin id ssn age")...)}, nil, new(Rules)); err != nil {
+		if err := rules.Accept(TrailOf([]Step{listing(tablesOf("7 users id ssn age; 8 twin id ssn age")...)}), nil, new(Rules)); err != nil {
 			t.Fatal(err)
 		}
 		rules, tables := reopened(t, tracedRules, rules), tablesOf(after)
-		rules.Retrace([]Step{{5, listing(tables...).Changes}})
+		rules.Retrace(TrailOf([]Step{{5, listing(tables...).Changes}}))
 		if got := shown(rules.At(5), tables[0]); got != want {
 			t.Errorf("%s shows %s, want %s", after, got, want)
 		}
@@ -89,7 +89,7 @@ func TestAnExchangedPartitionKeepsItsRules(t *testing.T) {
 	before, after := tablesOf("7 users id ssn age; 8 old id ssn age"), tablesOf("7 users id ssn age; 9 old id ssn age")
 	before[0].Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: 9}}}
 	after[0].Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: 8}}}
-	rules.Retrace([]Step{listing(before...), {2, []*fairfeedv1.TableChange{{Before: before[0], After: after[0]}, {Before: before[1], After: after[1]}}}})
+	rules.Retrace(TrailOf([]Step{listing(before...), {2, []*fairfeedv1.TableChange{{Before: before[0], After: after[0]}, {Before: before[1], After: after[1]}}}}))
 	if was, is := shown(rules.At(1), before[1]), shown(rules.At(2), after[1]); was != "id age" || is != "id age where" {
 		t.Errorf("it showed %s, and shows %s", was, is)
 	}
@@ -107,7 +107,7 @@ func TestTablesShareALongCondition(t *testing.T) {
 	created, s := listing(tablesOf(strings.Join(tables, ";"))...), NewStream(rules, false)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := rules.Accept([]Step{created}, nil, rules)
+	err := rules.Accept(TrailOf([]Step{created}), nil, rules)
 	for i := 0; i < len(tables) && err == nil; i++ {
 		_, err = rules.of(created.Changes[i].After).rows(&s.binder)
 	}
@@ -122,7 +122,7 @@ func TestTheLineageOfManyTablesFits(t *testing.T) {
 		tables = append(tables, fmt.Sprintf("%d tenant_%d_users id ssn age", 2*i+1, i))
 	}
 	rules, _ := parse("shop.*: !ssn")
-	rules.Retrace([]Step{listing(tablesOf(strings.Join(tables, ";"))...)})
+	rules.Retrace(TrailOf([]Step{listing(tablesOf(strings.Join(tables, ";"))...)}))
 	stored, err := rules.Lineage()
 	if t.Log(len(stored), "bytes"); err != nil {
 		t.Error(err)

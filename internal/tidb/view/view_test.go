@@ -86,7 +86,7 @@ func TestRulesThatAreWrongOrDoNotSuitAreRefused(t *testing.T) {
 	} {
 		rules, err := parse(text)
 		if err == nil {
-			err = rules.Accept([]Step{listing(users(t))}, []string{"shop.*"}, former)
+			err = rules.Accept(TrailOf([]Step{listing(users(t))}), []string{"shop.*"}, former)
 		}
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%.50s: got %v, want %s", text, err, want)
@@ -117,7 +117,7 @@ func TestWhatADDLDoesToAView(t *testing.T) {
 	} {
 		s, _ := open(t, c.rules, users(t))
 		ddl := &fairfeedv1.TableChange{Before: users(t), After: users(t, c.edits...)}
-		s.rules.Retrace([]Step{listing(ddl.Before), {2, []*fairfeedv1.TableChange{ddl}}})
+		s.rules.Retrace(TrailOf([]Step{listing(ddl.Before), {2, []*fairfeedv1.TableChange{ddl}}}))
 		s.rules.At(2).Amend(ddl)
 		got := "unseen"
 		if changes, err := s.Alter(2, []*fairfeedv1.TableChange{ddl}); err != nil {
@@ -146,7 +146,7 @@ func TestAnErrorHasNoValueOfAColumnThatIsLeftOut(t *testing.T) {
 func FuzzRules(f *testing.F) {
 	f.Add("shop.users: id, !s*|age IN (1, '2', NULL) AND NOT (ssn <=> x'61' OR id >= -1.5e3)")
 	f.Fuzz(func(t *testing.T, text string) {
-		if rules, err := parse(text); err == nil && rules.Accept([]Step{listing(users(t))}, nil, rules) == nil {
+		if rules, err := parse(text); err == nil && rules.Accept(TrailOf([]Step{listing(users(t))}), nil, rules) == nil {
 			s, _ := open(t, text, users(t))
 			if _, err := s.Narrow(put(1, 2)); err != nil {
 				t.Error(err)
