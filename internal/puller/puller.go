@@ -284,6 +284,7 @@ func (p *Puller) Register(server grpc.ServiceRegistrar) {
 	pullerv1.RegisterPullerServer(server, p.consumers)
 	pullerv1.RegisterLeasesServer(server, p.consumers.leases)
 	peerv1.RegisterPeerServer(server, inspector{puller: p})
+	peerv1.RegisterSinkTablesServer(server, sinkTables{puller: p})
 	p.slots.Register(server)
 	p.sinks.Register(server)
 }

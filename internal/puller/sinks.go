@@ -2,7 +2,6 @@ package puller
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 
 	"google.golang.org/grpc/codes"
@@ -133,29 +132,9 @@ func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.S
 	if err := stillOwns(sub, s, part, session); err != nil {
 		return destination.Scope{}, err
 	}
-	return destination.Scope{Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Epoch: sub.Epoch}, nil
-}
-
-func (c sinkCatalog) Owed(ctx context.Context, s sink.Sink, part int, session uint64) (keys.Set, error) {
-	sub, err := c.Refresh(ctx, s.Name)
-	if err != nil {
-		return nil, err
-	}
-	if err := stillOwns(sub, s, part, session); err != nil || len(sub.Parts) > 1 && c.Progress(sub)[0].Follows(sub) {
-		return nil, err
-	}
-	owed := sub.Ranges
-	for number, part := range sub.Parts {
-		start, err := c.Resume(sub, uint32(number), nil, 0)
-		if err == nil {
-			start, err = c.ApplyRules(ctx, sub, uint32(number), start)
-		}
-		if err != nil && !errors.Is(err, catalog.ErrNoDefinitions) { // The sink then asks for those rows itself.
-			return nil, err
-		}
-		owed = owed.Subtract(part.Ranges.Subtract(start.At.Unscanned))
-	}
-	return owed, nil
+	return destination.Scope{
+		Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Conditional: len(sub.Rules().Where) > 0, Epoch: sub.Epoch,
+	}, nil
 }
 
 func (c sinkCatalog) Rescan(ctx context.Context, s sink.Sink, part int, session uint64, set keys.Set) error {
@@ -218,9 +197,11 @@ func (c sinkCatalog) Reserve(ctx context.Context, s sink.Sink, part int, session
 	return c.ReserveMarkers(ctx, s.Name, part, through, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
 }
 
+var errOtherOwner = status.Error(codes.Aborted, "the part has another owner")
+
 func stillOwns(sub *catalog.Subscription, s sink.Sink, part int, session uint64) error {
 	if sub == nil || sinkOf(sub) != s || sub.Parts[part].Session != session {
-		return status.Error(codes.Aborted, "the part has another owner")
+		return errOtherOwner
 	}
 	return nil
 }

@@ -130,6 +130,7 @@ func (d *delivery) attempt(ctx context.Context) error {
 
 func (d *delivery) newPart(turn Turn, refuse func(*change.Change, error) error) destination.Part {
 	catalog, due := d.host.Catalog, turn.Dues[d.part]
+	asker := d.newAsker(turn)
 	return destination.Part{
 		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
 		Identity: turn.Identity, Pace: &d.pace, Disk: d.host.Disk, Report: d.retrying, Refuse: refuse,
@@ -138,7 +139,8 @@ func (d *delivery) newPart(turn Turn, refuse func(*change.Change, error) error) 
 			Followed:       func(ctx context.Context) (own, others keys.Set, _ error) { return catalog.Followed(ctx, d.Sink) },
 			TakenUnscanned: func(ctx context.Context) (keys.Set, error) { return catalog.TakenUnscanned(ctx, d.Sink, d.part) },
 			Scope:          func() (destination.Scope, error) { return catalog.Scope(d.Sink, d.part, turn.Session) },
-			Owed:           func(ctx context.Context) (keys.Set, error) { return catalog.Owed(ctx, d.Sink, d.part, turn.Session) },
+			Owed:           asker.findOwed,
+			ReadDelivered:  asker.readDelivered,
 			Rescan: func(ctx context.Context, set keys.Set) error {
 				return catalog.Rescan(ctx, d.Sink, d.part, turn.Session, set)
 			},

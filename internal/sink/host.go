@@ -54,8 +54,7 @@ type Catalog interface {
 	Strays(sink Sink, part int, session uint64) (client.Keys, error)
 	// Scope returns, from a cache, what the part stands for.
 	Scope(sink Sink, part int, session uint64) (destination.Scope, error)
-	// Owed and Rescan are a destination.Part's.
-	Owed(ctx context.Context, sink Sink, part int, session uint64) (keys.Set, error)
+	// Rescan is a destination.Part's.
 	Rescan(ctx context.Context, sink Sink, part int, session uint64, set keys.Set) error
 	// Knows is a destination.Part's.
 	Knows(ctx context.Context, name string, id uint64) (bool, error)

@@ -55,7 +55,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### Kafka and webhooks
 
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
-- [A topic that had no snapshot gets no deletes of the rows from before it](unsnapshotted-topic-keeps-truncated-rows.md)
 
 ### PostgreSQL, files and their readers
 
@@ -525,6 +524,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A sink that was given the mode `long` could not be created again](recreated-long-sink-refuses-own-topic.md)
 - [A Debezium topic could not keep its former schema](former-debezium-schema-is-refused.md)
 - [A topic that had no snapshot kept its rows' former columns](unsnapshotted-topic-keeps-old-columns.md)
+- [A topic that had no snapshot got no deletes of the rows from before it](unsnapshotted-topic-keeps-truncated-rows.md)
 - [A webhook's copy counted as whole while a DDL had taken another part's rows](webhook-copy-is-whole-while-emptied.md)
 
 ### PostgreSQL, files and their readers

@@ -20,21 +20,7 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 	testtool.Find(t, "mysqld")
 	testtool.Find(t, "duckdb")
 	f, dir := startLab(t, "--set", "pullers.flags=[--sinks, none]").addFront(t), t.TempDir()
-	start := func() *proc.Process {
-		address := proc.NewAddress()
-		host := must(proc.StartLogged(exec.Command(filepath.Join(bin, "fairfeed"), "serve", "--pd", f.pd, "--listen", address,
-			"--sinks", "only", "--sink-dir", dir, "--data-dir", t.TempDir()), filepath.Join(t.TempDir(), "log")))
-		t.Cleanup(func() {
-			host.Kill()
-			<-host.Done()
-		})
-		await(t, "a process runs sinks", func() bool {
-			response, err := http.Get("http://" + address + "/readyz")
-			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-		})
-		return host
-	}
-	host, s, random := start(), f.createDatabase(t, "shop"), rand.New(rand.NewPCG(*seed, 2))
+	host, s, random := f.startSinks(t, dir), f.createDatabase(t, "shop"), rand.New(rand.NewPCG(*seed, 2))
 	s.run("CREATE DATABASE elsewhere; SET sql_mode = ''")
 	s.run("CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id; CREATE TABLE u SELECT * FROM t; CREATE TABLE elsewhere.v LIKE t")
 	s.run("CREATE TABLE never_dropped SELECT * FROM t")
@@ -61,7 +47,7 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 		// The crash comes while the sinks are among those statements.
 		sinks.shared.awaitWatermark(before + 1)
 		host.Kill()
-		host = start()
+		host = f.startSinks(t, dir)
 		for _, request := range requests {
 			t.Log("request:", request)
 			asked := must(f.store.GetTimestamp(t.Context()))
@@ -73,4 +59,20 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 			return
 		}
 	}
+}
+
+// startSinks starts a process that runs only sinks.
+func (f *front) startSinks(t *testing.T, dir string) *proc.Process {
+	address := proc.NewAddress()
+	host := must(proc.StartLogged(exec.Command(filepath.Join(bin, "fairfeed"), "serve", "--pd", f.pd, "--listen", address,
+		"--sinks", "only", "--sink-dir", dir, "--data-dir", t.TempDir()), filepath.Join(t.TempDir(), "log")))
+	t.Cleanup(func() {
+		host.Kill()
+		<-host.Done()
+	})
+	await(t, "a process runs sinks", func() bool {
+		response, err := http.Get("http://" + address + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	return host
 }

@@ -1,8 +1,14 @@
 package tables
 
 import (
-	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
@@ -17,15 +23,11 @@ func TestATopicThatHadNoSnapshotStaysRightThroughChangesOfColumns(t *testing.T) 
 	k.create(s, "copies", "{table}", "--snapshot=no")
 	k.create(s, "events", "{table}?readers=events", "--snapshot=no")
 
-	t.Run("earlier rows", func(t *testing.T) {
-		s.run("TRUNCATE inherited")
-		k.awaitSink(t, "copies", s.landed())
-		var wrong error
-		if len(k.records(t, "copies.inherited")) == 0 {
-			wrong = errors.New("a row from before the subscription got no delete")
-		}
-		testtool.KnownIssue(t, "unsnapshotted-topic-keeps-truncated-rows", wrong)
-	})
+	s.run("TRUNCATE inherited")
+	k.awaitSink(t, "copies", s.landed())
+	if records := k.records(t, "copies.inherited"); len(records) != 1 {
+		t.Errorf("a row from before the subscription got %d deletes", len(records))
+	}
 
 	s.run("INSERT INTO t VALUES (1, 2, 3); INSERT INTO keyless VALUES (2, 3)")
 	for _, ddl := range []string{"ADD c INT DEFAULT 7", "RENAME COLUMN a TO d", "DROP b"} {
@@ -45,4 +47,135 @@ func TestATopicThatHadNoSnapshotStaysRightThroughChangesOfColumns(t *testing.T) 
 	if records := k.records(t, "events."); len(records) != 2 {
 		t.Errorf("readers of events got %d records for 2 inserts", len(records))
 	}
+}
+
+// takeover is a subscription whose readers have their copy from other topics, as after TiCDC.
+type takeover struct {
+	refillCase
+	earlier []kafkaRecord
+}
+
+func (k topics) takeOver(t *testing.T, name, rest, flags string) takeover {
+	s := k.createDatabase(t, name)
+	s.run("CREATE TABLE a (id INT PRIMARY KEY, n INT); INSERT a" + thirtyRows + `CREATE TABLE keyless SELECT * FROM a;
+		CREATE TABLE b LIKE a; INSERT b SELECT * FROM a; CREATE TABLE c LIKE a; INSERT c SELECT * FROM a;
+		CREATE TABLE p (id INT PRIMARY KEY, n INT) PARTITION BY RANGE (id)
+			(PARTITION p0 VALUES LESS THAN (10), PARTITION p1 VALUES LESS THAN (20), PARTITION p2 VALUES LESS THAN (99));
+		INSERT p SELECT * FROM a`)
+	checkpoint := s.landed()
+	k.create(s, "before-"+name, rest, flags)
+	k.awaitSink(t, "before-"+name, checkpoint)
+	k.expect(t, "fairfeed subscription delete --timeout 2m --force before-"+name)
+	c := takeover{refillCase{k, s}, k.records(t, "before-"+name+".")}
+	for i := range c.earlier {
+		c.earlier[i].Topic = strings.TrimPrefix(c.earlier[i].Topic, "before-")
+	}
+	k.create(s, name, rest, flags, fmt.Sprint("--start-ts ", checkpoint))
+	s.run("UPDATE a SET n = 0 WHERE id < 4; DELETE FROM a WHERE id = 5; INSERT a VALUES (31, 31); UPDATE keyless SET n = 0 WHERE id < 4")
+	k.awaitSink(t, name, s.landed())
+	return c
+}
+
+// has compares the copy with the database, and returns the records since the takeover.
+func (c takeover) has(what string, rows []string) []kafkaRecord {
+	c.t.Helper()
+	c.landed()
+	c.awaitSink(c.t, c.database, must(c.store.GetTimestamp(c.t.Context())))
+	records := c.records(c.t, c.database+".")
+	compareLines(c.t, what, canalCopy(c.t, slices.Concat(c.earlier, records)), rows)
+	return records
+}
+
+const takingRowsAway = `TRUNCATE a; RENAME TABLE b TO d; ALTER TABLE c RENAME COLUMN id TO number;
+	ALTER TABLE keyless ADD m INT DEFAULT 7; ALTER TABLE p TRUNCATE PARTITION p0; ALTER TABLE p DROP PARTITION p1`
+
+func TestACopyFromBeforeItsTopicLosesTheRowsThatGo(t *testing.T) {
+	t.Parallel()
+	k := startTopics(t)
+	ddl := func(c takeover) {
+		c.run(takingRowsAway + "; INSERT a VALUES (7, 1)")
+		c.has("the copy", c.canalRows())
+		c.run("DROP TABLE p")
+		c.has("the copy after a drop", c.canalRows())
+	}
+	seek := func(statements, flags string) func(takeover) {
+		return func(c takeover) {
+			c.ask("pause", "")
+			c.run(statements)
+			c.ask("seek", "--force --to now "+flags)
+			c.ask("seek", "--force --to now")
+			c.ask("resume", "")
+			c.has("the copy", c.canalRows())
+		}
+	}
+	removal := func(further ...string) func(takeover) {
+		return func(c takeover) {
+			c.ask("pause", "")
+			c.run("DELETE FROM b WHERE id < 9")
+			c.ask("change", "--force --remove-table '*.b' --remove-table '*.keyless'")
+			for _, flags := range further {
+				c.ask("seek", flags)
+			}
+			c.ask("resume", "")
+			c.run("DROP TABLE b, keyless")
+			for _, record := range c.has("the copy", c.canalRows()) {
+				if strings.HasSuffix(record.Topic, ".b") && !strings.Contains(record.Payload, `"n":null`) {
+					c.t.Errorf("a removed table's values were sent: %s", record.Payload)
+				}
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		rest, flags string
+		play        func(takeover)
+	}{
+		"whole":    {"{table}", "", ddl},
+		"thirds":   {"all?protocol=debezium", "--parts 3", ddl},
+		"skipped":  {"{table}", "--parts 2", seek(takingRowsAway, "")},
+		"snapshot": {"{table}", "--parts 2", seek("DELETE FROM a WHERE id > 9; DELETE FROM keyless WHERE id > 9; DROP TABLE b", "--snapshot")},
+		"removed":  {"{table}", "--parts 2", removal()},
+		"sought":   {"{table}", "", removal("--force --to now")},
+		"narrowed": {"{table}", "--parts 2 --where 'n < 20'", func(c takeover) {
+			c.run("TRUNCATE a; RENAME TABLE b TO d")
+			c.ask("change", "--force --where 'n < 10'")
+			c.run("DELETE FROM c WHERE n > 9; DELETE FROM d WHERE n > 9; DELETE FROM p WHERE n > 9; DELETE FROM keyless WHERE n > 9")
+			for _, record := range c.has("the copy", c.canalRows()) {
+				if strings.Contains(record.Payload, `"id":"25"`) {
+					c.t.Errorf("a row that no condition has picked was sent: %s", record.Payload)
+				}
+			}
+		}},
+		"untestable": {"{table}", "--where '*.b: n > 0'", func(c takeover) {
+			c.run("ALTER TABLE b DROP n")
+			c.expect(c.t, "until fairfeed subscription describe untestable | grep -q 'does not suit'; do sleep 0.2; done")
+			c.ask("change", "--force --where '*.b: id < 9'")
+			c.run("DELETE FROM b WHERE id >= 9")
+			c.has("the copy", c.canalRows())
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test.play(k.takeOver(t, name, test.rest, test.flags))
+		})
+	}
+}
+
+func TestInheritedRowsGoThroughFailuresAndACrash(t *testing.T) {
+	t.Parallel()
+	testtool.Find(t, "mysqld")
+	k := topics{brokers: startBrokers(t), front: startLab(t, "--set", "pullers.flags=[--sinks, none]").addFront(t)}
+	host := k.startSinks(t, t.TempDir())
+	c := k.takeOver(t, "shop", "{table}", "--parts 2")
+	commits := 0
+	k.ControlKey(int16(kmsg.EndTxn), func(kmsg.Request) (kmsg.Response, error, bool) {
+		if commits++; commits == 2 { // The first had deletes, and the register does not say so yet.
+			host.Kill()
+		}
+		return nil, nil, false
+	})
+	c.run(takingRowsAway + "; INSERT a VALUES (7, 1)")
+	await(t, "the process is killed", func() bool { return !host.Running() })
+	k.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Produce}, Err: kerr.InvalidTxnState, Count: 2})
+	k.startSinks(t, t.TempDir())
+	c.has("the copy", c.canalRows())
 }

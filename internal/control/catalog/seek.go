@@ -193,7 +193,7 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 			head.Sessions[part]++
 		}
 	}
-	head.SkippedRows = new(s.leavesSkipped(e))
+	head.SkippedRows, head.Departure = new(s.leavesSkipped(e)), e.depart()
 	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
 	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesSnapshot(head)
 	head.Rolling, head.Failure, head.Lost = head.Snapshot && s.rolling, "", false

@@ -100,3 +100,13 @@ func (s *Service) ReadOwn(ctx context.Context, set keys.Set, ts uint64, snapshot
 	}
 	return newLeg(s, sub, request, take).run(ctx)
 }
+
+// Scan gives take the rows of set as of ts, for no stream. It waits its turn as a snapshot of that priority does.
+func (s *Service) Scan(ctx context.Context, priority catalog.Priority, set keys.Set, ts uint64, take func(encoded []byte) error) error {
+	sub := &catalog.Subscription{Ranges: set, Parts: []catalog.Part{{Ranges: set}}, Priority: priority, StartTime: tso.Time(s.config.Feed.Now())}
+	request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Span: set.Span().Proto(), ProgressTs: ts}, Unscanned: set.Proto()}
+	l := newLeg(s, sub, request, func(message *pullerv1.ReadResponse) error { return take(message.Changes) })
+	defer l.heartbeat.Stop()
+	defer l.lockOut()
+	return l.scanExact(ctx, set)
+}

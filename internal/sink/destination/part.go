@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -55,9 +56,11 @@ type Catalog struct {
 	TakenUnscanned func(context.Context) (keys.Set, error)
 	// Scope says, from a cache, what the part now stands for. It fails if Session is no longer the owner.
 	Scope func() (Scope, error)
-	// Owed asks etcd for the keys whose rows are all still to come. It is for the leading part of shared tables,
+	// Owed asks a puller for the keys whose rows are all still to come. It is for the leading part of shared tables,
 	// and has none unless the others are waiting for that one.
 	Owed func(context.Context) (keys.Set, error)
+	// ReadDelivered is for that part too, and is peerv1.SinkTablesServer's. It may give take rows again, and empty messages while it waits.
+	ReadDelivered func(ctx context.Context, since map[int64]uint64, take func(*peerv1.ReadDeliveredResponse) error) error
 	// Rescan begins an epoch in which some keys are cleared, and their rows come again.
 	Rescan func(context.Context, keys.Set) error
 	// Knows reports whether a subscription is this cluster's, or was until lately.
@@ -86,6 +89,8 @@ type Scope struct {
 	Followed  keys.Set
 	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
 	Skipped bool
+	// Conditional says that it has conditions on rows.
+	Conditional bool
 	// Epoch is the subscription's, which the part's stream may have yet to begin.
 	Epoch uint64
 }

@@ -42,6 +42,10 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		case s.Listed != nil:
 			return w.matchList(defined)
 		}
+		w.unscanned = nil // A schema change brings the rows of every id that it brings.
+		if err := w.disinheritUntestable(s.Changes); err != nil {
+			return err
+		}
 		if err := w.vacate(append(emptied, w.findDisplaced(defined)...)); err != nil {
 			return err
 		}
@@ -55,6 +59,9 @@ func (w *tableWriter) Define(s destination.Schema) error {
 // matchList makes the topics match the tables with which a stream begins, whatever has happened since the register was written.
 func (w *tableWriter) matchList(ids []int64) error {
 	if err := w.migrate(); err != nil {
+		return err
+	}
+	if err := w.markInherited(); err != nil {
 		return err
 	}
 	vacated := w.findUnlisted()
@@ -71,14 +78,19 @@ func (w *tableWriter) matchList(ids []int64) error {
 	if err := w.findLost(); err != nil {
 		return err
 	}
-	if len(w.lost) == 0 {
-		return w.enter(ids)
-	}
-	owed, err := w.part.Owed(w.ctx)
+	owed, err := w.findOwed()
 	if err != nil {
 		return err
 	}
-	return w.replaceLost(keys.Set{keys.Everything}.Subtract(owed))
+	w.unscanned = keys.Set{keys.Everything}.Subtract(owed)
+	// Each part clears those tables, but finds only what the topic has.
+	if err := w.disinherit(slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return w.unscanned.Overlaps(row.Range(id)) })); err != nil {
+		return err
+	}
+	if len(w.lost) == 0 {
+		return w.enter(ids)
+	}
+	return w.replaceLost(w.unscanned)
 }
 
 // follow finds the topics that the leading part has entered. One that has gone since matters only if a row comes for it.
@@ -168,6 +180,9 @@ func (w *tableWriter) findDisplaced(defined []int64) (ids []int64) {
 // vacate deletes the rows of some ids, and then their entries.
 func (w *tableWriter) vacate(ids []int64) error {
 	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id int64) bool { return w.register.tables[id].Topic == "" })
+	if err := w.disinherit(ids); err != nil { // It goes first, so that the purge deletes no row again.
+		return err
+	}
 	met, err := w.purge(ids, clearing{cleared: keys.Share{Ranges: row.Ranges(ids)}, beforeTS: w.definedTS + 1})
 	if err != nil {
 		return err

@@ -9,6 +9,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // enter finds or creates the topics of some ids, and gives both their entries.
@@ -29,7 +31,7 @@ func (w *tableWriter) enter(ids []int64) error {
 		}
 		entry, known := w.register.tables[id]
 		if !known {
-			entry = tableEntry{tableName: t.name(), Address: t.address, Topic: t.topic, From: starts[t.topic]}
+			entry = tableEntry{tableName: t.name(), Address: t.address, Topic: t.topic, From: starts[t.topic], Inherited: new(w.unscanned.Overlaps(row.Range(id)))}
 		} else if entry.SubscriptionID == w.part.ID {
 			continue
 		}
@@ -84,7 +86,7 @@ func (w *tableWriter) adopt(topics []*description) (map[string][]int64, error) {
 	}
 	for _, topic := range fresh {
 		entry := topicEntry{ID: topic.topicID.String(), Shape: w.protocol.Shape(), Partitions: topic.allPartitions}
-		if entry.PlainKeys, err = w.lookBack(topic, starts[topic.name]); err != nil {
+		if err := w.lookBack(topic, starts[topic.name], &entry); err != nil {
 			return nil, err
 		}
 		entries[topic.name] = entry
@@ -105,13 +107,13 @@ func (w *tableWriter) adopt(topics []*description) (map[string][]int64, error) {
 
 // lookBack takes the ends of a topic that is new to the register. If an earlier register was lost, any id may have rows anywhere in it.
 // So it sets a partition's end to 0, unless its last records are another program's, or there are none.
-func (w *tableWriter) lookBack(topic *description, ends []int64) (plainKeys bool, _ error) {
+func (w *tableWriter) lookBack(topic *description, ends []int64, entry *topicEntry) error {
 	if !slices.ContainsFunc(ends, func(end int64) bool { return end > 0 }) {
-		return false, nil
+		return nil
 	}
 	r, err := w.openReader(topic)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer r.close()
 	for partition := range min(len(ends), len(r.ends)) {
@@ -119,16 +121,18 @@ func (w *tableWriter) lookBack(topic *description, ends []int64) (plainKeys bool
 		own, foreign := false, from == r.starts[partition]
 		err := r.read(int32(partition), &from, func(record *kgo.Record) {
 			h := readHeaders(record)
-			own, foreign, plainKeys = own || h.writtenAs != nil, true, plainKeys || h.writtenAs != nil && h.store == nil
+			own, foreign = own || h.writtenAs != nil, true
+			entry.PlainKeys = entry.PlainKeys || h.writtenAs != nil && h.store == nil
+			entry.TakenOver = entry.TakenOver || h.op == ""
 		})
 		if err != nil {
-			return false, err
+			return err
 		}
 		if own || !foreign {
 			ends[partition] = 0
 		}
 	}
-	return plainKeys, nil
+	return nil
 }
 
 // forgetTablesIn removes the entries that other subscriptions have left for topics whose rows are gone.

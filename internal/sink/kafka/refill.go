@@ -17,12 +17,19 @@ func (w *tableWriter) owe(ids []int64) error {
 	if len(ids) == 0 || w.eventsOnly {
 		return nil
 	}
-	owed, err := w.part.Owed(w.ctx)
+	owed, err := w.findOwed()
 	if wanted := row.Ranges(ids); err == nil && len(wanted.Subtract(owed)) > 0 {
 		err = w.part.Rescan(w.ctx, wanted)
 	}
 	w.deadline.Reset(w.timeout)
 	return err
+}
+
+// findOwed may have to wait for TiDB's definitions, which is no fault of the brokers.
+func (w *tableWriter) findOwed() (keys.Set, error) {
+	w.deadline.Stop()
+	defer w.deadline.Reset(w.timeout)
+	return w.part.Owed(w.ctx)
 }
 
 // findRefills takes the ids that a list of tables vacates, and returns those whose rows must take their place.
@@ -123,7 +130,7 @@ func (w *tableWriter) replaceLost(unasked keys.Set) error {
 			return err
 		}
 	}
-	w.lost = nil
+	w.lost, w.unscanned = nil, w.unscanned.Subtract(row.Ranges(w.lost))
 	return w.enter(slices.Sorted(maps.Keys(w.tables)))
 }
 

@@ -51,6 +51,8 @@ type topicEntry struct {
 	Partitions int `json:"partitions"`
 	// PlainKeys says that its keys' schemas have no Decimal, as under format 1.
 	PlainKeys bool `json:"plain_keys,omitempty"`
+	// TakenOver says that another program's records came before the sink's.
+	TakenOver bool `json:"taken_over,omitempty"`
 	// EventsBy is the id of the last subscription to write it for readers of events, or 0. It may then hold rows of any id that are gone.
 	EventsBy uint64 `json:"events_by,omitempty,string"`
 }
@@ -71,6 +73,8 @@ type tableEntry struct {
 	Topic          string `json:"topic"`
 	// From has, for each partition, an offset below which it has no row that is not deleted. One that is absent is 0.
 	From []int64 `json:"from,omitempty"`
+	// Inherited says that readers may have rows of it from before TS, which the topic lacks. An earlier release leaves it nil.
+	Inherited *bool `json:"inherited,omitempty"`
 }
 
 func (w *tableWriter) readRegister() (failure error) {

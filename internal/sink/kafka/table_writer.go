@@ -12,6 +12,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -29,6 +30,8 @@ type tableWriter struct {
 	definedTS uint64
 	// lost has the ids whose topics have gone with their rows.
 	lost []int64
+	// unscanned has the keys whose rows do not come, if the tables are those with which a stream began.
+	unscanned keys.Set
 
 	java      kgo.TopicPartitioner
 	nowMillis int64
@@ -73,7 +76,7 @@ func (w *tableWriter) newTable(definition *fairfeedv1.Table) (*table, error) {
 	return t, nil
 }
 
-func (w *tableWriter) tableOf(key []byte) (_ *table, err error) {
+func (w *tableWriter) tableOf(key []byte) (*table, error) {
 	id, _, _ := row.SplitKey(key)
 	t := w.tables[id]
 	switch {
@@ -85,11 +88,15 @@ func (w *tableWriter) tableOf(key []byte) (_ *table, err error) {
 	if !w.isIntact(w.topics[t.topic]) {
 		return nil, t.errLost()
 	}
+	return t, w.compile(t)
+}
+
+func (w *tableWriter) compile(t *table) (err error) {
 	if t.decoder, err = row.NewDecoder(t.Table); err != nil {
-		return nil, destination.Permanentf("%w", err)
+		return destination.Permanentf("%w", err)
 	}
 	t.encoder, t.router = w.protocolOf(w.register.topics[t.topic]).Table(t.Table), w.newRouter(t)
-	return t, nil
+	return nil
 }
 
 // protocolOf keeps a topic's keys as they are, since compaction and readers tell rows apart by their bytes.
@@ -217,11 +224,16 @@ func (w *tableWriter) deleteAndInsert(t *table, c *change.Change, previous, valu
 	if err := try(t.encoder, previous); !isTooLarge(err) {
 		return err
 	}
+	return try(w.lenientEncoder(t), row.OnlyKey(t.Table, previous))
+}
+
+// lenientEncoder takes NULL in any column outside the key.
+func (w *tableWriter) lenientEncoder(t *table) encoding.Table {
 	lenient := proto.CloneOf(t.Table)
 	for i, column := range lenient.Columns {
 		column.Nullable = column.Nullable || !slices.Contains(t.keyColumns, i)
 	}
-	return try(w.protocolOf(w.register.topics[t.topic]).Table(lenient), row.OnlyKey(t.Table, previous))
+	return w.protocolOf(w.register.topics[t.topic]).Table(lenient)
 }
 
 // withTombstones appends one for each delete, if the URI asks for them.

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"testing"
 
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -36,6 +37,7 @@ func Part(session uint64) destination.Part {
 			},
 			TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
 			Owed:           func(context.Context) (keys.Set, error) { return nil, nil },
+			ReadDelivered:  func(context.Context, map[int64]uint64, func(*peerv1.ReadDeliveredResponse) error) error { return nil },
 			Rescan:         func(context.Context, keys.Set) error { return nil },
 			Knows:          func(context.Context, string, uint64) (bool, error) { return false, nil },
 			Vouch:          func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },

@@ -923,8 +923,10 @@ type Head struct {
 	// The latest topics that the sink has left. One that it returns to keeps its shape and its keys' partitions.
 	LeftTopics []*v1.SinkIdentity `protobuf:"bytes,60,rep,name=left_topics,json=leftTopics,proto3" json:"left_topics,omitempty"`
 	// A compressed Lineage, which goes with the spec's columns and where.
-	Lineage       []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Stop          *Stop  `protobuf:"bytes,121,opt,name=stop,proto3" json:"stop,omitempty"`
+	Lineage []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Stop    *Stop  `protobuf:"bytes,121,opt,name=stop,proto3" json:"stop,omitempty"`
+	// Set if this generation's sink finds tables' rows by their names and keys.
+	Departure     *Departure `protobuf:"bytes,140,opt,name=departure,proto3" json:"departure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,6 +1332,92 @@ func (x *Head) GetStop() *Stop {
 	return nil
 }
 
+func (x *Head) GetDeparture() *Departure {
+	if x != nil {
+		return x.Departure
+	}
+	return nil
+}
+
+// Where a seek has left a sink's copy. It is void once the first part has acknowledged anything.
+type Departure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
+	// Whether the history at ts is held.
+	Held bool `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	// The rules of then, if later ones had not been acknowledged.
+	Tables        []string `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
+	Columns       []string `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
+	Where         []string `protobuf:"bytes,5,rep,name=where,proto3" json:"where,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departure) Reset() {
+	*x = Departure{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departure) ProtoMessage() {}
+
+func (x *Departure) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departure.ProtoReflect.Descriptor instead.
+func (*Departure) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Departure) GetTs() uint64 {
+	if x != nil {
+		return x.Ts
+	}
+	return 0
+}
+
+func (x *Departure) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Departure) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Departure) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *Departure) GetWhere() []string {
+	if x != nil {
+		return x.Where
+	}
+	return nil
+}
+
 // Why a subscription's columns or where let a part's stream go no further than ts.
 type Stop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1344,7 +1432,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1444,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1457,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stop) GetAcceptTs() uint64 {
@@ -1423,7 +1511,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1523,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1536,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -1526,7 +1614,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1626,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1639,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -1608,7 +1696,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1708,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1721,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -1726,7 +1814,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1826,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1839,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1816,7 +1904,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1916,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1929,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -1896,7 +1984,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1996,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[19]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2009,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -1941,7 +2029,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[20]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2041,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[20]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2054,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -1995,7 +2083,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2095,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2108,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -2136,7 +2224,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xff\x10\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xbe\x11\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2201,11 +2289,18 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x12\x18\n" +
 	"\alineage\x18x \x01(\fR\alineage\x12-\n" +
-	"\x04stop\x18y \x01(\v2\x19.fairfeed.catalog.v1.StopR\x04stop\x1a>\n" +
+	"\x04stop\x18y \x01(\v2\x19.fairfeed.catalog.v1.StopR\x04stop\x12=\n" +
+	"\tdeparture\x18\x8c\x01 \x01(\v2\x1e.fairfeed.catalog.v1.DepartureR\tdeparture\x1a>\n" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
-	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"_\n" +
+	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"w\n" +
+	"\tDeparture\x12\x0e\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\bR\x04held\x12\x16\n" +
+	"\x06tables\x18\x03 \x03(\tR\x06tables\x12\x18\n" +
+	"\acolumns\x18\x04 \x03(\tR\acolumns\x12\x14\n" +
+	"\x05where\x18\x05 \x03(\tR\x05where\"_\n" +
 	"\x04Stop\x12\x1b\n" +
 	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x0e\n" +
@@ -2279,7 +2374,7 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                      // 0: fairfeed.catalog.v1.Meta
 	(*Claim)(nil),                     // 1: fairfeed.catalog.v1.Claim
@@ -2291,73 +2386,75 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Served)(nil),                    // 7: fairfeed.catalog.v1.Served
 	(*Settings)(nil),                  // 8: fairfeed.catalog.v1.Settings
 	(*Head)(nil),                      // 9: fairfeed.catalog.v1.Head
-	(*Stop)(nil),                      // 10: fairfeed.catalog.v1.Stop
-	(*Shape)(nil),                     // 11: fairfeed.catalog.v1.Shape
-	(*Census)(nil),                    // 12: fairfeed.catalog.v1.Census
-	(*Progress)(nil),                  // 13: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),                 // 14: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                      // 15: fairfeed.catalog.v1.Hold
-	nil,                               // 16: fairfeed.catalog.v1.Sighting.ClaimsEntry
-	nil,                               // 17: fairfeed.catalog.v1.Served.EpochsEntry
-	nil,                               // 18: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),           // 19: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),               // 20: fairfeed.catalog.v1.Census.Mark
-	nil,                               // 21: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),            // 22: fairfeed.catalog.v1.Census.Section
-	(*v1.KeyRange)(nil),               // 23: fairfeed.v1.KeyRange
-	(*v1.SubscriptionSpec)(nil),       // 24: fairfeed.v1.SubscriptionSpec
-	(v1.SubscriptionSpec_Priority)(0), // 25: fairfeed.v1.SubscriptionSpec.Priority
-	(*v11.EndedSessions)(nil),         // 26: fairfeed.puller.v1.EndedSessions
-	(*v1.SinkIdentity)(nil),           // 27: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),              // 28: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),           // 29: fairfeed.v1.SinkReceipts
-	(*v1.Edit)(nil),                   // 30: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),            // 31: fairfeed.v1.SinkReceipt
+	(*Departure)(nil),                 // 10: fairfeed.catalog.v1.Departure
+	(*Stop)(nil),                      // 11: fairfeed.catalog.v1.Stop
+	(*Shape)(nil),                     // 12: fairfeed.catalog.v1.Shape
+	(*Census)(nil),                    // 13: fairfeed.catalog.v1.Census
+	(*Progress)(nil),                  // 14: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),                 // 15: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                      // 16: fairfeed.catalog.v1.Hold
+	nil,                               // 17: fairfeed.catalog.v1.Sighting.ClaimsEntry
+	nil,                               // 18: fairfeed.catalog.v1.Served.EpochsEntry
+	nil,                               // 19: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),           // 20: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),               // 21: fairfeed.catalog.v1.Census.Mark
+	nil,                               // 22: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),            // 23: fairfeed.catalog.v1.Census.Section
+	(*v1.KeyRange)(nil),               // 24: fairfeed.v1.KeyRange
+	(*v1.SubscriptionSpec)(nil),       // 25: fairfeed.v1.SubscriptionSpec
+	(v1.SubscriptionSpec_Priority)(0), // 26: fairfeed.v1.SubscriptionSpec.Priority
+	(*v11.EndedSessions)(nil),         // 27: fairfeed.puller.v1.EndedSessions
+	(*v1.SinkIdentity)(nil),           // 28: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),              // 29: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),           // 30: fairfeed.v1.SinkReceipts
+	(*v1.Edit)(nil),                   // 31: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),            // 32: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	23, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
-	23, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
+	24, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
+	24, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
 	2,  // 2: fairfeed.catalog.v1.Claim.replays:type_name -> fairfeed.catalog.v1.Replay
 	2,  // 3: fairfeed.catalog.v1.Claim.restarts:type_name -> fairfeed.catalog.v1.Replay
-	23, // 4: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
+	24, // 4: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
 	4,  // 5: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
 	0,  // 6: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
 	7,  // 7: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
 	5,  // 8: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
-	16, // 9: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
+	17, // 9: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
 	6,  // 10: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
-	17, // 11: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	24, // 12: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	25, // 13: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	18, // 14: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	26, // 15: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	26, // 16: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
-	27, // 17: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	28, // 18: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	29, // 19: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	27, // 20: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	10, // 21: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
-	23, // 22: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	12, // 23: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	19, // 24: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	30, // 25: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	23, // 26: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	23, // 27: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	21, // 28: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	20, // 29: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	22, // 30: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	23, // 31: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	31, // 32: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	23, // 33: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	23, // 34: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	26, // 35: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	1,  // 36: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
-	23, // 37: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	18, // 11: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	25, // 12: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	26, // 13: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	19, // 14: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	27, // 15: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	27, // 16: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
+	28, // 17: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	29, // 18: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	30, // 19: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	28, // 20: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	11, // 21: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
+	10, // 22: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
+	24, // 23: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	13, // 24: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	20, // 25: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	31, // 26: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	24, // 27: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	24, // 28: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	22, // 29: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	21, // 30: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	23, // 31: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	24, // 32: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	32, // 33: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	24, // 34: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	24, // 35: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	27, // 36: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	1,  // 37: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
+	24, // 38: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -2372,7 +2469,7 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: fairfeed/peer/v1/sinks.proto
 
-// What pullers ask of the processes that run sinks.
+// What pullers and the processes that run sinks ask of each other.
 
 package peerv1
 
@@ -24,6 +24,270 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// The owner of a sink's first part.
+type Leader struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Subscription   string                 `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	SubscriptionId uint64                 `protobuf:"varint,2,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	Session        uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Leader) Reset() {
+	*x = Leader{}
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leader) ProtoMessage() {}
+
+func (x *Leader) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leader.ProtoReflect.Descriptor instead.
+func (*Leader) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Leader) GetSubscription() string {
+	if x != nil {
+		return x.Subscription
+	}
+	return ""
+}
+
+func (x *Leader) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
+func (x *Leader) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+type FindOwedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leader        *Leader                `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindOwedRequest) Reset() {
+	*x = FindOwedRequest{}
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOwedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOwedRequest) ProtoMessage() {}
+
+func (x *FindOwedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOwedRequest.ProtoReflect.Descriptor instead.
+func (*FindOwedRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FindOwedRequest) GetLeader() *Leader {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
+type FindOwedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owed          []*v1.KeyRange         `protobuf:"bytes,1,rep,name=owed,proto3" json:"owed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindOwedResponse) Reset() {
+	*x = FindOwedResponse{}
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindOwedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindOwedResponse) ProtoMessage() {}
+
+func (x *FindOwedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindOwedResponse.ProtoReflect.Descriptor instead.
+func (*FindOwedResponse) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FindOwedResponse) GetOwed() []*v1.KeyRange {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+type ReadDeliveredRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Leader *Leader                `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The physical ids, each with the time at which the sink took it up. None is read as of before that.
+	Since         map[int64]uint64 `protobuf:"bytes,2,rep,name=since,proto3" json:"since,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadDeliveredRequest) Reset() {
+	*x = ReadDeliveredRequest{}
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadDeliveredRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadDeliveredRequest) ProtoMessage() {}
+
+func (x *ReadDeliveredRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadDeliveredRequest.ProtoReflect.Descriptor instead.
+func (*ReadDeliveredRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadDeliveredRequest) GetLeader() *Leader {
+	if x != nil {
+		return x.Leader
+	}
+	return nil
+}
+
+func (x *ReadDeliveredRequest) GetSince() map[int64]uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+// It has a table, or else rows of the tables before it.
+type ReadDeliveredResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table *v1.Table              `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The ids of its columns whose values later rules keep from the destination.
+	Withheld      []int64 `protobuf:"varint,2,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
+	Rows          []byte  `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadDeliveredResponse) Reset() {
+	*x = ReadDeliveredResponse{}
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadDeliveredResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadDeliveredResponse) ProtoMessage() {}
+
+func (x *ReadDeliveredResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadDeliveredResponse.ProtoReflect.Descriptor instead.
+func (*ReadDeliveredResponse) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadDeliveredResponse) GetTable() *v1.Table {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *ReadDeliveredResponse) GetWithheld() []int64 {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
+func (x *ReadDeliveredResponse) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type CompareCopyRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Subscription string                 `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -39,7 +303,7 @@ type CompareCopyRequest struct {
 
 func (x *CompareCopyRequest) Reset() {
 	*x = CompareCopyRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -51,7 +315,7 @@ func (x *CompareCopyRequest) String() string {
 func (*CompareCopyRequest) ProtoMessage() {}
 
 func (x *CompareCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[0]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -64,7 +328,7 @@ func (x *CompareCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareCopyRequest.ProtoReflect.Descriptor instead.
 func (*CompareCopyRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{0}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CompareCopyRequest) GetSubscription() string {
@@ -104,7 +368,7 @@ type CheckClearRequest struct {
 
 func (x *CheckClearRequest) Reset() {
 	*x = CheckClearRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +380,7 @@ func (x *CheckClearRequest) String() string {
 func (*CheckClearRequest) ProtoMessage() {}
 
 func (x *CheckClearRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +393,7 @@ func (x *CheckClearRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckClearRequest.ProtoReflect.Descriptor instead.
 func (*CheckClearRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckClearRequest) GetUri() string {
@@ -149,7 +413,7 @@ type CheckClearResponse struct {
 
 func (x *CheckClearResponse) Reset() {
 	*x = CheckClearResponse{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +425,7 @@ func (x *CheckClearResponse) String() string {
 func (*CheckClearResponse) ProtoMessage() {}
 
 func (x *CheckClearResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +438,7 @@ func (x *CheckClearResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckClearResponse.ProtoReflect.Descriptor instead.
 func (*CheckClearResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckClearResponse) GetProblem() string {
@@ -199,7 +463,7 @@ type CheckSinkRequest struct {
 
 func (x *CheckSinkRequest) Reset() {
 	*x = CheckSinkRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +475,7 @@ func (x *CheckSinkRequest) String() string {
 func (*CheckSinkRequest) ProtoMessage() {}
 
 func (x *CheckSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +488,7 @@ func (x *CheckSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSinkRequest.ProtoReflect.Descriptor instead.
 func (*CheckSinkRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckSinkRequest) GetUri() string {
@@ -283,7 +547,7 @@ type CheckSinkResponse struct {
 
 func (x *CheckSinkResponse) Reset() {
 	*x = CheckSinkResponse{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +559,7 @@ func (x *CheckSinkResponse) String() string {
 func (*CheckSinkResponse) ProtoMessage() {}
 
 func (x *CheckSinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +572,7 @@ func (x *CheckSinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSinkResponse.ProtoReflect.Descriptor instead.
 func (*CheckSinkResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckSinkResponse) GetProblem() string {
@@ -364,7 +628,26 @@ var File_fairfeed_peer_v1_sinks_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x97\x01\n" +
+	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"o\n" +
+	"\x06Leader\x12\"\n" +
+	"\fsubscription\x18\x01 \x01(\tR\fsubscription\x12'\n" +
+	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x18\n" +
+	"\asession\x18\x03 \x01(\x04R\asession\"C\n" +
+	"\x0fFindOwedRequest\x120\n" +
+	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\"=\n" +
+	"\x10FindOwedResponse\x12)\n" +
+	"\x04owed\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\"\xcb\x01\n" +
+	"\x14ReadDeliveredRequest\x120\n" +
+	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\x12G\n" +
+	"\x05since\x18\x02 \x03(\v21.fairfeed.peer.v1.ReadDeliveredRequest.SinceEntryR\x05since\x1a8\n" +
+	"\n" +
+	"SinceEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +
+	"\x15ReadDeliveredResponse\x12(\n" +
+	"\x05table\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x05table\x12\x1a\n" +
+	"\bwithheld\x18\x02 \x03(\x03R\bwithheld\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\"\x97\x01\n" +
 	"\x12CompareCopyRequest\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\tR\fsubscription\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -393,7 +676,11 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\tCheckSink\x12\".fairfeed.peer.v1.CheckSinkRequest\x1a#.fairfeed.peer.v1.CheckSinkResponse\x12W\n" +
 	"\n" +
 	"CheckClear\x12#.fairfeed.peer.v1.CheckClearRequest\x1a$.fairfeed.peer.v1.CheckClearResponse\x12P\n" +
-	"\vCompareCopy\x12$.fairfeed.peer.v1.CompareCopyRequest\x1a\x19.fairfeed.v1.Verification0\x01B:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
+	"\vCompareCopy\x12$.fairfeed.peer.v1.CompareCopyRequest\x1a\x19.fairfeed.v1.Verification0\x012\xc3\x01\n" +
+	"\n" +
+	"SinkTables\x12Q\n" +
+	"\bFindOwed\x12!.fairfeed.peer.v1.FindOwedRequest\x1a\".fairfeed.peer.v1.FindOwedResponse\x12b\n" +
+	"\rReadDelivered\x12&.fairfeed.peer.v1.ReadDeliveredRequest\x1a'.fairfeed.peer.v1.ReadDeliveredResponse0\x01B:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
 
 var (
 	file_fairfeed_peer_v1_sinks_proto_rawDescOnce sync.Once
@@ -407,27 +694,44 @@ func file_fairfeed_peer_v1_sinks_proto_rawDescGZIP() []byte {
 	return file_fairfeed_peer_v1_sinks_proto_rawDescData
 }
 
-var file_fairfeed_peer_v1_sinks_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fairfeed_peer_v1_sinks_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fairfeed_peer_v1_sinks_proto_goTypes = []any{
-	(*CompareCopyRequest)(nil), // 0: fairfeed.peer.v1.CompareCopyRequest
-	(*CheckClearRequest)(nil),  // 1: fairfeed.peer.v1.CheckClearRequest
-	(*CheckClearResponse)(nil), // 2: fairfeed.peer.v1.CheckClearResponse
-	(*CheckSinkRequest)(nil),   // 3: fairfeed.peer.v1.CheckSinkRequest
-	(*CheckSinkResponse)(nil),  // 4: fairfeed.peer.v1.CheckSinkResponse
-	(*v1.Verification)(nil),    // 5: fairfeed.v1.Verification
+	(*Leader)(nil),                // 0: fairfeed.peer.v1.Leader
+	(*FindOwedRequest)(nil),       // 1: fairfeed.peer.v1.FindOwedRequest
+	(*FindOwedResponse)(nil),      // 2: fairfeed.peer.v1.FindOwedResponse
+	(*ReadDeliveredRequest)(nil),  // 3: fairfeed.peer.v1.ReadDeliveredRequest
+	(*ReadDeliveredResponse)(nil), // 4: fairfeed.peer.v1.ReadDeliveredResponse
+	(*CompareCopyRequest)(nil),    // 5: fairfeed.peer.v1.CompareCopyRequest
+	(*CheckClearRequest)(nil),     // 6: fairfeed.peer.v1.CheckClearRequest
+	(*CheckClearResponse)(nil),    // 7: fairfeed.peer.v1.CheckClearResponse
+	(*CheckSinkRequest)(nil),      // 8: fairfeed.peer.v1.CheckSinkRequest
+	(*CheckSinkResponse)(nil),     // 9: fairfeed.peer.v1.CheckSinkResponse
+	nil,                           // 10: fairfeed.peer.v1.ReadDeliveredRequest.SinceEntry
+	(*v1.KeyRange)(nil),           // 11: fairfeed.v1.KeyRange
+	(*v1.Table)(nil),              // 12: fairfeed.v1.Table
+	(*v1.Verification)(nil),       // 13: fairfeed.v1.Verification
 }
 var file_fairfeed_peer_v1_sinks_proto_depIdxs = []int32{
-	3, // 0: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
-	1, // 1: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
-	0, // 2: fairfeed.peer.v1.Sinks.CompareCopy:input_type -> fairfeed.peer.v1.CompareCopyRequest
-	4, // 3: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
-	2, // 4: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
-	5, // 5: fairfeed.peer.v1.Sinks.CompareCopy:output_type -> fairfeed.v1.Verification
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0,  // 0: fairfeed.peer.v1.FindOwedRequest.leader:type_name -> fairfeed.peer.v1.Leader
+	11, // 1: fairfeed.peer.v1.FindOwedResponse.owed:type_name -> fairfeed.v1.KeyRange
+	0,  // 2: fairfeed.peer.v1.ReadDeliveredRequest.leader:type_name -> fairfeed.peer.v1.Leader
+	10, // 3: fairfeed.peer.v1.ReadDeliveredRequest.since:type_name -> fairfeed.peer.v1.ReadDeliveredRequest.SinceEntry
+	12, // 4: fairfeed.peer.v1.ReadDeliveredResponse.table:type_name -> fairfeed.v1.Table
+	8,  // 5: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
+	6,  // 6: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
+	5,  // 7: fairfeed.peer.v1.Sinks.CompareCopy:input_type -> fairfeed.peer.v1.CompareCopyRequest
+	1,  // 8: fairfeed.peer.v1.SinkTables.FindOwed:input_type -> fairfeed.peer.v1.FindOwedRequest
+	3,  // 9: fairfeed.peer.v1.SinkTables.ReadDelivered:input_type -> fairfeed.peer.v1.ReadDeliveredRequest
+	9,  // 10: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
+	7,  // 11: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
+	13, // 12: fairfeed.peer.v1.Sinks.CompareCopy:output_type -> fairfeed.v1.Verification
+	2,  // 13: fairfeed.peer.v1.SinkTables.FindOwed:output_type -> fairfeed.peer.v1.FindOwedResponse
+	4,  // 14: fairfeed.peer.v1.SinkTables.ReadDelivered:output_type -> fairfeed.peer.v1.ReadDeliveredResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_sinks_proto_init() }
@@ -441,9 +745,9 @@ func file_fairfeed_peer_v1_sinks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_sinks_proto_rawDesc), len(file_fairfeed_peer_v1_sinks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   11,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_fairfeed_peer_v1_sinks_proto_goTypes,
 		DependencyIndexes: file_fairfeed_peer_v1_sinks_proto_depIdxs,

@@ -4,7 +4,7 @@
 // - protoc             (unknown)
 // source: fairfeed/peer/v1/sinks.proto
 
-// What pullers ask of the processes that run sinks.
+// What pullers and the processes that run sinks ask of each other.
 
 package peerv1
 
@@ -203,6 +203,160 @@ var Sinks_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "CompareCopy",
 			Handler:       _Sinks_CompareCopy_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "fairfeed/peer/v1/sinks.proto",
+}
+
+const (
+	SinkTables_FindOwed_FullMethodName      = "/fairfeed.peer.v1.SinkTables/FindOwed"
+	SinkTables_ReadDelivered_FullMethodName = "/fairfeed.peer.v1.SinkTables/ReadDelivered"
+)
+
+// SinkTablesClient is the client API for SinkTables service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Only pullers serve this, since it needs TiDB's definitions.
+type SinkTablesClient interface {
+	// Finds the keys whose rows are all still to come.
+	FindOwed(ctx context.Context, in *FindOwedRequest, opts ...grpc.CallOption) (*FindOwedResponse, error)
+	// Reads some tables from the store as a sink has last acknowledged them: as of that time, and under the rules of then.
+	// It fails with OUT_OF_RANGE if that history is gone.
+	ReadDelivered(ctx context.Context, in *ReadDeliveredRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadDeliveredResponse], error)
+}
+
+type sinkTablesClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewSinkTablesClient(cc grpc.ClientConnInterface) SinkTablesClient {
+	return &sinkTablesClient{cc}
+}
+
+func (c *sinkTablesClient) FindOwed(ctx context.Context, in *FindOwedRequest, opts ...grpc.CallOption) (*FindOwedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindOwedResponse)
+	err := c.cc.Invoke(ctx, SinkTables_FindOwed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *sinkTablesClient) ReadDelivered(ctx context.Context, in *ReadDeliveredRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadDeliveredResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &SinkTables_ServiceDesc.Streams[0], SinkTables_ReadDelivered_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadDeliveredRequest, ReadDeliveredResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type SinkTables_ReadDeliveredClient = grpc.ServerStreamingClient[ReadDeliveredResponse]
+
+// SinkTablesServer is the server API for SinkTables service.
+// All implementations must embed UnimplementedSinkTablesServer
+// for forward compatibility.
+//
+// Only pullers serve this, since it needs TiDB's definitions.
+type SinkTablesServer interface {
+	// Finds the keys whose rows are all still to come.
+	FindOwed(context.Context, *FindOwedRequest) (*FindOwedResponse, error)
+	// Reads some tables from the store as a sink has last acknowledged them: as of that time, and under the rules of then.
+	// It fails with OUT_OF_RANGE if that history is gone.
+	ReadDelivered(*ReadDeliveredRequest, grpc.ServerStreamingServer[ReadDeliveredResponse]) error
+	mustEmbedUnimplementedSinkTablesServer()
+}
+
+// UnimplementedSinkTablesServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedSinkTablesServer struct{}
+
+func (UnimplementedSinkTablesServer) FindOwed(context.Context, *FindOwedRequest) (*FindOwedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindOwed not implemented")
+}
+func (UnimplementedSinkTablesServer) ReadDelivered(*ReadDeliveredRequest, grpc.ServerStreamingServer[ReadDeliveredResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadDelivered not implemented")
+}
+func (UnimplementedSinkTablesServer) mustEmbedUnimplementedSinkTablesServer() {}
+func (UnimplementedSinkTablesServer) testEmbeddedByValue()                    {}
+
+// UnsafeSinkTablesServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to SinkTablesServer will
+// result in compilation errors.
+type UnsafeSinkTablesServer interface {
+	mustEmbedUnimplementedSinkTablesServer()
+}
+
+func RegisterSinkTablesServer(s grpc.ServiceRegistrar, srv SinkTablesServer) {
+	// If the following call panics, it indicates UnimplementedSinkTablesServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&SinkTables_ServiceDesc, srv)
+}
+
+func _SinkTables_FindOwed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindOwedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SinkTablesServer).FindOwed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SinkTables_FindOwed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SinkTablesServer).FindOwed(ctx, req.(*FindOwedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _SinkTables_ReadDelivered_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadDeliveredRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SinkTablesServer).ReadDelivered(m, &grpc.GenericServerStream[ReadDeliveredRequest, ReadDeliveredResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type SinkTables_ReadDeliveredServer = grpc.ServerStreamingServer[ReadDeliveredResponse]
+
+// SinkTables_ServiceDesc is the grpc.ServiceDesc for SinkTables service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var SinkTables_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "fairfeed.peer.v1.SinkTables",
+	HandlerType: (*SinkTablesServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "FindOwed",
+			Handler:    _SinkTables_FindOwed_Handler,
+		},
+	},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ReadDelivered",
+			Handler:       _SinkTables_ReadDelivered_Handler,
 			ServerStreams: true,
 		},
 	},

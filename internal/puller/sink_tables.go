@@ -1,0 +1,142 @@
+package puller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
+)
+
+// sinkTables answers the sinks of any process.
+type sinkTables struct {
+	peerv1.UnimplementedSinkTablesServer
+	puller *Puller
+}
+
+func (s sinkTables) ledBy(ctx context.Context, leader *peerv1.Leader) (*catalog.Subscription, error) {
+	sub, err := s.puller.catalog.Refresh(ctx, leader.GetSubscription())
+	if err == nil && (sub.ID != leader.SubscriptionId || sub.Parts[0].Session != leader.Session || len(sub.Tables) == 0) {
+		err = errOtherOwner
+	}
+	return sub, err
+}
+
+func (s sinkTables) FindOwed(ctx context.Context, request *peerv1.FindOwedRequest) (*peerv1.FindOwedResponse, error) {
+	c := s.puller.catalog
+	sub, err := s.ledBy(ctx, request.Leader)
+	if err != nil || len(sub.Parts) > 1 && c.Progress(sub)[0].Follows(sub) {
+		return new(peerv1.FindOwedResponse), err
+	}
+	owed := sub.Ranges
+	for number, part := range sub.Parts {
+		start, err := c.Resume(sub, uint32(number), nil, 0)
+		if err == nil {
+			start, err = c.ApplyRules(ctx, sub, uint32(number), start)
+		}
+		if err != nil {
+			return nil, err
+		}
+		owed = owed.Subtract(part.Ranges.Subtract(start.At.Unscanned))
+	}
+	return &peerv1.FindOwedResponse{Owed: owed.Proto()}, nil
+}
+
+// deliveredTables reads tables under the rules with which a copy got them.
+type deliveredTables struct {
+	puller          *Puller
+	sub             *catalog.Subscription
+	rules           catalog.Rules
+	former, present *view.Rules
+	followed        *filter.Filter
+	send            func(*peerv1.ReadDeliveredResponse) error
+}
+
+func (s sinkTables) ReadDelivered(request *peerv1.ReadDeliveredRequest, stream peerv1.SinkTables_ReadDeliveredServer) error {
+	sub, err := s.ledBy(stream.Context(), request.Leader)
+	if err != nil {
+		return err
+	}
+	deliveredTS, rules, err := s.puller.catalog.Delivered(sub)
+	former, formerErr := rules.View()
+	present, presentErr := sub.Rules().View()
+	followed, followedErr := filter.Parse(sub.Tables)
+	if err := cmp.Or(err, formerErr, presentErr, followedErr); err != nil {
+		return err
+	}
+	byTS := map[uint64][]int64{}
+	for id, since := range request.Since {
+		ts := max(since, deliveredTS)
+		byTS[ts] = append(byTS[ts], id)
+	}
+	tables := deliveredTables{s.puller, sub, rules, former.Beside(present), present, followed, stream.Send}
+	for ts, ids := range byTS {
+		if err := tables.read(stream.Context(), ts, ids); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d deliveredTables) read(ctx context.Context, ts uint64, ids []int64) error {
+	all, err := d.puller.tables.Definitions(ctx, d.rules.Tables, ts)
+	var comparesBytes bool
+	if err == nil && len(d.rules.Where) > 0 {
+		comparesBytes, err = d.puller.tables.ComparesBytes(ctx, ts)
+	}
+	if err != nil {
+		return err
+	}
+	asked, narrower := row.Ranges(ids), view.NewStream(d.former, comparesBytes)
+	for _, table := range all {
+		if !slices.ContainsFunc(schema.PhysicalIDs(table), func(id int64) bool { return asked.Overlaps(row.Range(id)) }) {
+			continue
+		}
+		visible, err := narrower.Alter(ts, []*fairfeedv1.TableChange{{After: table}})
+		if err == nil && len(visible) > 0 {
+			err = d.send(&peerv1.ReadDeliveredResponse{Table: visible[0].After, Withheld: d.withheld(ts, table, visible[0].After)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if ids = slices.DeleteFunc(ids, func(id int64) bool { return !narrower.Shows(id) }); len(ids) == 0 {
+		return nil
+	}
+	return d.puller.legs.Scan(ctx, d.sub.Priority, row.Ranges(ids), ts, func(encoded []byte) error {
+		rows, err := narrower.Narrow(encoded)
+		if err != nil {
+			return status.Error(codes.FailedPrecondition, err.Error())
+		}
+		return d.send(&peerv1.ReadDeliveredResponse{Rows: rows})
+	})
+}
+
+// withheld returns columns of narrowed. Its readers may never have had these rows, so once the rules
+// for a table have changed, a delete has only what finds its row: the key, or if there is none, the columns that stay.
+func (d deliveredTables) withheld(ts uint64, whole, narrowed *fairfeedv1.Table) (ids []int64) {
+	present, staying := d.present.At(ts), narrowed
+	if d.followed.Matches(whole.Database, whole.Name) && present.Sends(whole) {
+		if present.Agree(d.former.At(ts), whole) {
+			return nil
+		}
+		staying = present.Narrowed(whole)
+	}
+	key := schema.KeyColumns(narrowed)
+	for place, column := range narrowed.Columns {
+		stays := slices.ContainsFunc(staying.Columns, func(c *fairfeedv1.Column) bool { return c.Id == column.Id })
+		if !slices.Contains(key, place) && (key != nil || !stays) {
+			ids = append(ids, column.Id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,72 @@
+package sink
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// asker puts the leading part's questions about tables to the pullers.
+type asker struct {
+	host   *Host
+	leader *peerv1.Leader
+}
+
+func (d *delivery) newAsker(turn Turn) asker {
+	return asker{d.host, &peerv1.Leader{Subscription: d.Name, SubscriptionId: d.ID, Session: turn.Session}}
+}
+
+// ask tries each puller until one is there, beginning with this process if it is one.
+func (a asker) ask(ctx context.Context, call func(peerv1.SinkTablesClient) error) error {
+	addresses, err := a.host.lookUpPullers(ctx)
+	if err != nil {
+		return err
+	}
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	first := max(slices.Index(addresses, a.host.Self), 0)
+	err = errors.New("no puller is running")
+	for _, address := range slices.Concat(addresses[first:], addresses[:first]) {
+		err = call(peerv1.NewSinkTablesClient(a.host.Peer(address)))
+		if code := status.Code(err); code != codes.Unavailable && code != codes.Unimplemented {
+			break
+		}
+	}
+	return err
+}
+
+func (a asker) findOwed(ctx context.Context) (owed keys.Set, err error) {
+	err = a.ask(ctx, func(puller peerv1.SinkTablesClient) error {
+		found, err := puller.FindOwed(ctx, &peerv1.FindOwedRequest{Leader: a.leader})
+		owed = keys.SetFromProto(found.GetOwed())
+		return err
+	})
+	return owed, err
+}
+
+func (a asker) readDelivered(ctx context.Context, since map[int64]uint64, take func(*peerv1.ReadDeliveredResponse) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var refusal error // It is no reason to try another puller.
+	err := a.ask(ctx, func(puller peerv1.SinkTablesClient) error {
+		stream, err := puller.ReadDelivered(ctx, &peerv1.ReadDeliveredRequest{Leader: a.leader, Since: since})
+		for err == nil && refusal == nil {
+			var message *peerv1.ReadDeliveredResponse
+			if message, err = stream.Recv(); err == nil {
+				refusal = take(message)
+			}
+		}
+		return err
+	})
+	if err == nil || errors.Is(err, io.EOF) {
+		return refusal
+	}
+	return err
+}

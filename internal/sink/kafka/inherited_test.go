@@ -1,0 +1,52 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+func TestInheritedRowsWhoseHistoryIsGoneStopATakeover(t *testing.T) {
+	f := newFixture(t)
+	open := func(rest string) *tableWriter {
+		w := f.openAt(1, rest)
+		w.part.ReadDelivered = func(context.Context, map[int64]uint64, func(*peerv1.ReadDeliveredResponse) error) error {
+			return status.Error(codes.OutOfRange, "history is gone")
+		}
+		return w
+	}
+	ofTiCDC := `{"id":0,"database":"shop","table":"a","pkNames":["id"],"isDdl":false,"type":"INSERT","data":[{"id":"1"}]}`
+	must(t, f.CreateTopic("a", 1, nil), f.client().ProduceSync(t.Context(), &kgo.Record{Topic: "a", Value: []byte(ofTiCDC)}).FirstErr())
+	must(t, open("{table}?").list(newDefinition(5, "a"), newDefinition(6, "b")), open("{table}?").list(newDefinition(5, "a")))
+	sinktest.Stops(t, open("{table}?").list(newDefinition(7, "a")), "new topics")
+	must(t, open("new.{table}?").list(newDefinition(7, "a")), open("{table}?readers=events").list(newDefinition(7, "a")))
+}
+
+func TestAnEarlierReleasesTablesInheritRowsIfSomeWereSkipped(t *testing.T) {
+	for skipped, want := range map[bool][]int64{false: nil, true: {5}} {
+		t.Run(fmt.Sprint(skipped), func(t *testing.T) {
+			f := newFixture(t)
+			w := f.openAt(1, "{table}?")
+			f.writeFirstRegister("protocol=canal-json", 5, "a", "VARCHAR", w.part.ID)
+			w.part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: skipped}, nil }
+			var read []int64
+			w.part.ReadDelivered = func(_ context.Context, since map[int64]uint64, _ func(*peerv1.ReadDeliveredResponse) error) error {
+				read = slices.AppendSeq(read, maps.Keys(since))
+				return nil
+			}
+			if must(t, w.list()); !slices.Equal(read, want) {
+				t.Errorf("with skipped %t, the ids %d were read from the store, want %d", skipped, read, want)
+			}
+		})
+	}
+}
