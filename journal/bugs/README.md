@@ -642,6 +642,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A stream that every puller refused was retried in silence](refused-stream-is-retried-in-silence.md)
 - [Alerts depended on Prometheus's clock](alerts-trust-prometheus-clock.md)
 - [A late snapshot blamed its rate limit or its consumer, or nothing](late-snapshot-names-wrong-cause.md)
+- [A file sink that its rules had stopped did not show as failed](stop-behind-acknowledgement-is-hidden.md)
 - [An etcd that came back empty looked healthy](emptied-etcd-looks-healthy.md)
 - [Among over 500 subscriptions, a paused one lost its history with no alert](paused-hold-expires-with-no-alert.md)
 - [While an alarm of etcd stood, the status blamed consumers](etcd-nospace-alarm-unnoticed.md)

@@ -6,8 +6,10 @@
 
 **Cause.** Only their text was limited.
 
-**Fix.** `create` and `change` count the steps before compiling. Stored and imported rules are not checked, since they must open, and several changes can add up.
+**Fix.** `create` and `change` count the steps before compiling. Stored and imported rules are not refused, since they must open.
+
+**What failed.** At first only each request's own rules were counted. An independent model-run test of the operator's tools then took a puller of 256 MiB to 1,045 with nine changes. The rules that a change keeps now count too.
 
 **Cost.** None.
 
-**Test.** `filter.TestRulesThatWouldCompileToGigabytesAreRefused`.
+**Tests.** `filter.TestRulesThatWouldCompileToGigabytesAreRefused` and `admin.TestChangesCannotAddUpToRulesThatAreTooLarge`.

@@ -59,7 +59,8 @@ func (c *Catalog) KeepLineage(ctx context.Context, sub *Subscription, traced *vi
 func (c *Catalog) NoteStop(ctx context.Context, sub *Subscription, part uint32, ts uint64, reason string) error {
 	_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
 		// Each retry of each part stops again, and must not cost a write.
-		if current.sameAcceptance(sub) && current.Stopped(c.Progress(current)) == "" {
+		if acked := c.Progress(current); current.sameAcceptance(sub) && current.Stopped(acked) == "" {
+			ts := max(ts, acked[part].TS) // A stream may open, and stop, before what was acknowledged.
 			head.Stop = &catalogv1.Stop{AcceptTs: head.AcceptTs, Part: part, Ts: ts, Reason: strings.ToValidUTF8(reason, "?")}
 		}
 		return nil

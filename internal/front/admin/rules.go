@@ -42,7 +42,20 @@ func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, 
 	return lineage, invalidIf(err)
 }
 
-func checkSize(rules ...[]string) error { return invalidIf(filter.CheckSize(slices.Concat(rules...))) }
+func checkSize(kept []string, added ...[]string) error {
+	return invalidIf(filter.CheckSize(kept, slices.Concat(added...)))
+}
+
+func checkChangedSize(rules catalog.Rules, req *fairfeedv1.ChangeSubscriptionRequest) error {
+	kept := slices.DeleteFunc(slices.Clone(rules.Tables), func(rule string) bool { return slices.Contains(req.AddTables, rule) })
+	if req.Columns == nil {
+		kept = append(kept, rules.Columns...)
+	}
+	if req.Where == nil {
+		kept = append(kept, rules.Where...)
+	}
+	return cmp.Or(checkSize(nil, req.RescanTables), checkSize(kept, req.AddTables, req.Columns.GetRules(), req.Where.GetRules()))
+}
 
 func invalidIf(err error) error {
 	if err == nil {

@@ -16,7 +16,7 @@ import (
 
 // CreateSubscription replies with what is known at acceptance.
 func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.CreateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
-	if err := checkSize(req.GetSpec().GetTables(), req.GetSpec().GetColumns(), req.GetSpec().GetWhere()); err != nil {
+	if err := checkSize(nil, req.GetSpec().GetTables(), req.GetSpec().GetColumns(), req.GetSpec().GetWhere()); err != nil {
 		return nil, s.refuse(err)
 	}
 	s.handPartsToReplica(ctx, req.GetSpec())

@@ -32,10 +32,10 @@ type Tables interface {
 
 // resolveTables puts keys in place of the tables that a change names.
 func (s *Service) resolveTables(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) error {
-	if err := checkSize(req.GetAddTables(), req.GetRescanTables(), req.GetColumns().GetRules(), req.GetWhere().GetRules()); err != nil {
-		return err
-	}
 	sub, err := s.cfg.Catalog.Get(ctx, req.GetName())
+	if err == nil {
+		err = checkChangedSize(sub.Rules(), req)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -64,7 +64,7 @@ func TestRulesThatWouldCompileToGigabytesAreRefused(t *testing.T) {
 		`shop./^tenant1_\pL{1,64}$/`: false, "shop./" + strings.Repeat("x{1000}", 35) + "/: id": false,
 		`shop./^tenant1_\pL+$/`: true, `shop./^t\d{1,64}$/`: true, `path = '/\pL{1,64}/'`: true,
 	} {
-		if err := CheckSize(slices.Repeat([]string{rule}, MaxPatterns)); fits != (err == nil) {
+		if err := CheckSize(nil, slices.Repeat([]string{rule}, MaxPatterns)); fits != (err == nil) {
 			t.Errorf("%.40s: got %v", rule, err)
 		}
 	}
