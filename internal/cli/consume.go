@@ -158,7 +158,7 @@ func (c *consumer) subscribe(in *invocation, name string) (err error) {
 			c.cmd.PrintErrln("Waiting for a part to become free.")
 			return
 		}
-		c.cmd.PrintErrln("Waiting for a puller to open the stream. That needs etcd, the placement server, and the whole list of keys.")
+		c.cmd.PrintErrln("Waiting for a puller to open the stream. That needs etcd, the placement server, the whole list of keys, and after a change of rules the DDLs since its position.")
 	})
 	defer slow.Stop()
 	if c.stream, err = in.api.Subscribe(c.cmd.Context(), name, c.options); err == nil && c.options.AnyPart {

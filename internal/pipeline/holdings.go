@@ -16,6 +16,9 @@ import (
 // Its rules take up to ruleGrowth times their stored size, once they are parsed and bound.
 const idBytes, ruleGrowth = 400, 64
 
+// One part in reserveShare of the heap is kept for the schema changes of running streams.
+const reserveShare = 16
+
 // definitions counts those of all the process's streams, since they share one copy.
 var definitions = newDefinitionRoom(debug.SetMemoryLimit(-1))
 
@@ -36,6 +39,8 @@ func CheckRoom(streams, ids, ruleBytes int) error {
 type definitionRoom struct {
 	mu              sync.Mutex
 	heapBytes, used int64
+	// streams counts those that have a table.
+	streams int64
 	// holders counts the streams that have each definition.
 	holders map[*fairfeedv1.Table]int
 }
@@ -58,6 +63,8 @@ type holdings struct {
 	// These are under room.mu. tables is by id.
 	tables    map[int64]heldTable
 	ruleBytes int64
+	// grownBytes is what schema changes have added to its tables while the room was full.
+	grownBytes int64
 }
 
 type heldTable struct {
@@ -70,7 +77,8 @@ func (r *definitionRoom) open() *holdings {
 }
 
 // keep takes a shared definition in place of any other of its id. It can fail only if that takes more memory.
-func (h *holdings) keep(table *fairfeedv1.Table) error {
+// Streams that are running share a reserve equally, so that one which fills the room ends no other.
+func (h *holdings) keep(table *fairfeedv1.Table, running bool) error {
 	if table == nil {
 		return nil
 	}
@@ -78,7 +86,9 @@ func (h *holdings) keep(table *fairfeedv1.Table) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	before := r.used
-	h.dropLocked(table.Id)
+	if h.dropLocked(table.Id); len(h.tables) == 0 {
+		r.streams++
+	}
 	h.tables[table.Id], r.used = next, r.used+next.ownBytes
 	if r.holders[table]++; r.holders[table] == 1 {
 		r.used += next.sharedBytes
@@ -86,7 +96,13 @@ func (h *holdings) keep(table *fairfeedv1.Table) error {
 	if r.used <= before {
 		return nil
 	}
-	return r.checkLocked(r.used)
+	err := r.checkLocked(r.used)
+	if h.grownBytes += r.used - before; err == nil {
+		h.grownBytes = 0
+	} else if running && h.grownBytes <= r.heapBytes/reserveShare/r.streams {
+		return nil
+	}
+	return err
 }
 
 func (h *holdings) keepRules(storedBytes int) error {
@@ -108,7 +124,9 @@ func (h *holdings) dropLocked(id int64) {
 	if held.table == nil {
 		return
 	}
-	delete(h.tables, id)
+	if delete(h.tables, id); len(h.tables) == 0 {
+		r.streams--
+	}
 	r.used -= held.ownBytes
 	if r.holders[held.table]--; r.holders[held.table] == 0 {
 		delete(r.holders, held.table)
@@ -135,7 +153,7 @@ func (h *holdings) counting(send func(*fairfeedv1.SubscribeResponse) error) func
 			}
 		}
 		for _, table := range tables {
-			if err := h.keep(table); err != nil {
+			if err := h.keep(table, event.GetTables() == nil); err != nil {
 				return err
 			}
 		}

@@ -59,3 +59,24 @@ func TestADefinitionWeighsAboutWhatItTakes(t *testing.T) {
 		runtime.KeepAlive(tables)
 	}
 }
+
+func TestAStreamThatFillsTheRoomEndsNoOther(t *testing.T) {
+	room := newDefinitionRoom(16 << 20)
+	healthy, greedy := room.open(), room.open()
+	create := func(h *holdings, id int64) error {
+		ddl := &fairfeedv1.SchemaChange{Tables: []*fairfeedv1.TableChange{{After: wideTable(id)}}}
+		send := h.counting(func(*fairfeedv1.SubscribeResponse) error { return nil })
+		return send(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_SchemaChange{SchemaChange: ddl}})
+	}
+	for id := int64(2); create(greedy, id) == nil; id++ {
+		if room.used > room.heapBytes {
+			t.Fatal("a stream has taken the whole heap")
+		}
+	}
+	if err := create(healthy, 1); err != nil {
+		t.Errorf("a stream with one table got %v", err)
+	}
+	if room.open().keep(wideTable(1), false) == nil {
+		t.Error("a new stream has had some of the reserve")
+	}
+}

@@ -100,7 +100,7 @@ func (r *schemaReader) collect(encoded []byte) error {
 			return err
 		}
 		if shareStep(step); c.CommitTS == r.startTS {
-			if err := r.holdings.keep(step.GetTable().GetAfter()); err != nil {
+			if err := r.holdings.keep(step.GetTable().GetAfter(), false); err != nil {
 				return err
 			}
 		}

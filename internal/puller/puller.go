@@ -245,7 +245,7 @@ func (p *Puller) assemble(now uint64) {
 	p.starts, p.started = start.New(p.feed, p.catalog, layout), time.Now()
 	leases := lease.New(lease.Config{Catalog: p.catalog, Etcd: p.etcd, Self: config.Advertise, Peers: p.otherMembers, Dial: p.peers.Conn})
 	p.tables = tables.New(tables.Config{
-		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, MemoryBytes: p.memoryShare(definitionShare), Logger: config.Logger,
+		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, MemoryBytes: p.definitionBytes(), Logger: config.Logger,
 		Imports: imports.New(imports.Config{
 			Etcd: p.pdEtcd, Placement: p.store, FirstRow: p.backfill.FirstRow, Copy: scratch.Keep(filepath.Join(config.DataDir, "imports.json")), Logger: config.Logger,
 		}),

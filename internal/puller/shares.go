@@ -43,6 +43,12 @@ func (p *Puller) bufferShare(sixteenths int64) int64 {
 	return shareOf(p.config.MemoryLimit-spared(p.config.MemoryLimit), sixteenths)
 }
 
+// definitionBytes leaves a small heap what the runtime, the collector and the reading of a definition's JSON need.
+func (p *Puller) definitionBytes() int64 {
+	const restBytes = 52 << 20
+	return min(p.memoryShare(definitionShare), heapOf(p.config.MemoryLimit)-restBytes)
+}
+
 // smallestMember returns the puller with the least memory, and how much of that the subscriptions may take. A member of an earlier release names no limit.
 func (p *Puller) smallestMember() (address string, room int64) {
 	address, limit := p.config.Advertise, p.config.MemoryLimit

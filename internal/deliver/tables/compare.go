@@ -2,6 +2,7 @@ package tables
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -9,24 +10,15 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
-	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // Compare implements catalog.Definitions. It looks beyond ts because a copy may be ahead of its position, by what the former rules sent it.
 func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former catalog.Rules, ts uint64) (_ catalog.Difference, err error) {
 	var c comparison
-	var commits []schema.Commit
-	var trail []view.Step
 	now := max(s.config.Now(), sub.Edition, ts)
-	err = s.when(ctx, ts, now, func(k *known) {
-		c.present, c.former.wanted = k.audience(sub, sub.Ranges), k.selection(former.Tables).wanted
-		either := func(database, table string) bool {
-			return c.present.wanted(database, table) || c.former.wanted(database, table)
-		}
-		commits = append([]schema.Commit{k.history.List(ts, either)}, k.between(ts, now)...)
-		trail = k.trail(sub.Tables, ts, now)
-	})
+	e, err := s.excerpt(ctx, sub.Tables, former.Tables, ts, now)
 	if err == nil {
+		c.present, c.former.wanted = audienceOf(sub, e.wanted, sub.Ranges), e.former
 		c.present.view, err = sub.Rules().View()
 	}
 	if former.KeysOnly = sub.KeysOnly; err == nil {
@@ -35,11 +27,12 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	if err != nil {
 		return catalog.Difference{}, err
 	}
-	c.present.view.Retrace(view.TrailOf(trail))
+	c.present.view.Retrace(e.trail(now))
+	commits := append([]schema.Commit{e.history.List(ts, schema.All)}, e.commits(now)...)
 	c.former.view = c.former.view.Beside(c.present.view)
 	for _, commit := range commits {
 		c.present.view, c.former.view = c.present.view.At(commit.TS), c.former.view.At(commit.TS)
-		for _, change := range commit.Changes {
+		for _, change := range commit.Unpacked().Changes {
 			c.add(change)
 		}
 	}
@@ -49,14 +42,28 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 			listed = append(listed, change.After)
 		}
 	}
-	return catalog.Difference{Added: keysOf(c.added), Removed: keysOf(c.removed).Subtract(keysOf(listed)), Changed: keysOf(c.changed), Rekeyed: keysOf(c.rekeyed)}, nil
+	return catalog.Difference{Added: c.added.keys(), Removed: c.removed.keys().Subtract(keysOf(listed)), Changed: c.changed.keys(), Rekeyed: c.rekeyed.keys()}, nil
 }
 
 // comparison gathers a catalog.Difference.
 type comparison struct {
 	present, former                  audience
-	added, removed, changed, rekeyed []*schema.Definition
+	added, removed, changed, rekeyed ids
 }
+
+// ids has physical ones.
+type ids map[int64]bool
+
+func (m *ids) add(table *schema.Definition) {
+	if *m == nil {
+		*m = make(ids)
+	}
+	for _, id := range schema.PhysicalIDs(table.Table) {
+		(*m)[id] = true
+	}
+}
+
+func (m *ids) keys() keys.Set { return row.Ranges(slices.Collect(maps.Keys(*m))) }
 
 func (c *comparison) add(change schema.Change) {
 	table, present, former := change.After, c.present.view, c.former.view
@@ -66,16 +73,16 @@ func (c *comparison) add(change schema.Change) {
 	}
 	switch is := c.present.wanted.Has(table) && present.Sends(table.Table); {
 	case is && !surely:
-		c.added = append(c.added, table)
+		c.added.add(table)
 	case possibly && !is:
-		c.removed = append(c.removed, table)
+		c.removed.add(table)
 	case !is || present.Agree(former, table.Table):
 	case c.present.byAddress && schema.Address(present.Narrowed(table.Table)) != schema.Address(former.Narrowed(table.Table)):
-		c.rekeyed = append(c.rekeyed, table)
+		c.rekeyed.add(table)
 	case c.keepsRows(change): // At worst the copy lacks a column.
-		c.added = append(c.added, table)
+		c.added.add(table)
 	default:
-		c.changed = append(c.changed, table)
+		c.changed.add(table)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/contain"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -27,7 +28,7 @@ const upcomingWithin = 3 * time.Second
 
 var (
 	errLoaded    = errors.New("the snapshot is whole")
-	errReadAgain = errors.New("later changes were shed, or the jobs of IMPORT INTO have other keys")
+	errReadAgain = errors.New("later changes were shed, nobody needs more yet, or the jobs of IMPORT INTO have other keys")
 )
 
 // follower keeps a history of the definitions, from a snapshot on.
@@ -35,14 +36,15 @@ type follower struct {
 	service *Service
 	stop    context.CancelFunc
 	// err is set before done is closed, and nothing changes after that.
-	done chan struct{}
-	err  error
+	done  chan struct{}
+	err   error
+	asked wait.Signal
 
-	// These are under Service.mu. news is closed, and replaced, when history grows.
+	// These are under Service.mu.
 	history   *schema.History
 	weight    weight
 	loaded    bool
-	news      chan struct{}
+	waiters   map[*waiter]bool
 	selectors map[string]*selector
 	// These two are as of the end of history.
 	importing importing
@@ -70,7 +72,7 @@ type follower struct {
 func (s *Service) startFollower(ts uint64) *follower {
 	ctx, stop := context.WithCancel(s.life)
 	f := &follower{
-		service: s, stop: stop, done: make(chan struct{}), history: schema.NewHistory(ts, nil), news: make(chan struct{}),
+		service: s, stop: stop, done: make(chan struct{}), history: schema.NewHistory(ts, nil), asked: wait.NewSignal(), waiters: make(map[*waiter]bool),
 		selectors: make(map[string]*selector), tidied: time.Now(), askedTS: ts,
 		schema: schema.New(), unresolved: make(map[uint64]map[string]change.Change),
 		importing: make(importing), updates: make(map[uint64]*schema.Update), jobs: jobs{running: make(map[string]*schema.Import)},
@@ -86,10 +88,7 @@ func (s *Service) startFollower(ts uint64) *follower {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.followers = slices.DeleteFunc(s.followers, func(other *follower) bool { return other == f })
-		if len(s.followers) == 0 {
-			s.looked.Store(false)
-		}
+		s.removeLocked(f)
 		if status.Code(f.err) == codes.OutOfRange {
 			s.goneTS = max(s.goneTS, ts)
 		}
@@ -102,6 +101,11 @@ func (f *follower) run(ctx context.Context, ts uint64) error {
 		return err
 	}
 	for {
+		for f.mayRest() {
+			if !f.asked.Wait(ctx) {
+				return ctx.Err()
+			}
+		}
 		// A leg that had begun with a snapshot would give way to live work for a while.
 		err := f.service.config.Read(ctx, keys.Set{schema.Keys}.Union(f.jobs.keys), ts, false, func(message *pullerv1.ReadResponse) (err error) {
 			f.collect(message.Changes)
@@ -260,6 +264,9 @@ func (f *follower) resolve(ctx context.Context, ts uint64) (_ uint64, err error)
 		f.weight.add(more)
 		f.importing = importing
 	})
+	if f.mayRest() {
+		err = errReadAgain
+	}
 	return ts, cmp.Or(f.fit(), err)
 }
 
@@ -286,8 +293,12 @@ func (f *follower) publish(changed bool, update func()) {
 	defer f.service.mu.Unlock()
 	update()
 	f.highestID = f.schema.HighestID()
-	close(f.news)
-	if f.news = make(chan struct{}); changed {
+	for w := range f.waiters {
+		if f.noteUse(w.from); f.history.To >= w.to {
+			f.serveLocked(w)
+		}
+	}
+	if changed {
 		f.service.changed.Raise()
 	}
 }
@@ -318,12 +329,15 @@ func (f *follower) resolved() uint64 {
 	return f.history.To
 }
 
-func (f *follower) noteUse(ts uint64) { f.used, f.askedTS = time.Now(), min(f.askedTS, ts) }
+func (f *follower) noteUse(ts uint64) {
+	f.used, f.askedTS = time.Now(), min(f.askedTS, ts)
+	f.asked.Raise()
+}
 
 // outdone reports whether another has all that f has.
 func (f *follower) outdone(all []*follower) bool {
-	return slices.ContainsFunc(all[slices.Index(all, f)+1:], func(later *follower) bool {
-		return later.history.From <= f.history.From && later.resolved() >= f.history.To
+	return slices.ContainsFunc(all, func(other *follower) bool {
+		return other != f && other.history.From <= f.history.From && other.resolved() >= f.history.To
 	})
 }
 

@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"fmt"
 	"sync"
 	"time"
 
@@ -15,9 +14,13 @@ type known struct {
 	history   schema.History
 	importing importing
 	highestID int64
+	// from and to are the part of history that a caller is given in this step.
+	from, to uint64
 }
 
-func (f *follower) knownLocked() *known { return &known{f, *f.history, f.importing, f.highestID} }
+func (f *follower) knownLocked() *known {
+	return &known{follower: f, history: *f.history, importing: f.importing, highestID: f.highestID}
+}
 
 // selector keeps the selection of one list of rules. Only those who ask for the same rules wait for each other.
 type selector struct {
@@ -30,7 +33,7 @@ type selector struct {
 }
 
 func (f *follower) selector(rules []string) *selector {
-	key := fmt.Sprintf("%q", rules)
+	key := keyOf(rules)
 	f.service.mu.Lock()
 	defer f.service.mu.Unlock()
 	if f.selectors[key] == nil {

@@ -85,14 +85,14 @@ func (s *Service) CheckKeys(ctx context.Context, set keys.Set, ts uint64) error 
 	if !within(schema.IDKeys(1, schema.MaxGivenID)) || s.TableKeys(ctx, set) == nil || !s.hasTiDB() {
 		return nil
 	}
-	var unused bool
+	unused := true
 	look := func(k *known, from uint64) {
-		unused = within(schema.IDKeys(1, k.highestID)) && !k.history.Uses(set, from)
+		unused = unused && within(schema.IDKeys(1, k.highestID)) && !k.history.Uses(set, from)
 	}
 	now := s.config.Now()
 	err := s.when(ctx, now, 1, func(k *known) { look(k, k.history.From) })
 	if ts = min(cmp.Or(ts, now), now); err == nil && unused {
-		err = s.when(ctx, ts, tso.Add(now, time.Second), func(k *known) { look(k, ts) })
+		err = s.when(ctx, ts, tso.Add(now, time.Second), func(k *known) { look(k, k.from) })
 	}
 	if err == nil && unused {
 		return status.Error(codes.InvalidArgument, "no table or partition has the id in these keys, and a stream leaves out the keys under such an id, since TiDB deletes them unannounced; "+

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	unfitFor = time.Minute
 	// Changes that wait for their resolved timestamp may take one in unresolvedShare of Config.MemoryBytes more.
 	unresolvedShare = 8
+	// The past may take one in leastPastShare of it, even if the tables leave less.
+	leastPastShare = 8
 )
 
 // weight is the memory of a follower's history.
@@ -59,8 +62,20 @@ func (u unfit) through() uint64 {
 	return u.ts
 }
 
-// CheckRoom fails if this puller has lately had no memory for the definitions from ts on.
-func (s *Service) CheckRoom(ts uint64) error {
+// CheckRoom fails if this puller has lately had no memory for what a stream of those rules needs from ts on.
+func (s *Service) CheckRoom(rules []string, ts uint64) error {
+	err := s.checkTables(ts)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, kept := range s.excerpts {
+		if key.from == ts && key.rules == keyOf(rules) {
+			err = cmp.Or(err, s.checkExcerpt(kept.excerpt))
+		}
+	}
+	return err
+}
+
+func (s *Service) checkTables(ts uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if through := s.unfit.through(); through != 0 && ts <= through {
@@ -69,58 +84,65 @@ func (s *Service) CheckRoom(ts uint64) error {
 	return nil
 }
 
-func (s *Service) refuseLocked(through uint64, what, otherRemedy string) error {
-	err := status.Errorf(codes.ResourceExhausted, "%s need more than the %s that this puller's --memory-limit leaves them; raise it%s",
-		what, humanize.IBytes(uint64(s.config.MemoryBytes)), otherRemedy)
-	if through >= s.unfit.through() {
-		s.unfit = unfit{through, err, time.Now().Add(unfitFor)}
+func lacksRoom(what string, room int64) error {
+	return status.Errorf(codes.ResourceExhausted, "%s need more than the %s that this puller's --memory-limit leaves them; raise it", what, humanize.IBytes(uint64(room)))
+}
+
+// refuseTablesLocked is for tables that do not fit as of ts. That says nothing of the present if it is long ago, or if later ones have fitted.
+func (s *Service) refuseTablesLocked(ts uint64) error {
+	laterFit := slices.ContainsFunc(s.followers, func(f *follower) bool { return f.resolved() > ts && f.weight.tables <= s.config.MemoryBytes })
+	if tso.Sub(s.config.Now(), ts) < unfitFor && !laterFit {
+		ts = math.MaxUint64 - 1
+	}
+	err := lacksRoom("TiDB's definitions", s.config.MemoryBytes)
+	if ts >= s.unfit.through() {
+		s.unfit = unfit{ts, err, time.Now().Add(unfitFor)}
 	}
 	return err
 }
 
-// refuseTablesLocked is for a snapshot at ts that does not fit. An old one says nothing of the present.
-func (s *Service) refuseTablesLocked(ts uint64) error {
-	if tso.Sub(s.config.Now(), ts) < unfitFor {
-		ts = math.MaxUint64 - 1
-	}
-	return s.refuseLocked(ts, "TiDB's definitions", "")
-}
-
-// fit makes room for what f has just added. The store is the truth, so the furthest follower forgets its past.
-// One that has gone back for somebody fails if the DDLs since then do not fit.
+// fit makes room for what f has just added. The store has the past, so whoever holds most of that forgets its oldest.
 func (f *follower) fit() error {
 	s := f.service
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.fitsLocked() {
-		return nil
-	}
-	furthest := s.furthestLocked()
-	for _, kept := range []time.Duration{unusedFor, 0} { // Streams that keep up need the last few seconds.
-		if furthest.weight.past > 0 && !s.fitsLocked() {
-			furthest.forget(tso.Add(furthest.history.To, -kept))
-			clear(furthest.selectors) // Each has its share of the past.
-		}
-	}
-	switch {
-	case f.weight.tables > s.config.MemoryBytes:
+	if f.weight.tables > s.config.MemoryBytes {
 		return s.refuseTablesLocked(f.history.To)
-	case f == furthest || s.fitsLocked():
-		return nil
 	}
-	return s.refuseLocked(f.history.From, "TiDB's definitions and the DDLs since the position", ", or seek to now with a snapshot")
+	for past, room := s.pastLocked(); past > room; past, room = s.pastLocked() {
+		fullest := slices.MaxFunc(s.followers, func(a, b *follower) int { return cmp.Compare(a.weight.past, b.weight.past) })
+		fullest.forget(fullest.weight.former[len(fullest.weight.former)/4].ts)
+		clear(fullest.selectors) // Each has its share of the past.
+	}
+	return nil
 }
 
-// fitsLocked counts the tables once, since followers share them.
-func (s *Service) fitsLocked() bool {
-	var tables, past int64
+// mayRest reports whether f has gone back for somebody, and has read as far ahead of them as it should.
+func (f *follower) mayRest() bool {
+	s := f.service
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	past, room := s.pastLocked()
+	return past > room/2 && len(f.waiters) == 0 && f != s.furthestLocked()
+}
+
+// pastLocked returns the memory that former definitions take, and may take. It counts the tables once, since followers share them.
+func (s *Service) pastLocked() (past, room int64) {
+	var tables int64
 	for _, f := range s.followers {
 		tables, past = max(tables, f.weight.tables), past+f.weight.past
 	}
-	return tables+past <= s.config.MemoryBytes
+	// Half is left for what callers are still using after it has been forgotten.
+	return past, max((s.config.MemoryBytes-tables-s.packedBytesLocked())/2, s.config.MemoryBytes/leastPastShare)
 }
 
+// forget first gives those who wait what it has, so that they gain by every read.
 func (f *follower) forget(ts uint64) {
+	for w := range f.waiters {
+		if w.from < min(ts, f.history.To) {
+			f.serveLocked(w)
+		}
+	}
 	f.history.Forget(ts)
 	for w := &f.weight; len(w.former) > 0 && w.former[0].ts <= f.history.From; w.former = w.former[1:] {
 		w.past -= w.former[0].bytes

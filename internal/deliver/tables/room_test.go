@@ -4,17 +4,20 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/tikv/client-go/v2/util/codec"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 const commentBytes, lastDDL = 10 << 10, 100
@@ -22,7 +25,8 @@ const commentBytes, lastDDL = 10 << 10, 100
 // commenter is a store whose tables get a long new comment at each timestamp up to lastDDL. Its history comes in key order.
 type commenter struct {
 	Catalog
-	tables, reads int
+	tables int
+	reads  atomic.Int64
 }
 
 func (*commenter) All() []*catalog.Subscription { return nil }
@@ -35,7 +39,7 @@ func comment(ts uint64) string { return fmt.Sprintf("%*d", commentBytes, ts) }
 
 func (c *commenter) read(ctx context.Context, _ keys.Set, from uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error {
 	first, last, end := from+1, uint64(lastDDL), &pullerv1.ReadResponse{ResolvedTs: lastDDL}
-	if c.reads++; snapshot {
+	if c.reads.Add(1); snapshot {
 		first, last = from, from
 		end.Changes = change.Append(nil, &change.Change{Key: field("DBs", "DB:1"), Value: []byte(`{"id":1,"db_name":{"O":"d"},"state":5}`)})
 		end.Pages = []*pullerv1.Progress{{Range: keys.Everything.Proto()}}
@@ -82,8 +86,8 @@ func TestDefinitionsThatDoNotFitAreRefused(t *testing.T) {
 		store := &commenter{tables: 20}
 		s := store.serve(t, 10)
 		for range 2 {
-			if _, err := s.Keys(t.Context(), []string{"*.*"}); err == nil || !strings.Contains(err.Error(), "--memory-limit") || store.reads != 1 {
-				t.Fatalf("after %d reads it says %v", store.reads, err)
+			if _, err := s.Keys(t.Context(), []string{"*.*"}); err == nil || !strings.Contains(err.Error(), "--memory-limit") || store.reads.Load() != 1 {
+				t.Fatalf("after %d reads it says %v", store.reads.Load(), err)
 			}
 		}
 		expectComments(t, store.serve(t, 30), lastDDL, store.tables)
@@ -97,8 +101,8 @@ func TestUnresolvedDefinitionsThatDoNotFitAreReadAgain(t *testing.T) {
 		for ts := range uint64(lastDDL) {
 			expectComments(t, s, ts+1, store.tables)
 		}
-		if store.reads < 5 || s.followers[0].unresolvedBytes != 0 {
-			t.Errorf("it has read %d times, and counts %d bytes", store.reads, s.followers[0].unresolvedBytes)
+		if store.reads.Load() < 5 || s.followers[0].unresolvedBytes != 0 {
+			t.Errorf("it has read %d times, and counts %d bytes", store.reads.Load(), s.followers[0].unresolvedBytes)
 		}
 	})
 }
@@ -107,9 +111,7 @@ func TestDDLsThatDoNotFitHoldUpOnlyThoseWhoAreBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := (&commenter{tables: 1}).serve(t, 40)
 		expectComments(t, s, lastDDL, 1)
-		if _, err := s.Trail(t.Context(), []string{"*.*"}, 1, lastDDL); err == nil || !strings.Contains(err.Error(), "--memory-limit") {
-			t.Fatalf("a history that does not fit gives %v", err)
-		}
+		expectTrail(t, s)
 		expectComments(t, s, lastDDL, 1)
 		expectComments(t, s, lastDDL-20, 1)
 	})
@@ -118,7 +120,7 @@ func TestDDLsThatDoNotFitHoldUpOnlyThoseWhoAreBehind(t *testing.T) {
 func TestTheFurthestFollowerForgetsWhatDoesNotFit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := (&commenter{tables: 1}).serve(t, 40)
-		s.covering(1, 1)
+		expectComments(t, s, 1, 1)
 		synctest.Wait()
 		if history := s.furthest().history; history.To != lastDDL || len(history.After(0)) > 40 {
 			t.Errorf("it has %d DDLs, up to %d", len(history.After(0)), history.To)
@@ -130,10 +132,76 @@ func TestRulesAreComparedAcrossMoreDDLsThanFit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := (&commenter{tables: 1}).serve(t, 40)
 		expectComments(t, s, lastDDL, 1)
-		_, err := s.Compare(t.Context(), &catalog.Subscription{Tables: []string{"*.*"}}, catalog.Rules{Tables: []string{"other.*"}}, 1)
-		if err != nil && !strings.Contains(err.Error(), "--memory-limit") {
-			t.Fatal(err)
+		difference, err := s.Compare(t.Context(), &catalog.Subscription{Tables: []string{"*.*"}}, catalog.Rules{Tables: []string{"other.*"}}, 1)
+		if err != nil || !slices.Equal(difference.Added, row.Ranges([]int64{2})) {
+			t.Fatalf("it finds %+v (error: %v)", difference, err)
 		}
-		testtool.KnownIssue(t, "changed-rules-never-catch-up", err)
+	})
+}
+
+// expectTrail wants every version of a commenter's one table.
+func expectTrail(t *testing.T, s *Service) {
+	t.Helper()
+	trail, err := s.Trail(t.Context(), []string{"*.*"}, 1, lastDDL)
+	if err != nil || len(trail) != lastDDL+1 {
+		t.Fatalf("the trail has %d steps (error: %v)", len(trail), err)
+	}
+	for i, makeStep := range trail[:lastDDL] {
+		if step := makeStep(); step.TS != uint64(i+1) || step.Changes[0].After.Comment != comment(step.TS) {
+			t.Fatalf("step %d is at %d, and as of %s", i, step.TS, strings.TrimSpace(step.Changes[0].After.Comment))
+		}
+	}
+	synctest.Wait()
+}
+
+func TestALongTrailIsReadOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &commenter{tables: 1}
+		s := store.serve(t, 40)
+		expectTrail(t, s)
+		reads := store.reads.Load()
+		if expectTrail(t, s); store.reads.Load() != reads {
+			t.Error("it has read the store again")
+		}
+	})
+}
+
+func TestATrailThatDoesNotEvenFitPackedIsRefusedAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, all, other := (&commenter{tables: 1}).serve(t, 10), []string{"*.*"}, []string{"other.*"}
+		if _, err := s.Trail(t.Context(), all, 1, lastDDL); err == nil || !strings.Contains(err.Error(), "--memory-limit") {
+			t.Fatalf("it gives %v", err)
+		}
+		if s.CheckRoom(all, 1) == nil || s.CheckRoom(other, 1) != nil {
+			t.Errorf("its status says %v, and another's %v", s.CheckRoom(all, 1), s.CheckRoom(other, 1))
+		}
+		if _, err := s.Trail(t.Context(), other, 1, lastDDL); err != nil {
+			t.Error(err)
+		}
+		expectComments(t, s, 1, 1)
+		expectComments(t, s, lastDDL, 1)
+	})
+}
+
+func TestReadersAtManyPositionsAllGetEveryDDL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := (&commenter{tables: 2}).serve(t, 20)
+		var readers sync.WaitGroup
+		for from := uint64(1); from < lastDDL; from += 13 {
+			readers.Go(func() {
+				last := from
+				err := s.when(t.Context(), from, lastDDL, func(k *known) {
+					for _, commit := range k.between(k.from, k.to) {
+						if last++; commit.TS != last || len(commit.Changes) != 2 {
+							t.Errorf("in place of %d it has %d changes at %d", last, len(commit.Changes), commit.TS)
+						}
+					}
+				})
+				if err != nil || last != lastDDL {
+					t.Errorf("from %d it has come to %d (error: %v)", from, last, err)
+				}
+			})
+		}
+		readers.Wait()
 	})
 }

@@ -37,10 +37,15 @@ type audience struct {
 }
 
 func (k *known) audience(sub *catalog.Subscription, set keys.Set) audience {
+	return audienceOf(sub, k.selection(sub.Tables).wanted, set)
+}
+
+// audienceOf takes what sub's rules pick, if it has any.
+func audienceOf(sub *catalog.Subscription, wanted schema.Wanted, set keys.Set) audience {
 	if len(sub.Tables) == 0 {
 		return audience{wanted: schema.All, keys: set, raw: true}
 	}
-	return audience{wanted: k.selection(sub.Tables).wanted, keys: set, byAddress: sub.SinkKind().ByAddress}
+	return audience{wanted: wanted, keys: set, byAddress: sub.SinkKind().ByAddress}
 }
 
 // effects is the one place that says what a commit does to a copy of tables: which rows go, and which come again.

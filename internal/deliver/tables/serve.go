@@ -27,7 +27,7 @@ func (s *Service) Select(ctx context.Context, sub *catalog.Subscription, leg *pu
 		return within, nil
 	default:
 		err = s.when(ctx, asked.FromTs, max(asked.FromTs, asked.ToTs, 1), func(k *known) {
-			set = k.selection(sub.Tables).during(asked.FromTs, asked.ToTs, within.Span())
+			set = set.Union(k.selection(sub.Tables).during(k.from, min(k.to, asked.ToTs), within.Span()))
 		})
 		// There are none if the stream has heard of a table from a puller that differs on a restore's ingested definitions.
 		return row.Selected(set.Intersect(within), sub.Parts[leg.Reader.Part].Ranges), err

@@ -5,7 +5,9 @@ package tables
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,13 +74,15 @@ type Service struct {
 	// followers has more than one only after somebody has gone back further than the first reaches, until the new one has caught up.
 	followers []*follower
 	// goneTS is the latest timestamp for which the store has had no history.
-	goneTS uint64
-	unfit  unfit
+	goneTS   uint64
+	unfit    unfit
+	excerpts map[excerptKey]keptExcerpt
 }
 
 // New returns a service that follows nothing yet.
 func New(config Config) *Service {
 	s := &Service{config: config, changed: wait.NewSignal(), walks: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2))}
+	s.excerpts = make(map[excerptKey]keptExcerpt)
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.withoutTiDB, s.findTiDB = context.WithCancel(context.Background())
 	return s
@@ -112,12 +116,20 @@ func (s *Service) upkeep() {
 	if wanted && now > s.unfit.through() {
 		s.followerLocked(now)
 	}
-	for _, f := range s.followers {
-		if time.Since(f.used) > unusedFor || f.outdone(s.followers) {
+	maps.DeleteFunc(s.excerpts, func(_ excerptKey, kept keptExcerpt) bool { return time.Since(kept.used) > unusedFor })
+	for _, f := range slices.Clone(s.followers) {
+		if time.Since(f.used) > unusedFor && len(f.waiters) == 0 || f.outdone(s.followers) {
 			f.stop()
+			s.removeLocked(f)
 		} else {
 			f.tidy(oldest)
 		}
+	}
+}
+
+func (s *Service) removeLocked(f *follower) {
+	if s.followers = slices.DeleteFunc(s.followers, func(other *follower) bool { return other == f }); len(s.followers) == 0 {
+		s.looked.Store(false)
 	}
 }
 
@@ -173,38 +185,81 @@ func (s *Service) furthestLocked() (best *follower) {
 	return best
 }
 
-// covering returns the follower of from. Until it has reached to, k is nil, and news tells when to ask again.
-func (s *Service) covering(from, to uint64) (f *follower, k *known, news <-chan struct{}) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if f = s.followerLocked(from); f.resolved() >= to {
-		k = f.knownLocked()
-	}
-	return f, k, f.news
-}
-
-// when calls use with a history that covers from to to.
+// when calls use with each step of the history from from to to, in order. There is more than one only if the DDLs between do not fit in memory.
 func (s *Service) when(ctx context.Context, from, to uint64, use func(*known)) error {
 	for {
-		if err := s.CheckRoom(from); err != nil {
+		k, err := s.step(ctx, from, to)
+		if err != nil {
 			return err
 		}
-		f, k, news := s.covering(from, to)
-		if k != nil {
-			use(k)
+		if use(k); k.to == to {
 			return nil
 		}
-		select {
-		case <-news:
-		case <-ctx.Done():
-			return status.FromContextError(ctx.Err()).Err()
-		case <-f.done:
-			if f.resolved() < from && f.history.From == from && status.Code(f.err) == codes.OutOfRange {
-				return f.err
-			}
-			if status.Code(f.err) != codes.Canceled && s.CheckRoom(f.history.From) == nil || s.life.Err() != nil {
-				return status.Errorf(codes.Unavailable, "cannot read TiDB's definitions: %s", status.Convert(f.err).Message())
-			}
+		from = k.to
+	}
+}
+
+// waiter gets a history that begins by from: once that reaches to, or else just before its follower forgets from.
+type waiter struct {
+	from, to uint64
+	got      chan *known
+}
+
+// step returns a history that covers from, and reaches to or at least passes from.
+func (s *Service) step(ctx context.Context, from, to uint64) (*known, error) {
+	for {
+		w := &waiter{from, to, make(chan *known, 1)}
+		f, err := s.enlist(w)
+		if err != nil {
+			return nil, err
+		}
+		if k := f.await(ctx, w); k != nil {
+			return k, nil
+		}
+		switch code := status.Code; {
+		case ctx.Err() != nil:
+			return nil, status.FromContextError(ctx.Err()).Err()
+		case f.resolved() < from && f.history.From == from && code(f.err) == codes.OutOfRange:
+			return nil, f.err
+		case code(f.err) != codes.Canceled && s.checkTables(f.history.From) == nil || s.life.Err() != nil:
+			return nil, status.Errorf(codes.Unavailable, "cannot read TiDB's definitions: %s", status.Convert(f.err).Message())
 		}
 	}
+}
+
+func (s *Service) enlist(w *waiter) (*follower, error) {
+	if err := s.checkTables(w.from); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.followerLocked(w.from)
+	if f.resolved() >= w.to {
+		f.serveLocked(w)
+	} else {
+		f.waiters[w] = true
+	}
+	return f, nil
+}
+
+// await returns nil if ctx or the follower ends first.
+func (f *follower) await(ctx context.Context, w *waiter) *known {
+	select {
+	case k := <-w.got:
+		return k
+	case <-ctx.Done():
+	case <-f.done:
+	}
+	f.service.mu.Lock()
+	defer f.service.mu.Unlock()
+	delete(f.waiters, w)
+	close(w.got)
+	return <-w.got
+}
+
+func (f *follower) serveLocked(w *waiter) {
+	k := f.knownLocked()
+	k.from, k.to = w.from, min(w.to, k.history.To)
+	delete(f.waiters, w)
+	w.got <- k
 }

@@ -8,27 +8,23 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
-	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // Skipped implements catalog.Definitions.
 func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, to uint64) (keys.Set, error) {
-	var a audience
-	var commits []schema.Commit
-	var trail []view.Step
-	var first, last []*schema.Definition
-	err := s.when(ctx, from, to, func(k *known) {
-		if a, commits = k.audience(sub, sub.Ranges), k.between(from, to); !a.raw && len(commits) > 0 {
-			trail, first, last = k.trail(sub.Tables, from, to), k.history.At(from, a.wanted), k.history.At(to, a.wanted)
-		}
-	})
-	if err != nil || a.raw || len(commits) == 0 {
-		return a.prefixesClearedBy(commits), err
+	e, err := s.excerpt(ctx, sub.Tables, nil, from, to)
+	if err != nil {
+		return nil, err
+	}
+	a, commits := audienceOf(sub, e.wanted, sub.Ranges), e.commits(to)
+	if a.raw || len(commits) == 0 {
+		return a.prefixesClearedBy(commits), nil
 	}
 	if a.view, err = sub.Rules().View(); err != nil {
 		return nil, err
 	}
-	a.view.Retrace(view.TrailOf(trail))
+	a.view.Retrace(e.trail(to))
+	first, last := e.history.At(from, a.wanted), e.history.At(to, a.wanted)
 	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
 	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))
 	return a.scannedBy(commits...).Union(asOne).Union(a.undoneUpTo(sub.RewoundFrom(), commits)).Intersect(keysOf(last)), nil
@@ -36,14 +32,14 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 
 // between returns the commits above from, and at or below to.
 func (k *known) between(from, to uint64) []schema.Commit {
-	commits := k.history.After(from)
-	return slices.Clip(commits[:len(commits)-len(k.history.After(to))])
+	history := k.history.Until(to)
+	return history.After(from)
 }
 
 func (a audience) scannedBy(commits ...schema.Commit) keys.Set {
 	var ids []int64
 	for _, commit := range commits {
-		effects, unreadable := a.effects(commit)
+		effects, unreadable := a.effects(commit.Unpacked())
 		for _, effect := range effects {
 			if unreadable != nil {
 				effect.Emptied, effect.Snapshot = true, true
@@ -58,7 +54,7 @@ func (a audience) scannedBy(commits ...schema.Commit) keys.Set {
 func (a audience) undoneUpTo(ts uint64, commits []schema.Commit) keys.Set {
 	var ids []int64
 	for i := 0; i < len(commits) && commits[i].TS <= ts; i++ {
-		effects, _ := a.effects(commits[i]) // scannedBy has what cannot be read.
+		effects, _ := a.effects(commits[i].Unpacked()) // scannedBy has what cannot be read.
 		ids = append(ids, schema.LostBehind(effects)...)
 	}
 	return row.Ranges(ids)
@@ -67,7 +63,7 @@ func (a audience) undoneUpTo(ts uint64, commits []schema.Commit) keys.Set {
 func (a audience) prefixesClearedBy(commits []schema.Commit) keys.Set {
 	var ranges []keys.Range
 	for _, commit := range commits {
-		effect, unreadable := commit.KeyEffect(a.keys)
+		effect, unreadable := commit.Unpacked().KeyEffect(a.keys)
 		if unreadable != nil {
 			return a.keys.Clip(schema.TableKeys)
 		}
@@ -96,7 +92,7 @@ func leap(first, last []*schema.Definition, ts uint64) schema.Commit {
 func keysOf(tables []*schema.Definition) keys.Set {
 	var ids []int64
 	for _, table := range tables {
-		ids = append(ids, schema.PhysicalIDs(table.Table)...)
+		ids = append(ids, schema.PhysicalIDs(table.Unpacked().Table)...)
 	}
 	return row.Ranges(ids)
 }

@@ -8,21 +8,17 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // Trail returns the tables that valid rules pick or withhold at from, and their DDLs. Its last step is at to.
 func (s *Service) Trail(ctx context.Context, rules []string, from, to uint64) (view.Trail, error) {
-	var trail []view.Step
-	err := s.when(ctx, from, to, func(k *known) { trail = k.trail(rules, from, to) })
-	return view.TrailOf(append(trail, view.Step{TS: to})), err
-}
-
-func (k *known) trail(rules []string, from, to uint64) []view.Step {
-	rules = filter.Watched(rules)
-	return trailOf(k.selection(rules).wanted, append([]schema.Commit{k.list(rules, from)}, k.between(from, to)...)...)
+	e, err := s.excerpt(ctx, rules, nil, from, to)
+	if err != nil {
+		return nil, err
+	}
+	return append(e.trail(to), func() view.Step { return view.Step{TS: to} }), nil
 }
 
 // Databases returns the names of those that there are at ts.

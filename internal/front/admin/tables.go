@@ -26,7 +26,7 @@ type Tables interface {
 	Count(sub *catalog.Subscription) (tables int, known bool)
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
 	ImportTrouble() error
-	CheckRoom(ts uint64) error
+	CheckRoom(rules []string, ts uint64) error
 	CheckKeys(ctx context.Context, set keys.Set, ts uint64) error
 }
 
@@ -91,7 +91,7 @@ func (s *Service) addImports(out *fairfeedv1.Subscription, sub *catalog.Subscrip
 	if err := s.cfg.Tables.ImportTrouble(); err != nil {
 		out.StateReason = join(waitingFor("the records of imports in PD's etcd: "+err.Error()), out.StateReason)
 	}
-	if err := s.cfg.Tables.CheckRoom(out.CheckpointTs); err != nil {
+	if err := s.cfg.Tables.CheckRoom(sub.Tables, out.CheckpointTs); err != nil {
 		out.StateReason = join(status.Convert(err).Message(), out.StateReason)
 	}
 	if len(tasks) > 0 {

@@ -31,6 +31,11 @@ func (h *History) After(ts uint64) []Commit {
 	return slices.Clip(h.commits[sort.Search(len(h.commits), func(i int) bool { return h.commits[i].TS > ts }):])
 }
 
+// Until returns a history that ends at ts, which must be within h. Either can be extended without harm to the other.
+func (h *History) Until(ts uint64) History {
+	return History{h.From, ts, h.first, slices.Clip(h.commits[:len(h.commits)-len(h.After(ts))])}
+}
+
 // At returns the wanted tables as of ts, by id.
 func (h *History) At(ts uint64, wanted Wanted) []*Definition {
 	tables := make(map[int64]*Definition)

@@ -36,6 +36,8 @@ type Definition struct {
 	// importing is the prefixes that imports are filling, in order. importer names one of those.
 	importing []string
 	importer  string
+	// packed has the whole Table, if Commit.Pack has made this one.
+	packed string
 }
 
 // sameKeys reports whether the two are alike in all that their Table leaves out.

@@ -1,0 +1,142 @@
+package tables
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
+)
+
+// Packed excerpts may take one in packedShare of Config.MemoryBytes.
+const packedShare = 2
+
+// excerpt is the history of some tables, for those who must go over it more than once. It never changes.
+type excerpt struct {
+	// wanted and former are what two lists of rules pick. watched is filter.Watched of the first.
+	wanted, watched, former schema.Wanted
+	// Its commits are packed if it took more than one step. packedBytes is their memory.
+	history     schema.History
+	packedBytes int64
+}
+
+type excerptKey struct {
+	rules, former string
+	from          uint64
+}
+
+// keptExcerpt lets a request that has run out of time go on where it was, and spares the next one the reading.
+type keptExcerpt struct {
+	*excerpt
+	used time.Time
+}
+
+func keyOf(rules []string) string { return fmt.Sprintf("%q", rules) }
+
+// excerpt returns one from from until to or later. With no rules, it has every table.
+func (s *Service) excerpt(ctx context.Context, rules, former []string, from, to uint64) (*excerpt, error) {
+	key := excerptKey{keyOf(rules), keyOf(former), from}
+	e := s.longestExcerpt(key, nil)
+	for e == nil || e.history.To < to {
+		if e != nil {
+			if err := s.checkExcerpt(e); err != nil {
+				return nil, err
+			}
+			from = e.history.To
+		}
+		k, err := s.step(ctx, from, to)
+		if err != nil {
+			return nil, err
+		}
+		if e == nil {
+			if e = k.beginExcerpt(rules, former); k.to == to {
+				e.history.Extend(k.between(from, to), to)
+				return e, nil
+			}
+		}
+		s.walk(func() {
+			if e = s.longestExcerpt(key, e); e.history.To < k.to {
+				e = s.longestExcerpt(key, e.extended(k))
+			}
+		})
+	}
+	return e, nil
+}
+
+func (k *known) beginExcerpt(rules, former []string) *excerpt {
+	e, first := &excerpt{wanted: schema.All, watched: schema.All}, make(map[int64]*schema.Definition)
+	if len(rules) > 0 {
+		e.wanted, e.watched = k.selection(rules).wanted, k.selection(filter.Watched(rules)).wanted
+	}
+	for _, change := range k.list(filter.Watched(rules), k.from).Changes {
+		first[change.After.Id] = change.After
+	}
+	earlier := k.selection(former)
+	for _, table := range earlier.at(k.from) {
+		first[table.Id] = table
+	}
+	e.former, e.history = earlier.wanted, *schema.NewHistory(k.from, first)
+	return e
+}
+
+func (e *excerpt) extended(k *known) *excerpt {
+	next, commits := *e, []schema.Commit(nil)
+	for _, commit := range k.between(e.history.To, k.to) {
+		if packed, bytes := commit.Pack(e.has); len(packed.Changes) > 0 || packed.Whole {
+			commits, next.packedBytes = append(commits, packed), next.packedBytes+bytes
+		}
+	}
+	next.history = e.history.Until(e.history.To) // Others may extend e too.
+	next.history.Extend(commits, k.to)
+	return &next
+}
+
+func (e *excerpt) has(database, table string) bool {
+	return e.watched(database, table) || e.former(database, table)
+}
+
+// commits returns those up to ts, which may be packed.
+func (e *excerpt) commits(ts uint64) []schema.Commit {
+	history := e.history.Until(ts)
+	return history.After(0)
+}
+
+func (e *excerpt) trail(to uint64) (trail view.Trail) {
+	for _, commit := range append([]schema.Commit{e.history.List(e.history.From, e.watched)}, e.commits(to)...) {
+		trail = append(trail, func() view.Step { return trailOf(e.watched, commit.Unpacked())[0] })
+	}
+	return trail
+}
+
+// longestExcerpt keeps and returns the longer of e, which may be nil, and the one that was kept.
+func (s *Service) longestExcerpt(key excerptKey, e *excerpt) *excerpt {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if kept := s.excerpts[key].excerpt; e == nil || kept != nil && kept.history.To > e.history.To {
+		e = kept
+	}
+	if e == nil {
+		return nil
+	}
+	if delete(s.excerpts, key); s.packedBytesLocked()+e.packedBytes > s.config.MemoryBytes/packedShare {
+		clear(s.excerpts)
+	}
+	s.excerpts[key] = keptExcerpt{e, time.Now()}
+	return e
+}
+
+func (s *Service) packedBytesLocked() (bytes int64) {
+	for _, kept := range s.excerpts {
+		bytes += kept.packedBytes
+	}
+	return bytes
+}
+
+func (s *Service) checkExcerpt(e *excerpt) error {
+	if room := s.config.MemoryBytes / packedShare; e.packedBytes > room {
+		return lacksRoom("the compressed DDLs of these tables since the position", room)
+	}
+	return nil
+}
