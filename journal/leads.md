@@ -38,7 +38,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Memory
 
-- Seen once, and not traced: a puller of 128 MiB reached 151 while it [refused definitions that did not fit](bugs/definitions-have-no-budget.md). Several followers may load at once, each up to the bound. Its status also blamed the consumer, after the true reason.
 - Seen once: with `GOMAXPROCS=32` on four cores, a puller reached 246 MiB of 256.
 - A process weighs the catalog after loading it, so one that is far too small may pass its limit as it exits.
 - Seen once: three very large creates and an export took a puller to 1,990 MiB of 2,048.
@@ -149,7 +148,6 @@ Stalls and tests:
 - Sorters share memory and disk with no fairness.
 - A piece still waits for its consumer with a message in hand. `cluster wait` ignores `--sinks=only` processes.
 - **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.
-- When definitions fill their share, whichever follower or stream grows next is refused, which may be a healthy one. The refusal may show in statuses that it does not concern.
 - Seen: after etcd was wiped under running pullers, none had exited in 75 s, though rows stopped at 58.
 - Seen: each DDL that needs a scan cost about 1 s of a catch-up, so 40 took 46 s and not 6. With rows of 3 MB and a disk of 64 MiB, one stream was still catching up 100 s after the faults.
 - With a change of rules pending, a stream waits for the definitions before `Opened`, with no heartbeat.

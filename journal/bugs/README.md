@@ -39,7 +39,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
 - [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 - [A sink's parts take more memory than is set aside for them](sink-parts-pass-their-memory.md) (partly fixed)
-- [Definitions that fill their share take a puller of 128 MiB past it](definitions-pass-small-memory.md)
 
 ### Exports, imports and etcd
 
@@ -79,8 +78,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 - [A consumer's copy that goes by tables' names is wrong after a seek](copy-by-name-is-wrong-after-seek.md)
-- [A narrowed subscription cannot seek past more DDLs than fit in memory](advised-seek-is-refused.md)
-- [A consumer that was away for a change of rules and many DDLs gets no stream](changed-rules-never-catch-up.md)
 
 ## Fixed
 
@@ -190,6 +187,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Memory
 
+- [When definitions filled their share, a healthy stream was refused](full-definitions-end-healthy-stream.md)
+- [Definitions that filled their share took a puller of 128 MiB past it](definitions-pass-small-memory.md)
 - [Definitions were under no budget](definitions-have-no-budget.md)
 - [One delete across many nodes took a puller to nearly three times its limit](each-node-takes-its-own-buffer.md)
 - [Every node's stream kept a large message, which no budget counted](each-node-keeps-a-large-message.md)
@@ -225,6 +224,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### What a copy is owed
 
+- [A narrowed subscription could not seek past more DDLs than fit in memory](advised-seek-is-refused.md)
+- [A consumer that was away for a change of rules and many DDLs got no stream](changed-rules-never-catch-up.md)
 - [A change of parts sent old rows to a subscription that had asked for none](more-parts-replay-rows.md)
 - [A rebuilt copy that several parts share keeps keys that are not followed](shared-copy-keeps-unfollowed-keys.md)
 - [Rows that a sink had left in a topic or a receiver escaped the next clear](left-rows-escape-clear.md)

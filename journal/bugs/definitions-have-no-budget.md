@@ -25,7 +25,7 @@
 
 - Counting in `schema.Share`, with a cleanup for each table. The count would lag by a collection, and miss columns that outlive their first table.
 - Keeping the tables that nobody follows encoded. A column would shrink tenfold, but versions could no longer share their partitions.
-- A window that slides over the history for a stream that is behind. A leg needs both ends of its selection in one history, so it could have loaded the tables again for ever, in silence.
+- A window that slides over the history for a stream that is behind. A leg needs both ends of its selection in one history, so it could have loaded the tables again for ever, in silence. It was [built later](changed-rules-never-catch-up.md), with selections that go in steps.
 
 **Cost.** A long backlog of DDLs opens some legs again each time that it fills. A puller whose definitions took over half of its limit, and that got by, now needs a higher one.
 The bounds overlap the buffers' shares, as that of the subscriptions does. Still uncounted are a stream's decoders, at about 130 bytes for each column that has had a row, and one commit's JSON, which after a restore has every table.
