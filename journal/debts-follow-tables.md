@@ -16,7 +16,7 @@ A stream that passes a DDL already makes up for it: a new id is either empty, an
 | The former rules may have passed it | Every table that the rules treat differently at any time up to now | `deliver/tables/compare.go` |
 | The copy goes back behind it | The later changes. `Batches` may not leave them out, and a seek that skips them owes the rows | `tidb/schema/behind.go` |
 
-`publish` refuses a seek or a change that owes fewer rows, clears, rules or changes than its predecessor. It has caught nothing so far. An import is not checked, since its positions come from another history. It is either current, and so owes at least what its successors did, or outdated, and then refills or replays. The random operations and the model of editions import both kinds, and have found no debt that it drops.
+`publish` refuses a seek, a change or an import that owes fewer rows, clears, rules or changes than the state that it was made from. For an import, a claim or a restore that is the export, and an outdated one that wants rows owes them all. It has caught nothing so far.
 
 ## Choices
 
@@ -48,10 +48,11 @@ So `TestACopyIsRightAfterOneOperationBehindADDL` plays those histories by themse
 | DDLs | 140 others, on three later builds | All passed |
 | Imports, first form | 16 | Ten met a safe refusal whose remedy the operators did not follow. One more run met a mistake in following it |
 | Imports | 2001 to 2100 | 97 passed at the first try. Two timed out at PD on a starved machine, and passed once operators repeated such requests. In 2089 the check missed a rescan whose row had changed afterwards, and passed once that was mended |
+| Imports, on `7c657011` | 3001 to 3100 | All passed at the first try, four at once on four cores |
 | DDLs, on `f4bab5e9` | 2001 to 2003 | All fail, with rows that are missing, stale or not rescanned |
 | Imports, on `f4bab5e9` | 2001 to 2003 | All fail at a flag that it lacks. With snapshots for all, two lose imported rows, and one is refused a rescan |
 
 ## What is left
 
-- A copy that [goes by tables' names](bugs/copy-by-name-is-wrong-after-seek.md), or that parts share without the rows' keys, is wrong after a seek. The tests' copy follows the manual.
+- A copy that parts share without the rows' keys is wrong after a seek. The tests' copy follows the manual.
 - If a restored copy has no position at all for a part, that part begins at its acknowledgement. The other parts are refused.

@@ -60,7 +60,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
-- [An upgraded table that began with no snapshot read as whole once some keys had been scanned](upgraded-table-without-snapshot-reads-whole.md)
 
 ### Statuses and alerts
 
@@ -77,7 +76,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 ### What a copy is owed
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
-- [A consumer's copy that goes by tables' names is wrong after a seek](copy-by-name-is-wrong-after-seek.md)
 
 ## Fixed
 
@@ -276,6 +274,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A seek hid the restore of a MySQL replica](seek-hides-mysql-restore.md)
 - [A seek past a reorganization emptied the table](seek-past-reorganization-empties-table.md)
 - [A stream that waited for the definitions was said to have no consumer](held-stream-has-no-consumer.md)
+- [A consumer's copy that went by tables' names was wrong after a seek](copy-by-name-is-wrong-after-seek.md)
 
 ### Exports, imports and etcd
 
@@ -614,6 +613,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A rescan just after a seek left no marker from which to read](rescan-in-seek-spoils-pruning.md)
 - [File sinks wrote to an etcd that was over 75% full](file-sinks-fill-etcd.md)
 - [The manual let a folder with a live table's rows be deleted](dropped-tables-folder-has-live-rows.md)
+- [An upgraded table that began with no snapshot read as whole once some keys had been scanned](upgraded-table-without-snapshot-reads-whole.md)
 
 ### The command line and HTTP
 

@@ -13,4 +13,6 @@ If every data directory goes back too, [nobody knows of the loss](etcd-lost-with
 
 **Test.** `imports.TestALostOrDamagedRecordHasItsTablesScannedAgain`.
 
-On `27a604b1` its script failed once in four runs. It counted three rows, saw a scan under way, and then counted another number. That fits the purge before the scan above, but the copy's end was not seen.
+**Its script can still fail by chance,** as it did once in four runs on `27a604b1`. The table is scanned twice: for the refill, and about 3 s later at the record's new end.
+The script goes by the checkpoint and the state, which in a traced run read as caught up for 0.3 s between the two, though the status named the restore for half of that. It then counts the topic's rows twice, and the second purge can fall in between.
+In that run the topic also had watermarks. Neither partition with rows had one from the first purge until its last row had come again, and the copy ended whole.

@@ -29,5 +29,7 @@ The first leaves only a higher version of the sink, as every `resume` does. The 
 With the three releases' own programs, a table that had dead-lettered a row under `9d9df55` had a watermark under `9638e84`, and none under this one. Its neighbour, which `9638e84` had reloaded, kept its own.
 The cost is that sound tables of that age lose theirs too, until a seek with a snapshot. `catalog.TestACopyThatAReleaseWronglyRecordedAsWholeIsNot` shows it.
 
-**Open** if `9638e84` or `f4bab5e9` exported the guess, and that export was imported. In its new catalog nothing tells it from any other subscription that was moved, so only taking the watermark from all of those would catch it.
-`verify` tells whether a table lacks rows. `catalog.TestAGuessThatWasExportedIsNotTrusted` is expected to fail.
+**The exported guess.** `9638e84` and `f4bab5e9` passed it on in their exports, and in its new catalog nothing tells it from a true record. So a subscription to keys that either of them imported is doubted too, unless it has had all its rows since.
+Their exports are judged by the same rule. Those name the exporting catalog, and sessions count from the last import, so one that was made there and never moved keeps its watermark. So does any subscription to tables, since the release that guessed had none.
+The cost is that a sound table which those releases moved has no watermark, and a folder's markers say that it is partial, until a seek with a snapshot.
+`catalog.TestAGuessThatWasExportedIsNotTrusted` and `TestAGuessThatAnEarlierReleaseImportedIsNotTrusted` show it.

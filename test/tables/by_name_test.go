@@ -9,13 +9,12 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 // placements has the table in which a copy keeps each row.
 type placements map[string]*fairfeedv1.Table
 
-// apply is for a stream with no DDLs or deletes. same says how the copy finds its tables in a list.
+// apply is for a stream with no deletes. same says how the copy finds its tables.
 func (p placements) apply(batch *client.Batch, same func(a, b *fairfeedv1.Table) bool) {
 	for key, kept := range p {
 		i := slices.IndexFunc(batch.Tables, func(listed *fairfeedv1.Table) bool { return same(listed, kept) })
@@ -24,6 +23,15 @@ func (p placements) apply(batch *client.Batch, same func(a, b *fairfeedv1.Table)
 			delete(p, key)
 		} else if i >= 0 {
 			p[key] = batch.Tables[i]
+		}
+	}
+	for key, kept := range p {
+		for _, change := range batch.TableChanges {
+			if change.Before != nil && same(change.Before, kept) {
+				if p[key] = change.After; change.Emptied {
+					delete(p, key)
+				}
+			}
 		}
 	}
 	for row, err := range batch.Rows() {
@@ -44,38 +52,64 @@ func (p placements) compare(s *source) error {
 	return nil
 }
 
-func TestCopiesByIDAndByNameAfterASeekOverASwapOfNames(t *testing.T) {
+func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 	im := startImporter(t)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	source, byID, byName := newSource(t, im.store, *seed), placements{}, placements{}
 	first, second := source.createFilled(), source.createFilled()
 	must(im.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "shop", Tables: []string{"shop.*"}}}))
-	catchUp := func() {
+	catchUp := func(after string) {
+		now := source.now()
 		stream := must(im.api.Subscribe(ctx, "shop", client.Options{}))
 		defer stream.Close()
 		batches := stream.Batches(client.BatchOptions{})
 		defer batches.Close()
-		for batch := new(client.Batch); batch.Watermark == 0; {
+		for batch := new(client.Batch); batch.Watermark < now; {
 			batch = must(batches.Next(ctx))
 			byID.apply(batch, func(a, b *fairfeedv1.Table) bool { return a.Id == b.Id })
 			byName.apply(batch, func(a, b *fairfeedv1.Table) bool { return a.Name == b.Name })
 			stream.Ack(batch.Position)
 		}
 		check(t, stream.Flush(ctx))
-		check(t, byID.compare(source))
+		for by, rows := range map[string]placements{"id": byID, "name": byName} {
+			if err := rows.compare(source); err != nil {
+				t.Fatalf("after %s, by %s: %v", after, by, err)
+			}
+		}
 	}
-	catchUp()
-	check(t, byName.compare(source))
+	seek := func(ts uint64) {
+		must(im.api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "shop", Ts: ts}))
+	}
+	swap := func() {
+		first.name, second.name = second.name, first.name
+		source.commit()
+	}
+	catchUp("the snapshot")
 
-	first.name, second.name = second.name, first.name
+	swap()
+	seek(0)
+	catchUp("a seek past a swap")
+
+	before := source.now()
+	swap()
+	catchUp("a swap")
+	seek(before)
+	catchUp("a seek behind a swap")
+
+	before, name := source.now(), first.name
+	first.name = "archive"
 	source.commit()
-	must(im.api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "shop"}))
-	catchUp()
-	wrong := byName.compare(source)
+	source.createFilled().name = name
+	source.commit()
+	catchUp("a rotation")
+	seek(before)
+	catchUp("a seek behind a rotation")
 
-	must(im.api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "shop", Rolling: true}))
-	catchUp()
-	check(t, byName.compare(source))
-	testtool.KnownIssue(t, "copy-by-name-is-wrong-after-seek", wrong)
+	second.id, second.partitions = source.newID(), nil
+	clear(second.rows)
+	source.commit()
+	seek(0)
+	seek(0)
+	catchUp("two seeks past a truncation")
 }

@@ -29,8 +29,10 @@ type acceptance struct {
 	shape *shape
 	// positions is set for every part, unless it is a create. replaces is what a change or a seek made them from.
 	positions, replaces Progress
-	// owedByDefinitions is what a seek owes for the DDLs and the changes of rules that no stream will meet now.
-	owedByDefinitions keys.Set
+	// exported is what an import made them from.
+	exported entry
+	// alsoOwed is what neither of those shows: a seek's rows for the DDLs and the changes of rules that no stream will meet now, or an import's refill.
+	alsoOwed keys.Set
 	// previous is an earlier state of an import that the catalog has, or nil.
 	previous *Subscription
 	// prepare, if set, completes the head or the shape once the acceptance has its timestamp.

@@ -24,6 +24,8 @@ type Definitions interface {
 	TableKeys(ctx context.Context, set keys.Set) keys.Set
 	// Skipped returns the keys that a stream of sub would clear or scan for the DDLs and imports above from, and up to to.
 	Skipped(ctx context.Context, sub *Subscription, from, to uint64) (keys.Set, error)
+	// Renamed returns the keys whose rows a copy of some time from from to to misplaces, if it matches the tables at ts by their names.
+	Renamed(ctx context.Context, sub *Subscription, from, ts, to uint64) (keys.Set, error)
 	// Compare returns how sub's rules differ from former ones, at any time from ts until now.
 	Compare(ctx context.Context, sub *Subscription, former Rules, ts uint64) (Difference, error)
 }
@@ -90,11 +92,17 @@ func (s *Subscription) RewoundFrom() uint64 {
 // mayHaveTakenOver reports whether s's sink may keep whole tables although it has had no snapshot, as after TiCDC.
 func (s *Subscription) mayHaveTakenOver() bool { return s.SinkKind().Mirrors || s.SinkKind().ByAddress }
 
-// owedByDefinitions returns the rows that a generation which begins at ts owes, although e's positions do not say so yet.
-func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, ts, safepoint uint64) (keys.Set, error) {
-	from, edition := e.progress.Slowest().TS, e.progress.oldestEdition()
+// mayGoByNames reports whether somebody else's program keeps a whole copy of s's tables. Nothing shows how that reads a list of them.
+func (s *Subscription) mayGoByNames() bool {
+	return len(s.Tables) > 0 && s.WantsRows() && (!s.IsSink() || s.SinkKind().GetsLists)
+}
+
+// owedByDefinitions returns the rows that a seek's generation owes, although e's positions do not say so yet.
+func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, request seek, safepoint, now uint64) (keys.Set, error) {
+	ts, from, edition := request.ts, e.progress.Slowest().TS, e.progress.oldestEdition()
+	byNames := e.sub.mayGoByNames() && request.move == nil
 	_, ofRules := e.sub.shape.editions.splitTables(edition)
-	if !c.hasDefinitions() || ts <= from && len(ofRules) == 0 {
+	if !c.hasDefinitions() || ts <= from && len(ofRules) == 0 && !byNames {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
@@ -105,9 +113,14 @@ func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, ts, safepoint 
 	}
 	var owed keys.Set
 	var err error
-	isGone := from < safepoint || e.sub.Lost
+	isGone := min(from, ts) < safepoint || e.sub.Lost
 	if !isGone {
 		owed, err = c.owedBetween(ctx, e.sub, edition, from, ts)
+	}
+	if !isGone && err == nil && byNames {
+		var renamed keys.Set // The copy may be anywhere beyond its position.
+		renamed, err = c.config.Definitions().Renamed(ctx, e.sub, min(from, ts), ts, now)
+		owed = owed.Union(renamed.Subtract(e.sub.ChangesOnlyKeys()))
 	}
 	if isGone || status.Code(err) == codes.OutOfRange {
 		unasked := tableKeys.Intersect(e.sub.ChangesOnlyKeys())

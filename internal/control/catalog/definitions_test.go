@@ -22,7 +22,10 @@ import (
 // The ids of the tables of which fakeDefinitions tells.
 const addedID, changedID, skippedID = 1, 2, 3
 
-type fakeDefinitions struct{ err error }
+type fakeDefinitions struct {
+	err     error
+	renamed keys.Set
+}
 
 func (*fakeDefinitions) TableKeys(_ context.Context, set keys.Set) keys.Set {
 	return set.Clip(schema.TableKeys)
@@ -30,6 +33,10 @@ func (*fakeDefinitions) TableKeys(_ context.Context, set keys.Set) keys.Set {
 
 func (d *fakeDefinitions) Skipped(context.Context, *Subscription, uint64, uint64) (keys.Set, error) {
 	return keys.Set{row.Range(skippedID)}, d.err
+}
+
+func (d *fakeDefinitions) Renamed(context.Context, *Subscription, uint64, uint64, uint64) (keys.Set, error) {
+	return d.renamed, d.err
 }
 
 func (d *fakeDefinitions) Compare(context.Context, *Subscription, Rules, uint64) (Difference, error) {
@@ -222,6 +229,56 @@ func TestNoStateIsPublishedThatOwesLess(t *testing.T) {
 		a := &acceptance{name: "orders", head: sub.reaccept(sub.head), shape: sub.shape, replaces: acked, positions: Progress{next}}
 		_, err := w.publish(w.ctx, a, sub)
 		wantError(t, err, codes.Internal, "would drop "+dropped)
+	}
+}
+
+func TestAnImportThatWouldDropADebtIsNotPublished(t *testing.T) {
+	w := newWorld(t)
+	w.consume("orders")
+	w.settle("orders")
+	sub := w.change(Change{Name: "orders", Rescan: keys.Set{span("b", "c")}, Remove: keys.Set{span("x", "z")}})
+	export, acked := must(w.Export(w.ctx)), w.Progress(sub)[0]
+	check(t, w.Delete(w.ctx, "orders"))
+	for _, c := range []struct {
+		dropped  string
+		outdated bool
+		next     PartProgress
+	}{
+		{"rows", false, PartProgress{TS: sub.Edition, edition: sub.Edition}},
+		{"a clear", false, PartProgress{TS: acked.TS, edition: sub.Edition}},
+		{"changes", false, PartProgress{TS: acked.TS + 1}},
+		{"rows", true, acked},
+	} {
+		in := must(w.parseExport(export))[0]
+		in.deleted = must(w.readTombstone(w.ctx, &in.acceptance))
+		check(t, w.review(w.ctx, []*imported{in}, false))
+		editions := in.shape.editions
+		in.since.isOutdated = c.outdated
+		check(t, w.stage(w.ctx, &in.acceptance))
+		in.positions, in.shape.editions = Progress{c.next}, editions
+		_, err := w.publish(w.ctx, &in.acceptance, nil)
+		wantError(t, err, codes.Internal, "would drop "+c.dropped)
+	}
+}
+
+func TestASeekBringsRenamedTablesOnlyToWholeCopiesThatMayGoByNames(t *testing.T) {
+	const renamedID = 4
+	for name, test := range map[string]struct {
+		start fairfeedv1.SubscriptionSpec_Start
+		sink  string
+		want  []int64
+	}{
+		"a consumer":   {fairfeedv1.SubscriptionSpec_ROLLING, "", []int64{renamedID}},
+		"a webhook":    {fairfeedv1.SubscriptionSpec_ROLLING, "https://example.com/hook", []int64{renamedID}},
+		"a replica":    {fairfeedv1.SubscriptionSpec_ROLLING, "postgres://db/shop", nil},
+		"only changes": {fairfeedv1.SubscriptionSpec_NOW, "", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newShopWorld(t, test.start, test.sink)
+			w.definitions.renamed = keys.Set{row.Range(renamedID)}
+			must(w.Seek(w.ctx, w.Cached("shop"), w.Cached("shop").StartTS, false, admission.Census{}))
+			w.wantRowsOf(test.want...)
+		})
 	}
 }
 

@@ -199,7 +199,7 @@ func (c *Catalog) decodeHead(ctx context.Context, name string, kv *mvccpb.KeyVal
 	if len(head.Sessions) != len(shape.parts) {
 		return nil, damaged(string(kv.Key))
 	}
-	c.forgetGuess(head, shape)
+	c.forgetStoredGuess(head, shape)
 	return newSubscription(name, head, shape, kv.ModRevision), nil
 }
 

@@ -1,13 +1,11 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -40,15 +38,53 @@ func TestACopyThatAReleaseWronglyRecordedAsWholeIsNot(t *testing.T) {
 
 // An export has the guess in the same field as a true record.
 func TestAGuessThatWasExportedIsNotTrusted(t *testing.T) {
+	var catalogID uint64
+	upgrade := func(w *world) { catalogID = w.fake.Advance(time.Second) }
+	move := func(w *world) { w.reimport(must(w.Export(w.ctx))) }
+	reload := func(w *world) { must(w.SeekRolling(w.ctx, w.Cached("s"), 0, admission.Census{})) }
+	type steps []func(*world)
+	for name, c := range map[string]struct {
+		steps  steps
+		format uint32
+		whole  bool
+	}{
+		"made in its catalog":    {nil, 4, true},
+		"older than its catalog": {steps{upgrade}, 4, false},
+		"reloaded since":         {steps{upgrade, reload}, 4, true},
+		"moved before":           {steps{move}, 4, false},
+		"reloaded, then moved":   {steps{reload, move}, 4, false},
+		"moved, then reloaded":   {steps{move, reload}, 4, true},
+		"moved by this release":  {steps{move}, exportVersion, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			catalogID = w.ID()
+			w.createTable()
+			for _, step := range c.steps {
+				w.fake.Advance(time.Second)
+				step(w)
+			}
+			export := must(w.Export(w.ctx))
+			export.FormatVersion, export.Subscriptions[0].SkippedRows = c.format, false
+			export.CatalogId = catalogID
+			w.fake.Advance(time.Second)
+			w.reimport(export)
+			if whole := !must(w.deaf().Refresh(w.ctx, "s")).SkippedRows(); whole != c.whole {
+				t.Errorf("that it is whole is %t", whole)
+			}
+		})
+	}
+}
+
+func TestAGuessThatAnEarlierReleaseImportedIsNotTrusted(t *testing.T) {
 	w := newWorld(t)
 	w.createTable()
 	w.fake.Advance(time.Second)
-	must(w.Seek(w.ctx, w.Cached("s"), 0, false, admission.Census{}))
-	exported := must(w.Export(w.ctx)).Subscriptions[0]
-	exported.SkippedRows = false
-	var wrong error
-	if !must(parseExported(exported)).head.GetSkippedRows() {
-		wrong = errors.New("it has skipped changes, and is whole")
+	export := must(w.Export(w.ctx))
+	if !w.storeAsWhole(w.reimport(export)).SkippedRows() {
+		t.Error("it is whole")
 	}
-	testtool.KnownIssue(t, "upgraded-table-without-snapshot-reads-whole", wrong)
+	if w.storeAsWhole(w.reimport(export)).SkippedRows() {
+		t.Error("it is not whole, though an outdated import has refilled it")
+	}
 }

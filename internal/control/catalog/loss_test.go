@@ -10,7 +10,7 @@ import (
 )
 
 func (w *world) reimport(export *fairfeedv1.Export) *Subscription {
-	check(w.t, w.Delete(w.ctx, "orders"))
+	check(w.t, w.Delete(w.ctx, export.Subscriptions[0].Spec.Name))
 	return must(w.Import(w.ctx, export, noCensus))[0]
 }
 

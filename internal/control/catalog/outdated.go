@@ -192,16 +192,18 @@ func (in *imported) hasDestinationOf(sub *Subscription) bool {
 }
 
 // refilledAfter reports whether each of s's keys was asked for again, or added, after ts.
-func (s *Subscription) refilledAfter(ts uint64) bool {
-	stale := s.Ranges
-	for _, edit := range s.shape.editions.after(ts) {
+func (s *shape) refilledAfter(ts uint64) bool {
+	stale := s.ranges
+	for _, edit := range s.editions.after(ts) {
 		stale = stale.Subtract(edit.rescan).Subtract(edit.fromStore())
 	}
 	return len(stale) == 0
 }
 
 // OwesRefill reports whether a part that has acknowledged so much will clear and send all its rows, whatever its destination holds.
-func (s *Subscription) OwesRefill(acked PartProgress) bool { return s.refilledAfter(acked.edition) }
+func (s *Subscription) OwesRefill(acked PartProgress) bool {
+	return s.shape.refilledAfter(acked.edition)
+}
 
 // ImportUndid reports whether a sink's stored position is from after the export that s was imported from, and nothing
 // has been asked for since that would make its destination whole again. The export was then wrongly taken for current.
@@ -214,7 +216,7 @@ func (s *Subscription) ImportUndid(token []byte) bool {
 	later := reader.Generation > s.Generation || reader.Generation == s.Generation && !editions.knows(reader.Edition)
 	// An edit is forgotten only once every part has gone on past it.
 	storedTS := max(reader.Epoch, reader.Edition)
-	return later && storedTS >= editions.base && !s.refilledAfter(storedTS)
+	return later && storedTS >= editions.base && !s.shape.refilledAfter(storedTS)
 }
 
 // Strays returns the keys that a part must delete from its sink's destination before it delivers anything, but only where the

@@ -94,23 +94,27 @@ func (p Progress) owesSnapshot(head *catalogv1.Head) bool {
 	})
 }
 
-// checkOwed fails if a seek or a change would leave the copy owed less than before. A request waives the rows of the keys that
-// it removes, and a seek the changes that it passes. So a rule that is forgotten elsewhere costs a request, and no rows.
+// checkOwed fails if a seek, a change or an import would leave the copy owed less than before. A request waives the rows of the keys
+// that it removes, and a seek the changes that it passes. So a rule that is forgotten elsewhere costs a request, and no rows.
 func (a *acceptance) checkOwed(previous *Subscription) error {
-	if a.replaces == nil {
+	before := a.exported
+	if a.replaces != nil {
+		before = entry{sub: previous, progress: a.replaces}
+	}
+	if before.sub == nil {
 		return nil
 	}
-	before, after := entry{sub: previous, progress: a.replaces}, entry{sub: newSubscription(a.name, a.head, a.shape, 0), progress: a.positions}
-	_, rulesBefore := previous.shape.editions.splitTables(before.progress.oldestEdition())
+	after := entry{sub: newSubscription(a.name, a.head, a.shape, 0), progress: a.positions}
+	_, rulesBefore := before.sub.shape.editions.splitTables(before.progress.oldestEdition())
 	_, rulesAfter := a.shape.editions.splitTables(after.progress.oldestEdition())
-	isSeek := after.sub.Generation != previous.Generation
+	isSeek := after.sub.Generation != before.sub.Generation
 	var dropped string
 	switch {
-	case len(before.allOwedRows().Union(a.owedByDefinitions).Intersect(after.sub.Ranges).Subtract(after.allOwedRows())) > 0:
+	case len(before.allOwedRows().Union(a.alsoOwed).Intersect(after.sub.Ranges).Subtract(after.allOwedRows())) > 0:
 		dropped = "rows"
 	case len(before.owedClears().clear.Subtract(after.sub.Ranges).Subtract(after.owedClears().clear)) > 0:
 		dropped = "a clear"
-	case !isSeek && len(rulesAfter) < len(rulesBefore):
+	case !isSeek && len(rulesAfter) < len(rulesBefore) && len(a.alsoOwed) == 0: // A refill stands for them all.
 		dropped = "a change of rules"
 	case !isSeek && after.passesChangesOf(before):
 		dropped = "changes"

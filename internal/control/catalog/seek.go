@@ -24,7 +24,7 @@ type seek struct {
 	// place is that sink's topic or receiver. toReplica says that it needs whole tables.
 	place     string
 	toReplica bool
-	// owed is acceptance.owedByDefinitions, once ts is known.
+	// owed is acceptance.alsoOwed, once ts is known.
 	owed keys.Set
 }
 
@@ -87,10 +87,10 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 	var heard uint64
 	a.prepare = func(now uint64) (err error) {
 		if request.ts = staged.StartTs; request.ts <= now && (!request.snapshot || len(request.unscannedKeys(sub)) > 0) {
-			if request.owed, err = c.owedByDefinitions(ctx, e, request.ts, safepoint); err != nil {
+			if request.owed, err = c.owedByDefinitions(ctx, e, request, safepoint, now); err != nil {
 				return err
 			}
-			a.owedByDefinitions = request.owed
+			a.alsoOwed = request.owed
 		}
 		shape.editions = sub.shape.editions.forReplay(request.ts, c.horizonAt(now, safepoint))
 		shape.editions.changesOnly = shape.editions.changesOnly.Intersect(request.unscannedKeys(sub))

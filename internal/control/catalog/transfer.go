@@ -259,6 +259,9 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 		if err != nil {
 			return nil, about(exported.GetSpec().GetName(), err)
 		}
+		if export.FormatVersion <= lastFormatWithGuesses {
+			in.forgetExportedGuess(export.CatalogId)
+		}
 		names[in.name], ids[in.head.Id] = true, true
 		all = append(all, in)
 	}
@@ -315,7 +318,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	if in.shape, err = parseShape(exported, spec.Ranges); err != nil {
 		return nil, err
 	}
-	in.head.SkippedRows = new(exported.SkippedRows || in.epoch == 0) // Formats 1 and 2 do not say.
+	in.head.SkippedRows, in.head.SkipsChecked = new(exported.SkippedRows || in.epoch == 0), true // Formats 1 and 2 do not say.
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
 	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(in.epoch, in.shape.editions.current(), in.head.StartTs))
 	in.stamp, in.hasStamp, in.head.SinkPlace = max(exported.Stamp, in.epoch, in.head.ExportedEpoch), exported.Stamp != 0, exported.SinkPlace
@@ -326,6 +329,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		}
 		in.positions, in.head.Sessions = append(in.positions, acked), append(in.head.Sessions, part.Session)
 	}
+	in.exported = entry{sub: newSubscription(in.name, proto.CloneOf(in.head), new(*in.shape), 0), progress: slices.Clone(in.positions)}
 	in.prepare = func(now uint64) error {
 		// The export does not know what was numbered after it.
 		in.head.ImportTs = now
@@ -336,6 +340,9 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 			return inFuture(latest, now)
 		}
 		in.head.SinkReceipts = in.receipts(exported.SinkReceipts, now)
+		if in.needsRefill() {
+			in.alsoOwed = in.shape.ranges
+		}
 		if in.since.isOutdated {
 			in.makeGood(now)
 		}

@@ -14,6 +14,8 @@ type Kind struct {
 	Mirrors bool
 	// ByAddress says that its readers know no ids and no renames, and find a table's rows by its name and its key.
 	ByAddress bool
+	// GetsLists says that its readers match a list of the tables to their copy, as a consumer does.
+	GetsLists bool
 	// Nameless says that it cannot say who it is, so any two URIs may lead to it.
 	Nameless bool
 }
@@ -21,7 +23,7 @@ type Kind struct {
 var (
 	database = Kind{KeepsPositions: true, Mirrors: true}
 	folder   = Kind{KeepsPositions: true}
-	webhook  = Kind{Nameless: true}
+	webhook  = Kind{GetsLists: true, Nameless: true}
 
 	byScheme = map[string]Kind{
 		"kafka": {ByAddress: true},
