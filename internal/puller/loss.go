@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -15,6 +16,14 @@ func (p *Puller) runFeed(ctx context.Context) {
 		}
 	}
 	p.feed.Run(ctx)
+}
+
+// recordOfSplits returns nil in a process that only runs sinks.
+func (p *Puller) recordOfSplits() catalog.Splits {
+	if p.splits == nil {
+		return nil
+	}
+	return p.splits
 }
 
 // failLost fails the subscriptions of keys that the store has lost, and only then accepts their new shard.

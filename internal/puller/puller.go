@@ -189,7 +189,7 @@ func (p *Puller) openCatalog(ctx context.Context) (err error) {
 	p.catalog, err = catalog.Open(ctx, catalog.Config{
 		Etcd: p.etcd, EtcdTLS: etcdTLS, CompactEtcd: len(config.Etcd) > 0, Store: p.store, HoldTTL: config.HoldTTL, Logger: config.Logger,
 		Smallest: p.smallestMember, Ledger: p.pdEtcd, Witness: scratch.NewNotebook(config.DataDir), Self: config.Advertise + " on " + host, LeaseTerm: lease.Term,
-		Definitions: p.definitions,
+		Definitions: p.definitions, Splits: p.recordOfSplits,
 	})
 	if err != nil {
 		return err
@@ -231,7 +231,7 @@ func (p *Puller) assemble(now uint64) {
 		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.bufferShare(feedShare), Now: now, Lost: p.failLost,
 		OnNodeLost: func() { p.legs.Beat() }, Logger: config.Logger, Metrics: config.Metrics,
 	})
-	p.splits = &splits.Record{Etcd: p.etcd, Feed: p.feed, Subscribed: p.subscribed.Load}
+	p.splits = &splits.Record{Etcd: p.etcd, Feed: p.feed, Store: p.store, Subscribed: p.subscribed.Load}
 	p.headroom = headroom.New(headroom.Config{
 		Self: config.Advertise, Memory: p.bufferShare(backfillShare), Echo: p.store.Echo,
 		Sockets: &p.sockets, Feeds: p.eachFeed, Alarm: p.alarm, LinkQueue: p.setWires,

@@ -3411,6 +3411,8 @@ type ExportedSubscription struct {
 	ReplayedFromTs uint64 `protobuf:"varint,103,opt,name=replayed_from_ts,json=replayedFromTs,proto3" json:"replayed_from_ts,omitempty"`
 	// Tells the consumers that had been taken over from those that the import ends. It is opaque.
 	Takeovers []byte `protobuf:"bytes,104,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// Its keys within these ranges had shards that had been split or merged. An import fails it if an unsafe recovery has replaced one.
+	SplitKeys []*KeyRange `protobuf:"bytes,105,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// The other names under which the spec's columns and where hold for its tables and columns. It is opaque.
 	Lineage []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Set for a sink of files or PostgreSQL, once it has acknowledged.
@@ -3676,6 +3678,13 @@ func (x *ExportedSubscription) GetReplayedFromTs() uint64 {
 func (x *ExportedSubscription) GetTakeovers() []byte {
 	if x != nil {
 		return x.Takeovers
+	}
+	return nil
+}
+
+func (x *ExportedSubscription) GetSplitKeys() []*KeyRange {
+	if x != nil {
+		return x.SplitKeys
 	}
 	return nil
 }
@@ -7682,7 +7691,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xe7\v\n" +
+	"\x11_old_cluster_gone\"\x9d\f\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -7724,7 +7733,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"sink_place\x18e \x01(\tR\tsinkPlace\x12%\n" +
 	"\x0ereplayed_stamp\x18f \x01(\x04R\rreplayedStamp\x12(\n" +
 	"\x10replayed_from_ts\x18g \x01(\x04R\x0ereplayedFromTs\x12\x1c\n" +
-	"\ttakeovers\x18h \x01(\fR\ttakeovers\x12\x18\n" +
+	"\ttakeovers\x18h \x01(\fR\ttakeovers\x124\n" +
+	"\n" +
+	"split_keys\x18i \x03(\v2\x15.fairfeed.v1.KeyRangeR\tsplitKeys\x12\x18\n" +
 	"\alineage\x18x \x01(\fR\alineage\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
@@ -8300,104 +8311,105 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	14,  // 47: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
 	14,  // 48: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
 	1,   // 49: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	44,  // 50: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	45,  // 51: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	7,   // 52: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	14,  // 53: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	14,  // 54: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	14,  // 55: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	14,  // 56: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	14,  // 57: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	48,  // 58: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	15,  // 59: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	82,  // 60: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	14,  // 61: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	14,  // 62: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	52,  // 63: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	53,  // 64: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	57,  // 65: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	58,  // 66: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	59,  // 67: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	60,  // 68: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	16,  // 69: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	16,  // 70: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	16,  // 71: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	61,  // 72: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	64,  // 73: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	65,  // 74: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	55,  // 75: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	16,  // 76: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	54,  // 77: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	8,   // 78: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	56,  // 79: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	54,  // 80: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	62,  // 81: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	14,  // 82: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	62,  // 83: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	9,   // 84: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	63,  // 85: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	63,  // 86: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	67,  // 87: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	66,  // 88: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	67,  // 89: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	67,  // 90: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	68,  // 91: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	68,  // 92: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	69,  // 93: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	10,  // 94: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	70,  // 95: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	11,  // 96: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	63,  // 97: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	83,  // 98: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	12,  // 99: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	84,  // 100: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	77,  // 101: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	79,  // 102: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	80,  // 103: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	81,  // 104: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	76,  // 105: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	13,  // 106: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	24,  // 107: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	78,  // 108: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	25,  // 109: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	24,  // 110: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	85,  // 111: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	14,  // 112: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	31,  // 113: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	32,  // 114: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	34,  // 115: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	35,  // 116: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	36,  // 117: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	38,  // 118: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	27,  // 119: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	39,  // 120: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	41,  // 121: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	42,  // 122: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	30,  // 123: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	50,  // 124: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	71,  // 125: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	73,  // 126: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	74,  // 127: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	18,  // 128: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	33,  // 129: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	18,  // 130: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 131: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 132: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 133: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	28,  // 134: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	40,  // 135: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	42,  // 136: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	33,  // 137: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	33,  // 138: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	51,  // 139: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	72,  // 140: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	75,  // 141: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	75,  // 142: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	128, // [128:143] is the sub-list for method output_type
-	113, // [113:128] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	14,  // 50: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
+	44,  // 51: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	45,  // 52: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	7,   // 53: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	14,  // 54: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	14,  // 55: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	14,  // 56: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	14,  // 57: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	14,  // 58: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	48,  // 59: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	15,  // 60: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	82,  // 61: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	14,  // 62: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 63: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	52,  // 64: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	53,  // 65: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	57,  // 66: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	58,  // 67: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	59,  // 68: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	60,  // 69: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	16,  // 70: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	16,  // 71: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	16,  // 72: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	61,  // 73: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	64,  // 74: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	65,  // 75: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	55,  // 76: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	16,  // 77: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	54,  // 78: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	8,   // 79: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	56,  // 80: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	54,  // 81: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	62,  // 82: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	14,  // 83: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	62,  // 84: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	9,   // 85: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	63,  // 86: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	63,  // 87: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	67,  // 88: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	66,  // 89: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	67,  // 90: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	67,  // 91: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	68,  // 92: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	68,  // 93: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	69,  // 94: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	10,  // 95: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	70,  // 96: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	11,  // 97: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	63,  // 98: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	83,  // 99: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	12,  // 100: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	84,  // 101: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	77,  // 102: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	79,  // 103: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	80,  // 104: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	81,  // 105: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	76,  // 106: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	13,  // 107: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	24,  // 108: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	78,  // 109: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	25,  // 110: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	24,  // 111: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	85,  // 112: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	14,  // 113: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	31,  // 114: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	32,  // 115: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	34,  // 116: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	35,  // 117: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	36,  // 118: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	38,  // 119: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	27,  // 120: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	39,  // 121: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	41,  // 122: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	42,  // 123: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	30,  // 124: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	50,  // 125: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	71,  // 126: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	73,  // 127: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	74,  // 128: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	18,  // 129: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	33,  // 130: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	18,  // 131: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 132: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 133: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 134: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	28,  // 135: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	40,  // 136: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	42,  // 137: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	33,  // 138: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	33,  // 139: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	51,  // 140: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	72,  // 141: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	75,  // 142: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	75,  // 143: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	129, // [129:144] is the sub-list for method output_type
+	114, // [114:129] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }

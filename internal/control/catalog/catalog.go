@@ -65,7 +65,9 @@ type Config struct {
 	Smallest func() (puller string, room int64)
 	// Definitions need the catalog, and so come later. A process that neither seeks subscriptions nor opens streams has none.
 	Definitions func() Definitions
-	Logger      *slog.Logger
+	// Splits is like Definitions.
+	Splits func() Splits
+	Logger *slog.Logger
 }
 
 // Catalog is safe for concurrent use. Its cached reads (All, Cached, Progress,

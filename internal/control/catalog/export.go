@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // A page of an export ends before it passes either of these, unless one subscription does so alone.
@@ -30,10 +31,16 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 	}
 	placed, _ := c.placedHold()
 	export.Holds, export.CatalogId = termsOf(placed), c.meta.CatalogId
+	var split keys.Set
+	if splits := c.splits(); splits != nil {
+		split = splits.Known()
+	}
 	page, more := c.Page(after)
 	for _, listed := range page {
 		if e := c.entry(listed.Name); e.sub != nil {
-			export.Subscriptions = append(export.Subscriptions, e.export())
+			exported := e.export()
+			exported.SplitKeys = e.sub.Ranges.Outline(split.Meeting(e.sub.Ranges.Span())).Proto()
+			export.Subscriptions = append(export.Subscriptions, exported)
 		}
 	}
 	if more {

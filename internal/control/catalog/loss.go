@@ -2,17 +2,33 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
+// Splits is the record of the keys whose shards are past version 1. Only an unsafe recovery takes a key back there.
+type Splits interface {
+	Known() keys.Set
+	// Unsplit asks the store for the shards at version 1 that overlap set.
+	Unsplit(ctx context.Context, set keys.Set) (keys.Set, error)
+}
+
+func (c *Catalog) splits() Splits {
+	if c.config.Splits == nil {
+		return nil
+	}
+	return c.config.Splits()
+}
+
 // FailLost fails the subscriptions that follow keys whose data the store has lost, and ends their
-// streams with reason. Only a seek clears that. It spares generations accepted after noticedTS, so it may be repeated.
+// streams with reason. Only a seek clears that. It spares those created or sought after noticedTS, so it may be repeated.
 func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint64, reason string) error {
 	affected := func(sub *Subscription) bool {
-		return !sub.Lost && sub.head.AcceptTs <= noticedTS && sub.Ranges.Overlaps(lost)
+		beganLater := sub.placedTS() > noticedTS && sub.placedTS() != sub.ImportTS()
+		return !sub.Lost && !beganLater && sub.Ranges.Overlaps(lost)
 	}
 	if err := c.Sync(ctx); err != nil {
 		return err
@@ -40,12 +56,33 @@ func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint6
 	})
 }
 
+// findRebuilt looks for the losses that no puller could notice, since the subscription was in no catalog.
+func (c *Catalog) findRebuilt(ctx context.Context, all []*imported) error {
+	splits := c.splits()
+	if splits == nil {
+		return nil
+	}
+	rebuilt, err := splits.Unsplit(ctx, keys.NewSet(slices.Concat(each(all, func(in *imported) keys.Set { return in.split })...)...))
+	if err != nil {
+		return unavailable("%v", err)
+	}
+	for _, in := range all {
+		in.isRebuilt = slices.ContainsFunc(in.split, rebuilt.Overlaps)
+	}
+	return nil
+}
+
 // recallLoss fails a state from before the store lost some of its data, unless somebody has answered that loss and it sends all its rows again.
 // Until then a copy may have the only rows that are left.
 func (in *imported) recallLoss(claim *catalogv1.Claim) {
-	if in.head.Lost || claim.GetLossStamp() <= in.stamp || !claim.Lost && in.needsRefill() {
+	var when string
+	switch isKnown := claim.GetLossStamp() > in.stamp; {
+	case in.head.Lost || isKnown && !claim.Lost && in.needsRefill() || !isKnown && !in.isRebuilt:
 		return
+	case isKnown:
+		when = "at " + describeTS(claim.LossStamp)
+	default:
+		when = "since the export"
 	}
-	in.head.Lost = true
-	in.head.Failure = "the store was found to have lost some of its data at " + describeTS(claim.LossStamp) + "; seek with a snapshot to go on"
+	in.head.Lost, in.head.Failure = true, "the store was found to have lost some of its data "+when+"; seek with a snapshot to go on"
 }

@@ -7,6 +7,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func (w *world) reimport(export *fairfeedv1.Export) *Subscription {
@@ -69,4 +70,26 @@ func TestALostShardFailsNoImportThatMakesUpForIt(t *testing.T) {
 		t.Errorf("an export that sends its rows again has failed: %s", sub.Failure)
 	}
 	w.wantGoesOn("orders", 0, true)
+}
+
+func TestOnlyASeekAnswersALossThatHasBeenNoticed(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*world)
+		fails     bool
+	}{
+		"a change":  {func(w *world) { w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}}) }, true},
+		"an import": {func(w *world) { w.reimport(must(w.Export(w.ctx))) }, true},
+		"a seek":    {func(w *world) { must(w.Seek(w.ctx, w.Cached("orders"), 0, true, admission.Census{})) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+			noticed := w.fake.Advance(time.Second)
+			c.meanwhile(w)
+			check(t, w.FailLost(w.ctx, span("m", "n"), noticed, "the store lost m"))
+			if failed := w.Cached("orders").Lost; failed != c.fails {
+				t.Errorf("that it has failed is %t", failed)
+			}
+		})
+	}
 }

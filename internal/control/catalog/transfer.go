@@ -98,6 +98,9 @@ type imported struct {
 	isMend, mayFail bool
 	since           hindsight
 	refusal         error
+	// split is its keys whose shards were past version 1 at the export. isRebuilt says that some no longer are.
+	split     keys.Set
+	isRebuilt bool
 	// result is set once the subscription is known to be in the catalog.
 	result *Subscription
 	// staged is set while the acceptance may and must be abandoned.
@@ -127,6 +130,9 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 		return nil, err
 	}
 	missing := slices.DeleteFunc(slices.Clone(all), func(in *imported) bool { return in.result != nil })
+	if err := c.findRebuilt(ctx, missing); err != nil {
+		return nil, err
+	}
 	err = c.review(ctx, missing, export.Claim)
 	for _, in := range missing {
 		err = cmp.Or(err, in.refusal)
@@ -329,6 +335,10 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		}
 		in.positions, in.head.Sessions = append(in.positions, acked), append(in.head.Sessions, part.Session)
 	}
+	if in.split, err = parseKeys(exported.SplitKeys, nil); err != nil {
+		return nil, err
+	}
+	in.split = in.split.Intersect(spec.Ranges)
 	in.exported = entry{sub: newSubscription(in.name, proto.CloneOf(in.head), new(*in.shape), 0), progress: slices.Clone(in.positions)}
 	in.prepare = func(now uint64) error {
 		// The export does not know what was numbered after it.

@@ -5,15 +5,18 @@
 package splits
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 const (
@@ -31,19 +34,49 @@ type Feed interface {
 	Unfollowed(keys.Set) keys.Set
 }
 
+// Store is tikv.Store.
+type Store interface {
+	Lookup(ctx context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, _ error)
+}
+
 // Record is safe for concurrent use.
 type Record struct {
-	Etcd *clientv3.Client
-	Feed Feed
+	Etcd  *clientv3.Client
+	Feed  Feed
+	Store Store
 	// Subscribed returns the keys of all subscriptions, or nil until they are known. No other key is
 	// remembered, or a loss that nobody was there to notice would fail a later subscription.
 	Subscribed func() *keys.Set
+
+	known atomic.Pointer[keys.Set]
 
 	mu sync.Mutex
 	// followed is the keys that the feed has now at a shard past version 1. It has no news of them
 	// when they are subscribed anew, or when etcd loses the record, so they are offered at every exchange.
 	followed keys.Set
 	pages    pages
+}
+
+// Known returns the record as of the last exchange.
+func (r *Record) Known() keys.Set { return *cmp.Or(r.known.Load(), new(keys.Set)) }
+
+// Unsplit asks the store for the shards at version 1 that overlap set.
+func (r *Record) Unsplit(ctx context.Context, set keys.Set) (keys.Set, error) {
+	var unsplit []keys.Range
+	for len(set) > 0 {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		routes, rest, err := r.Store.Lookup(call, set, tikv.MaxLookup)
+		if cancel(); err != nil {
+			return nil, err
+		}
+		for _, route := range routes {
+			if route.Version <= 1 {
+				unsplit = append(unsplit, route.Range)
+			}
+		}
+		set = rest
+	}
+	return keys.NewSet(unsplit...), nil
 }
 
 // Run exchanges news between the feed and etcd until ctx ends, and once more then.
@@ -79,6 +112,7 @@ func (r *Record) Sync(ctx context.Context, rebuilt keys.Set) (writtenBytes int, 
 		}
 		if err == nil {
 			r.Feed.SetSplit(next)
+			r.known.Store(&next)
 		}
 		return writtenBytes, err
 	}
