@@ -11,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
@@ -34,6 +35,17 @@ func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options,
 			}
 			return s.push(ctx, event)
 		},
+	}
+	push, hasBegun := out.Event, false
+	out.Event = func(response *fairfeedv1.SubscribeResponse) error {
+		if !hasBegun && response.GetOpened() == nil { // A heartbeat says why no puller merges. The stream then begins like one that broke at once.
+			owed := keys.SetFromProto(plan.Unscanned).Intersect(keys.SetFromProto(plan.Ranges))
+			if err := push(merge.Opened(plan, len(owed) > 0)); err != nil {
+				return err
+			}
+		}
+		hasBegun = true
+		return push(response)
 	}
 	if options.Gateway {
 		return pipeline.Relayed(ctx, s.request, out, c.readGateway)

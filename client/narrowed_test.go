@@ -36,7 +36,11 @@ func TestAStreamThatNoPullerMergesSaysWhy(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for _, options := range []client.Options{{}, {Gateway: true}} {
-		for stream, said := f.subscribe(options), ""; !strings.Contains(said, "no memory"); {
+		stream := f.subscribe(options)
+		if first, err := stream.Next(ctx); err != nil || first.Kind != client.Opened {
+			t.Fatalf("it begins with %+v, %v", first, err)
+		}
+		for said := ""; !strings.Contains(said, "no memory"); {
 			event, err := stream.Next(ctx)
 			if err != nil {
 				t.Fatal(err)

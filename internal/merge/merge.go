@@ -141,15 +141,19 @@ func (m *merger) begin(ctx context.Context) {
 	m.recut(ctx, m.layouts.current.Load(), nil)
 }
 
+// Opened returns the first event of a plan's stream.
+func Opened(plan *pullerv1.Plan, inSnapshot bool) *fairfeedv1.SubscribeResponse {
+	reader := plan.Reader
+	return &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Opened{Opened: &fairfeedv1.Opened{
+		Session: reader.Session, Generation: reader.Generation, Edition: reader.Edition, Epoch: reader.Epoch,
+		ResumeTs: plan.ResumeTs, Snapshot: inSnapshot, PreviousValues: plan.PreviousValues, Part: reader.Part, Keys: plan.Keys,
+		KeysOnly: plan.KeysOnly,
+	}}}
+}
+
 // announce sends Opened, and what the consumer must delete before it goes on.
 func (m *merger) announce() error {
-	reader := m.Plan.Reader
-	opened := &fairfeedv1.Opened{
-		Session: reader.Session, Generation: reader.Generation, Edition: reader.Edition, Epoch: reader.Epoch,
-		ResumeTs: m.at.TS, Snapshot: m.inSnapshot, PreviousValues: m.Plan.PreviousValues, Part: reader.Part, Keys: m.Plan.Keys,
-		KeysOnly: m.Plan.KeysOnly,
-	}
-	err := m.emit(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Opened{Opened: opened}})
+	err := m.emit(Opened(m.Plan, m.inSnapshot))
 	for i := 0; i < len(m.Plan.Preface) && err == nil; i++ {
 		err = m.emit(m.Plan.Preface[i])
 	}

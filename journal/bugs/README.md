@@ -382,6 +382,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A pause after a restore of etcd hid every setting of a later export](pause-hides-exported-settings.md)
 - [A cluster that was cut off from PD started a sink that another had claimed](cut-off-cluster-starts-claimed-sink.md)
 - [A step of PD's clock ended the wait for a witness](clock-step-ends-roll-call.md)
+- [A shard that was lost between an export and its import went unnoticed](shard-lost-before-import.md)
 
 ### Consumers, takeovers and gateways
 
@@ -428,6 +429,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [After a loss of etcd, successors no longer waited for some pullers' leases](takeover-overlaps-after-lost-etcd.md)
 - [A watermark came again over a table that had just been emptied](watermark-repeats-over-emptied-table.md)
 - [The Python example acknowledged unread rows, and overstated clears](python-example-acknowledges-unread-rows.md)
+- [A Go consumer's stream began with a heartbeat](heartbeat-before-opened.md)
 
 ### Destinations that are behind, or another's
 

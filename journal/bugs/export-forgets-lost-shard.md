@@ -8,6 +8,6 @@
 
 **Fix.** The name's claim keeps the stamp of the last loss, before the new shard is accepted. An earlier state fails as the original did, unless a seek has answered the loss and the import sends all rows again.
 
-**Cost.** Two fields in a claim, which an earlier release drops when it rewrites one. A loss that no puller notices, as while the subscription is deleted, still leaves no record.
+**Cost.** Two fields in a claim, which an earlier release drops when it rewrites one. A loss while the subscription is deleted is [found at its import](shard-lost-before-import.md).
 
 **Test.** `catalog.TestAStateFromBeforeALostShardFailsToo` and `TestALostShardFailsNoImportThatMakesUpForIt`.
