@@ -76,7 +76,9 @@ func (r *roster) learn(layout *pullerv1.Layout) *pullerv1.Layout {
 	if proto.Equal(layout, r.layout) {
 		return r.layout
 	}
-	r.layout, r.all = layout, slices.Clone(r.seeds)
+	if r.all = slices.Clone(r.seeds); layout.Version != 0 { // or it has only addresses
+		r.layout = layout
+	}
 	for _, slice := range layout.Slices {
 		for _, address := range slice.Pullers {
 			if !slices.Contains(r.all, address) {

@@ -17,7 +17,7 @@ import (
 
 // read merges the pullers' legs itself, unless options or the plan leave that to a puller.
 func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options, s *Stream) error {
-	source := c.source(budget.New(cmp.Or(options.MemoryBytes, defaultMemoryBytes)))
+	source := c.source(s.request.Name, budget.New(cmp.Or(options.MemoryBytes, defaultMemoryBytes)))
 	source.Sorting.Disk = diskOrDefault(options.Disk)
 	source.Open = func(ctx context.Context, request *fairfeedv1.SubscribeRequest) (_ *pullerv1.Plan, err error) {
 		plan, err = c.open(ctx, request)
@@ -65,14 +65,15 @@ func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options,
 }
 
 // source lacks only Open.
-func (c *Client) source(memory *budget.Bytes) pipeline.Source {
-	return pipeline.Source{Merge: merge.Config{Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c}, Memory: memory}, ThroughPuller: c.readNarrowed}
+func (c *Client) source(name string, memory *budget.Bytes) pipeline.Source {
+	return pipeline.Source{Merge: merge.Config{Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c, name}, Memory: memory}, ThroughPuller: c.readNarrowed}
 }
 
 // directCluster reads from each puller itself, and asks any of them for the layout.
 type directCluster struct {
 	merge.Remote
 	client *Client
+	name   string
 }
 
 // Layout makes one call for all of a client's streams, which learn of a change at the same moment.
@@ -83,7 +84,7 @@ func (d directCluster) Layout(ctx context.Context, version uint64) (*pullerv1.La
 	}
 	_, err, _ := d.client.layoutCalls.Do("", func() (any, error) {
 		address, _ := conn.pick()
-		layout, err := d.client.puller.GetLayout(ctx, new(pullerv1.GetLayoutRequest))
+		layout, err := d.client.puller.GetLayout(ctx, &pullerv1.GetLayoutRequest{Name: d.name})
 		switch {
 		case err != nil:
 		case layout.Version > version:

@@ -35,7 +35,7 @@ func (c *Client) With(option grpc.DialOption) *Client {
 // FindPullers asks any puller where the others are, as a stream does by itself.
 func (c *Client) FindPullers(ctx context.Context) error {
 	layout, err := c.puller.GetLayout(ctx, new(pullerv1.GetLayoutRequest))
-	if err == nil && layout.Version > c.conn.latestLayout().Version {
+	if err == nil && (layout.Version == 0 || layout.Version > c.conn.latestLayout().Version) {
 		c.conn.learn(layout)
 	}
 	return err
@@ -58,7 +58,7 @@ func (c *Client) Relay(
 	s.relayed = true
 	defer context.AfterFunc(ctx, func() { s.cancel(status.FromContextError(ctx.Err()).Err()) })()
 
-	source := c.source(memory)
+	source := c.source(request.Name, memory)
 	source.Open, source.Sorting, source.Merge.Plain = c.openRelayed, sorting, true
 	plan.Layout = c.conn.learn(plan.Layout)
 	err = source.Run(s.life, request, plan, pipeline.ToMessages(func(event *fairfeedv1.SubscribeResponse) error { return s.relay(event, send) }))

@@ -3,6 +3,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -32,4 +33,14 @@ func TestAConsumersTokenReadsNoLegOfANarrowedSubscription(t *testing.T) {
 	var plan struct{ Reader json.RawMessage }
 	check(t, json.Unmarshal([]byte(sh.ok(call("Open", `{"name": "orders", "peek": true}`))), &plan))
 	sh.fails(call("Read", fmt.Sprintf(`{"leg": {"reader": %s}, "from_puller": true}`, plan.Reader)), "only a puller may read its legs")
+
+	// Slices end at the keys of any rows. A layout with no version has only addresses.
+	sh.ok(`fairfeed subscription create eu-some --table 'shop.*' --where 'tenant = 1'` + as + `admin.token`)
+	sh.prints(call("GetLayout", `{"name": "orders"}`), "version")
+	sh.fails(call("GetLayout", `{"name": "lake"}`), "does not cover")
+	for _, command := range []string{call("GetLayout", `{}`), call("GetLayout", `{"name": "eu-some"}`), call("Open", `{"name": "eu-some", "peek": true}`)} {
+		if answer := sh.ok(command); strings.Contains(answer, "version") || !strings.Contains(answer, puller) {
+			t.Errorf("%s answers %s", command, answer)
+		}
+	}
 }

@@ -134,7 +134,8 @@ func (o *oldestRows) narrow(checkpoint client.Event) (client.Event, error) {
 		}
 	}
 	// Only a rolling snapshot's row can be from below the floor, and it is enough that its key is unscanned again.
-	at.TS, at.Unscanned = max(min(at.TS, owed.from-1), o.floor), at.Unscanned.Union(owed.unscanned)
+	at = at.AlsoUnscanned(owed.unscanned)
+	at.TS = max(min(at.TS, owed.from-1), o.floor)
 	o.floor = at.TS
 	if at.TS < checkpoint.TS || len(at.Unscanned) > 0 {
 		checkpoint.TS, checkpoint.Watermark = at.TS, 0

@@ -17,6 +17,8 @@ type Narrowing struct {
 	ComparesBytes bool
 	// StoredBytes is the size of Rules in the catalog.
 	StoredBytes int
+	// Seal is set if the rules withhold rows. It hides their keys in a position.
+	Seal func(token []byte) ([]byte, error)
 	// KeepLineage stores that of Rules.
 	KeepLineage func(context.Context) error
 	// Stopped is told why the rules let the stream go no further than ts.
@@ -42,6 +44,9 @@ func (t *tableStream) narrowTo(ctx context.Context, n *Narrowing) {
 	stop := func(ts uint64, err error) error {
 		n.Stopped(ts, status.Convert(err).Message())
 		return status.Error(codes.FailedPrecondition, status.Convert(err).Message())
+	}
+	if n.Seal != nil {
+		t.out = concealing(t.out, n.Seal)
 	}
 	tracer, stream, send := view.NewTracer(n.Rules, t.schemaTS), view.NewStream(n.Rules, n.ComparesBytes), t.out.Changes
 	t.schemas.amend = func(changes []*schemaChange) error {

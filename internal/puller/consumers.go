@@ -25,8 +25,8 @@ type consumers struct {
 	leases  *lease.Service
 }
 
-// Open admits a consumer.
-func (c consumers) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
+// open admits a consumer. The plan is for a puller's eyes only.
+func (c consumers) open(ctx context.Context, request *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	open := c.Service.Open
 	if request.AnyPart && request.Session == 0 {
 		open = c.openAnyPart

@@ -42,7 +42,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	if err := g.checkPeer(ctx, request.Name); err != nil {
 		return err
 	}
-	plan, err := pipeline.AwaitPlan(ctx, request, g.consumers.Open, stream.Send)
+	plan, err := pipeline.AwaitPlan(ctx, request, g.consumers.open, stream.Send)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	source := pipeline.Source{
 		Merge: merge.Config{Ranges: g.shareRanges, Cluster: cluster, Memory: g.memory, Spare: g.cluster.spare(relay), Plain: request.Protocol == 0},
-		Open:  g.consumers.Open, Sorting: g.sorting, Narrow: g.narrow,
+		Open:  g.consumers.open, Sorting: g.sorting, Narrow: g.narrow,
 	}
 	run := func(send lease.Send) error { return source.Run(ctx, request, plan, pipeline.ToMessages(send)) }
 	if request.Peek || request.Protocol != 0 {

@@ -41,6 +41,11 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 	if n.Rules, err = sub.Rules().View(); err != nil {
 		return nil, err
 	}
+	if sub.Rules().WithholdRows() {
+		if n.Seal, err = p.catalog.Sealer(ctx, sub); err != nil {
+			return nil, err
+		}
+	}
 	if n.Rules.LacksLineage() {
 		if err := p.gateway.BeginLineage(ctx, sub, n.Rules); err != nil {
 			return nil, err

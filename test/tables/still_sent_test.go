@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
@@ -32,25 +31,6 @@ func TestNoEarlierShadowTableLetsWithheldRowsOut(t *testing.T) {
 	for _, name := range []string{"some", "none"} {
 		testtool.KnownIssue(t, "earlier-shadow-table-is-sent-whole", f.prints(t, "fairfeed consume "+name+" --until now", "SECRET"))
 	}
-}
-
-func TestNoPositionHasTheKeyOfAWithheldRow(t *testing.T) {
-	t.Parallel()
-	f := startFront(t)
-	s := f.createDatabase(t, "shop")
-	s.run(`CREATE TABLE cards (number VARBINARY(20) PRIMARY KEY, tenant INT);
-		INSERT INTO cards WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 900) SELECT CONCAT('SECRET', i), 2 FROM n`)
-	s.landed()
-	f.expect(t, `fairfeed subscription create s --table shop.cards --where 'tenant = 1' --scan-rate 30`)
-	stream := must(f.api.Subscribe(t.Context(), "s", client.Options{}))
-	defer stream.Close()
-	var leak error
-	for event := (client.Event{}); event.Watermark == 0 && leak == nil; {
-		if event = must(stream.Next(t.Context())); strings.Contains(string(event.Position), "SECRET") {
-			leak = errors.New("a position has one")
-		}
-	}
-	testtool.KnownIssue(t, "position-has-withheld-key", leak)
 }
 
 func TestAnAddedTableShowsItsScanAtOnce(t *testing.T) {

@@ -18,6 +18,8 @@ type Census struct {
 	Marks []Mark
 	// Sections divide the shards in order. There are none if their sizes are unknown.
 	Sections []Section
+	// Uncut is ranges in which no part may begin, since that would show one of their keys. It is not stored.
+	Uncut keys.Set
 }
 
 // Section is a run of shards, with the store's estimate of what they hold.

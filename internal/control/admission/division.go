@@ -59,7 +59,7 @@ func (d Division) Overlay(other Division, spans keys.Set) Division {
 
 // Outgrown reports whether the hashed keys of d have come to make a snapshot much dearer than a new division would.
 func (c Census) Outgrown(d Division) bool {
-	return c.Count(d.Hashed())*uint64(len(d)-1) > 2*balanceMultiple*c.freeReads()
+	return c.Count(d.Hashed().Subtract(c.Uncut))*uint64(len(d)-1) > 2*balanceMultiple*c.freeReads()
 }
 
 func (c Census) freeReads() uint64 { return max(freeReads, c.Shards/shardsPerRead) }
@@ -92,10 +92,18 @@ func (c Census) Divide(set keys.Set, parts int) Division {
 	for {
 		division, excess := deal(runs, parts)
 		if excess == nil || spent+excess.shards*rereads > balanceMultiple*c.freeReads() {
-			return division
+			return division.hashing(c.Uncut)
 		}
 		excess.hashed, spent = true, spent+excess.shards*rereads
 	}
+}
+
+// hashing returns d with each of ranges going by hash, unless one part has all of it.
+func (d Division) hashing(ranges keys.Set) Division {
+	ranges = slices.DeleteFunc(slices.Clone(ranges), func(r keys.Range) bool {
+		return slices.ContainsFunc(d, func(spans keys.Set) bool { return slices.Equal(spans.Clip(r), keys.Set{r}) })
+	})
+	return d.Overlay(make(Division, len(d)), ranges)
 }
 
 // runs covers the whole key space.

@@ -78,3 +78,12 @@ func TestHashedKeysThatHaveGrownLargeAreOutgrown(t *testing.T) {
 		t.Error("a thousand shards would each be read four times")
 	}
 }
+
+func TestNoPartBeginsInAnUncutRange(t *testing.T) {
+	census := count(600, 10)
+	census.Uncut = keys.Set{{Start: key(10), End: key(20)}, {Start: key(100), End: key(400)}}
+	division := census.Divide(keys.Set{keys.Everything}, 4)
+	if hashed := division.Hashed().Intersect(census.Uncut); !slices.Equal(hashed, census.Uncut[1:]) || census.Outgrown(division) {
+		t.Errorf("of those ranges it hashes %v, and is outgrown: %v", hashed, census.Outgrown(division))
+	}
+}

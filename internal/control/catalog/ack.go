@@ -16,7 +16,7 @@ import (
 // Among thousands of consumers it waits its turn for the write budget; if ctx ends first, the position
 // may still be stored. Run must be running.
 func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
-	reader, acked, err := position.Decode(token)
+	reader, _, err := position.Decode(token)
 	switch {
 	case err != nil:
 		return invalid("%v", err)
@@ -43,6 +43,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 		if err := c.checkServed(ctx, e.sub); err != nil { // A restored head has sessions that may have ended.
 			return err
 		}
+		_, acked, _ := e.sub.PositionKey().Open(token) // It has been decoded once.
 		at := e.sub.shape.editions.advance(acked, reader.Edition)
 		stored := e.progress[reader.Part]
 		if at.TS > stored.TS || reader.Edition > stored.edition { // A DDL, an import or new rules may have brought rows.

@@ -7,6 +7,7 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // Splits is the record of the keys whose shards are past version 1. Only an unsafe recovery takes a key back there.
@@ -40,6 +41,10 @@ func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint6
 		_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
 			if !affected(current) {
 				return nil
+			}
+			reason := reason
+			if current.Rules().WithholdRows() {
+				reason = strings.ReplaceAll(reason, lost.String(), row.Widen(lost).String())
 			}
 			head.Lost, head.Failure = true, strings.ToValidUTF8(reason, "?")+"; seek with a snapshot to go on"
 			if c.judgementOf(current).verdict >= needsEpoch {

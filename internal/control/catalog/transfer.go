@@ -46,7 +46,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.Hashed, out.CreatedDigest = !contiguous || sub.Edition != 0, sub.head.CreatedDigest
 	editions := sub.shape.editions
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()
-	out.SinkReceipts, out.Lineage = e.exportedReceipts(), sub.head.Lineage
+	out.SinkReceipts, out.Lineage, out.PositionKey = e.exportedReceipts(), sub.head.Lineage, sub.head.PositionKey
 	out.ChangesOnlyKeys = editions.changesOnly.Proto()
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
@@ -309,7 +309,10 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		return nil, invalid("its takeovers are damaged; remove that field")
 	}
 	in.head.UpdateUnixMs, in.head.Ended = exported.UpdateUnixMs, takeovers.Ended
-	in.head.Lineage = exported.Lineage
+	if size := len(exported.PositionKey); size != 0 && size != position.KeyBytes {
+		return nil, invalid("its position_key is damaged; remove that field")
+	}
+	in.head.Lineage, in.head.PositionKey = exported.Lineage, exported.PositionKey
 	if _, err := rulesIn(in.head).View(); err != nil {
 		return nil, err
 	}

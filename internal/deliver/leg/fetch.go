@@ -75,7 +75,7 @@ func (l *leg) sendJob(ctx context.Context, job *backfill.Job, request *backfill.
 		case err != nil:
 			return err
 		case !open:
-			return jobError(job.Err())
+			return l.jobError(job.Err())
 		}
 		if err := l.sendPages(ctx, request, pages, spare); err != nil {
 			return err
@@ -84,10 +84,12 @@ func (l *leg) sendJob(ctx context.Context, job *backfill.Job, request *backfill.
 	}
 }
 
-func jobError(err error) error {
+func (l *leg) jobError(err error) error {
 	switch gone, isGone := errors.AsType[*backfill.GoneError](err); {
 	case isGone:
 		return status.Error(codes.OutOfRange, gone.Error())
+	case errors.Is(err, backfill.ErrRowTooLarge) && l.sub.Load().Rules().WithholdRows():
+		return change.TooLarge(backfill.ErrRowTooLarge.Error() + "; a subscription that withholds no rows would name its key")
 	case errors.Is(err, backfill.ErrRowTooLarge):
 		return change.TooLarge(err.Error())
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // Open admits a consumer. It checks everything before it takes over, so a bad request fences nobody.
@@ -93,6 +94,9 @@ func (s *Service) Open(ctx context.Context, request *fairfeedv1.SubscribeRequest
 	if err != nil {
 		return nil, err
 	}
+	if sub.Rules().WithholdRows() { // The consumer sees its bounds.
+		ahead = position.Droppable(ahead, &pullerv1.Plan{Reader: reader, Rolling: plan.Rolling, Unscanned: row.WidenAll(keys.SetFromProto(plan.Unscanned)).Proto()})
+	}
 	if ahead = position.Droppable(ahead, plan); len(ahead) > 0 {
 		plan.Ahead = ahead.Proto()
 	}
@@ -153,7 +157,7 @@ func (s *Service) enter(ctx context.Context, reader *pullerv1.Reader, sub *catal
 
 // readPosition decodes the request's position, and makes reader of its generation, edition and division.
 func (s *Service) readPosition(ctx context.Context, request *fairfeedv1.SubscribeRequest, sub *catalog.Subscription, reader *pullerv1.Reader) (*position.Position, error) {
-	issued, at, err := position.Decode(request.Position)
+	issued, at, err := sub.PositionKey().Open(request.Position)
 	switch {
 	case err != nil:
 		return nil, status.Error(codes.InvalidArgument, err.Error())
@@ -219,6 +223,7 @@ func (s *Service) plan(ctx context.Context, sub *catalog.Subscription, reader *p
 		s.config.Catalog.NoteReturn(sub, reader.Part, s.config.Feed.Now())
 	}
 	at, ranges := start.At, sub.Parts[reader.Part].Ranges
+	start.Clear = sub.ConcealedClear(reader.Part, start.Clear)
 	return &pullerv1.Plan{
 		Reader: reader, Ranges: ranges.Proto(), ResumeTs: at.TS, Unscanned: ranges.Outline(at.Unscanned).Proto(),
 		SnapshotRows: at.Rows, SnapshotBytes: at.Bytes, Keys: shareOfTables(sub, reader.Part),

@@ -8,7 +8,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // hearingPatience ends before the command line gives up.
@@ -35,7 +37,14 @@ func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscription
 		return nil, s.refuse(err)
 	}
 	change.CheckClear = func(uri string) error { return s.checkClear(ctx, uri, true) }
-	sub, err := afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.Change(ctx, change, s.takeCensus) })
+	count := func(ctx context.Context, set keys.Set) (admission.Census, error) {
+		census, err := s.takeCensus(ctx, set)
+		if sub := s.cfg.Catalog.Cached(change.Name); err == nil && sub != nil && change.Parts > 1 {
+			census.Uncut, err = s.withheldKeys(ctx, sub.Rules())
+		}
+		return census, err
+	}
+	sub, err := afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.Change(ctx, change, count) })
 	if err != nil {
 		return nil, s.refuse(err)
 	}

@@ -170,6 +170,9 @@ func addNarrowing(out *fairfeedv1.Subscription, standing catalog.Standing) {
 	if reason := standing.Subscription.Stopped(standing.Progress); reason != "" && out.State < fairfeedv1.Subscription_PAUSED {
 		out.State, out.StateReason = fairfeedv1.Subscription_FAILED, "its stream has stopped: "+reason
 	}
+	if standing.Subscription.Rules().WithholdRows() {
+		concealRanges(out)
+	}
 	inherited, held := standing.Subscription.Inherited()
 	if len(held) > 0 {
 		out.StateReason = join(out.StateReason, "it holds back what may have withheld data, until `change --add-table` names it: "+monitor.Some(held))

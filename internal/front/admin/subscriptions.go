@@ -60,6 +60,10 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	case spec.Options.Parts > 1:
 		census, err = s.takeCensus(ctx, followed)
 	}
+	if rules := catalog.RulesOf(spec.Options); err == nil && spec.Options.Parts > 1 {
+		rules.Lineage = spec.Lineage
+		census.Uncut, err = s.withheldKeys(ctx, rules)
+	}
 	if err == nil {
 		sub, err = afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.Create(ctx, spec, census) })
 	}
@@ -101,6 +105,9 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 		census, err = s.admit(ctx, snapshotRequest{followed, req.Rolling, sub.ScanRowsPerSecond, sub.Priority})
 	} else if err == nil {
 		census, err = s.countOwed(ctx, sub, followed, req.Ts)
+	}
+	if err == nil && len(sub.Parts) > 1 {
+		census.Uncut, err = s.withheldKeys(ctx, sub.Rules())
 	}
 	if err == nil && req.Rolling {
 		sub, err = s.cfg.Catalog.SeekRolling(ctx, sub, req.Ts, census)

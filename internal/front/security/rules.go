@@ -100,8 +100,11 @@ func (g grant) mayName(request any) error {
 	}
 	var name string
 	switch r := request.(type) {
-	case *pullerv1.GetLayoutRequest,
-		*grpc_reflection_v1.ServerReflectionRequest,
+	case *pullerv1.GetLayoutRequest:
+		if name = r.GetName(); name == "" {
+			return nil
+		}
+	case *grpc_reflection_v1.ServerReflectionRequest,
 		*grpc_reflection_v1alpha.ServerReflectionRequest: //nolint:staticcheck // Older tools speak only this version.
 		return nil
 	case *pullerv1.HoldRequest:

@@ -39,6 +39,8 @@ type Position struct {
 	Widened, Cleared bool
 	// Origin is set if it is Widened and not Cleared, unless an earlier release issued it.
 	Origin *Origin
+	// sealed has the exact ranges, for a Key to open.
+	sealed *pullerv1.Sealed
 }
 
 // Origin is a position of some edition, with only the owed keys that may still need a clear.
@@ -75,9 +77,11 @@ func (p Position) WidenedIn(plan *pullerv1.Plan) Position {
 }
 
 // Encode returns the token for reader at p.
-func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
+func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) { return encodeBody(p.body(reader)) }
+
+func (p Position) body(reader *pullerv1.Reader) *pullerv1.Token {
 	body := &pullerv1.Token{
-		Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes, Widened: p.Widened, Cleared: p.Cleared,
+		Reader: reader, Ts: p.TS, Unscanned: p.Unscanned.Proto(), SnapshotRows: p.Rows, SnapshotBytes: p.Bytes, Widened: p.Widened, Cleared: p.Cleared, Sealed: p.sealed,
 	}
 	if since := p.OwedSince.Proto(); proto.Size(since) <= maxOwedSinceBytes {
 		body.OwedSince = since
@@ -85,7 +89,7 @@ func Encode(reader *pullerv1.Reader, p Position) ([]byte, error) {
 	if origin := p.Origin; origin != nil {
 		body.Origin = &pullerv1.Origin{Edition: origin.Edition, Ts: origin.TS, Uncleared: origin.Uncleared.Proto()}
 	}
-	return encodeBody(body)
+	return body
 }
 
 // WithTS returns token as it would be at another timestamp.
@@ -114,14 +118,18 @@ func Decode(token []byte) (*pullerv1.Reader, Position, error) {
 	if err != nil {
 		return nil, Position{}, err
 	}
+	return body.Reader, fromBody(body), nil
+}
+
+func fromBody(body *pullerv1.Token) Position {
 	p := Position{
 		TS: body.Ts, Unscanned: keys.SetFromProto(body.Unscanned), Rows: body.SnapshotRows, Bytes: body.SnapshotBytes,
-		Widened: body.Widened, Cleared: body.Cleared, OwedSince: keys.TimelineFromProto(body.OwedSince),
+		Widened: body.Widened, Cleared: body.Cleared, OwedSince: keys.TimelineFromProto(body.OwedSince), sealed: body.Sealed,
 	}
 	if origin := body.Origin; origin != nil {
 		p.Origin = &Origin{Edition: origin.Edition, TS: origin.Ts, Uncleared: keys.SetFromProto(origin.Uncleared)}
 	}
-	return body.Reader, p, nil
+	return p
 }
 
 func decodeBody(token []byte) (*pullerv1.Token, error) {

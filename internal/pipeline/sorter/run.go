@@ -16,9 +16,9 @@ type run struct {
 	sorted bool
 	// level counts the merges that its rows have been through.
 	level int
-	// The rows up to droppedTS are gone, as are those that rewinds void.
+	// The rows up to droppedTS are gone, as are the changes that have been rewound, from voidFrom on.
 	droppedTS uint64
-	rewinds   []rewind
+	voidFrom  keys.Timeline
 }
 
 // chunk is some rows, of which the lowest has the rank first. If it is in a file, encoded is nil until it is read.
@@ -29,12 +29,6 @@ type chunk struct {
 	memory  int64
 	file    *spillFile
 	extent  scratch.Extent
-}
-
-// rewind voids the changes above ts in ranges, which come again.
-type rewind struct {
-	ranges keys.Set
-	ts     uint64
 }
 
 // newRun takes memory for at least one row.
@@ -58,8 +52,8 @@ func (r *run) skipChunk() { r.chunks[0], r.chunks = chunk{}, r.chunks[1:] }
 
 // has reports whether one of r's rows is still held.
 func (r *run) has(row *change.Change) bool {
-	for _, void := range r.rewinds {
-		if row.Op != fairfeedv1.Change_SNAPSHOT && row.CommitTS > void.ts && void.ranges.Contains(string(row.Key)) {
+	if len(r.voidFrom) > 0 && row.Op != fairfeedv1.Change_SNAPSHOT {
+		if from := r.voidFrom.At(row.Key); from != 0 && row.CommitTS >= from {
 			return false
 		}
 	}
@@ -67,7 +61,7 @@ func (r *run) has(row *change.Change) bool {
 }
 
 // hasAllFrom reports whether has is true of every row from ts on.
-func (r *run) hasAllFrom(ts uint64) bool { return ts > r.droppedTS && len(r.rewinds) == 0 }
+func (r *run) hasAllFrom(ts uint64) bool { return ts > r.droppedTS && len(r.voidFrom) == 0 }
 
 func (c *chunk) read() ([]byte, error) {
 	if c.encoded != nil {

@@ -86,9 +86,10 @@ func (s *Sorter) Newest() (ts uint64) {
 
 // Rewind forgets the changes above ts in ranges, but no snapshot rows.
 func (s *Sorter) Rewind(ranges keys.Set, ts uint64) {
+	void := keys.Timeline{{Range: keys.Everything, TS: ts + 1}}.Only(ranges)
 	for _, r := range s.runs {
 		if r.newest() > ts {
-			r.rewinds = append(r.rewinds, rewind{ranges, ts})
+			r.voidFrom = r.voidFrom.Earliest(void)
 		}
 	}
 }
@@ -127,7 +128,7 @@ func (s *Sorter) SortedThrough(ts uint64) iter.Seq2[[]byte, error] {
 				yield(nil, err)
 				return
 			}
-			copies = append(copies, &run{chunks: slices.Clone(chunks), droppedTS: r.droppedTS, rewinds: r.rewinds})
+			copies = append(copies, &run{chunks: slices.Clone(chunks), droppedTS: r.droppedTS, voidFrom: r.voidFrom})
 		}
 		take := func(encoded []byte, at rank) bool { return at.commitTS <= ts && yield(encoded, nil) }
 		if err := merge(copies, take, (*run).skipChunk); err != nil {

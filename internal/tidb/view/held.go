@@ -54,6 +54,12 @@ func (r *Rules) hasSucceeded(table *fairfeedv1.Table, hold *catalogv1.Alias, ts 
 // Sends reports whether streams show a table that the rules for tables accept.
 func (r *Rules) Sends(table *fairfeedv1.Table) bool { return !r.of(table).isHeld() }
 
+// WithholdsRows reports whether streams may leave out some rows of a table, or all.
+func (r *Rules) WithholdsRows(table *fairfeedv1.Table) bool {
+	v := r.of(table)
+	return v.isHeld() || slices.ContainsFunc(v.rules, (*rule).picksRows)
+}
+
 // Sent is Sends for former rules, which may or may not have known of the table's later names.
 func (r *Rules) Sent(table *fairfeedv1.Table) (surely, possibly bool) {
 	knowing, unknowing := r.Sends(table), !r.asOf(table, r.ts).isHeld()

@@ -70,7 +70,7 @@ func (r *rows) matches(buffer *row.Buffer, key, value []byte) (bool, error) {
 	buffer.Reset()
 	values, err := r.decoder.Decode(buffer, key, value)
 	if failure, ok := errors.AsType[*row.Error](err); ok {
-		failure.Err = errUnreadable // The decoder's own words may have the value.
+		failure.Key, failure.Err = nil, errUnreadable // The row may be withheld, and the decoder's own words may have its value.
 	}
 	return err == nil && !slices.ContainsFunc(r.tests, func(test func([]row.Value) bool) bool { return !test(values) }), err
 }

@@ -44,7 +44,9 @@ type Token struct {
 	// Added by a sink that stores the position with its rows.
 	Receipt *v1.SinkReceipt `protobuf:"bytes,15,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// Set by the client in a batch's position, which is stored in one transaction with its rows.
-	OfBatch       bool `protobuf:"varint,23,opt,name=of_batch,json=ofBatch,proto3" json:"of_batch,omitempty"`
+	OfBatch bool `protobuf:"varint,23,opt,name=of_batch,json=ofBatch,proto3" json:"of_batch,omitempty"`
+	// If set, the ranges above are widened to whole tables, since their bounds could be the keys of withheld rows.
+	Sealed        *Sealed `protobuf:"bytes,24,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,67 @@ func (x *Token) GetOfBatch() bool {
 	return false
 }
 
+func (x *Token) GetSealed() *Sealed {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+type Sealed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A Token with the exact ranges, under AES-GCM with the subscription's key.
+	Ranges []byte `protobuf:"bytes,1,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	// What a consumer has added to unscanned since.
+	Unscanned     []*v1.KeyRange `protobuf:"bytes,2,rep,name=unscanned,proto3" json:"unscanned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sealed) Reset() {
+	*x = Sealed{}
+	mi := &file_fairfeed_puller_v1_position_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sealed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sealed) ProtoMessage() {}
+
+func (x *Sealed) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_position_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
+func (*Sealed) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_position_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Sealed) GetRanges() []byte {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Sealed) GetUnscanned() []*v1.KeyRange {
+	if x != nil {
+		return x.Unscanned
+	}
+	return nil
+}
+
 // An earlier position, which says what a widened one has yet to clear.
 type Origin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +245,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_fairfeed_puller_v1_position_proto_msgTypes[1]
+	mi := &file_fairfeed_puller_v1_position_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +257,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_position_proto_msgTypes[1]
+	mi := &file_fairfeed_puller_v1_position_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +270,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_position_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_puller_v1_position_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Origin) GetEdition() uint64 {
@@ -235,7 +298,7 @@ var File_fairfeed_puller_v1_position_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xaa\x04\n" +
+	"!fairfeed/puller/v1/position.proto\x12\x12fairfeed.puller.v1\x1a\x1ffairfeed/puller/v1/puller.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xde\x04\n" +
 	"\x05Token\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
@@ -250,7 +313,11 @@ const file_fairfeed_puller_v1_position_proto_rawDesc = "" +
 	"\n" +
 	"owed_since\x18\a \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\towedSince\x122\n" +
 	"\areceipt\x18\x0f \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\x12\x19\n" +
-	"\bof_batch\x18\x17 \x01(\bR\aofBatch\"g\n" +
+	"\bof_batch\x18\x17 \x01(\bR\aofBatch\x122\n" +
+	"\x06sealed\x18\x18 \x01(\v2\x1a.fairfeed.puller.v1.SealedR\x06sealed\"U\n" +
+	"\x06Sealed\x12\x16\n" +
+	"\x06ranges\x18\x01 \x01(\fR\x06ranges\x123\n" +
+	"\tunscanned\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\"g\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x123\n" +
@@ -268,29 +335,32 @@ func file_fairfeed_puller_v1_position_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_position_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_position_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_fairfeed_puller_v1_position_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_fairfeed_puller_v1_position_proto_goTypes = []any{
 	(*Token)(nil),          // 0: fairfeed.puller.v1.Token
-	(*Origin)(nil),         // 1: fairfeed.puller.v1.Origin
-	(*Reader)(nil),         // 2: fairfeed.puller.v1.Reader
-	(*v1.KeyRange)(nil),    // 3: fairfeed.v1.KeyRange
-	(*Timeline)(nil),       // 4: fairfeed.puller.v1.Timeline
-	(*v1.SinkReceipt)(nil), // 5: fairfeed.v1.SinkReceipt
+	(*Sealed)(nil),         // 1: fairfeed.puller.v1.Sealed
+	(*Origin)(nil),         // 2: fairfeed.puller.v1.Origin
+	(*Reader)(nil),         // 3: fairfeed.puller.v1.Reader
+	(*v1.KeyRange)(nil),    // 4: fairfeed.v1.KeyRange
+	(*Timeline)(nil),       // 5: fairfeed.puller.v1.Timeline
+	(*v1.SinkReceipt)(nil), // 6: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_puller_v1_position_proto_depIdxs = []int32{
-	2, // 0: fairfeed.puller.v1.Token.reader:type_name -> fairfeed.puller.v1.Reader
-	3, // 1: fairfeed.puller.v1.Token.unscanned:type_name -> fairfeed.v1.KeyRange
-	4, // 2: fairfeed.puller.v1.Token.ahead:type_name -> fairfeed.puller.v1.Timeline
-	4, // 3: fairfeed.puller.v1.Token.undone:type_name -> fairfeed.puller.v1.Timeline
-	1, // 4: fairfeed.puller.v1.Token.origin:type_name -> fairfeed.puller.v1.Origin
-	4, // 5: fairfeed.puller.v1.Token.owed_since:type_name -> fairfeed.puller.v1.Timeline
-	5, // 6: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
-	3, // 7: fairfeed.puller.v1.Origin.uncleared:type_name -> fairfeed.v1.KeyRange
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: fairfeed.puller.v1.Token.reader:type_name -> fairfeed.puller.v1.Reader
+	4,  // 1: fairfeed.puller.v1.Token.unscanned:type_name -> fairfeed.v1.KeyRange
+	5,  // 2: fairfeed.puller.v1.Token.ahead:type_name -> fairfeed.puller.v1.Timeline
+	5,  // 3: fairfeed.puller.v1.Token.undone:type_name -> fairfeed.puller.v1.Timeline
+	2,  // 4: fairfeed.puller.v1.Token.origin:type_name -> fairfeed.puller.v1.Origin
+	5,  // 5: fairfeed.puller.v1.Token.owed_since:type_name -> fairfeed.puller.v1.Timeline
+	6,  // 6: fairfeed.puller.v1.Token.receipt:type_name -> fairfeed.v1.SinkReceipt
+	1,  // 7: fairfeed.puller.v1.Token.sealed:type_name -> fairfeed.puller.v1.Sealed
+	4,  // 8: fairfeed.puller.v1.Sealed.unscanned:type_name -> fairfeed.v1.KeyRange
+	4,  // 9: fairfeed.puller.v1.Origin.uncleared:type_name -> fairfeed.v1.KeyRange
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_position_proto_init() }
@@ -305,7 +375,7 @@ func file_fairfeed_puller_v1_position_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_position_proto_rawDesc), len(file_fairfeed_puller_v1_position_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -454,7 +454,9 @@ func (x *FormerPart) GetAcknowledgedTs() uint64 {
 }
 
 type GetLayoutRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The subscription whose legs the caller merges. A consumer that names none gets only the pullers' addresses.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,7 +491,14 @@ func (*GetLayoutRequest) Descriptor() ([]byte, []int) {
 	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{3}
 }
 
-// Slices ascend and cover the whole key space.
+func (x *GetLayoutRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// Slices ascend and cover the whole key space. One of version 0 only lists the pullers.
 type Layout struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1413,8 +1422,9 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"FormerPart\x12\x1a\n" +
 	"\bdivision\x18\x01 \x01(\x04R\bdivision\x12)\n" +
 	"\x04keys\x18\x02 \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\x12'\n" +
-	"\x0facknowledged_ts\x18\x03 \x01(\x04R\x0eacknowledgedTs\"\x12\n" +
-	"\x10GetLayoutRequest\"N\n" +
+	"\x0facknowledged_ts\x18\x03 \x01(\x04R\x0eacknowledgedTs\"&\n" +
+	"\x10GetLayoutRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"N\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"2\n" +
