@@ -27,7 +27,7 @@ type Narrowing struct {
 
 // step has a rename into or out of an exclusion as one change, where the stream itself sees a table come or go.
 func (c *schemaChange) step() view.Step {
-	step, named := view.Step{TS: c.ts, Changes: slices.Clone(c.excluded)}, make(map[[2]int64]bool)
+	step, named := view.Step{TS: c.ts, Changes: slices.Clone(c.excluded), Renumbered: c.renumbered}, make(map[[2]int64]bool)
 	for _, table := range c.excluded {
 		named[[2]int64{table.Before.GetId(), 0}], named[[2]int64{0, table.After.GetId()}] = true, true
 	}

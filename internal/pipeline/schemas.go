@@ -53,8 +53,8 @@ type schemaChange struct {
 	ts     uint64
 	tables []*fairfeedv1.TableChange
 	raw    []*pullerv1.SchemaStep
-	// excluded is only for amend.
-	excluded []*fairfeedv1.TableChange
+	// excluded and renumbered are only for amend.
+	excluded, renumbered []*fairfeedv1.TableChange
 	// whole says that the puller has named every table, or shown every prefix.
 	whole bool
 	// bytes is what it counts for in the backlog.
@@ -131,6 +131,8 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 				next.tables = append(next.tables, &fairfeedv1.TableChange{Before: kind.Unchanged, After: kind.Unchanged})
 			case *pullerv1.SchemaStep_Excluded:
 				next.excluded = append(next.excluded, kind.Excluded)
+			case *pullerv1.SchemaStep_Renumbered:
+				next.renumbered = append(next.renumbered, kind.Renumbered)
 			case *pullerv1.SchemaStep_Whole:
 				next.whole = true
 			default:
@@ -138,7 +140,7 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 			}
 		}
 		r.told.reconcile(next)
-		if !next.isEmpty() || len(next.excluded) > 0 {
+		if !next.isEmpty() || len(next.excluded)+len(next.renumbered) > 0 {
 			changes = append(changes, next)
 		}
 		delete(r.unresolved, ts)
@@ -150,7 +152,7 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 	}
 	changes = slices.DeleteFunc(changes, (*schemaChange).isEmpty)
 	for _, c := range changes {
-		if c.excluded = nil; c.ts > r.startTS {
+		if c.excluded, c.renumbered = nil, nil; c.ts > r.startTS {
 			r.backlog.add(c)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 // addAcrossDDL adds tables to a subscription to the table "kept", once they have had DDLs that only the stalled part has not passed.
@@ -80,4 +81,15 @@ func TestTablesAreAddedWhileAPartIsBehindTheirDDLs(t *testing.T) {
 		k.addAcrossDDL(s, 1, &stall)
 		k.mustEqual(s, "topic")
 	})
+}
+
+func TestAnAddedTableShowsItsScanAtOnce(t *testing.T) {
+	t.Parallel()
+	testtool.Find(t, "jq")
+	f := startFront(t)
+	s := f.createDatabase(t, "shop")
+	s.run("CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b LIKE a; INSERT INTO b VALUES (1)")
+	s.landed()
+	f.expect(t, `fairfeed subscription create s --table shop.a; fairfeed consume s --ack --until now; fairfeed subscription change s --add-table shop.b`)
+	f.expect(t, `fairfeed subscription describe s --json | jq -e .scan; fairfeed consume s --ack --until now; fairfeed subscription describe s --json | jq -e ".scan == null"`)
 }

@@ -74,6 +74,47 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.commit("INSERT INTO shadow (id) VALUES (9); RENAME TABLE users TO former; RENAME TABLE shadow TO users")
 			n.expect(`consume`, `{"id":9}`)
 		},
+		"copying": func(n narrowed) {
+			const refusal = `"shadow": it looks like a copy of "copying"."users", whose rows are withheld`
+			for _, statement := range []string{"CREATE TABLE shadow LIKE users", "ALTER TABLE shadow MODIFY ssn VARCHAR(99); INSERT INTO shadow SELECT * FROM users", "UPDATE users SET name = 'bo' WHERE id = 1"} {
+				n.commit(statement)
+				n.expect(`! create --where "$n.users: tenant = 1" && ! create --table "!$n.users"`, refusal, refusal)
+			}
+			n.expect(`create --columns '!ssn'; ! sub change --force --where "$n.users: tenant = 1" && ! sub change --force --remove-table $n.users`, refusal, refusal)
+			n.expect(`sub change --force --where "$n.users: tenant = 1" --remove-table $n.shadow; consume`, `"bo"`)
+			n.commit("RENAME TABLE users TO former, shadow TO users")
+			n.expect(`consume; sub delete --force; ! create --where "$n.users: tenant = 1"`, `"ann"`, `"former": it looks like a copy`)
+		},
+		"twins": func(n narrowed) {
+			n.commit("CREATE TABLE staff LIKE users; ALTER TABLE staff PARTITION BY HASH (id) PARTITIONS 3; INSERT INTO staff VALUES (2, 2, 'cy', 'open'), (5, 2, 'di', 'open')")
+			n.expect(`create --table "!$n.users"; consume; sub delete --force; create --columns '!ssn' --where "$n.users: tenant = 1"; consume`, "cy", "cy")
+			n.commit("DROP TABLE users; CREATE TABLE scratch LIKE staff; INSERT INTO scratch SELECT * FROM staff")
+			n.expect(`sub delete --force; create --table "!$n.scratch"; consume`, "cy")
+			n.commit("UPDATE scratch SET name = 'ed'; RENAME TABLE staff TO former, scratch TO staff")
+			n.expect(`consume`, `"ed"`)
+		},
+		"reused": func(n narrowed) {
+			n.commit("CREATE TABLE cards LIKE users; INSERT INTO cards SELECT * FROM users; DELETE FROM users; RENAME TABLE users TO leftover")
+			n.expect(`create --table "!$n.cards"`)
+			n.commit("DROP TABLE leftover; RENAME TABLE cards TO leftover")
+			n.expect(`consume; sub describe`, "reused.leftover (from reused.cards)")
+			n.commit("UPDATE leftover SET name = 'public', ssn = NULL")
+			n.expect(`consume; sub change --add-table $n.leftover; consume`, "public")
+		},
+		"away": func(n narrowed) {
+			n.commit("CREATE TABLE cards (id INT PRIMARY KEY, pan TEXT); INSERT INTO cards VALUES (1, 'SECRET'); CREATE DATABASE yard")
+			n.expect(`create --table "!$n.cards" --columns "$n.users: !ssn" --where "$n.users: tenant = 1"`)
+			for _, statements := range []string{
+				"RENAME TABLE cards TO yard.cards, users TO yard.users; ALTER TABLE yard.cards RENAME COLUMN pan TO n; ALTER TABLE yard.users RENAME COLUMN ssn TO tax",
+				"ALTER TABLE yard.cards PARTITION BY HASH (id) PARTITIONS 2; ALTER TABLE yard.users PARTITION BY HASH (id) PARTITIONS 2",
+				"CREATE TABLE yard.copy LIKE yard.users; INSERT INTO yard.copy SELECT * FROM yard.users; RENAME TABLE yard.copy TO copy",
+			} {
+				n.commit(statements)
+				n.expect(`consume`)
+			}
+			n.commit("DROP TABLE copy; ALTER TABLE yard.cards REMOVE PARTITIONING; RENAME TABLE yard.cards TO back, yard.users TO people")
+			n.expect(`consume; sub describe`, "people", `{"id":1,"tenant":1,"name":"ann"}`, "away.back (from away.cards)")
+		},
 		"excluded": func(n narrowed) {
 			n.commit("CREATE TABLE notes (line TEXT)")
 			n.expect(`create --table "!$n.users"; consume`)

@@ -40,6 +40,8 @@ func trailOf(wanted schema.Wanted, commits ...schema.Commit) (trail []view.Step)
 		for _, change := range commit.Changes {
 			if before, after := ifWanted(change.Before), ifWanted(change.After); before != nil || after != nil {
 				step.Changes = append(step.Changes, &fairfeedv1.TableChange{Before: before, After: after, Snapshot: before == nil && !commit.Creates(after)})
+			} else if change.Before != nil && change.After != nil && change.Before.Id != change.After.Id {
+				step.Renumbered = append(step.Renumbered, &fairfeedv1.TableChange{Before: change.Before.Table, After: change.After.Table})
 			}
 		}
 		trail = append(trail, step)
@@ -47,9 +49,14 @@ func trailOf(wanted schema.Wanted, commits ...schema.Commit) (trail []view.Step)
 	return trail
 }
 
-// addExcluded lets the stream trace where the rows of an excluded table may go.
+// addExcluded lets the stream trace where the rows of a withheld table may go.
 func (w *stepWriter) addExcluded(commit schema.Commit) {
-	for _, c := range trailOf(w.watched, commit)[0].Changes {
+	step := trailOf(w.watched, commit)[0]
+	for _, c := range step.Renumbered {
+		told := &fairfeedv1.TableChange{Before: w.outline(c.Before), After: w.outline(c.After)}
+		w.add('n', binary.BigEndian.AppendUint64(nil, uint64(c.After.Id)), &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Renumbered{Renumbered: told}})
+	}
+	for _, c := range step.Changes {
 		if told := (&fairfeedv1.TableChange{Before: w.outline(c.Before), After: w.outline(c.After)}); told.Before != c.Before || told.After != c.After {
 			id := binary.BigEndian.AppendUint64(nil, uint64(cmp.Or(c.After, c.Before).Id))
 			w.add('e', id, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Excluded{Excluded: told}})

@@ -27,7 +27,7 @@ func (s *Service) withheldKeys(ctx context.Context, rules catalog.Rules) (keys.S
 	}
 	parsed.Retrace(trail)
 	var ids []int64
-	for _, c := range trail[0].Changes {
+	for _, c := range trail[0]().Changes {
 		if parsed.WithholdsRows(c.After) {
 			ids = append(ids, schema.PhysicalIDs(c.After)...)
 		}

@@ -11,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/front/monitor"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
@@ -30,16 +31,23 @@ func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, 
 		return nil, err
 	}
 	trail, err := s.trail(ctx, rules.Tables, ts)
-	if starts := parsed.LastSeen(trail, earlier); len(starts) > 0 {
+	if starts := parsed.LastSeen(trail); len(starts) > 0 {
 		trail, err = s.trail(ctx, rules.Tables, append(starts, ts)...)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err = parsed.Accept(trail, rules.Tables, earlier); err == nil {
-		lineage, err = parsed.Lineage()
+	if err := parsed.Accept(trail, rules.Tables, earlier); err != nil {
+		return nil, invalidIf(err)
 	}
-	return lineage, invalidIf(err)
+	refusal, err := parsed.CheckCopies(ctx, func(ctx context.Context, span keys.Range) (key, value []byte, _ error) {
+		return s.cfg.FirstRow(ctx, span, trail[len(trail)-1]().TS, false)
+	})
+	if err != nil {
+		return nil, status.Errorf(codes.Unavailable, "cannot tell whether some table is a copy of a withheld one: %v", err)
+	}
+	lineage, err = parsed.Lineage()
+	return lineage, invalidIf(cmp.Or(refusal, err))
 }
 
 func checkSize(kept []string, added ...[]string) error {

@@ -41,8 +41,10 @@ type Store interface {
 type Config struct {
 	Catalog *catalog.Catalog
 	Store   Store
-	Member  interface{ View() *cluster.View }
-	Peers   interface {
+	// FirstRow is backfill.Pool.FirstRow.
+	FirstRow func(ctx context.Context, span keys.Range, ts uint64, keyOnly bool) (key, value []byte, _ error)
+	Member   interface{ View() *cluster.View }
+	Peers    interface {
 		Conn(addr string) grpc.ClientConnInterface
 	}
 	Sinks  Sinks

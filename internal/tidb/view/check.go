@@ -20,12 +20,15 @@ func (r *Rules) Accept(trail Trail, tables []string, former *Rules) error {
 	formerTwins := maps.Clone(r.lineage.Twins)
 	originals := r.settle(present(trail), r.lineage.RulesTs)
 	now := slices.DeleteFunc(present(trail), func(table *fairfeedv1.Table) bool { return !r.Sends(table) })
+	doubts := &doubter{rules: r, former: former, originals: originals, members: make(map[*family][2][]view)}
 	for _, table := range now {
 		v := r.of(table)
 		_, err := v.narrowed()
-		if err := cmp.Or(err, r.suits(v), r.checkTwin(v, originals, former, formerTwins[twinKey(namesOf(table))] != 0 || r.lineage.hasHolds(table))); err != nil {
+		wasSent := formerTwins[twinKey(namesOf(table))] != 0 || r.lineage.hasHolds(table)
+		if err := cmp.Or(err, r.suits(v), r.checkTwin(v, originals, former, wasSent)); err != nil {
 			return err
 		}
+		doubts.add(v, wasSent)
 	}
 	matched := make(map[string]bool)
 	for step := range trail.Steps() {

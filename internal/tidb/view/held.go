@@ -34,13 +34,28 @@ func (r *Rules) hasEnded(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint
 	if until := l.staysHeldUntil(table, ts); until != 0 { // Later rules and twins mean another table of that name.
 		return l.RulesTs < until && r.speaksFor(present)
 	}
+	// A name that has become free says nothing of an excluded table: its last leftover may have had it.
+	excludedTS := r.excludedSince(table, hold, ts)
 	return slices.ContainsFunc(append(l.sentNames(table, hold, ts), present), func(names [2]string) bool {
 		if r.excludes(names) {
 			return false
 		}
-		isOfName := func(alias *catalogv1.Alias) bool { return alias.SinceTs <= ts && slices.Equal(alias.CopyOf, names[:]) }
-		return r.speaksFor(names) || !hold.Exchanged && (hold.SinceTs < l.Twins[twinKey(names)] || slices.ContainsFunc(l.Tables[table.Id].Aliases, isOfName))
+		isOfName := func(alias *catalogv1.Alias) bool {
+			return alias.SinceTs > excludedTS && alias.SinceTs <= ts && slices.Equal(alias.CopyOf, names[:])
+		}
+		isTwins := excludedTS == 0 && hold.SinceTs < l.Twins[twinKey(names)]
+		return r.speaksFor(names) || !hold.Exchanged && (isTwins || slices.ContainsFunc(l.Tables[table.Id].Aliases, isOfName))
 	})
+}
+
+// excludedSince returns when a table first had the excluded name for which it is held back, or 0 if it has only looked like that one by ts.
+func (r *Rules) excludedSince(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint64) uint64 {
+	for _, alias := range r.lineage.Tables[table.Id].Aliases {
+		if alias.ColumnId == 0 && !isHold(alias) && alias.SinceTs <= ts && namesIn(alias) == namesIn(hold) && r.excludes(namesIn(hold)) {
+			return alias.SinceTs
+		}
+	}
+	return 0
 }
 
 // hasSucceeded reports whether a table has taken the place of a hold's original by ts.
@@ -91,8 +106,13 @@ func (t *Tracer) suspect(table *fairfeedv1.Table) {
 	if t.ts <= t.settledTS && !t.transient[table.Id] { // Whoever set the rules could see it.
 		return
 	}
+	isEarlier := func(alias *catalogv1.Alias) bool { return alias.ColumnId == 0 && alias.SinceTs < t.ts }
+	if slices.ContainsFunc(t.rules.lineage.Tables[table.Id].GetAliases(), isEarlier) { // It is back, with its own rules and holds.
+		return
+	}
 	v := t.rules.ofLocked(table, 0)
-	for _, original := range t.originals.of(v) {
+	livesOn := func(gone view) bool { return t.originals.families[t.departed.keys[gone.table.Id]] != nil }
+	for _, original := range append(t.originals.of(v), slices.DeleteFunc(t.departed.of(v), livesOn)...) {
 		if t.originals.setsApart(v, original) {
 			continue
 		}
@@ -140,7 +160,8 @@ func (t *Tracer) succeed(c *fairfeedv1.TableChange, holder *fairfeedv1.Table) {
 	names, wasOutside := namesOf(c.After), c.Before == nil || t.rules.excludes(namesOf(c.Before))
 	if holder == nil && wasOutside && (c.Before != nil || c.Snapshot) { // A swap may take two statements.
 		if last := t.rules.lineage.predecessor(c.After, t.ts); last != nil && last.Outline.Id != c.After.Id {
-			t.carryColumns(last.Outline, c.After, last.HighestColumnId)
+			from, highest := lastSeen(last, c.After)
+			t.carryColumns(from, c.After, highest)
 		}
 	}
 	if holder == nil || holder == c.Before {

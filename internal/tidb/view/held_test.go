@@ -49,17 +49,26 @@ func TestWhichTablesAreHeldBack(t *testing.T) {
 		"in any database":    {"||!*.cards", "> 1 cards a b; 1 cards a b > 1 old a b", ""},
 		"renamed as asked":   {"||!shop.cards;shop.old", "> 1 cards a b; 1 cards a b > 1 old a b; 1 old a b > 1 older a b", "older2"},
 		"shadow of excluded": {"||!shop.cards", "> 1 cards a b; > 2 next a b; 1 cards a b > 1 old a b, 2 next a b > 2 cards a b; > 3 notes a c", "notes2"},
-		"swapped in":         {"||!shop.tmp", "> 1 t a b, > 2 tmp a b; 1 t a b >; 2 tmp a b > 2 t a b", "t2*"},
-		"made to swap in":    {"||!shop.tmp", "> 1 t a b; > 2 tmp a b; 1 t a b >; 2 tmp a b > 2 t a b", "t2*"},
-		"unlike, swapped in": {"||!shop.tmp", "> 1 t a b, > 2 tmp c; 1 t a b > 1 old a b, 2 tmp c > 2 t c", "old2 t1*"},
-		"twin made anew":     {"|shop.t: a = 1", "> 1 t a b, > 2 twin a b; 2 twin a b >; > 3 twin a b; 3 twin a b > 3 kept a b", "kept2 t2"},
-		"twin recovered":     {"|shop.t: a = 1", "> 1 t a b, > 2 twin a b; 2 twin a b >; > 2 twin a b", "t2 twin2"},
-		"twin's name ends":   {"|shop.t: a = 1", "> 1 t a b, > 2 next a b; 1 t a b >, 2 next a b > 2 t a b; > 3 next a b", "t2*"},
-		"unsuited":           {"|shop.t: d = 1", "> 1 t a b c d; > 2 other a b c", "t4"},
-		"all are wanted":     {"|shop.t: a = 1;shop.*: TRUE", "> 1 t a b; > 2 other a b", "other2 t2"},
-		"freed":              {"shop.t: !b;shop.v: *", "> 1 t a b, > 2 v a b; > 3 next a b; 2 v a b >, 3 next a b > 3 v a b", "t1 v2*"},
-		"of a renamed one":   {"shop.t: !b", "> 1 t a b; 1 t a b > 1 u a b; > 2 next a b; 1 u a b >; 2 next a b > 2 u a b", "u1*"},
-		"its column goes":    {"shop.t: a, b", "> 1 t a b c; > 2 next a b c; 2 next a b c > 2 next a x c; 1 t a b c >, 2 next a x c > 2 t a x c", "stopped"},
+		"swapped in":         {"||!shop.tmp", "> 1 t a b, > 2 tmp a b; 1 t a b >, 2 tmp a b > 2 t a b", "t2*"},
+		"made to swap in":    {"||!shop.tmp", "> 1 t a b; > 2 tmp a b; 1 t a b >, 2 tmp a b > 2 t a b", "t2*"},
+		"freed name":         {"||!shop.cards", "> 1 del a b, > 2 cards a b; 1 del a b >; 2 cards a b > 2 del a b", ""},
+		"vacated name":       {"||!shop.cards", "> 1 old a b, > 2 cards a b; 1 old a b > 1 older a b; 2 cards a b > 2 old a b", "older2"},
+		"next leftover": {"||!shop.cards", "> 1 del a b, > 2 cards a b; 1 del a b >; > 3 gho a b; 2 cards a b > 2 del a b, 3 gho a b > 3 cards a b;" +
+			"2 del a b >; > 4 gho a b; 3 cards a b > 3 del a b, 4 gho a b > 4 cards a b", ""},
+		"spelt name":           {"||!shop.tmp;shop.t", "> 1 t a b, > 2 tmp a b; 1 t a b >; 2 tmp a b > 2 t a b", "t2*"},
+		"next shadow":          {"||!shop.cards", "> 1 cards a b, > 2 next a b; 1 cards a b >, 2 next a b > 2 cards a b; > 3 next a b", ""},
+		"original has left":    {"||!shop.cards", "> 1 cards a b; 1 cards a b >; > 2 copy a b; > 3 notes a c", "notes2"},
+		"narrowed has left":    {"|shop.t: a = 1", "> 1 t a b; 1 t a b >; > 2 copy a b; > 3 t a b", "t2"},
+		"copy takes its place": {"shop.t: a", "> 1 t a b; 1 t a b >; > 2 copy a b; 2 copy a b > 2 t a b", "t1*"},
+		"unlike, swapped in":   {"||!shop.tmp", "> 1 t a b, > 2 tmp c; 1 t a b > 1 old a b, 2 tmp c > 2 t c", "old2 t1*"},
+		"twin made anew":       {"|shop.t: a = 1", "> 1 t a b, > 2 twin a b; 2 twin a b >; > 3 twin a b; 3 twin a b > 3 kept a b", "kept2 t2"},
+		"twin recovered":       {"|shop.t: a = 1", "> 1 t a b, > 2 twin a b; 2 twin a b >; > 2 twin a b", "t2 twin2"},
+		"twin's name ends":     {"|shop.t: a = 1", "> 1 t a b, > 2 next a b; 1 t a b >, 2 next a b > 2 t a b; > 3 next a b", "t2*"},
+		"unsuited":             {"|shop.t: d = 1", "> 1 t a b c d; > 2 other a b c", "t4"},
+		"all are wanted":       {"|shop.t: a = 1;shop.*: TRUE", "> 1 t a b; > 2 other a b", "other2 t2"},
+		"freed":                {"shop.t: !b;shop.v: *", "> 1 t a b, > 2 v a b; > 3 next a b; 2 v a b >, 3 next a b > 3 v a b", "t1 v2*"},
+		"of a renamed one":     {"shop.t: !b", "> 1 t a b; 1 t a b > 1 u a b; > 2 next a b; 1 u a b >; 2 next a b > 2 u a b", "u1*"},
+		"its column goes":      {"shop.t: a, b", "> 1 t a b c; > 2 next a b c; 2 next a b c > 2 next a x c; 1 t a b c >, 2 next a x c > 2 t a x c", "stopped"},
 	} {
 		for _, stored := range []bool{false, true} {
 			rules, _ := parse(c.rules)
@@ -142,10 +151,28 @@ func TestAFreedTableStaysSoThroughAnOnlineSchemaChange(t *testing.T) {
 
 // As when an export of the release before lineages is imported.
 func TestAnExclusionHoldsInAReplayFromBeforeItsLineage(t *testing.T) {
-	const steps = "> 1 cards a b, > 2 t c d, > 3 tmp c d; 1 cards a b > 1 old a b; 2 t c d >; 3 tmp c d > 3 t c d"
+	const steps = "> 1 cards a b, > 2 t c d, > 3 tmp c d; 1 cards a b > 1 old a b; 2 t c d >, 3 tmp c d > 3 t c d"
 	rules, _ := parse("||!shop.cards;!shop.tmp")
 	rules.Begin(TrailOf([]Step{stepOf(9, "> 1 old a b, > 3 t c d")}))
 	if got := copyAfter(rules, trailOf(steps)); got != "t2*" {
 		t.Errorf("the copy has %s", got)
+	}
+}
+
+func TestAnExclusionHoldsInAReplayFromBeforeItWasSet(t *testing.T) {
+	const text = "||!shop.cards"
+	for name, c := range map[string]struct{ atRules, trail string }{
+		"later copy":     {"> 1 cards a b", "> 1 cards a b; > 2 x c; > 3 y d; 2 x c >, 3 y d >; > 4 z e; > 5 next a b"},
+		"earlier change": {"> 2 cards a b", "> 1 cards a b; > 2 next a b; 1 cards a b > 1 old a b, 2 next a b > 2 cards a b; 1 old a b >"},
+	} {
+		rules, trail := acceptedAt(t, text, []Step{stepOf(4, c.atRules)}), trailOf(c.trail)
+		rules.Retrace(TrailOf(trail))
+		for _, step := range trail {
+			for _, change := range step.Changes {
+				if table := change.After; len(table.GetColumns()) == 2 && table.Name != "cards" && rules.At(step.TS).Sends(table) {
+					t.Errorf("%s: %s is sent", name, table.Name)
+				}
+			}
+		}
 	}
 }

@@ -22,8 +22,6 @@ const (
 	maxDecodedBytes = 64 << 20
 	// keptGone is how many tables are remembered once they are gone, for a replay, a RECOVER or a rename back into the rules.
 	keptGone = 1000
-	// tracedDepartures bounds the reads of history that a change of rules may try.
-	tracedDepartures = 16
 )
 
 // lineage only gains aliases, each with its timestamp. So streams that are at different positions can share it.
@@ -48,11 +46,11 @@ func (l *lineage) encode() ([]byte, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	kept := &catalogv1.Lineage{RulesTs: l.RulesTs, BegunTs: l.BegunTs, TracedTs: l.TracedTs, HighestId: l.HighestId, Tables: maps.Clone(l.Tables), Awaited: l.Awaited, Twins: l.Twins}
-	gone := slices.DeleteFunc(slices.Sorted(maps.Keys(l.Tables)), func(id int64) bool { return !l.Tables[id].Gone })
-	slices.SortStableFunc(gone, func(a, b int64) int { return cmp.Compare(l.Tables[a].SeenTs, l.Tables[b].SeenTs) })
+	gone := l.gone()
 	for _, id := range gone[:max(len(gone)-keptGone, 0)] {
 		delete(kept.Tables, id)
 	}
+	l.limitShapes(kept.Tables)
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(kept)
 	if err != nil {
 		return nil, err
@@ -139,6 +137,8 @@ func MergeLineages(stored, traced []byte) ([]byte, error) {
 		}
 		if ours := l.table(id); theirs.SeenTs > ours.SeenTs {
 			theirs.Aliases, theirs.Renames, l.Tables[id] = ours.Aliases, ours.Renames, theirs
+		} else {
+			ours.Shape = cmp.Or(ours.Shape, theirs.Shape)
 		}
 	}
 	return l.encode()
@@ -172,25 +172,12 @@ func (r *Rules) Inherited() (names, held []string) {
 }
 
 // LastSeen returns when the tables that may be back on a trail were last followed. A trail from then on says what has become of them.
-// One that is new to the former rules for tables may be any that went of late, under another name and id.
-func (r *Rules) LastSeen(trail Trail, former *Rules) (times []uint64) {
-	added := false
+func (r *Rules) LastSeen(trail Trail) (times []uint64) {
 	for _, table := range present(trail) {
-		last := r.lineage.Tables[table.Id]
-		if last.GetGone() && last.HighestColumnId != 0 {
+		if last := r.lineage.Tables[table.Id]; last.GetGone() && last.HighestColumnId != 0 {
 			times = append(times, last.SeenTs)
 		}
-		added = added || last == nil && !former.tables().Matches(table.Database, table.Name)
 	}
-	var departures []uint64
-	for _, last := range r.lineage.Tables {
-		if added && last.Gone {
-			departures = append(departures, last.SeenTs)
-		}
-	}
-	slices.Sort(departures)
-	departures = slices.Compact(departures)
-	times = append(times, departures[max(len(departures)-tracedDepartures, 0):]...)
 	slices.Sort(times)
 	return slices.Compact(times)
 }

@@ -3,7 +3,6 @@ package view
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -13,9 +12,6 @@ import (
 
 // keptRenames bounds the record of tables that are swapped for ever. A name that is forgotten ends no hold.
 const keptRenames = 32
-
-// sampledColumns keeps that record small for wide tables.
-const sampledColumns = 4
 
 // findRename returns the place of the one at ts.
 func findRename(renames []*catalogv1.Rename, ts uint64) (i int, found bool) {
@@ -42,34 +38,29 @@ func (t *Tracer) noteRename(table *fairfeedv1.Table) {
 	}
 	if slices.ContainsFunc(l.Tables[table.Id].GetAliases(), withholds) {
 		rename := &catalogv1.Rename{Ts: t.ts, Database: names[0], Name: names[1], Held: t.rules.ofLocked(table, t.ts-1).isHeld(), Excluded: t.rules.excludes(names)}
-		rename.Columns = sampleColumns(table)
 		t.learned = l.addRename(table.Id, rename) || t.learned
 	}
 }
 
-func sampleColumns(table *fairfeedv1.Table) (names []string) {
-	key := view{table: table, keysOnly: true}
-	for _, column := range table.Columns[min(1, len(table.Columns)):] { // Nearly every table begins with an id, with or without an index.
-		if len(names) < sampledColumns && !key.keeps(column.Name) {
-			names = append(names, strings.ToLower(column.Name))
-		}
-	}
-	return names
-}
-
-// predecessor returns the last table that gave up a table's name before ts and shares a column with it, or nil.
+// predecessor returns the last table that gave up a table's name before ts, and whose shadow table that may be. It may return nil.
 func (l *lineage) predecessor(table *fairfeedv1.Table, ts uint64) (last *catalogv1.TableLineage) {
-	names, columns, lastTS := namesOf(table), shapeOf(table), uint64(0)
-	isShared := func(name string) bool { return columns[name] }
+	names, lastTS := namesOf(table), uint64(0)
 	for _, other := range l.Tables {
 		for _, rename := range other.Renames {
 			isLater := cmp.Or(cmp.Compare(rename.Ts, lastTS), cmp.Compare(other.Outline.GetId(), last.GetOutline().GetId())) > 0
-			if isLater && rename.Ts < ts && other.Outline != nil && names == [2]string{rename.Database, rename.Name} && slices.ContainsFunc(rename.Columns, isShared) {
+			if isLater && rename.Ts < ts && other.Outline != nil && names == [2]string{rename.Database, rename.Name} && !isNamesake(table, other) {
 				last, lastTS = other, rename.Ts
 			}
 		}
 	}
 	return last
+}
+
+// isNamesake reports whether a table lacks all the columns that were sent of another, if there were any. The first
+// does not count, since nearly every table begins with an id.
+func isNamesake(table *fairfeedv1.Table, other *catalogv1.TableLineage) bool {
+	sent, has := slices.DeleteFunc(sketch(other).Columns[1:], func(c *fairfeedv1.Column) bool { return c.Id != unknownID }), shapeOf(table)
+	return len(sent) > 0 && !slices.ContainsFunc(sent, func(c *fairfeedv1.Column) bool { return has[c.Name] })
 }
 
 // wasHeldUntil reports whether a table gave up its name at ts, and was held back until then.

@@ -27,8 +27,10 @@ func TestWhatEndsAHold(t *testing.T) {
 		"chance pattern":  {"shop.t: !b;shop.t_*: !c", "> 1 t a b, > 2 t_log c d; > 3 t_new a b", "t1 t_log1"},
 		"chance where":    {"|shop.t: a = 1;shop.t_*: a > 0", "> 1 t a b, > 2 t_log a c d; > 3 t_new a b", "t2 t_log3"},
 		"shards":          {"|shop.eu*: a = 1;shop.am*: a = 2", "> 1 eu a b, > 2 am a b; > 3 eux a b", "am2 eu2 eux2"},
-		"renamed column":  {"!d||!shop.tmp", "> 1 t a b c d; > 2 tmp a b c x; 1 t a b c d > 1 old a b c d; 2 tmp a b c x > 2 t a b c x", "old3 t3*"},
-		"namesake":        {"!b||!shop.tmp;shop.t", "> 1 t a b, > 2 tmp a x; 1 t a b >; 2 tmp a x > 2 t a x", "t2*"},
+		"renamed column":  {"!d||!shop.tmp;shop.t", "> 1 t a b c d; > 2 tmp a b c x; 1 t a b c d > 1 old a b c d; 2 tmp a b c x > 2 t a b c x", "old3 t3*"},
+		"namesake":        {"!b||!shop.tmp;shop.t", "> 1 t a b c, > 2 tmp a x; 1 t a b c >; 2 tmp a x > 2 t a x", "t2*"},
+		"only column":     {"!b||!shop.tmp;shop.t", "> 1 t a b, > 2 tmp a x; 1 t a b >; 2 tmp a x > 2 t a x", "t1*"},
+		"numbered anew":   {"!c||!shop.tmp;shop.t", "> 1 t a b c=7, > 2 tmp a b x; 1 t a b c=7 >; 2 tmp a b x > 2 t a b x", "t2*"},
 		"made anew":       {"!b", "> 1 t a b; 1 t a b >; > 2 t a x", "t2"},
 		"converted":       {"!b", "> 1 t a b; 1 t a b >, > 2 t a x=3", "t1"},
 	} {
@@ -76,6 +78,15 @@ func TestACopyOfATableThatWasTruncatedInLostHistoryIsHeldBack(t *testing.T) {
 	for text, want := range map[string]string{"||!shop.t": "", "shop.t: !b": "t1"} {
 		rules := acceptedAt(t, text, trailOf("> 1 t a b"))
 		if got := copyAfter(rules, []Step{stepOf(9, "> 2 bak a b, > 3 t a b")}); got != want {
+			t.Errorf("under %s, the copy has %q", text, got)
+		}
+	}
+}
+
+func TestATableThatGotAnotherNameAndIDInLostHistoryIsHeldBackWithItsCopies(t *testing.T) {
+	for _, text := range []string{"||!shop.t", "shop.t: !b", "|shop.t: a = 1"} {
+		rules := acceptedAt(t, text, trailOf("> 1 t a b"))
+		if got := copyAfter(rules, []Step{stepOf(9, "> 2 bak a b, > 3 moved a b, > 4 notes a c")}); got != "notes2" {
 			t.Errorf("under %s, the copy has %q", text, got)
 		}
 	}

@@ -43,6 +43,8 @@ type Rules struct {
 	ts uint64
 	// suits says why a view's conditions cannot be tested.
 	suits func(view) error
+	// doubts is what Accept leaves for CheckCopies.
+	doubts []doubt
 }
 
 // rule has either columns or a condition.

@@ -18,16 +18,20 @@ import (
 type Step struct {
 	TS      uint64
 	Changes []*fairfeedv1.TableChange
+	// Renumbered has the other tables that get a new id. Any of them may have been withheld, and may come back.
+	Renumbered []*fairfeedv1.TableChange
 }
 
 // Tracer adds what it learns from a trail to the lineage of its rules.
 type Tracer struct {
 	rules     *Rules
 	originals originals
-	tables    map[int64]*fairfeedv1.Table
+	// departed has, of each family, the last original that went. It may be copied where it is not followed, or may have been already.
+	departed originals
+	tables   map[int64]*fairfeedv1.Table
 	// ts is that of the last step, and learned says that the lineage has gained by it.
-	start, ts uint64
-	learned   bool
+	start, ts      uint64
+	begun, learned bool
 	// Of the tables from before settledTS, only the transient are taken for copies.
 	settledTS uint64
 	transient map[int64]bool
@@ -35,7 +39,7 @@ type Tracer struct {
 
 // NewTracer returns one that awaits a trail that begins at start.
 func NewTracer(rules *Rules, start uint64) *Tracer {
-	return &Tracer{rules: rules, start: start, settledTS: rules.lineage.settledTS(), originals: newOriginals(), tables: make(map[int64]*fairfeedv1.Table)}
+	return &Tracer{rules: rules, start: start, settledTS: rules.lineage.settledTS(), originals: newOriginals(), departed: newOriginals(), tables: make(map[int64]*fairfeedv1.Table)}
 }
 
 // Take reports whether the lineage has gained by a step. It must then be stored before any position passes that.
@@ -46,13 +50,20 @@ func (t *Tracer) Take(step Step) (learned bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if t.ts, t.learned = step.TS, false; step.TS == t.start {
+	if t.learned = false; !t.begun && step.TS != t.start { // A stream that begins with no tables has no step for that.
+		t.ts = t.start
+		t.begin(nil)
+	}
+	if t.ts, t.begun = step.TS, true; step.TS == t.start {
 		t.begin(step.Changes)
 	} else {
 		t.follow(step.Changes)
 	}
+	for _, c := range step.Renumbered {
+		t.renumber(c)
+	}
 	for _, c := range step.Changes {
-		if len(t.originals.families) > 0 && c.After.GetId() > l.HighestId {
+		if len(t.originals.families)+len(t.departed.families) > 0 && c.After.GetId() > l.HighestId {
 			l.HighestId, t.learned = c.After.Id, true
 		}
 	}
@@ -79,11 +90,17 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 			t.noteRename(last.Outline)
 		}
 		if successor != nil {
-			t.carry(last.Outline, successor, last.HighestColumnId)
+			from, highest := lastSeen(last, successor)
+			t.carry(from, successor, highest)
 			delete(unknown, namesOf(successor))
 		}
 		if byID[id] == nil {
 			t.noteGone(id)
+		}
+	}
+	for _, id := range l.gone() {
+		if l.Tables[id].SeenTs <= t.ts {
+			t.depart(id)
 		}
 	}
 	var added []*fairfeedv1.Table
@@ -153,6 +170,16 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 	}
 }
 
+// renumber follows a table that has left the rules.
+func (t *Tracer) renumber(c *fairfeedv1.TableChange) {
+	if last := t.rules.lineage.Tables[c.Before.Id]; last.GetOutline() != nil && t.rules.lineage.Tables[c.After.Id].GetOutline() == nil {
+		t.carry(last.Outline, c.Before, last.HighestColumnId)
+		t.carry(c.Before, c.After, 0)
+		t.noteOutline(c.After)
+		t.noteGone(c.After.Id)
+	}
+}
+
 // formerHolders returns the tables as they were before changes, by name.
 func formerHolders(changes []*fairfeedv1.TableChange) map[[2]string]*fairfeedv1.Table {
 	holders := make(map[[2]string]*fairfeedv1.Table)
@@ -215,10 +242,15 @@ func (t *Tracer) add(table *fairfeedv1.Table, alias *catalogv1.Alias) {
 
 // note records the names by which a table is narrowed now.
 func (t *Tracer) note(table *fairfeedv1.Table) {
-	if t.tables[table.Id] = table; t.ts >= t.rules.lineage.RulesTs && t.rules.excludes(namesOf(table)) {
-		t.holdAsItself(table)
+	ts := t.ts
+	if t.tables[table.Id] = table; t.rules.excludes(namesOf(table)) {
+		// A replay may pass the time of the rules with no further DDL of this table, and it must be an original by then.
+		if ts = max(ts, t.rules.lineage.RulesTs); ts == t.ts || t.transient[table.Id] {
+			t.holdAsItself(table)
+		}
 	}
-	v := t.rules.ofLocked(table, t.ts)
+	v := t.rules.ofLocked(table, ts)
+	t.departed.remove(table.Id)
 	if t.originals.put(v); !v.isHeld() {
 		t.noteAwaited(v)
 	}
@@ -231,30 +263,7 @@ func (t *Tracer) note(table *fairfeedv1.Table) {
 			t.add(table, &catalogv1.Alias{ColumnId: column.Id, Name: as, SinceTs: t.ts})
 		}
 	}
-	last := t.rules.lineage.Tables[table.Id]
-	if last == nil || last.SeenTs > t.ts {
-		return
-	}
-	outline, highest := &fairfeedv1.Table{Id: table.Id, Database: table.Database, Name: table.Name}, int64(0)
-	for _, column := range table.Columns {
-		if highest = max(highest, column.Id); slices.ContainsFunc(last.Aliases, func(a *catalogv1.Alias) bool { return a.ColumnId == column.Id }) {
-			outline.Columns = append(outline.Columns, &fairfeedv1.Column{Id: column.Id, Name: column.Name})
-		}
-	}
-	if len(outline.Columns) == 0 {
-		highest = 0
-	}
-	if last.Gone || last.HighestColumnId != highest || !proto.Equal(last.Outline, outline) {
-		last.SeenTs, last.Gone, last.Outline, last.HighestColumnId, t.learned = t.ts, false, outline, highest, true
-	}
-}
-
-func (t *Tracer) noteGone(id int64) {
-	t.originals.remove(id)
-	delete(t.tables, id)
-	if last := t.rules.lineage.Tables[id]; last != nil && !last.Gone && last.SeenTs <= t.ts {
-		last.SeenTs, last.Gone, t.learned = t.ts, true, true
-	}
+	t.noteOutline(table)
 }
 
 // Retrace learns all that a trail says, in both directions, for the streams that will begin anywhere on it.

@@ -74,11 +74,11 @@ func TestRulesOutlastDDLsWhoseHistoryIsGone(t *testing.T) {
 			t.Fatal(err)
 		}
 		rules, tables := reopened(t, tracedRules, rules), tablesOf(after)
-		rules.Retrace(TrailOf([]Step{{5, listing(tables...).Changes}}))
+		rules.Retrace(TrailOf([]Step{{TS: 5, Changes: listing(tables...).Changes}}))
 		if got := shown(rules.At(5), tables[0]); got != want {
 			t.Errorf("%s shows %s, want %s", after, got, want)
 		}
-		if NewTracer(reopened(t, tracedRules, rules), 6).Take(Step{6, listing(tables...).Changes}) {
+		if NewTracer(reopened(t, tracedRules, rules), 6).Take(Step{TS: 6, Changes: listing(tables...).Changes}) {
 			t.Errorf("with %s, every stream would store the lineage", after)
 		}
 	}
@@ -89,7 +89,7 @@ func TestAnExchangedPartitionKeepsItsRules(t *testing.T) {
 	before, after := tablesOf("7 users id ssn age; 8 old id ssn age"), tablesOf("7 users id ssn age; 9 old id ssn age")
 	before[0].Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: 9}}}
 	after[0].Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: 8}}}
-	rules.Retrace(TrailOf([]Step{listing(before...), {2, []*fairfeedv1.TableChange{{Before: before[0], After: after[0]}, {Before: before[1], After: after[1]}}}}))
+	rules.Retrace(TrailOf([]Step{listing(before...), {TS: 2, Changes: []*fairfeedv1.TableChange{{Before: before[0], After: after[0]}, {Before: before[1], After: after[1]}}}}))
 	if was, is := shown(rules.At(1), before[1]), shown(rules.At(2), after[1]); was != "id age" || is != "id age where" {
 		t.Errorf("it showed %s, and shows %s", was, is)
 	}

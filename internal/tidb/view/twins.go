@@ -43,7 +43,8 @@ func (t *Tracer) noteTwins() {
 // retireTwin withdraws the name of one that turns out to be a shadow table, since the next of that name is one too.
 func (t *Tracer) retireTwin(c *fairfeedv1.TableChange, all []*fairfeedv1.TableChange) {
 	former, twins := namesOf(c.Before), t.rules.lineage.Twins
-	if key := twinKey(former); twins[key] > t.ts && t.ts > t.settledTS && !within(t.rules.named(namesOf(c.After)), t.rules.named(former)) &&
+	isWithheld := t.rules.excludes(namesOf(c.After)) || !within(t.rules.named(namesOf(c.After)), t.rules.named(former))
+	if key := twinKey(former); twins[key] > t.ts && t.ts > t.settledTS && isWithheld &&
 		!slices.ContainsFunc(all, func(other *fairfeedv1.TableChange) bool { return other.After != nil && namesOf(other.After) == former }) {
 		twins[key], t.learned = t.ts, true
 	}

@@ -117,7 +117,7 @@ func TestWhatADDLDoesToAView(t *testing.T) {
 	} {
 		s, _ := open(t, c.rules, users(t))
 		ddl := &fairfeedv1.TableChange{Before: users(t), After: users(t, c.edits...)}
-		s.rules.Retrace(TrailOf([]Step{listing(ddl.Before), {2, []*fairfeedv1.TableChange{ddl}}}))
+		s.rules.Retrace(TrailOf([]Step{listing(ddl.Before), {TS: 2, Changes: []*fairfeedv1.TableChange{ddl}}}))
 		s.rules.At(2).Amend(ddl)
 		got := "unseen"
 		if changes, err := s.Alter(2, []*fairfeedv1.TableChange{ddl}); err != nil {

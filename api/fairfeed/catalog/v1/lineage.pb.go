@@ -36,7 +36,7 @@ type Lineage struct {
 	Awaited map[string]bool `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// If the rules were stored with no lineage, when it began. A copy may have any earlier table whole.
 	BegunTs uint64 `protobuf:"varint,6,opt,name=begun_ts,json=begunTs,proto3" json:"begun_ts,omitempty"`
-	// The names of tables that were sent although they looked like copies. Each ends any hold from before its timestamp.
+	// The names of tables that were sent although they looked like copies. Each ends a look-alike's hold from before its timestamp.
 	Twins         map[string]uint64 `protobuf:"bytes,7,rep,name=twins,proto3" json:"twins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -133,7 +133,9 @@ type TableLineage struct {
 	// It was dropped, given another id, or no longer followed.
 	Gone bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
 	// The latest since it got a hold or a withheld column, in order.
-	Renames       []*Rename `protobuf:"bytes,6,rep,name=renames,proto3" json:"renames,omitempty"`
+	Renames []*Rename `protobuf:"bytes,6,rep,name=renames,proto3" json:"renames,omitempty"`
+	// The lower-case names of its stored columns, each followed by a zero byte. They tell its copies once it is gone.
+	Shape         string `protobuf:"bytes,7,opt,name=shape,proto3" json:"shape,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *TableLineage) GetRenames() []*Rename {
 	return nil
 }
 
+func (x *TableLineage) GetShape() string {
+	if x != nil {
+		return x.Shape
+	}
+	return ""
+}
+
 // A name that a table gave up, as it was renamed or dropped.
 type Rename struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -219,9 +228,7 @@ type Rename struct {
 	// The rules of that time did not send the table.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// They left out that very name.
-	Excluded bool `protobuf:"varint,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
-	// A few of its columns outside the primary key, by which its shadow table is told from a mere namesake.
-	Columns       []string `protobuf:"bytes,6,rep,name=columns,proto3" json:"columns,omitempty"`
+	Excluded      bool `protobuf:"varint,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,13 +296,6 @@ func (x *Rename) GetExcluded() bool {
 		return x.Excluded
 	}
 	return false
-}
-
-func (x *Rename) GetColumns() []string {
-	if x != nil {
-		return x.Columns
-	}
-	return nil
 }
 
 // A name that a table or column has or had, or that of one which it may be a copy of.
@@ -418,21 +418,21 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\n" +
 	"TwinsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x82\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x02\n" +
 	"\fTableLineage\x124\n" +
 	"\aaliases\x18\x01 \x03(\v2\x1a.fairfeed.catalog.v1.AliasR\aaliases\x12\x17\n" +
 	"\aseen_ts\x18\x02 \x01(\x04R\x06seenTs\x12,\n" +
 	"\aoutline\x18\x03 \x01(\v2\x12.fairfeed.v1.TableR\aoutline\x12*\n" +
 	"\x11highest_column_id\x18\x04 \x01(\x03R\x0fhighestColumnId\x12\x12\n" +
 	"\x04gone\x18\x05 \x01(\bR\x04gone\x125\n" +
-	"\arenames\x18\x06 \x03(\v2\x1b.fairfeed.catalog.v1.RenameR\arenames\"\x92\x01\n" +
+	"\arenames\x18\x06 \x03(\v2\x1b.fairfeed.catalog.v1.RenameR\arenames\x12\x14\n" +
+	"\x05shape\x18\a \x01(\tR\x05shape\"~\n" +
 	"\x06Rename\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1a\n" +
-	"\bexcluded\x18\x05 \x01(\bR\bexcluded\x12\x18\n" +
-	"\acolumns\x18\x06 \x03(\tR\acolumns\"\xc7\x01\n" +
+	"\bexcluded\x18\x05 \x01(\bR\bexcludedJ\x04\b\x06\x10\a\"\xc7\x01\n" +
 	"\x05Alias\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\x03R\bcolumnId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +

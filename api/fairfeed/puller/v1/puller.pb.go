@@ -777,6 +777,7 @@ type SchemaStep struct {
 	//	*SchemaStep_Whole
 	//	*SchemaStep_Unchanged
 	//	*SchemaStep_Excluded
+	//	*SchemaStep_Renumbered
 	Step          isSchemaStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -900,6 +901,15 @@ func (x *SchemaStep) GetExcluded() *v1.TableChange {
 	return nil
 }
 
+func (x *SchemaStep) GetRenumbered() *v1.TableChange {
+	if x != nil {
+		if x, ok := x.Step.(*SchemaStep_Renumbered); ok {
+			return x.Renumbered
+		}
+	}
+	return nil
+}
+
 type isSchemaStep_Step interface {
 	isSchemaStep_Step()
 }
@@ -946,6 +956,11 @@ type SchemaStep_Excluded struct {
 	Excluded *v1.TableChange `protobuf:"bytes,9,opt,name=excluded,proto3,oneof"`
 }
 
+type SchemaStep_Renumbered struct {
+	// Likewise for a table outside the rules that gets another id.
+	Renumbered *v1.TableChange `protobuf:"bytes,10,opt,name=renumbered,proto3,oneof"`
+}
+
 func (*SchemaStep_Table) isSchemaStep_Step() {}
 
 func (*SchemaStep_Shown) isSchemaStep_Step() {}
@@ -963,6 +978,8 @@ func (*SchemaStep_Whole) isSchemaStep_Step() {}
 func (*SchemaStep_Unchanged) isSchemaStep_Step() {}
 
 func (*SchemaStep_Excluded) isSchemaStep_Step() {}
+
+func (*SchemaStep_Renumbered) isSchemaStep_Step() {}
 
 // Every change in range at or below ts is delivered.
 type Progress struct {
@@ -1443,7 +1460,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
-	"\aschemas\x18\x03 \x01(\bR\aschemas\"\xcf\x02\n" +
+	"\aschemas\x18\x03 \x01(\bR\aschemas\"\x8b\x03\n" +
 	"\n" +
 	"SchemaStep\x120\n" +
 	"\x05table\x18\x01 \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\x05table\x12\x16\n" +
@@ -1454,7 +1471,11 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\aawaited\x18\x06 \x01(\tH\x00R\aawaited\x12\x16\n" +
 	"\x05whole\x18\a \x01(\bH\x00R\x05whole\x122\n" +
 	"\tunchanged\x18\b \x01(\v2\x12.fairfeed.v1.TableH\x00R\tunchanged\x126\n" +
-	"\bexcluded\x18\t \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\bexcludedB\x06\n" +
+	"\bexcluded\x18\t \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\bexcluded\x12:\n" +
+	"\n" +
+	"renumbered\x18\n" +
+	" \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\n" +
+	"renumberedB\x06\n" +
 	"\x04step\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
@@ -1558,25 +1579,26 @@ var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	17, // 16: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
 	18, // 17: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
 	17, // 18: fairfeed.puller.v1.SchemaStep.excluded:type_name -> fairfeed.v1.TableChange
-	13, // 19: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 20: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	13, // 21: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	9,  // 22: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 23: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	13, // 24: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	19, // 25: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 26: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	10, // 27: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 28: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 29: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 30: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	11, // 31: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	12, // 32: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	29, // [29:33] is the sub-list for method output_type
-	25, // [25:29] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 19: fairfeed.puller.v1.SchemaStep.renumbered:type_name -> fairfeed.v1.TableChange
+	13, // 20: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 21: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	13, // 22: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 23: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 24: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	13, // 25: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	19, // 26: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 27: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	10, // 28: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 29: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 30: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 31: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	11, // 32: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	12, // 33: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	30, // [30:34] is the sub-list for method output_type
+	26, // [26:30] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1595,6 +1617,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 		(*SchemaStep_Whole)(nil),
 		(*SchemaStep_Unchanged)(nil),
 		(*SchemaStep_Excluded)(nil),
+		(*SchemaStep_Renumbered)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
