@@ -19,11 +19,40 @@ A *hold* is an alias in the [lineage](lineage.md). It counts while the rule behi
 
 - that of a sent table which it looked like at its creation, or which it replaces in one statement. It then has that table's rules;
 - one that a rule spells out, or that a condition `TRUE` matches;
-- a *twin's*: a look-alike that was sent when the rules were set. Otherwise reloading `archive`, or swapping the excluded `orders_tmp` in for `orders`, would lose a table that had always come.
+- a *twin's*: a look-alike that was sent when the rules were set. Otherwise reloading `archive` would lose a table that had always come.
+
+A table that was itself excluded is released only by a rule, or by a swap in one statement. An original counts even after it has left the rules or been dropped.
 
 A table that gets a partition of a held one is held too, and only the second kind of name ends that.
 
 A consumer sees the end of a hold as a rename into the rules, with a scan. The legs still pick tables by name, and the puller that merges them drops what is held. For that it is told the names and ids of excluded tables.
+
+## Twins
+
+A look-alike that is there when the rules are set may be a shadow table in mid-copy. If it would show withheld columns, the rules are refused until they name it. For withheld rows that would refuse too much: the manual's `billing`, and the removal of any one shard. Two more facts narrow it.
+
+- **Age.** TiDB's ids only rise, so a shadow table has a higher one than its original.
+- **Rows.** A copy has its original's values under the same keys. The twin's first eight rows are looked up, and compared in the columns that both define alike. One match makes it a copy, since gh-ost's may lag.
+
+| The twin's rows | It is younger | It is older |
+|---|---|---|
+| Some are the original's | Refused | Refused under a condition. Sent under an exclusion, as in `billing` |
+| None is | Sent | Sent |
+| It has none, or other keys | Refused | Sent |
+
+Holding such a twin back was not built. After `--remove-table`, that would drop a table from a replica unasked.
+
+## What no rule can tell
+
+In each pair the store has the same bytes but for the names, from which nothing may be guessed.
+
+| History, with `X` withheld | As this, it must come | As this, it must not | Answer |
+|---|---|---|---|
+| `A` is dropped or renamed. Then `X` takes its name | `orders_tmp` replaces `orders` | `cards` becomes the next `_cards_del` | Held back |
+| The same in one statement | The same | `cards` is rotated to `cards_old` | Sent, as the manual says |
+| `X` is made as a copy of `A`, and then excluded | `orders`, beside `orders_tmp` | The leftover `_cards_del`, beside `cards` | `A` is sent. The rules' author could see it |
+| A table like both `A` and `X` is filled, and takes `A`'s name | An online schema change of `A` | It was filled from `X` | Sent, as after `INSERT INTO A SELECT * FROM X` |
+| A partition is exchanged out of `X`, which is excluded later | Last year's rows, kept on purpose | They were meant too | Sent. They were not `X`'s when the rule was written |
 
 ## The past is recorded
 
@@ -40,6 +69,14 @@ Now a table that gives up a name records whether it was held back until then. Th
 - Former rules share the lineage. If a table that a change releases became a twin, they would seem to have sent it, and the change would owe no rows. So a table that has ever had a hold never becomes one.
 - An exclusion cannot hold for every table that once had its name. `--remove-table shop._orders_new`, given just after the swap, would remove `orders`.
 - Comparing each table with each shape is too slow at `create`, so shapes are indexed by their rarest columns.
+
+## Leads that were settled
+
+| Lead | Outcome |
+|---|---|
+| A table that is renamed and truncated in lost history leaves no original | It leaked, and is [fixed](bugs/repartitioned-table-returns-whole.md) |
+| A column that is renamed in an unfollowed shadow table gets out after a swap in two statements | It leaked, and is [fixed](bugs/only-column-renamed-in-shadow.md) |
+| A held table takes the name of a sent one, or a partition left before the exclusion | No rule can tell, as above |
 
 ## Cost
 

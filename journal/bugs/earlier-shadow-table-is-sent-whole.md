@@ -6,6 +6,10 @@
 
 **Cause.** A look-alike that is there when the rules are set counts as a table that their author could see.
 
-**Open.** [It is refused where columns are withheld](earlier-shadow-table-shows-columns.md). The store cannot tell it from a twin: `CREATE TABLE archive LIKE orders` and some inserts leave the same traces. [One reproduction](seek-back-narrows-older-table.md) requires that such a twin comes whole beside a condition, with no rule of its own, and [another](lost-topic-remedy-never-works.md) that one of two tables with the same rows can be removed. The manual's `billing` has the same form. So no rule can satisfy those and close this. Left to decide: give them up, and refuse here too, in `view.Rules.checkTwin`.
+**Fix.** `create` and `change` refuse rules that leave a twin unnamed, if [its age and its first rows](../held-tables.md#twins) say that it may be such a copy. A twin that takes an excluded name no longer speaks for the next table of its former one.
 
-**Test.** `TestNoEarlierShadowTableLetsWithheldRowsOut`, expected to fail.
+This page once claimed that no rule could close this and accept the manual's `billing`, or [the removal of one of two equal tables](lost-topic-remedy-never-works.md). That overlooked the ids: in both, the excluded table is the younger, and a shadow table never is older than its original.
+
+**Cost.** An empty twin that is younger than its original needs a rule of its own, as does one with no clustered key. Each pair costs up to 16 reads of one row, if neither has partitions. Stored subscriptions keep the tables that they had.
+
+**Test.** `tables.TestWhatIsWithheldStaysSo` (`copying`, `twins`) and `view.TestWhichTablesAreHeldBack` (`next shadow`).

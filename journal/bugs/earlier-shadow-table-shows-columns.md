@@ -6,7 +6,7 @@
 
 **Cause.** Only a table that the stream saw created was taken for a copy.
 
-**Fix.** `create` and `change` refuse rules that leave a look-alike unnamed, if it would show what they withhold of its original's columns. [Conditions and exclusions are still open](earlier-shadow-table-is-sent-whole.md).
+**Fix.** `create` and `change` refuse rules that leave a look-alike unnamed, if it would show what they withhold of its original's columns. [Conditions and exclusions came later](earlier-shadow-table-is-sent-whole.md).
 
 **Cost.** A real twin needs a rule of its own. Stored subscriptions keep theirs.
 

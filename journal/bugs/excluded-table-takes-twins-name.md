@@ -6,6 +6,8 @@
 
 **Cause.** The leftover is a twin, and a twin's name ends any hold.
 
-**Open.** The same rule lets the excluded `orders_tmp` of the manual be swapped in for `orders`, and the two leave the same traces. Refusing [unnamed twins](earlier-shadow-table-is-sent-whole.md) would close both.
+**Fix.** A name that has become free no longer releases a table that was itself excluded. That takes a rule which spells the name, or one statement that swaps it in for a sent table.
 
-**Test.** `TestNoRenameLetsAnExcludedTableOut`, expected to fail.
+**Cost.** If the manual's `orders_tmp` replaces `orders` in two statements, it is held back until a rule names `orders`. [Nothing tells the two apart](../held-tables.md#what-no-rule-can-tell), so that fails closed.
+
+**Test.** `tables.TestWhatIsWithheldStaysSo` (`reused`) and `view.TestWhichTablesAreHeldBack` (`freed name`, `vacated name`, `next leftover`).

@@ -6,6 +6,8 @@
 
 **Cause.** A position lists the ranges that are yet to be scanned. They begin where a page or a shard ended, and the legs read those before any row is left out. By reading, the same holds for a table that is held back, and for the bounds of parts and slices.
 
-**Open.** No fix has been built. Two were weighed. Moving each bound to a key that was sent loses all of a scan's progress under a strict condition, and leaves the bounds of parts. Sealing positions needs a new format, and a key that survives exports and the loss of etcd.
+**Fix.** A position shows whole tables, and [seals its exact ranges](../sealed-positions.md). Eight other things had such bounds, and that page says what became of each: clears, rewinds, plans, parts, layouts, statuses, and two kinds of error.
 
-**Test.** `TestNoPositionHasTheKeyOfAWithheldRow`, expected to fail.
+**Cost.** A sealed position is about twice as long. A table with withheld rows that would span parts goes by hash, so each part reads all of it in a snapshot. Whoever lacks the key sends one table's rows again.
+
+**Test.** `tables.TestNoPositionHasTheKeyOfAWithheldRow`, `TestAMarkerInWithheldColumnsAndRowsNeverGetsOut` and `TestAConsumersTokenReadsNoLegOfANarrowedSubscription`. No shard of the stand-in begins inside such a table, so parts and rewinds have only `admission.TestNoPartBeginsInAnUncutRange` and `pipeline.TestRewindsShowNoWithheldKeyAndStillPrecedeEveryRepeat`.

@@ -6,8 +6,8 @@
 
 **Cause.** It had another name and another id, and no stream had seen the DDL that linked them.
 
-**Fix.** A change that adds tables traces the definitions from the last 16 departures of narrowed tables on, as far as the store still has them. Beyond that nothing links the two, and the table needs a rule under its new name.
+**Fix.** At first a change that added tables traced the definitions from the last 16 departures on. Now [every trail has such DDLs](repartitioned-table-returns-whole.md).
 
-**Cost.** Such a change may read more of the definitions' history.
+**Cost.** None.
 
 **Test.** `tables.TestWhatIsWithheldStaysSo` (`repartitioned`).

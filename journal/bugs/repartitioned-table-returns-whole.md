@@ -6,6 +6,10 @@
 
 **Cause.** It has a new id and a new name, and streams do not trace tables outside the rules. The lineage keeps too little of its shape to take it for a look-alike.
 
-**Open.** No fix was tried. [A change of rules does trace this](repartitioned-table-loses-its-rules.md). Streams would have to watch such a table by id, as they watch excluded ones by name.
+**Fix.** Streams, seeks and changes hear of every table that gets a new id, and carry its aliases over if it has any. The lineage also keeps each table's column names, so a copy that is made outside the rules, or in history that is gone, is held back although its original has left. Either alone was too little: columns can be renamed outside too, and a copy has no id in common.
 
-**Test.** `TestNoRenameLetsAnExcludedTableOut`, expected to fail.
+Two mistakes came on the way. A stream with no tables left has no first step, so it never loaded the departed ones. And a table that came back was held for looking like its own held copies.
+
+**Cost.** Up to 256 KiB of names in a lineage, before compression. A new table is held back if it looks like one of the last 1,000 withheld tables that went.
+
+**Test.** `tables.TestWhatIsWithheldStaysSo` (`away`) and `view.TestATableThatGotAnotherNameAndIDInLostHistoryIsHeldBackWithItsCopies`.

@@ -57,7 +57,7 @@ func TestNoPurgeGoesWithoutItsScan(t *testing.T) {
 		},
 		"lost": func(t *testing.T, c refillCase) {
 			c.begin("all")
-			for _, remedy := range [][]string{{"--rescan-table lost.a"}, {"--remove-table lost.a", "--add-table lost.a"}} {
+			for _, remedy := range [][]string{{"--rescan-table lost.a"}, {"--remove-table lost.a --add-table lost.b", "--add-table lost.a"}} {
 				c.ask("pause", "")
 				check(t, c.DeleteTopic("lost.all"))
 				for _, flags := range remedy {

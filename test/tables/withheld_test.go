@@ -114,6 +114,8 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			}
 			n.commit("DROP TABLE copy; ALTER TABLE yard.cards REMOVE PARTITIONING; RENAME TABLE yard.cards TO back, yard.users TO people")
 			n.expect(`consume; sub describe`, "people", `{"id":1,"tenant":1,"name":"ann"}`, "away.back (from away.cards)")
+			n.commit("RENAME TABLE back TO yard.cards; ALTER TABLE yard.cards RENAME COLUMN n TO m; ALTER TABLE yard.cards PARTITION BY HASH (id); RENAME TABLE yard.cards TO again")
+			n.expect(`sub seek --force --snapshot --to now; consume; sub describe`, "away.again (from away.cards)")
 		},
 		"excluded": func(n narrowed) {
 			n.commit("CREATE TABLE notes (line TEXT)")
@@ -175,6 +177,11 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.commit("CREATE DATABASE vacant; CREATE TABLE a (id INT PRIMARY KEY); INSERT INTO a VALUES (77)")
 			n.expect(`create --table "!$n.later*" --table '!mysql.*' --table '!vacant.*'; ! sub change --force --remove-table "$n.usres"`, "leaves out no table")
 			n.expect(`sub change --force --remove-table "$n.*" --add-table $n.a; consume`, `{"id":77}`)
+		},
+		"fullwidth": func(n narrowed) {
+			n.expect(`! create --table "！$n.users" && ! create --columns '*, ！ss*' && ! create --columns '!name，ss*'`, "U+FF01", "U+FF01", "U+FF0C")
+			n.commit("CREATE TABLE `a！` (id INT PRIMARY KEY); INSERT INTO `a！` VALUES (77)")
+			n.expect(`sub create --table "$n.a\！" --table "$n.b（1）"; consume; ! sub change --add-table "！$n.users"`, `{"id":77}`, "U+FF01")
 		},
 		"early": func(n narrowed) {
 			n.expect(`sub create --table "$n.staff" --columns '!pasword'`)

@@ -21,6 +21,9 @@ import (
 func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, ts uint64) (lineage []byte, _ error) {
 	parsed, err := rules.View()
 	if err == nil {
+		err = invalidIf(cmp.Or(filter.CheckMarks(rules.Tables, former.Tables), filter.CheckMarks(rules.Columns, former.Columns)))
+	}
+	if err == nil {
 		err = s.checkExclusions(ctx, rules.Tables, former.Tables, ts)
 	}
 	if err != nil || !rules.Narrow() {

@@ -2,7 +2,11 @@ package filter
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // Advice ends the refusal of a name that matches nothing.
@@ -72,6 +76,29 @@ func (n *Names) CheckExclusions(exclusions []string) error {
 	for _, text := range exclusions {
 		if database, table, _, ok := split(text); ok && !isSystem(database.Plain) && !n.MayCome(database, table) {
 			return fmt.Errorf("the rule %.100q leaves out no table, since none has that name; %s", text, Advice)
+		}
+	}
+	return nil
+}
+
+// literal matches what a rule has quoted or escaped.
+var literal = regexp.MustCompile(`\\.|/(?:\\.|[^\\/])+/|"[^"]*"|` + "`[^`]*`")
+
+// CheckMarks refuses a rule for tables or columns that former lacks, if it has another form of a mark such as "!".
+// That would be read as part of a name, and what it was to leave out would be sent.
+func CheckMarks(rules, former []string) error {
+	known := make(map[string]bool)
+	for _, text := range former {
+		known[text] = true
+	}
+	for _, text := range rules {
+		if known[text] || strings.HasPrefix(strings.TrimSpace(text), "#") {
+			continue
+		}
+		for _, r := range literal.ReplaceAllString(text, "") {
+			if r >= utf8.RuneSelf && strings.ContainsAny(norm.NFKC.String(string(r)), "!*?,.:;@¡❗❕ǃ、،。") {
+				return fmt.Errorf(`the rule %.100q has %#U: write its marks in ASCII, or if a name has that one, put \ before it`, text, r)
+			}
 		}
 	}
 	return nil

@@ -46,9 +46,10 @@ func (t *Tracer) noteRename(table *fairfeedv1.Table) {
 func (l *lineage) predecessor(table *fairfeedv1.Table, ts uint64) (last *catalogv1.TableLineage) {
 	names, lastTS := namesOf(table), uint64(0)
 	for _, other := range l.Tables {
-		for _, rename := range other.Renames {
+		before, _ := findRename(other.Renames, ts)
+		for i, rename := range other.Renames[:before] {
 			isLater := cmp.Or(cmp.Compare(rename.Ts, lastTS), cmp.Compare(other.Outline.GetId(), last.GetOutline().GetId())) > 0
-			if isLater && rename.Ts < ts && other.Outline != nil && names == [2]string{rename.Database, rename.Name} && !isNamesake(table, other) {
+			if isLater && other.Outline != nil && names == [2]string{rename.Database, rename.Name} && !isNamesake(table, other, before-i) {
 				last, lastTS = other, rename.Ts
 			}
 		}
@@ -56,11 +57,14 @@ func (l *lineage) predecessor(table *fairfeedv1.Table, ts uint64) (last *catalog
 	return last
 }
 
-// isNamesake reports whether a table lacks all the columns that were sent of another, if there were any. The first
-// does not count, since nearly every table begins with an id.
-func isNamesake(table *fairfeedv1.Table, other *catalogv1.TableLineage) bool {
+// isNamesake reports whether a table lacks all the columns that were sent of another, but for the first: nearly every table begins
+// with an id. If there are none, it goes by the names that the other has given up, from that one on. A swap takes a rename and a drop.
+func isNamesake(table *fairfeedv1.Table, other *catalogv1.TableLineage, givenUp int) bool {
 	sent, has := slices.DeleteFunc(sketch(other).Columns[1:], func(c *fairfeedv1.Column) bool { return c.Id != unknownID }), shapeOf(table)
-	return len(sent) > 0 && !slices.ContainsFunc(sent, func(c *fairfeedv1.Column) bool { return has[c.Name] })
+	if len(sent) == 0 {
+		return givenUp > 2
+	}
+	return !slices.ContainsFunc(sent, func(c *fairfeedv1.Column) bool { return has[c.Name] })
 }
 
 // wasHeldUntil reports whether a table gave up its name at ts, and was held back until then.
