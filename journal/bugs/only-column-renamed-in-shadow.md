@@ -6,7 +6,7 @@
 
 **Cause.** A successor was told from a namesake by a sample of four columns, which could consist of the renamed ones. And a renamed column was known only by an id that was the same, or higher than all earlier ones.
 
-**Fix.** The lineage has all of a table's column names. A namesake is one that lacks every column that was sent, besides the first. If there is none, the newcomer counts as a shadow table, unless the former one has had several names since. If a withheld name is missing from a successor, each of its new names is withheld.
+**Fix.** The lineage has all of a table's column names. A namesake is one that lacks every column that was sent, besides the first. If there is none, the newcomer counts as a shadow table, unless it is the older or the former one has had several names since. If a withheld name is missing from a successor, each of its new names is withheld.
 
 **Cost.** A namesake of a table that sent only its first column comes without its other columns. `describe` names them, and listing one sends it.
 

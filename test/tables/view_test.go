@@ -94,7 +94,7 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 	// Tables swap names, and so come under the condition. TRUE asks for every new one, whatever it looks like.
 	const create = `fairfeed subscription create --table 'shop.*' --columns '!/^c.*[0-3]$.*/' --where 'shop./[02468]$.*/: id < 3' `
 	lab.expect(t, create+`unlike; `+create+`all --where 'shop.*: TRUE'`)
-	model := narrowing{narrowed: map[int64]bool{}, held: map[*table]bool{}, alike: map[*table]bool{}}
+	model := narrowing{narrowed: map[int64]bool{}, departed: map[int64]bool{}, vacated: map[string]bool{}, heirs: map[*table]bool{}, held: map[*table]bool{}, alike: map[*table]bool{}}
 	fates := make([]map[string]fate, len(source.states))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -126,6 +126,8 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 
 var columnLeftOut, rowLeftOut = regexp.MustCompile(`c\d*[0-3]:\d+ `), regexp.MustCompile(`id:[345]\]`)
 
+var columnKept = regexp.MustCompile(`c\d*[4-9]:\d+ `)
+
 // narrowedTexts returns what can be judged of a copy, and what that should be.
 func narrowedTexts(copied, whole string, fates map[string]fate, holdsBack bool) (got, want string) {
 	of := func(line string) fate {
@@ -133,7 +135,14 @@ func narrowedTexts(copied, whole string, fates map[string]fate, holdsBack bool) 
 		return fates[name]
 	}
 	without := func(text string, goes func(line string) bool) string {
-		return strings.Join(slices.DeleteFunc(slices.Sorted(strings.SplitSeq(text, "\n")), goes), "\n")
+		lines := slices.DeleteFunc(strings.Split(text, "\n"), goes)
+		for i, line := range lines {
+			if of(line).heir {
+				lines[i] = columnKept.ReplaceAllString(line, "")
+			}
+		}
+		slices.Sort(lines)
+		return strings.Join(lines, "\n")
 	}
 	got = without(copied, func(line string) bool { return holdsBack && of(line).alike && !of(line).held })
 	return got, without(columnLeftOut.ReplaceAllString(whole, ""), func(line string) bool {
@@ -142,27 +151,43 @@ func narrowedTexts(copied, whole string, fates map[string]fate, holdsBack bool) 
 }
 
 // fate says that a table is under the condition, that it has looked like one that is, and that it is surely held back for that.
-type fate struct{ narrowed, alike, held bool }
+// An heir's columns may be withheld ones under new names.
+type fate struct{ narrowed, alike, held, heir bool }
 
 // narrowing follows the condition for names that end in an even digit.
 type narrowing struct {
-	narrowed    map[int64]bool
-	alike, held map[*table]bool
+	narrowed map[int64]bool
+	// departed has the tables that have left the rules, and that a new one still looks like.
+	departed map[int64]bool
+	// vacated has the names of the tables that have sent only their key. heirs have come into the rules under one of those.
+	vacated            map[string]bool
+	alike, held, heirs map[*table]bool
 }
 
 // step has the source take one, and returns the tables' fates by name.
 func (n narrowing) step(source *source) map[string]fate {
 	before, was, wasAlike, lastID := make(map[*table]table), maps.Clone(n.narrowed), maps.Clone(n.alike), source.lastID
-	var mayHold, holds bool
+	mayHold, holds, originals := len(n.departed) > 0, false, make(map[*table]int64)
 	for _, t := range source.tables {
 		if t.database != shop {
 			continue
 		}
+		if !slices.ContainsFunc(t.columns, func(id int64) bool { return id%10 > 3 }) {
+			n.vacated[t.name] = true
+		}
 		if before[t] = (table{id: t.id, name: t.name, partitions: slices.Clone(t.physical())}); len(t.columns) == 0 { // Tables share no column but the key.
 			mayHold, holds = mayHold || was[t.id] || n.alike[t], holds || was[t.id] && !n.alike[t]
+			if was[t.id] || n.alike[t] {
+				originals[t] = t.id
+			}
 		}
 	}
 	source.step()
+	for t, id := range originals {
+		if t.id != id || t.database != shop || !slices.Contains(source.tables, t) {
+			n.departed[id] = true
+		}
+	}
 	fates := make(map[string]fate)
 	for _, t := range source.tables {
 		if t.database != shop {
@@ -177,7 +202,8 @@ func (n narrowing) step(source *source) map[string]fate {
 				n.narrowed[t.id], n.alike[t] = n.narrowed[t.id] || was[other.id], n.alike[t] || wasAlike[owner]
 			}
 		}
-		fates[t.name] = fate{n.narrowed[t.id], n.alike[t], n.held[t]}
+		n.heirs[t] = n.heirs[t] || !stays && n.vacated[t.name]
+		fates[t.name] = fate{n.narrowed[t.id], n.alike[t], n.held[t], n.heirs[t]}
 	}
 	return fates
 }

@@ -58,11 +58,11 @@ func (l *lineage) predecessor(table *fairfeedv1.Table, ts uint64) (last *catalog
 }
 
 // isNamesake reports whether a table lacks all the columns that were sent of another, but for the first: nearly every table begins
-// with an id. If there are none, it goes by the names that the other has given up, from that one on. A swap takes a rename and a drop.
+// with an id. If there are none, it goes by age, and by the names that the other has given up, from that one on. A swap takes a rename and a drop.
 func isNamesake(table *fairfeedv1.Table, other *catalogv1.TableLineage, givenUp int) bool {
 	sent, has := slices.DeleteFunc(sketch(other).Columns[1:], func(c *fairfeedv1.Column) bool { return c.Id != unknownID }), shapeOf(table)
 	if len(sent) == 0 {
-		return givenUp > 2
+		return givenUp > 2 || table.Id < other.Outline.Id
 	}
 	return !slices.ContainsFunc(sent, func(c *fairfeedv1.Column) bool { return has[c.Name] })
 }
