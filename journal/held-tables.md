@@ -77,6 +77,8 @@ Now a table that gives up a name records whether it was held back until then. Th
 | A table that is renamed and truncated in lost history leaves no original | It leaked, and is [fixed](bugs/repartitioned-table-returns-whole.md) |
 | A column that is renamed in an unfollowed shadow table gets out after a swap in two statements | It leaked, and is [fixed](bugs/only-column-renamed-in-shadow.md) |
 | A held table takes the name of a sent one, or a partition left before the exclusion | No rule can tell, as above |
+| A Debezium sink in the mode `long` wraps its digits at new topics | No leak. That is what the mode means, and only topics that it has already written keep their digits |
+| A PostgreSQL replica asks for a table's rows after seeks and a conversion | No leak, since it stops before it writes. The marker test plays both on such a replica and never met it, so it stays a lead |
 
 ## Cost
 

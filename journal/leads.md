@@ -135,12 +135,9 @@ Sinks:
 
 Tables that are held back:
 
-- A withheld table that is both renamed and truncated in history that is gone leaves no original, so its copies are sent.
-- A new held table may take the name of any sent table that it looked like, and then comes whole, even if its rows were copied from the withheld one.
-- A withheld column that is renamed in an unfollowed shadow table is sent if the swap takes two statements, and none of the first four columns after the key keeps its name.
-- A partition that is exchanged out of a table before that is excluded stays sent, as any twin does.
+- Seen: with seed 14, `TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL` finds a column missing. It may have been added while its table was outside the rules and lost a withheld one, which is as intended.
+- A store's own error text is passed on in statuses, and may have the key of a withheld row.
 - Seen twice, with seeks and `MODIFY COLUMN`: a PostgreSQL replica stopped, and asked for a table's rows again since a column was converted. That may be as intended.
-- A Debezium sink that was given the mode `long` keeps its digits, but wraps them once it is moved to new topics with the same parameters.
 
 Stalls and tests:
 

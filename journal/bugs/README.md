@@ -66,13 +66,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
 - [A status can miss a scan, or misjudge its wait](scans-have-false-statuses.md)
 
-### Security
-
-- [A shadow table that is older than a condition or an exclusion is sent whole](earlier-shadow-table-is-sent-whole.md)
-- [An excluded table is sent if it takes the name of a look-alike that was sent](excluded-table-takes-twins-name.md)
-- [A withheld table that is repartitioned outside the rules comes back whole](repartitioned-table-returns-whole.md)
-- [A position has the primary key of a withheld row](position-has-withheld-key.md)
-
 ### What a copy is owed
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
@@ -715,6 +708,13 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A copy of a table that was truncated in lost history was sent](expired-seek-sends-look-alike.md)
 - [A partition of an excluded table was sent after an exchange](excluded-partition-is-sent.md)
 - [A column that was renamed and converted in an unfollowed shadow table got out](converted-column-in-unfollowed-shadow.md)
+- [A shadow table that is older than a condition or an exclusion is sent whole](earlier-shadow-table-is-sent-whole.md)
+- [An excluded table is sent if it takes the name of a look-alike that was sent](excluded-table-takes-twins-name.md)
+- [A withheld table that is repartitioned outside the rules comes back whole](repartitioned-table-returns-whole.md)
+- [A position has the primary key of a withheld row](position-has-withheld-key.md)
+- [A replay from before an exclusion sent the table's copies](replay-forgets-exclusion.md)
+- [A column that was renamed in an unfollowed shadow table got out of a narrow table](only-column-renamed-in-shadow.md)
+- [An exclusion with a full-width `！` sent its table or column](fullwidth-bang-sends-excluded-table.md)
 
 ### The project's own tests
 
