@@ -112,7 +112,7 @@ func TestACopyFromBeforeItsTopicLosesTheRowsThatGo(t *testing.T) {
 		return func(c takeover) {
 			c.ask("pause", "")
 			c.run("DELETE FROM b WHERE id < 9")
-			c.ask("change", "--force --remove-table '*.b' --remove-table '*.keyless'")
+			c.ask("change", "--force --remove-table '*.b' --remove-table '*.keyless' --add-table "+c.database+".c --add-table "+c.database+".p")
 			for _, flags := range further {
 				c.ask("seek", flags)
 			}
@@ -145,10 +145,10 @@ func TestACopyFromBeforeItsTopicLosesTheRowsThatGo(t *testing.T) {
 				}
 			}
 		}},
-		"untestable": {"{table}", "--where '*.b: n > 0'", func(c takeover) {
+		"untestable": {"{table}", "--where '*.b: n > 0' --where '*.*: TRUE'", func(c takeover) {
 			c.run("ALTER TABLE b DROP n")
 			c.expect(c.t, "until fairfeed subscription describe untestable | grep -q 'does not suit'; do sleep 0.2; done")
-			c.ask("change", "--force --where '*.b: id < 9'")
+			c.ask("change", "--force --where '*.b: id < 9' --where '*.*: TRUE'")
 			c.run("DELETE FROM b WHERE id >= 9")
 			c.has("the copy", c.canalRows())
 		}},
