@@ -799,6 +799,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [An import that resumed after more than a day was never scanned](late-resumed-import-is-missed.md)
 - [A read that failed let watermarks pass a restore](slow-node-lets-watermarks-pass-a-restore.md)
 - [A job of IMPORT INTO that could not be read counted as ended](unreadable-job-counts-as-ended.md)
+- [The end of a restore took live tables and partitions out of a stream](restores-end-drops-live-tables.md)
 
 ### Verifying a copy
 

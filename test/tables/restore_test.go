@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tikv/client-go/v2/txnkv/transaction"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -35,6 +36,36 @@ func TestARestoreIsFollowedThoughEveryPullerRestartsUnderItsStreams(t *testing.T
 		filled[i].gets(target, "target", 1)
 		created[i].gets(logged, "logged", 2)
 		dropped[i].gets(busy, "")
+	}
+}
+
+// At the restore's end only the index is scanned, since a label still holds the rows.
+func TestARestoresEndKeepsATableOfWhichItConcernsOnlyAPart(t *testing.T) {
+	const restored = target + 1
+	im := startTiDB(t)
+	followers := im.follow(restored, "restored")
+	end := must(im.control.RegisterTask(t.Context(), "restore"))
+	im.awaitReason("restored", "/tidb/brie/import/restore/")
+	im.create(restored, "restored")
+	remove := im.label(rowsOf(restored))
+	im.ingest(backupTS, restored, 1)
+	check(t, end())
+	etcd := must(clientv3.NewFromURL(im.pd))
+	defer etcd.Close()
+	(&loader{im: im, source: &source{t: t, store: im.store}, etcd: etcd, signs: 1}).finish()
+	key := rowKey([2]int64{restored, 2})
+	ts := im.commit(key, "\x00", indexKey(restored, 1, 2), "0")
+	for _, f := range followers {
+		f.until("pass the restore's end", func() bool { return f.position > ts })
+		f.mu.Lock()
+		if f.raw && f.keys.last[key] == 0 || !f.raw && f.refills != 0 {
+			t.Errorf("%s has let go of the table", f.name)
+		}
+		f.mu.Unlock()
+	}
+	check(t, remove())
+	for _, f := range followers {
+		f.gets(restored, "restored", 1, 2)
 	}
 }
 

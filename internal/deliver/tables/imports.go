@@ -76,11 +76,17 @@ func (f *follower) readWhole(ctx context.Context, ts uint64) error {
 	})
 }
 
-// addWhole lets a stream find what else has changed since it was last told. Raw keys have their list in the commit's effect.
+// addWhole lets a stream find what else has changed since it was last told. It drops every table that is not named, by an effect or here.
+// Raw keys have their list in the commit's effect.
 func (w *stepWriter) addWhole(commit schema.Commit) {
+	named := make(map[int64]bool)
+	effects, _ := commit.Effect(w.wanted) // addTables has met any error.
+	for _, effect := range effects {
+		named[effect.After.GetId()] = true
+	}
 	w.add('w', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Whole{Whole: true}})
-	for _, table := range commit.Unchanged {
-		if !w.raw && w.wanted.Has(table) {
+	for _, table := range commit.Tables {
+		if !w.raw && w.wanted.Has(table) && !named[table.Id] {
 			w.add('u', binary.BigEndian.AppendUint64(nil, uint64(table.Id)), &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Unchanged{Unchanged: table.Table}})
 		}
 	}

@@ -33,7 +33,7 @@ func (c Commit) KeyEffect(within keys.Set) (effect KeyEffect, _ error) {
 		copied, converted := c.unfed(change)
 		for _, prefix := range change.After.prefixes(within) {
 			_, id := PrefixOf([]byte(prefix))
-			if after[prefix] = true; !before[prefix] {
+			if after[prefix] = true; !before[prefix] && !c.Whole {
 				effect.Shown = append(effect.Shown, prefix)
 			}
 			filled := !before[prefix] && !c.listing && (copied || !c.unused[id])
@@ -52,7 +52,7 @@ func (c Commit) KeyEffect(within keys.Set) (effect KeyEffect, _ error) {
 			effect.Hidden = append(effect.Hidden, prefix)
 		}
 	}
-	for _, table := range c.Unchanged {
+	for _, table := range c.Tables {
 		effect.Shown = append(effect.Shown, table.prefixes(within)...)
 	}
 	for _, id := range c.orphaned {

@@ -31,7 +31,7 @@ func (c Commit) Pack(wanted Wanted) (packed Commit, bytes int64) {
 		return &small
 	}
 	packed = c
-	packed.Changes, packed.Unchanged = nil, nil
+	packed.Changes, packed.Tables = nil, nil
 	for _, change := range c.Changes {
 		// A table may be renumbered while it is not wanted, and come back.
 		renumbered := change.Before != nil && change.After != nil && change.Before.Id != change.After.Id

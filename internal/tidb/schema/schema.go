@@ -65,9 +65,9 @@ type Update struct {
 type Commit struct {
 	TS      uint64
 	Changes []Change
-	// Whole says that every definition was read again. Unchanged then has the tables that Changes leaves out.
-	Whole     bool
-	Unchanged []*Definition
+	// Whole says that every definition was read again. Tables then has all that there are.
+	Whole  bool
+	Tables []*Definition
 	// orphaned has the ids that then have rows, and no table.
 	orphaned []int64
 	// unused has the ids that it brings which no table has had before.
@@ -205,12 +205,7 @@ func (c *Commit) complete(tables map[int64]*Definition, withRows []int64) {
 	for _, table := range tables {
 		inUse = append(inUse, table.ids()...)
 	}
-	for _, change := range c.Changes {
-		if change.After != nil {
-			delete(tables, change.After.Id)
-		}
-	}
-	c.Whole, c.Unchanged, c.orphaned = true, slices.Collect(maps.Values(tables)), except(withRows, inUse)
+	c.Whole, c.Tables, c.orphaned = true, slices.Collect(maps.Values(tables)), except(withRows, inUse)
 }
 
 // Preview returns the table that a write would define if it were applied now, or nil.
