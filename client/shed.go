@@ -58,7 +58,8 @@ func (s *split) fallShort(checkpoint Event) {
 func (s *split) atEnd(passed Event) (_ Event, ok bool) {
 	end := *cmp.Or(s.short, &passed)
 	token, err := position.WithTS(end.Position, s.endTS)
-	if end.Position, end.TS = token, s.endTS; end.Watermark != 0 {
+	isWhole := end.Watermark != 0 && passed.Watermark != 0 // An import may have begun between the two.
+	if end.Position, end.TS, end.Watermark = token, s.endTS, 0; isWhole {
 		end.Watermark = s.endTS
 	}
 	return end, err == nil && haveOneReader(token, passed.Position)

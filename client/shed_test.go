@@ -152,3 +152,16 @@ func TestAClearFollowsTheEarlierChangesOfASplitBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestAShedBatchHasNoWatermarkIfAnImportMayHaveBegunBeforeItsEnd(t *testing.T) {
+	checkpoint := func(ts, watermark uint64) Event {
+		token, _ := position.Encode(new(pullerv1.Reader), position.Position{TS: ts})
+		return Event{Kind: Checkpoint, TS: ts, Watermark: watermark, Position: token}
+	}
+	s := split{endTS: 20, short: new(checkpoint(10, 10))}
+	for next, want := range map[uint64]uint64{30: 20, 0: 0} {
+		if end, ok := s.atEnd(checkpoint(30, next)); !ok || end.Watermark != want {
+			t.Errorf("before a watermark of %d, the end has %d, %t", next, end.Watermark, ok)
+		}
+	}
+}

@@ -26,7 +26,7 @@ func (in *invocation) waitUntilRunning(name string) (*fairfeedv1.Subscription, e
 			line.note("Waiting for a puller to answer.")
 		case err != nil:
 			return nil, err
-		case sub.GetState() == fairfeedv1.Subscription_RUNNING:
+		case sub.GetState() == fairfeedv1.Subscription_RUNNING && !sub.GetAwaitsImport():
 			return call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: name})
 		case sub.GetState() == fairfeedv1.Subscription_HELD:
 			return nil, fmt.Errorf("subscription %s is held: %s", name, sub.GetStateReason())
@@ -49,6 +49,8 @@ func obstacle(sub *fairfeedv1.Subscription) string {
 		return fmt.Sprintf("The scan advances only while a consumer reads it. Start one, such as: fairfeed consume %s --ack", name)
 	case sub.GetState() == fairfeedv1.Subscription_PAUSED:
 		return fmt.Sprintf("The subscription is paused. Resume it with: fairfeed subscription resume %s", name)
+	case sub.GetAwaitsImport():
+		return fmt.Sprintf("Waiting for the rows of an import or a restore. See which with: fairfeed subscription describe %s", name)
 	case sub.GetOverCapacity() != "":
 		return "The cluster is " + notation.Message(sub.GetOverCapacity()) + "."
 	case sub.GetScan().GetPacing() != nil:

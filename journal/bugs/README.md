@@ -800,6 +800,8 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A read that failed let watermarks pass a restore](slow-node-lets-watermarks-pass-a-restore.md)
 - [A job of IMPORT INTO that could not be read counted as ended](unreadable-job-counts-as-ended.md)
 - [The end of a restore took live tables and partitions out of a stream](restores-end-drops-live-tables.md)
+- [`create --wait` returned while a restore was filling a table](wait-returns-during-restore.md)
+- [A split batch could have a watermark past an import's start](shed-batch-passes-import.md)
 
 ### Verifying a copy
 

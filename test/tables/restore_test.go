@@ -1,8 +1,11 @@
 package tables
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +70,30 @@ func TestARestoresEndKeepsATableOfWhichItConcernsOnlyAPart(t *testing.T) {
 	for _, f := range followers {
 		f.gets(restored, "restored", 1, 2)
 	}
+}
+
+func TestACreateWaitsForTheRowsOfARunningImport(t *testing.T) {
+	im := startTiDB(t)
+	began := im.define(target, "target", `,"mode":2`)
+	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "target", Tables: []string{"shop.target"}})
+	f.isHeld(began, "mode")
+	f.stop()
+	im.ingest(backupTS, target, 1)
+	im.define(target, "target", "")
+	im.awaitStatus("target", "see the import's end", func(sub *fairfeedv1.Subscription) bool { return !strings.Contains(sub.StateReason, "mode") })
+
+	create := exec.CommandContext(t.Context(), filepath.Join(bin, "fairfeed"), "subscription", "create", "target", "--table", "shop.target", "--wait", "--server", im.pullers[0])
+	notes := bufio.NewReader(must(create.StderrPipe()))
+	check(t, create.Start())
+	for note := ""; !strings.Contains(note, "import or a restore"); {
+		var err error
+		if note, err = notes.ReadString('\n'); err != nil {
+			t.Fatal("it has not waited: ", create.Wait())
+		}
+	}
+	f.start()
+	check(t, create.Wait())
+	f.gets(target, "target", 1)
 }
 
 func TestACopyFollowsAFlashbackOverADDL(t *testing.T) {

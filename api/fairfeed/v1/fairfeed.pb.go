@@ -1288,6 +1288,8 @@ type Subscription struct {
 	OverCapacity string `protobuf:"bytes,20,opt,name=over_capacity,json=overCapacity,proto3" json:"over_capacity,omitempty"`
 	// The last 50 keys that its sink was told to pass.
 	PassedKeys []*PassedKey `protobuf:"bytes,40,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
+	// An import or a restore is filling one of its tables, or some part has yet to acknowledge the end of one. A scan follows.
+	AwaitsImport bool `protobuf:"varint,60,opt,name=awaits_import,json=awaitsImport,proto3" json:"awaits_import,omitempty"`
 	// The pullers that own some of its keys and did not answer. Their shards and streams are missing from
 	// the counts. In resolved_ts and watermark_ts, their keys count as far as they are acknowledged.
 	SilentPullers []string `protobuf:"bytes,30,rep,name=silent_pullers,json=silentPullers,proto3" json:"silent_pullers,omitempty"`
@@ -1462,6 +1464,13 @@ func (x *Subscription) GetPassedKeys() []*PassedKey {
 		return x.PassedKeys
 	}
 	return nil
+}
+
+func (x *Subscription) GetAwaitsImport() bool {
+	if x != nil {
+		return x.AwaitsImport
+	}
+	return false
 }
 
 func (x *Subscription) GetSilentPullers() []string {
@@ -7459,7 +7468,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10COPY_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWN\x10\x01\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x02\"\xf7\b\n" +
+	"\x06SHARED\x10\x02\"\x9c\t\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -7485,7 +7494,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1acollector_lifetime_seconds\x18# \x01(\x01R\x18collectorLifetimeSeconds\x12#\n" +
 	"\rover_capacity\x18\x14 \x01(\tR\foverCapacity\x127\n" +
 	"\vpassed_keys\x18( \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
-	"passedKeys\x12%\n" +
+	"passedKeys\x12#\n" +
+	"\rawaits_import\x18< \x01(\bR\fawaitsImport\x12%\n" +
 	"\x0esilent_pullers\x18\x1e \x03(\tR\rsilentPullers\x12\x1d\n" +
 	"\n" +
 	"etcd_error\x18$ \x01(\tR\tetcdError\x127\n" +

@@ -139,5 +139,21 @@ func (s *Service) Imports(sub *catalog.Subscription) (awaited string, tasks []st
 	return awaited, tasks
 }
 
+// LastImportEnd returns the last timestamp above after before which an import held sub's watermark, or 0.
+func (s *Service) LastImportEnd(sub *catalog.Subscription, after uint64) uint64 {
+	k := s.furthest()
+	if k == nil {
+		return 0
+	}
+	for _, commit := range slices.Backward(k.history.After(after)) {
+		for _, change := range commit.Changes {
+			if held := change.Before; held.Importing() && (importing{held.Id: held}).awaited(k.audience(sub, sub.Ranges)) != "" {
+				return commit.TS
+			}
+		}
+	}
+	return 0
+}
+
 // ImportTrouble returns what keeps this puller's records of imports from being up to date, if anything.
 func (s *Service) ImportTrouble() error { return s.config.Imports.Trouble(s.config.Now()) }

@@ -25,6 +25,7 @@ type Tables interface {
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
+	LastImportEnd(sub *catalog.Subscription, after uint64) uint64
 	ImportTrouble() error
 	CheckRoom(rules []string, ts uint64) error
 	CheckKeys(ctx context.Context, set keys.Set, ts uint64) error
@@ -85,6 +86,10 @@ func (s *Service) addImports(out *fairfeedv1.Subscription, sub *catalog.Subscrip
 		return
 	}
 	awaited, tasks := s.cfg.Tables.Imports(sub)
+	endTS := s.cfg.Tables.LastImportEnd(sub, out.CheckpointTs)
+	if out.AwaitsImport = awaited != "" || endTS != 0; out.WatermarkTs < endTS {
+		out.WatermarkTs = 0
+	}
 	if awaited != "" {
 		out.WatermarkTs, out.StateReason = 0, join(waitingFor(awaited), out.StateReason)
 	}
