@@ -140,6 +140,8 @@ func TestAStreamLetsGoOfTheDefinitionsOnceThereProveToBeNone(t *testing.T) {
 	im := startImporter(t)
 	im.lock("messages/1")
 	rollBack := im.lock("mDB")
+	im.killPullers(0, 1) // A running one might look as of a moment before the lock, and need no wait.
+	im.startPullers(0, 1)
 	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "around", Ranges: []*fairfeedv1.KeyRange{{Start: []byte(tableKeys(busy))}}})
 	f.until("wait for them", func() bool { return strings.Contains(f.waitingFor, "definitions") })
 	check(t, rollBack())
