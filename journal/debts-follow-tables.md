@@ -52,6 +52,18 @@ So `TestACopyIsRightAfterOneOperationBehindADDL` plays those histories by themse
 | DDLs, on `f4bab5e9` | 2001 to 2003 | All fail, with rows that are missing, stale or not rescanned |
 | Imports, on `f4bab5e9` | 2001 to 2003 | All fail at a flag that it lacks. With snapshots for all, two lose imported rows, and one is refused a rescan |
 
+## Leads that were settled
+
+| Lead | Outcome |
+|---|---|
+| A copy by name, and a shard that is lost before an import | Shown and fixed: [the first](bugs/copy-by-name-is-wrong-after-seek.md), [the second](bugs/shard-lost-before-import.md) |
+| A restored batch's position is dropped; an empty puller hides PD's restore | Fixed earlier: [the first](bugs/restored-batches-miss-changes.md), [the second](bugs/empty-puller-serves-restored-pd.md) |
+| A change that changes nothing voids no late one | Ruled out by `catalog.TestAChangeThatChangesNothingStillOvertakes` |
+| An import in mid-replay makes a refused position valid | It does, and takes that position back to the replay's start (`VouchedTS`). `catalog.TestAnImportDoesNotCutAReplayShort` plays the import |
+| `carryReplayOn`, `mendUnasked`, a lagging part that refills all, and witnesses that go by a subscription or a whole URI | They concerned the detection of a second cluster, which [one owner](one-owner.md) has replaced |
+| Stray keys after an import through `9d9df55`, a half-upgraded table that read as whole, and settings with no time | Not reproduced. Each needs a running puller from before `f4bab5e9`, where rolling upgrades now begin. [A fault that fits](bugs/mixed-releases-table-reads-whole.md) the second was fixed, and such a table [is no longer trusted](bugs/upgraded-table-without-snapshot-reads-whole.md) |
+| Parts that share a copy without keys, and a restored part with no position | They stand, as below, and the manual says what to do. The latter sends the same request as any consumer that stores no position |
+
 ## What is left
 
 - A copy that parts share without the rows' keys is wrong after a seek. The tests' copy follows the manual.

@@ -46,7 +46,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - A plain consumer that waits for its turn is not told that it has been displaced.
 - Seen once: `describe` gave the old generation just after a seek.
-- A restored `Batches` position may be dropped in silence after `change --parts --changes-only`.
 - Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions.
 - If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
 - After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
@@ -56,35 +55,20 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen, and not traced: plain streams across two pullers kept flowing after the peer token had lost its grant.
 - Seen once: with a frozen puller, a gateway's `UNAVAILABLE` took 13 s, where the manual says 10.
 - Seen once: `consume --ack -n` in a rolling snapshot left a count of rows that was 0.6% too high.
-- Seen four times: after a quick delete and create, the old consumer was told that it was taken over, and not `NOT_FOUND`.
 - Seen once: under overlapping faults, a puller took 34 s to end after `SIGTERM`, where the manual says 30.
 - Seen: 10 to 30 Go consumers on slow links catch up at about 70 MB/s, or at under 3.
 - Reconnecting with only a session writes to etcd, which may be full.
 
 ## Tables
 
-- Consumers' parts can share a copy of tables only by key. Tables with one definition for all parts would need the barrier that sinks have.
-- A copy that goes by tables' names, or keeps partitions that are no longer listed, would be wrong after a seek. That was read from the events, and not run.
 - A table's rows [wait for the next resolved timestamp](cost-of-typed-rows.md#what-is-left) of the definitions.
 - An added table shows no scan until a consumer connects.
-- In a store that has definitions, a raw subscription leaves out `t\x80…` keys that belong to no table.
 
 ## Exports and imports
 
-- Seen twice: stray keys after an import through a puller of `9d9df55`. That was taken for that release's bug, and not confirmed.
-- A PostgreSQL copy is known by its whole URI, so a parameter that is changed in another cluster may hide the sink's return.
-- A restore of PD's own etcd may go unnoticed if a puller with an empty disk starts first.
 - `GET /v1/export` without `?after=` can be refused for memory.
 - An import must end within ten minutes. 30,000 subscriptions take 27 s; 100,000 were not run.
 - A false alarm of an etcd restore would refill every copy. Two were found and fixed, both with two clusters on one store.
-- A change that changes nothing moves no epoch, so it does not void an opposite one that is still on its way.
-- `carryReplayOn` counts the exporting cluster's own consumers, so it may adopt a trial cluster's stale position.
-- Restarting one lagging part may refill all of them, if other consumers have read an import elsewhere.
-- `mendUnasked` does not look for a pause, and a sink from before an upgrade reports no keys to the witnesses until its next epoch.
-- A stored position that was refused may become valid again through an import in mid-replay.
-- The witnesses keep a replay's position by subscription, not by destination.
-- Seen twice, and not traced: in a half-upgraded cluster, a table that lacked rows read as whole.
-- Settings that were changed through an earlier puller have no time, so an export that differs only in those replaces nothing.
 
 ## Kafka and webhooks
 
@@ -120,8 +104,7 @@ These come from the fixes' authors and from independent model-run tests. Each is
 
 Restores, imports and holds:
 
-- A shard that is lost while its subscription is deleted, or its cluster's etcd is lost, may go unnoticed at the import. So may a collection while no puller runs, if PD is then restored.
-- A restored copy's part with no position begins at its acknowledgement.
+- A collection while no puller runs is forgotten if PD is then restored. It harms a subscription only if its GC hold had lapsed too, and nothing that is left records it.
 - Seen: an unacknowledged change of rules counts as a clear of every table. So a seek or a change of parts then scans them all, or is refused if the subscription began with no snapshot and has had a rescan.
 - A PD that elects more often than every 75 s keeps a dead cluster listed, since each election renews etcd's leases. That only delays a claim.
 

@@ -14,7 +14,18 @@
 |---|---|
 | Leave out only the ids that a puller has seen defined | A puller that starts after a drop puts the dropped rows in snapshots, and pullers disagree |
 | Read the definitions back to the GC safepoint | Rows outlast that until the collector reaches them |
-| Go by `mysql.gc_delete_range` | Not tried. The stand-in has no such table, so it could not be tested |
+| Go by `mysql.gc_delete_range` | Built, and dropped: see below |
+
+**The attempt.** A stream read that table as it opened, and left out only the ids that it listed, or that the stream had seen defined. A test wrote the table's row after the drop, as we understand TiDB to do once the job ends, and opened a stream at each step:
+
+| Opened | Another program's key, under an id that no table ever had | The dropped table's row |
+|---|---|---|
+| Before the drop | Came | Came, rightly |
+| Between the drop and its row in `gc_delete_range` | Came | **Came under a watermark, and no `Clear` would follow** |
+| After that row | Came | Was left out, **and so was another program's key under that id** |
+
+Following the table would bring the `Clear`, but only after that watermark. So an ordinary `DROP` would give wrong answers, to spare a program that writes among TiDB's own keys.
+Closing the gap needs the arguments of running DDL jobs, a private format that we cannot check against TiDB. Under a dropped table's id no rule can help, since TiDB's late writes have the same bytes.
 
 **A second suspicion was ruled out by reading.** A read of history ignores an event whose rows were too large to hold. That takes over 8 MiB of rows before a message's last. TiKV's `cdc` component ends a batch of a catch-up by its bytes, after reading old values, and cuts events and messages at 6 MiB. So only a live command is that large, and its rows are above the read's end.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model's reading of [an earlier fix](export-forgets-lost-shard.md). A test with whole processes then showed it.
 
-**How it showed.** A subscription was deleted, an unsafe recovery replaced its shard, and its export was imported. It went on, and its copy kept rows that the store had lost. A loss of its cluster's etcd would do the same.
+**How it showed.** A subscription was deleted, an unsafe recovery replaced its shard, and its export was imported. The import reported no failure, though the copy had rows that the store had lost. A loss of its cluster's etcd would do the same.
 
 **Cause.** [The record of splits](unsafe-recovery-unnoticed.md) has only the keys of its own catalog's subscriptions.
 
