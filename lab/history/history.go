@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tikv/client-go/v2/oracle"
@@ -127,6 +128,7 @@ type run struct {
 	rig     *rig.Rig
 	store   *writers.Store
 	history record.History
+	ddls    atomic.Int64
 
 	mu     sync.Mutex // guards report.Faults
 	report Report
@@ -160,7 +162,7 @@ func (r *run) fleetConfig() consumers.Config {
 		Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut, UpgradeFrom: r.UpgradeFrom, Program: r.PullerBin,
 		SinkDir: r.setting.SinkDir, Database: r.rig.Database, DatabaseFailedSince: r.rig.DatabaseFailedSince,
 		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, ChangeRates: r.ChangeRates,
-		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note, AwaitThaw: r.rig.AwaitThaw, LedgerKept: r.rig.LedgerKept,
+		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note, AwaitThaw: r.rig.AwaitThaw, LedgerKept: r.rig.LedgerKept, DDLs: r.ddls.Load,
 	}
 	if r.Extras.Has(extras.Gateway) {
 		config.Gateway = r.rig.Gateway
@@ -295,7 +297,9 @@ func (r *run) startTiDB(ctx, faults context.Context) (stop func() error) {
 	stopWriting := background(ctx, func(writing context.Context) {
 		defer started()
 		if r.Extras.Has(extras.Tables) {
-			err = tidb.Run(ctx, writing, faults, tidb.Config{Seed: r.Seed, Store: r.store, Rig: r.rig, Labels: !r.losesEtcd(), Note: r.note, Started: started}, &r.history)
+			err = tidb.Run(ctx, writing, faults, tidb.Config{
+				Seed: r.Seed, Store: r.store, Rig: r.rig, Labels: !r.losesEtcd(), Tangles: r.Extras.Has(extras.Behind), Note: r.noteDDL, Started: started,
+			}, &r.history)
 		}
 	})
 	<-starting.Done() // A rule that leaves out an unknown database is refused.
@@ -338,6 +342,11 @@ func await(ctx context.Context, holds func() bool) bool {
 		}
 	}
 	return true
+}
+
+func (r *run) noteDDL(kind string, args ...any) {
+	r.ddls.Add(1)
+	r.note(kind, args...)
 }
 
 func (r *run) note(kind string, args ...any) {

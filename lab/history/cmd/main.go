@@ -40,7 +40,7 @@ func main() {
 	flag.IntVar(&o.HeavyBytes, "heavy-bytes", 0, "give one hot key values of up to this many `bytes`")
 	flag.BoolVar(&o.ChangeRates, "change-rates", false, "impose and lift scan rates while snapshots are read")
 	flag.BoolVar(&o.HotStandby, "hot-standby", false, "start the pullers with --hot-standby")
-	flag.Var(&o.Extras, "extras", "workloads to add to the basic one: all, none, or some of these `names`: "+extras.All().String())
+	flag.Var(&o.Extras, "extras", "workloads to add to the basic one: all, none, or some of these `names`: "+extras.Known().String())
 	keep := flag.Bool("keep", false, "keep the logs and the record of a run that passes too")
 	saved := flag.String("record", "", "play nothing, and judge this history.json `file` of an earlier run")
 	var seeds seedRange

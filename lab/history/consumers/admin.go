@@ -36,7 +36,7 @@ func (s *subscription) drawStart(kind int) start {
 	if s.extra == extras.Rolling || s.extra != "" && s.fleet.Extras.Has(extras.Rolling) && s.random.IntN(3) == 0 {
 		from.snapshot, from.rolling = true, true
 	}
-	from.snapshot = from.snapshot || s.extra == extras.Edits
+	from.snapshot = from.snapshot || s.extra == extras.Edits || s.extra == extras.Behind
 	return from
 }
 
@@ -153,7 +153,8 @@ func (s *subscription) create(ctx, faults context.Context) error {
 func (s *subscription) seek(ctx context.Context, from start) error {
 	s.fleet.Note("seek", "target", s.name, "snapshot", from.snapshot, "rolling", from.rolling, "ago", from.ago)
 	old := s.supersede()
-	g := &record.Generation{Subscription: s.name, Keys: s.keys(), PreviousValues: old.PreviousValues, KeepsCopies: from.snapshot && s.fleet.Extras.Has(extras.Edits)}
+	g := &record.Generation{Subscription: s.name, Keys: s.keys(), PreviousValues: old.PreviousValues}
+	g.KeepsCopies = from.snapshot && s.fleet.Extras.Has(extras.Edits) || s.extra == extras.Behind
 	err := s.sendSeek(ctx, g, from)
 	if hasPast := len(s.generations) > 1 || len(old.Edits) > 0; err != nil && record.AsksForCopy(err.Error()) && s.copyUnsaid && len(old.Parts) > 1 && hasPast {
 		if err = s.sayCopy(ctx); err == nil {

@@ -94,6 +94,9 @@ func (c *consumer) slow() bool { return c.extra == extras.Takeovers && c.habit !
 func (c *consumer) run(ctx context.Context) {
 	defer c.exited.Store(true)
 	for chance.Sleep(ctx, chance.Between(c.random, 0, 200*time.Millisecond)) {
+		if c.staysAway() {
+			continue
+		}
 		code, more := c.read(ctx)
 		if !more {
 			return

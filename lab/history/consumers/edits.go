@@ -64,23 +64,19 @@ func (s *subscription) keys() record.Ranges {
 // edit changes the subscription a few times, often before its consumers have taken in the last change.
 func (s *subscription) edit(ctx, faults context.Context) error {
 	for range 1 + s.random.IntN(3) {
-		bands, rules := slices.Clone(s.bands), s.rules
-		var err error
-		switch n := s.random.IntN(12); {
-		case s.current().Retried:
+		n := s.random.IntN(12)
+		if s.current().Retried {
 			return nil // its seek may yet undo a change
-		case n < 7:
-			err = s.changeKeys(ctx)
-		case n < 10:
-			err = s.changeParts(ctx, s.drawChangeOfParts(len(s.current().Parts)))
-		default:
-			err = s.seek(ctx, s.drawStart(s.random.IntN(4)))
 		}
-		if s.fleet.outlivedHistory(err) {
-			s.bands, s.rules = bands, rules
-			err = s.recoverFromRefusal(ctx)
-		}
-		if err != nil && !findsNoTables(err) {
+		if err := s.amend(ctx, func() error {
+			switch {
+			case n < 7:
+				return s.changeKeys(ctx, s.drawChangeOfKeys())
+			case n < 10:
+				return s.changeParts(ctx, s.drawChangeOfParts(len(s.current().Parts)))
+			}
+			return s.seek(ctx, s.drawStart(s.random.IntN(4)))
+		}); err != nil {
 			return err
 		}
 		chance.Sleep(faults, chance.Between(s.random, 0, 1500*time.Millisecond))
@@ -89,6 +85,20 @@ func (s *subscription) edit(ctx, faults context.Context) error {
 		}
 	}
 	return nil
+}
+
+// amend makes a change or a seek, and deals with the refusals that the manual allows.
+func (s *subscription) amend(ctx context.Context, call func() error) error {
+	bands, rules := slices.Clone(s.bands), s.rules
+	err := call()
+	if s.fleet.outlivedHistory(err) {
+		s.bands, s.rules = bands, rules
+		err = s.recoverFromRefusal(ctx)
+	}
+	if findsNoTables(err) {
+		return nil
+	}
+	return err
 }
 
 // outlivedHistory reports whether a change may have been refused because the subscription's history is gone.
@@ -130,8 +140,7 @@ func (s *subscription) drawChangeOfParts(parts int) *fairfeedv1.ChangeSubscripti
 	return &fairfeedv1.ChangeSubscriptionRequest{Name: s.name, Parts: uint32(parts), ChangesOnly: s.random.IntN(4) == 0 && !s.byName}
 }
 
-func (s *subscription) changeKeys(ctx context.Context) error {
-	request := s.drawChangeOfKeys()
+func (s *subscription) changeKeys(ctx context.Context, request *fairfeedv1.ChangeSubscriptionRequest) error {
 	s.fleet.Note("change keys", "target", s.name, "request", request)
 	edit, _, err := s.change(ctx, request)
 	g, last := s.current(), s.current().Edition
@@ -172,6 +181,7 @@ func (s *subscription) change(ctx context.Context, request *fairfeedv1.ChangeSub
 	if err != nil {
 		return edit, nil, err
 	}
+	edit.RescanTables, edit.CalledTS = request.RescanTables, before
 	edit.Retried, err = s.call(ctx, s.random, func(api fairfeedv1.FairfeedClient) (err error) {
 		answer, err = api.ChangeSubscription(ctx, request)
 		return err

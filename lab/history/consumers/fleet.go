@@ -65,6 +65,8 @@ type Config struct {
 	AwaitThaw func()
 	// LedgerKept says whether the loss of etcd left PD's alone.
 	LedgerKept func() bool
+	// DDLs counts those that have begun.
+	DDLs func() int64
 }
 
 // Fleet is some subscriptions and their consumers. It must be stopped.
@@ -160,6 +162,7 @@ func (f *Fleet) AddExtras(faults context.Context) {
 	if f.Extras.Has(extras.Tables) {
 		f.addTables(faults)
 	}
+	f.addLaggards(faults)
 	for offset, extra := range extras.All() {
 		if !f.Extras.Has(extra) || specialties[extra] == nil {
 			continue

@@ -32,6 +32,8 @@ type subscription struct {
 	// byName says that it follows TiDB's tables. It then has rules in place of keys.
 	byName bool
 	rules  []string
+	// absent has a bit for each part whose consumers open no stream for now.
+	absent atomic.Uint32
 	// owesCopy says that it has yet to take the changelog's step, and say whose rows its copy holds.
 	owesCopy bool
 	// copyUnsaid says that it will not, until a refusal asks. copyAsked is set when that of a stream has.
@@ -69,7 +71,7 @@ func (s *subscription) operate(ctx, faults context.Context, delay time.Duration)
 				err = s.seek(ctx, start{snapshot: true, rolling: s.current().Rolling})
 			case faults.Err() != nil:
 				s.calm.Store(true)
-			case record.Now() > due:
+			case record.Now() > due || s.extra == extras.Behind:
 				err = s.interfere(ctx, faults)
 				due = record.Now() + chance.Between(s.random, 500*time.Millisecond, 8*time.Second)
 			}
@@ -80,6 +82,9 @@ func (s *subscription) operate(ctx, faults context.Context, delay time.Duration)
 }
 
 func (s *subscription) interfere(ctx, faults context.Context) error {
+	if s.extra == extras.Behind {
+		return s.operateBehind(ctx, faults)
+	}
 	if s.sharer {
 		if err := s.scanOnTheBeat(ctx, faults); err != nil || faults.Err() != nil {
 			return err

@@ -38,14 +38,20 @@ func (s *subscription) drawRules() []string {
 
 // drawChangeOfTables adds a rule, or rescans some tables.
 func (s *subscription) drawChangeOfTables() *fairfeedv1.ChangeSubscriptionRequest {
-	request := &fairfeedv1.ChangeSubscriptionRequest{Name: s.name}
 	if s.random.IntN(4) > 0 {
-		request.AddTables = []string{s.drawRule()}
-		s.rules = slices.Concat(s.rules, request.AddTables)
-	} else {
-		request.RescanTables = []string{chance.Pick(s.random, tidb.Patterns...)}
+		return s.drawChangeOfRules()
 	}
-	return request
+	return s.drawRescanOfTables()
+}
+
+func (s *subscription) drawChangeOfRules() *fairfeedv1.ChangeSubscriptionRequest {
+	added := []string{s.drawRule()}
+	s.rules = slices.Concat(s.rules, added)
+	return &fairfeedv1.ChangeSubscriptionRequest{Name: s.name, AddTables: added}
+}
+
+func (s *subscription) drawRescanOfTables() *fairfeedv1.ChangeSubscriptionRequest {
+	return &fairfeedv1.ChangeSubscriptionRequest{Name: s.name, RescanTables: []string{chance.Pick(s.random, tidb.Patterns...)}}
 }
 
 // findsNoTables reports whether a rescan was refused since its rule picks none that are followed.

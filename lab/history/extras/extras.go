@@ -35,15 +35,19 @@ const (
 	Etcd        Name = "etcd"
 	Tables      Name = "tables"
 	Sharing     Name = "sharing"
+	Behind      Name = "behind"
 )
 
 // Set is some extras. It is a flag.Value.
 type Set []Name
 
-// All returns every extra.
+// All returns the extras that "all" stands for. It lacks Behind, so that the seeds on record play as they did.
 func All() Set {
 	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Pessimistic, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores, Etcd, Tables, Sharing}
 }
+
+// Known returns every extra.
+func Known() Set { return append(All(), Behind) }
 
 // Default leaves out the extras that cost most.
 func Default() Set {
@@ -70,15 +74,18 @@ func (s *Set) Set(text string) error {
 	for item := range strings.SplitSeq(text, ",") {
 		switch name, without := strings.CutPrefix(item, "-"); {
 		case item == "all":
-			*s = All()
+			*s = append(All(), slices.DeleteFunc(*s, All().Has)...)
 		case item == "none":
-		case !All().Has(Name(name)):
-			return fmt.Errorf("%q is not all, none, or one of %s", name, All())
+		case !Known().Has(Name(name)):
+			return fmt.Errorf("%q is not all, none, or one of %s", name, Known())
 		case without:
 			*s = slices.DeleteFunc(*s, Set{Name(name)}.Has)
 		default:
 			*s = append(*s, Name(name))
 		}
+	}
+	if s.Has(Behind) && !s.Has(Tables) {
+		return fmt.Errorf("%s needs %s", Behind, Tables)
 	}
 	return nil
 }

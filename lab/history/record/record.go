@@ -23,8 +23,10 @@ type History struct {
 	// Schemas and RowWrites are what was done to TiDB's tables. The first ascend.
 	Schemas   []Schema
 	RowWrites []RowWrite
-	// Labelled has the ids that were imported into with only a label to tell. Their rows are due by EndTS.
+	// Labelled has the ids that were imported into with only a label or a task's key to tell. Their rows are due by EndTS.
 	Labelled []int64
+	// Tasks has a timestamp from just before each import that named no table.
+	Tasks []uint64 `json:",omitempty"`
 	// Generations are in order within each subscription.
 	Generations []*Generation
 	Sinks       []*Sink
@@ -120,6 +122,9 @@ type Edit struct {
 	Parts   []Share
 	// ReturnedTS is a store timestamp from after the answer. It is taken only with ChangesOnly.
 	ReturnedTS uint64
+	// RescanTables is as in the request, and CalledTS is from just before that was sent.
+	RescanTables []string `json:",omitempty"`
+	CalledTS     uint64   `json:",omitempty"`
 }
 
 // Refusal is a create, seek, import or change that was told that its history is gone.

@@ -33,9 +33,18 @@ func (r *Rig) Ingest(ctx context.Context, ts uint64, rows map[string][]byte) err
 
 // LabelRange tells PD of an import into some keys, as Lightning does. Both it and remove wait out failures while ctx lasts.
 func (r *Rig) LabelRange(ctx context.Context, start, end []byte) (remove func() error, _ error) {
+	return keep(ctx, func() (func() error, error) { return r.control.LabelRange(ctx, start, end) })
+}
+
+// RegisterTask is like LabelRange, for the key by which a "restore" or "lightning" says that it runs.
+func (r *Rig) RegisterTask(ctx context.Context, kind string) (remove func() error, _ error) {
+	return keep(ctx, func() (func() error, error) { return r.control.RegisterTask(ctx, kind) })
+}
+
+func keep(ctx context.Context, put func() (remove func() error, _ error)) (remove func() error, _ error) {
 	var removals []func() error
 	err := insist(ctx, func() error {
-		remove, err := r.control.LabelRange(ctx, start, end)
+		remove, err := put()
 		if remove != nil { // A try that got no answer may have left one too.
 			removals = append(removals, remove)
 		}

@@ -85,7 +85,7 @@ func (s *session) createEmpty(t *table) *table {
 }
 
 func (s *session) refill(t *table) *table {
-	s.write(s.fill(t, t.low), 0)
+	s.write(s.fill(t, t.low, t.bound()), 0)
 	return t
 }
 

@@ -46,7 +46,7 @@ func (s *session) addPartition() {
 	s.step(t)
 	t.partitions = slices.Concat(t.partitions, t.adding)
 	s.settle(t)
-	s.write(s.fill(t, low), 0)
+	s.write(s.fill(t, low, t.bound()), 0)
 }
 
 // emptyPartition drops one, or gives it another id.

@@ -25,6 +25,7 @@ type session struct {
 	statement string
 	written   []record.RowWrite
 	labelled  []int64
+	tasks     []uint64
 }
 
 // run plays every kind of DDL once before it repeats any.
@@ -35,11 +36,13 @@ func (s *session) run(writing, faults context.Context) {
 	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(statements)), func(name string) bool { return name == labelledImport && !s.Labels })
 	for faults.Err() == nil && s.ctx.Err() == nil {
-		for _, i := range s.random.Perm(len(names)) {
+		for turn, i := range s.random.Perm(len(names)) {
 			if s.work(faults, chance.Between(s.random, 0, 3*time.Second)); faults.Err() == nil && s.ctx.Err() == nil {
-				s.statement = names[i]
-				s.Note(s.statement, "session", s.index)
+				s.begin(names[i])
 				statements[s.statement](s)
+				if s.Tangles && s.index == 0 && turn%3 == 1 && faults.Err() == nil {
+					s.tangle()
+				}
 			}
 		}
 	}
@@ -51,11 +54,14 @@ func (s *session) run(writing, faults context.Context) {
 	}
 }
 
+func (s *session) begin(statement string) {
+	s.statement = statement
+	s.Note(statement, "session", s.index)
+}
+
 func (s *session) commit(c writers.Commit) (startTS, commitTS uint64) {
 	startTS, commitTS, err := s.Store.Insist(s.ctx, s.dml, c)
-	if err != nil {
-		s.fail(err)
-	}
+	s.failOn(err)
 	return startTS, commitTS
 }
 
@@ -76,7 +82,7 @@ func (s *session) note(b batch, startTS, commitTS uint64, unfed bool) {
 
 func (s *session) work(ctx context.Context, length time.Duration) {
 	for end := record.Now() + length; record.Now() < end && s.ctx.Err() == nil && chance.Sleep(ctx, chance.Between(s.dml, 0, 60*time.Millisecond)); {
-		s.transact(slices.DeleteFunc(slices.Clone(s.tables), func(t *table) bool { return t.importing })...)
+		s.transact(slices.DeleteFunc(slices.Clone(s.tables), func(t *table) bool { return t.importing || t.reserved })...)
 	}
 }
 
@@ -99,9 +105,9 @@ func (s *session) transact(tables ...*table) {
 	s.write(b, 0)
 }
 
-// fill returns a row for each number from low on.
-func (s *session) fill(t *table, low int64) (b batch) {
-	for number := low; number < t.bound(); number++ {
+// fill returns a row for each number from low up to high.
+func (s *session) fill(t *table, low, high int64) (b batch) {
+	for number := low; number < high; number++ {
 		s.put(&b, t, number, s.drawRow(t, number))
 	}
 	return b

@@ -48,6 +48,8 @@ type table struct {
 	// mode is in the definition. importing may instead be told by a job's row.
 	mode      int
 	importing bool
+	// reserved keeps writers off it, for an import that no definition need tell of.
+	reserved bool
 	// storedAt is the key of its definition, if the store has one.
 	storedAt string
 }

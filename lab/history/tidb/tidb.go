@@ -45,6 +45,8 @@ type Config struct {
 	Started func()
 	// Labels adds imports that only PD's etcd tells of.
 	Labels bool
+	// Tangles adds imports that overlap or are retried.
+	Tangles bool
 	// Note logs a DDL.
 	Note func(kind string, args ...any)
 }
@@ -85,8 +87,15 @@ func Run(ctx, writing, faults context.Context, config Config, h *record.History)
 	h.Schemas = srv.schemas
 	for _, s := range all {
 		h.RowWrites, h.Labelled = append(h.RowWrites, s.written...), append(h.Labelled, s.labelled...)
+		h.Tasks = append(h.Tasks, s.tasks...)
 	}
 	return context.Cause(srv.ctx)
+}
+
+func (s *server) failOn(err error) {
+	if err != nil {
+		s.fail(err)
+	}
 }
 
 func (s *server) newID() int64 { return s.lastID.Add(1) }

@@ -78,7 +78,10 @@ func (t *typedStream) checkTables(ts uint64) {
 func (t *typedStream) schemaChange(e *record.Event) {
 	t.g.result.Counts.SchemaChanges++
 	schema := t.sql.schema(e.TS)
-	mends := func(c record.TableChange) bool { return c.Snapshot && slices.ContainsFunc(c.After.IDs(), t.isLabelled) }
+	endsTask := schema.TS != e.TS && slices.ContainsFunc(t.g.history.Tasks, func(began uint64) bool { return began < e.TS })
+	mends := func(c record.TableChange) bool {
+		return c.Snapshot && (endsTask || slices.ContainsFunc(c.After.IDs(), t.isLabelled))
+	}
 	if schema.TS != e.TS && !slices.ContainsFunc(e.TableChanges, mends) || t.settled != e.TS-1 || t.schemaTS >= e.TS || t.uncovered {
 		t.fail(Schemas, "a schema change at %d is no step of a DDL, or did not come right after a checkpoint just below it", e.TS)
 	}
@@ -180,6 +183,9 @@ func (t *typedStream) typedCheckpoint(e *record.Event) {
 	}
 	t.checkTables(e.TS)
 	t.place.typed = t.g.copies.typed[t.Part].covered
+	if t.holdsCopies(e) {
+		t.g.copies.typed[t.Part].settled = e.TS
+	}
 	if e.Watermark == 0 {
 		return
 	}

@@ -16,6 +16,9 @@ type typedCopies struct {
 	covered *applied
 	// They must have the rows that changed or arrived above since.
 	since uint64
+	// settled is the timestamp of their last position, from which a seek skips.
+	settled uint64
+	skips   []skip
 }
 
 type applied struct {
@@ -31,12 +34,16 @@ type typedCopy struct {
 	rows map[string]typedRow
 	// reached is the latest timestamp whose tables it has had. A replay does not bring back what a DDL took, until it passes that.
 	reached uint64
+	// epoch is that of its last stream.
+	epoch uint64
 }
 
 type typedRow struct {
 	id    int64
 	ts    uint64
 	cells map[int64]record.Value
+	// scannedIn is the last epoch in which a snapshot brought it.
+	scannedIn uint64
 }
 
 func newTypedCopy() *typedCopy { return &typedCopy{rows: map[string]typedRow{}} }
@@ -60,9 +67,11 @@ func (g *generation) makeTypedCopies(kept copies) {
 		}
 		switch {
 		case begins && g.Snapshot:
-			part.since, part.eager.reached, part.forgetful.reached = 0, 0, 0
+			part.since, part.eager.reached, part.forgetful.reached, part.skips = 0, 0, 0, nil
 		case begins && g.repeated:
 			part.since = unbounded
+		case begins && g.KeepsCopies:
+			part.skips = append(part.skips, skip{after: part.settled, upTo: g.StartTS, calledTS: g.CalledTS, rules: g.Tables})
 		case g.Restores != nil && len(g.editions[0].edit.Rescan) > 0 && g.hadSnapshot():
 			part.since = 0
 		case !g.KeepsCopies:
@@ -99,13 +108,14 @@ func (t *typedStream) forgetTables(opened *record.Event) {
 			c.forgetful.apply(a.event, a.keyless)
 		}
 	}
+	c.settled = opened.TS
 	c.apply(opened, len(t.g.Parts))
 }
 
 func (c *typedCopy) apply(e *record.Event, keyless bool) {
 	switch e.Kind {
 	case record.Opened:
-		c.reached = max(c.reached, e.TS)
+		c.reached, c.epoch = max(c.reached, e.TS), e.Epoch
 	case record.Tables:
 		c.tables = listed(e.Tables)
 		c.drop(func(_ string, id int64) bool { return c.tables.owner(id) == nil })
@@ -136,7 +146,10 @@ func (c *typedCopy) drop(matches func(key string, id int64) bool) {
 }
 
 func (c *typedCopy) put(row record.TypedRow) {
-	held := typedRow{id: row.ID(), ts: row.TS}
+	held := typedRow{id: row.ID(), ts: row.TS, scannedIn: c.rows[string(row.Key)].scannedIn}
+	if row.Op == record.Snapshot {
+		held.scannedIn = c.epoch
+	}
 	if d := c.tables[row.TableID]; row.Op != record.Delete && d != nil && len(d.Columns) == len(row.Values) {
 		held.cells = map[int64]record.Value{}
 		for i, column := range d.Columns {
@@ -170,7 +183,7 @@ func (t *typedStream) checkTypedCopies(watermark uint64) {
 	if c.since == unbounded {
 		return
 	}
-	t.proven = c.eager.reached <= watermark
+	t.proven = c.eager.reached <= watermark && !slices.ContainsFunc(t.rescans(), func(e record.Edit) bool { return e.Edition > watermark })
 	for i, name := range []string{"its copy", "a copy that keeps only what its position covers"} {
 		if replica := []*typedCopy{c.eager, c.forgetful}[i]; replica.reached <= watermark {
 			t.g.result.Counts.TypedCopies++
@@ -188,9 +201,10 @@ func (t *typedStream) flaws(c *typedCopy, watermark uint64) (flaws []string) {
 			flaws = append(flaws, fmt.Sprintf("%x of id %d is not the part's, and was not removed", key, row.id))
 		}
 	}
+	part, rescans := t.g.copies.typed[t.Part], t.rescans()
 	for _, d := range pick(t.sql.schema(watermark), t.rules) {
 		for _, id := range d.IDs() {
-			since := t.g.copies.typed[t.Part].since
+			since, rescanned := part.since, t.sql.rescanned(id, rescans, watermark)
 			// After a change of rules, it may have come under an earlier name that was followed too.
 			if since > 0 && !t.edition.edited && t.sql.arrival(id, t.rules, watermark) > since {
 				since = 0
@@ -199,11 +213,13 @@ func (t *typedStream) flaws(c *typedCopy, watermark uint64) (flaws []string) {
 				have, held := c.rows[key]
 				want := t.sql.at(key, max(have.ts, watermark))
 				mayLack := since > 0 && (want.CommitTS <= since || want.Unfed) || want.Unfed && t.isLabelled(id) && watermark < t.g.history.EndTS
-				if !t.share.Contains(key) || !held && mayLack {
+				if !t.share.Contains(key) || !held && mayLack || part.skipped(t.sql, key, max(have.ts, watermark), rescanned) {
 					continue
 				}
 				if got, want := have.values(d), selectRow(d, want); !slices.Equal(got, want) {
 					flaws = append(flaws, fmt.Sprintf("%x is %q as of %d, and not %q, in %v", key, got, have.ts, want, d))
+				} else if got != nil && max(have.ts, have.scannedIn) < rescanned {
+					flaws = append(flaws, fmt.Sprintf("%x has not come since the rescan at %d, in %v", key, rescanned, d))
 				}
 			}
 		}
