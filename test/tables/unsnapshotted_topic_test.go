@@ -179,3 +179,24 @@ func TestInheritedRowsGoThroughFailuresAndACrash(t *testing.T) {
 	k.startSinks(t, t.TempDir())
 	c.has("the copy", c.canalRows())
 }
+
+func TestAMoveWithNoRowsKeepsTheDigitsThatReadersHave(t *testing.T) {
+	t.Parallel()
+	const exact, long = "{table}?protocol=debezium", "&debezium-bigint-unsigned-handling-mode=long"
+	k := startTopics(t)
+	c := refillCase{k, k.createDatabase(t, "shop")}
+	c.run("CREATE TABLE t (id BIGINT UNSIGNED PRIMARY KEY); INSERT t VALUES (18446744073709551615)")
+	k.create(c.session, "shop", exact)
+	k.awaitSink(t, "shop", c.landed())
+	c.ask("update", "--sink "+k.uri("shop."+exact+long))
+	k.expect(t, "! fairfeed subscription --timeout 2m update shop --changes-only --sink "+k.uri("new."+exact+long), "add it again")
+
+	c.ask("update", "--changes-only --sink "+k.uri("new."+exact))
+	k.awaitSink(t, "shop", must(k.store.GetTimestamp(t.Context())))
+	c.ask("update", "--sink "+k.uri("new."+exact+long))
+	c.run("DELETE FROM t")
+	k.awaitSink(t, "shop", c.landed())
+	if old, moved := k.records(t, "shop."), k.records(t, "new."); len(moved) == 0 || moved[len(moved)-1].Key != old[0].Key {
+		t.Errorf("the row of %s is deleted by %v", old[0].Key, moved)
+	}
+}

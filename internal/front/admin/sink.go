@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,6 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 // Sinks is what the service needs of the processes that run sinks. Its errors are gRPC statuses.
@@ -148,8 +150,20 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 		return err
 	case found.Delivered && !present:
 		return status.Error(codes.FailedPrecondition, "the subscription has been delivered elsewhere since it was delivered there, which would leave a hole; choose an empty destination")
+	case (changesOnly || !sub.WantsRowsAt(uri)) && beginsToWrap(sub, found.Shape):
+		return status.Errorf(codes.FailedPrecondition, "the sink's topics have every digit of a BIGINT UNSIGNED, and new ones would wrap it, so readers' copies would "+
+			"get second keys; leave out %s until the sink delivers there, and then add it again", unsignedMode)
 	}
 	return s.moveSink(ctx, sub, uri, found.Place, changesOnly)
+}
+
+const unsignedMode = "debezium-bigint-unsigned-handling-mode"
+
+// beginsToWrap reports whether the mode long, which sub was given once it had topics, would first take effect in a destination of some shape.
+func beginsToWrap(sub *catalog.Subscription, shape string) bool {
+	uri, _ := sub.Sink()
+	known, wrapping := sub.SinkIdentity(), unsignedMode+"=long"
+	return strings.EqualFold(sinkkind.Param(uri, unsignedMode), "long") && known != nil && !strings.Contains(known.Shape, wrapping) && strings.Contains(shape, wrapping)
 }
 
 // wentOnWithout reports whether sub has delivered since an import, and a destination that has come as far as epoch has had none of that.

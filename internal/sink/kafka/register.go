@@ -74,7 +74,8 @@ type tableEntry struct {
 	// From has, for each partition, an offset below which it has no row that is not deleted. One that is absent is 0.
 	From []int64 `json:"from,omitempty"`
 	// Inherited says that readers may have rows of it from before TS, which the topic lacks. An earlier release leaves it nil.
-	Inherited *bool `json:"inherited,omitempty"`
+	Inherited *bool      `json:"inherited,omitempty"`
+	Stranded  []stranded `json:"stranded,omitempty"`
 }
 
 func (w *tableWriter) readRegister() (failure error) {

@@ -139,8 +139,11 @@ func (w *tableWriter) write(c *change.Change) error {
 	if err != nil {
 		return err
 	}
+	if previous, err = w.asReadersHaveIt(t, c, previous, values); err != nil {
+		return err
+	}
 	if reason := t.encoder.CheckKey(values); reason != nil {
-		return w.refuse(c, reason)
+		return w.refuseRow(t, c, previous, values, reason)
 	}
 	if reason := t.encoder.CheckKey(previous); reason != nil {
 		// The delete would take another row. The key that mends it must still come.
@@ -159,7 +162,13 @@ func (w *tableWriter) write(c *change.Change) error {
 	default:
 		err = w.addWhole(w.appendInsert(w.group[:0], t, c, values)...)
 	}
-	return w.refuseIfLarge(c, err)
+	switch {
+	case isTooLarge(err):
+		return w.refuseRow(t, c, previous, values, err)
+	case err != nil:
+		return err
+	}
+	return w.forgetStranded(t, c, values)
 }
 
 // update writes a delete and an insert if the key has changed, or if the two rows do not fit in one record.
@@ -208,7 +217,10 @@ func (w *tableWriter) insert(c *change.Change) error {
 	if err != nil {
 		return err
 	}
-	return w.refuseIfLarge(c, w.addWhole(w.appendInsert(w.group[:0], t, c, values)...))
+	if err := w.addWhole(w.appendInsert(w.group[:0], t, c, values)...); err != nil {
+		return w.refuseIfLarge(c, err)
+	}
+	return w.forgetStranded(t, c, values) // Its transaction may have stranded a row since it was postponed.
 }
 
 // deleteAndInsert inserts nothing if values is nil. The delete makes do with the key's columns
