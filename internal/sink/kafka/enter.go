@@ -8,7 +8,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -103,36 +102,6 @@ func (w *tableWriter) adopt(topics []*description) (map[string][]int64, error) {
 		}
 	}
 	return starts, nil
-}
-
-// lookBack takes the ends of a topic that is new to the register. If an earlier register was lost, any id may have rows anywhere in it.
-// So it sets a partition's end to 0, unless its last records are another program's, or there are none.
-func (w *tableWriter) lookBack(topic *description, ends []int64, entry *topicEntry) error {
-	if !slices.ContainsFunc(ends, func(end int64) bool { return end > 0 }) {
-		return nil
-	}
-	r, err := w.openReader(topic)
-	if err != nil {
-		return err
-	}
-	defer r.close()
-	for partition := range min(len(ends), len(r.ends)) {
-		from := max(r.starts[partition], r.ends[partition]-searchOffsets)
-		own, foreign := false, from == r.starts[partition]
-		err := r.read(int32(partition), &from, func(record *kgo.Record) {
-			h := readHeaders(record)
-			own, foreign = own || h.writtenAs != nil, true
-			entry.PlainKeys = entry.PlainKeys || h.writtenAs != nil && h.store == nil
-			entry.TakenOver = entry.TakenOver || h.op == ""
-		})
-		if err != nil {
-			return err
-		}
-		if own || !foreign {
-			ends[partition] = 0
-		}
-	}
-	return nil
 }
 
 // forgetTablesIn removes the entries that other subscriptions have left for topics whose rows are gone.

@@ -143,7 +143,7 @@ func applyTo[K comparable, V any](entries map[K]V, key K, value []byte) (underst
 }
 
 // findUnmigrated returns this store's entries of format 1, which name no store. Those of this subscription are. So are those of one
-// that has had any of its tables under the same id and name, if the catalog or the topic shows that it was not a twin store's.
+// that the catalog knows, or that has had one of its tables under the same id and name in a topic of this store.
 func (w *tableWriter) findUnmigrated() (_ map[int64]tableEntry, err error) {
 	old, own, ownTopics := map[int64]tableEntry{}, map[uint64]bool{w.part.ID: true}, map[string]bool{}
 	for key, entry := range w.register.others {
@@ -152,9 +152,9 @@ func (w *tableWriter) findUnmigrated() (_ map[int64]tableEntry, err error) {
 		}
 	}
 	for id, entry := range old {
+		sameTable := w.tables[id] != nil && w.tables[id].name() == entry.tableName
 		switch _, asked := own[entry.SubscriptionID]; {
-		case w.tables[id] == nil || w.tables[id].name() != entry.tableName:
-		case ownTopics[entry.Topic] || w.register.topics[entry.Topic].Store == w.register.store:
+		case sameTable && (ownTopics[entry.Topic] || w.register.topics[entry.Topic].Store == w.register.store):
 			own[entry.SubscriptionID] = true
 		case !asked:
 			if own[entry.SubscriptionID], err = w.part.Knows(w.ctx, entry.Subscription, entry.SubscriptionID); err != nil {

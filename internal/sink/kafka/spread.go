@@ -24,6 +24,8 @@ type spread struct {
 	// First is a fairfeed.v1.Table with just the first key's columns, and Address its schema.Address.
 	First   []byte `json:"first"`
 	Address string `json:"address"`
+	// KeyForm stands in for both if the register was lost, and every record of the name has a key of that form, by which it was hashed.
+	KeyForm string `json:"key_form,omitempty"`
 	// Columns says what those are now called, in the table of TableID.
 	Columns []columnName `json:"columns"`
 	TableID int64        `json:"table_id,string"`
@@ -78,14 +80,14 @@ func (s spread) find(t *table) (first *fairfeedv1.Table, places []int, ok bool) 
 	return first, places, (places == nil) == (t.keyColumns == nil)
 }
 
-// after returns the spread once t has the name.
-func (s spread) after(t *table, topicID string) spread {
+// after returns the spread once t has the name. form returns its keyForm.
+func (s spread) after(t *table, topicID string, form func() string) spread {
 	switch _, places, found := s.find(t); {
 	case s.TopicID != topicID, !found && !s.Used:
 		return newSpread(t, topicID)
 	case found:
 		return s.naming(t, places)
-	case s.First == nil && s.Address == t.address && !s.Everywhere:
+	case s.First == nil && !s.Everywhere && (s.Address == t.address || s.KeyForm == form()):
 		s = newSpread(t, topicID)
 		s.Used = true
 	default:
@@ -96,7 +98,8 @@ func (s spread) after(t *table, topicID string) spread {
 
 func (w *tableWriter) enterSpread(t *table) error {
 	former := w.register.spreads[t.name()]
-	next := former.after(t, w.register.topics[t.topic].ID)
+	topic := w.register.topics[t.topic]
+	next := former.after(t, topic.ID, func() string { return t.keyForm(w.protocolOf(topic)) })
 	if next.Format != 0 && next.TableID == former.TableID && next.Everywhere == former.Everywhere && slices.Equal(next.Columns, former.Columns) {
 		return nil
 	}
