@@ -230,7 +230,11 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 	} else if !inCommitOrder {
 		return p.run(ctx, p.events(stream))
 	}
-	batches := stream.Batches(client.BatchOptions{MemoryBytes: partBytes / 2, Disk: d.host.Disk, Split: exact && !inCommitOrder, AllowRepeats: true, InCommitOrder: inCommitOrder})
+	waitingBytes := int64(partBytes / 2)
+	if _, ofFiles := committer.(destination.Chain); ofFiles { // Their row groups need the rest.
+		waitingBytes = partBytes / 8
+	}
+	batches := stream.Batches(client.BatchOptions{MemoryBytes: waitingBytes, Disk: d.host.Disk, Split: exact && !inCommitOrder, AllowRepeats: true, InCommitOrder: inCommitOrder})
 	defer batches.Close()
 	return p.run(ctx, p.batches(batches))
 }

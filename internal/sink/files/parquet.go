@@ -14,12 +14,10 @@ import (
 const (
 	// Rows go to the columns in runs, which end at runRows or writeBytes.
 	runRows = 512
-	// A row group is held until it is whole, so it should be small. But its least and greatest values are held
-	// until the file ends, so large rows need few groups. Within these sizes, it is groupRows times its largest row.
-	minGroupBytes, maxGroupBytes = 4 << 20, 16 << 20
-	groupRows                    = 32
-	// maxBoundsBytes of those values end the file, since the library cannot cut them short.
-	maxBoundsBytes = 8 << 20
+	// A row group is held until it is whole.
+	maxGroupBytes = 4 << 20
+	// Its least and greatest values are held until the file ends, and the library cannot cut them short. So maxBoundsBytes of those end it.
+	maxBoundsBytes = 2 << 20
 	// The columns share allPagesBytes for the pages that they are filling.
 	leastPageBytes, allPagesBytes = 1 << 10, 1536 << 10
 )
@@ -98,7 +96,7 @@ func (w *parquetWriter) write(c *change.Change) error {
 }
 
 func (w *parquetWriter) settle() error {
-	if err := w.endRun(); err != nil || w.groupBytes < min(max(groupRows*w.largestRowBytes, minGroupBytes), maxGroupBytes) {
+	if err := w.endRun(); err != nil || w.groupBytes < maxGroupBytes {
 		return err
 	}
 	w.boundsBytes += 2 * w.largestRowBytes

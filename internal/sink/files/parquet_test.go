@@ -36,8 +36,8 @@ func writeParquet(t *testing.T, rows, valueBytes int) []parquet.RowGroup {
 	return file.RowGroups()
 }
 
-func TestARowGroupOfOrdinaryRowsFitsBesideAPartsOtherBuffers(t *testing.T) {
-	for _, valueBytes := range []int{1000, 8000, 40_000, 120_000} {
+func TestARowGroupFitsBesideAPartsOtherBuffers(t *testing.T) {
+	for _, valueBytes := range []int{1000, 8000, 40_000, 120_000, 1 << 20} {
 		groups := writeParquet(t, 20<<20/valueBytes, valueBytes)
 		for _, group := range groups {
 			if held := int(group.NumRows()) * valueBytes; held > 5<<20 {
@@ -47,29 +47,34 @@ func TestARowGroupOfOrdinaryRowsFitsBesideAPartsOtherBuffers(t *testing.T) {
 	}
 }
 
-func TestLargeRowsGetFewRowGroups(t *testing.T) {
-	if groups := writeParquet(t, 32, 1<<20); len(groups) != 2 {
-		t.Errorf("32 rows of 1 MiB are in %d row groups, whose bounds are kept until the file ends", len(groups))
+// largestFooter returns the most that any file of equal rows has kept until its end.
+func (f fixture) largestFooter(rows, valueBytes int) (footerBytes uint32) {
+	w := f.open(1)
+	must(f, w.Write(sinktest.Changes(slices.Repeat([]string{"k=" + strings.Repeat("x", valueBytes)}, rows)...)), w.Flush(whole))
+	for _, file := range w.last.Files {
+		data, err := os.ReadFile(f.path(file.Path))
+		must(f, err)
+		footerBytes = max(footerBytes, binary.LittleEndian.Uint32(data[len(data)-8:]))
+	}
+	return footerBytes
+}
+
+func TestAFileOfLargeRowsKeepsFewGroupsBounds(t *testing.T) {
+	if kept := parquetFixture(t, "").largestFooter(32, 1<<20); kept > 4<<20 {
+		t.Errorf("%d MiB were kept until the file's end", kept>>20)
 	}
 }
 
 func TestAParquetFileOfLargeRowsFitsInAPartsMemory(t *testing.T) {
-	f := parquetFixture(t, "")
-	w := f.open(1)
-	must(t, w.Write(sinktest.Changes(slices.Repeat([]string{"k=" + strings.Repeat("x", 5<<20)}, 20)...)), w.Flush(whole))
-	for _, file := range w.last.Files {
-		data, err := os.ReadFile(f.path(file.Path))
-		must(t, err)
-		if footerBytes := binary.LittleEndian.Uint32(data[len(data)-8:]); footerBytes > 32<<20 {
-			t.Errorf("%d MiB were kept until the file's end", footerBytes>>20)
-		}
+	if kept := parquetFixture(t, "").largestFooter(20, 5<<20); kept > 32<<20 {
+		t.Errorf("%d MiB were kept until the file's end", kept>>20)
 	}
 }
 
-func TestARowGroupOfLargeRowsFitsBesideAPartsOtherBuffers(t *testing.T) {
+func TestALargeValueIsNotCopiedIntoBounds(t *testing.T) {
 	var wrong error
-	if groups := writeParquet(t, 20, 1<<20); groups[0].NumRows() > 5 {
-		wrong = fmt.Errorf("a row group holds %d MiB", groups[0].NumRows())
+	if kept := parquetFixture(t, "").largestFooter(1, 1<<20); kept > 1<<20 {
+		wrong = fmt.Errorf("the bounds of one row take %d MiB", kept>>20)
 	}
 	testtool.KnownIssue(t, "sink-parts-pass-their-memory", wrong)
 }
