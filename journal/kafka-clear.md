@@ -46,3 +46,13 @@ Two requests at the same moment, an import and sinks of other clusters are not s
 - A clear of many keys takes disk, about the size of one partition's keys, within `--disk-limit`.
 - Each commit has one more round trip, to confirm the topic.
 - A handover may be refused, and must then be repeated.
+
+## Suspicions that were settled
+
+These were settled by reading, and by the tests that are named.
+
+| Suspicion | Outcome |
+|---|---|
+| A leftover row stays if another sink follows its key | That sink's snapshot clears it, whoever wrote it (`TestARemovalDeletesItsPredecessorsRowsAndSparesItsHeirs`). With no snapshot it stays only if its delete came before that sink's start, which its user chose to skip |
+| A delete and a create in another shape are not refused | They are (`TestRawKeysThatAnotherShapeOrStoreHasLeftAreRefused`) |
+| A reader behind `delete.retention.ms` misses deletes | It does, and a producer cannot see that. Tables' deletes are no tombstones by default, and [a short setting is refused](bugs/short-delete-retention-is-accepted.md) |

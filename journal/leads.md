@@ -76,8 +76,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen: with 300 sinks at one receiver and frequent updates, a puller takes up to 0.2 more cores, perhaps in `Voided`.
 - In mid-upgrade, an old puller that runs a newly created Debezium sink ignores how its topic has its keys: their schema's name, or their spaces.
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.
-- A leftover row stays if another sink follows its key and the store has deleted it.
-- A delete and a create in another shape, at the same topic, are not refused.
 - Debezium's records, like Parquet's, have no mark for a previous value that was omitted.
 - In an upgrade from `c298870`, a part can fall back to an old process, whose deletes have no epoch.
 - Seen twice: a clear wrote no tombstone for one key. It was traced to kfake in one run, and only inferred in the other.
@@ -112,8 +110,9 @@ Sinks:
 
 - If TiDB changes a `DOUBLE` to `DOUBLE(30,2)` with no rewrite, a replica in MySQL rounds values that the store keeps. The SQL front cannot play that.
 - If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
-- A Kafka reader that is away for longer than `delete.retention.ms` misses deletes. A skipped change of key leaves the former key.
-- A live backup of a folder is trusted if none of the markers that the sink reads has its files. Seen once: late uploads stay unlisted.
+- A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed.
+- Raw keys in Debezium with no watermarks get no deletes of [rows from before their topic](bugs/unsnapshotted-topic-keeps-truncated-rows.md). For tables, an export lacks the position that an unacknowledged seek has left, and a sink that has never run knows of no such rows.
+- Seen once: a file sink's late uploads stay unlisted.
 - The name of a partial index's condition was not checked against TiDB.
 
 Tables that are held back:

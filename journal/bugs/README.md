@@ -520,6 +520,10 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A Debezium topic could not keep its former schema](former-debezium-schema-is-refused.md)
 - [A topic that had no snapshot kept its rows' former columns](unsnapshotted-topic-keeps-old-columns.md)
 - [A topic that had no snapshot got no deletes of the rows from before it](unsnapshotted-topic-keeps-truncated-rows.md)
+- [A skipped change of key left the former key in copies for good](skipped-change-of-key-leaves-former-key.md)
+- [A sink that was given the mode `long` wrapped its keys once it was moved](moved-long-sink-wraps-keys.md)
+- [After a topic's register was lost, its keys got other partitions or schemas](lost-register-moves-keys.md)
+- [A sink that was created again across the upgrade refused its own topic](recreated-after-upgrade-refuses-own-topic.md)
 - [A webhook's copy counted as whole while a DDL had taken another part's rows](webhook-copy-is-whole-while-emptied.md)
 
 ### PostgreSQL, files and their readers

@@ -7,7 +7,7 @@
 **Cause.** A marker was trusted if its intent lay beside it. Tables' files lie elsewhere.
 
 **Fix.** A writer looks for a marker that lacks its files while an older one has them, which no reader brings about. It then waits, and names the markers to delete. It cannot delete them itself, since a restore may still be under way.
-If no marker that it reads has its files, the place looks like one whose reader has loaded them all, and is still trusted. Readers then fail on the missing files.
+If no marker that it reads has its files, the place looks like one whose reader has loaded them all, and is still trusted. Readers then fail on the missing files, as `files.TestABackupWithNoneOfATablesFilesGivesNoRows` shows for DuckDB.
 
 **Cost.** Each writer of tables reads 64 markers, or a day's if its place is behind.
 

@@ -8,6 +8,6 @@
 
 **Fix.** All of a change's records go in one transaction, which is aborted if any is refused. An insert that must wait for the end of the store's transaction is first tried in an aborted one.
 
-**Cost.** Such an insert, if larger than a batch, is sent twice. A refused change of key leaves the row under its former key until a rescan.
+**Cost.** Such an insert, if larger than a batch, is sent twice. A refused change of key leaves the row under its former key [until it is next written](skipped-change-of-key-leaves-former-key.md).
 
 **Test.** `kafka.TestAnUpdateThatOnlyTheBrokersRefuseDeletesNothing`. `TestNoChangeIsRefusedForTheSizeOfItsOldRow` had expected the wrong delete.

@@ -63,3 +63,16 @@ func TestAnExchangedPartitionIsNotReadWithItsFormerTablesFiles(t *testing.T) {
 	must(t, w.Define(exchange), w.writeRows(scanned), w.Flush(whole))
 	f.expectFromDuckDB("SELECT id, note IS NULL FROM table_rows('shop', 't')", "7|true")
 }
+
+// To the sink it looks like a place whose reader has loaded every file.
+func TestABackupWithNoneOfATablesFilesGivesNoRows(t *testing.T) {
+	f := parquetFixture(t, "")
+	_, paths := f.writeMarkers(2)
+	f.expectFromDuckDB("SELECT count(*) FROM table_rows('shop', 't')", "2")
+	must(t, os.Remove(paths[0]), os.Remove(paths[1]))
+	w := f.openTables(tablesPart(t, 2, 1<<30), sinktest.Table(1, "t"))
+	must(t, w.writeRows(sinktest.Row(1, 9, "v", 3)), w.Flush(whole))
+	if got, err := f.duckDB("SELECT count(*) FROM table_rows('shop', 't')"); err == nil {
+		t.Errorf("DuckDB counts %s rows of 3", got)
+	}
+}
