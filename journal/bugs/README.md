@@ -719,6 +719,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A replay from before an exclusion sent the table's copies](replay-forgets-exclusion.md)
 - [A column that was renamed in an unfollowed shadow table got out of a narrow table](only-column-renamed-in-shadow.md)
 - [An exclusion with a full-width `！` sent its table or column](fullwidth-bang-sends-excluded-table.md)
+- [After a flashback, the next column was withheld in the place of an undone one](flashback-hides-next-column.md)
 
 ### The project's own tests
 

@@ -39,7 +39,9 @@ func trailOf(wanted schema.Wanted, commits ...schema.Commit) (trail []view.Step)
 		step := view.Step{TS: commit.TS}
 		for _, change := range commit.Changes {
 			if before, after := ifWanted(change.Before), ifWanted(change.After); before != nil || after != nil {
-				step.Changes = append(step.Changes, &fairfeedv1.TableChange{Before: before, After: after, Snapshot: before == nil && !commit.Creates(after)})
+				step.Changes = append(step.Changes, &fairfeedv1.TableChange{
+					Before: before, After: after, Snapshot: before == nil && !commit.Creates(after), Replaced: before != nil && after != nil && change.GoesBack(),
+				})
 			} else if change.Before != nil && change.After != nil && change.Before.Id != change.After.Id {
 				step.Renumbered = append(step.Renumbered, &fairfeedv1.TableChange{Before: change.Before.Table, After: change.After.Table})
 			}
@@ -57,7 +59,7 @@ func (w *stepWriter) addExcluded(commit schema.Commit) {
 		w.add('n', binary.BigEndian.AppendUint64(nil, uint64(c.After.Id)), &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Renumbered{Renumbered: told}})
 	}
 	for _, c := range step.Changes {
-		if told := (&fairfeedv1.TableChange{Before: w.outline(c.Before), After: w.outline(c.After)}); told.Before != c.Before || told.After != c.After {
+		if told := (&fairfeedv1.TableChange{Before: w.outline(c.Before), After: w.outline(c.After), Replaced: c.Replaced}); told.Before != c.Before || told.After != c.After {
 			id := binary.BigEndian.AppendUint64(nil, uint64(cmp.Or(c.After, c.Before).Id))
 			w.add('e', id, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Excluded{Excluded: told}})
 		}

@@ -32,7 +32,7 @@ func (c Commit) Effect(wanted Wanted) (changes []*fairfeedv1.TableChange, err er
 		}
 		c.findRows(effect)
 		c.findImports(effect)
-		if effect.Before != nil && effect.After != nil && change.goesBack() {
+		if effect.Before != nil && effect.After != nil && change.GoesBack() {
 			Replace(effect)
 		}
 		if effect.Snapshot || !proto.Equal(effect.Before, effect.After) {
@@ -42,10 +42,10 @@ func (c Commit) Effect(wanted Wanted) (changes []*fairfeedv1.TableChange, err er
 	return changes, err
 }
 
-// goesBack reports whether a flashback has brought back an earlier definition. No DDL leads there: a column
+// GoesBack reports whether a flashback has brought back an earlier definition. No DDL leads there: a column
 // returns with its values, and the rows that the same commit changes need not have fitted it.
 // A DDL leaves a definition's time as it is, or sets it to that of its own transaction.
-func (c Change) goesBack() bool {
+func (c Change) GoesBack() bool {
 	was, is := c.Before.updateTS, c.After.updateTS
 	return is != was && is < max(was, c.After.writeTS) && !proto.Equal(c.Before.Table, c.After.Table)
 }

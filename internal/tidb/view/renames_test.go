@@ -112,3 +112,21 @@ func TestEndlessSwapsDoNotGrowTheLineage(t *testing.T) {
 		t.Errorf("the copy has %q, and the lineage %d bytes (error: %v)", got, len(stored), err)
 	}
 }
+
+func TestANewColumnWithAnUndoneOnesIDIsSentButNotOneThatAFlashbackBrings(t *testing.T) {
+	const text = "!b*"
+	for steps, want := range map[string]string{
+		"> 1 t a; 1 t a > 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x":                    "t2",
+		"> 1 t a; 1 t a > 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x; 1 t a x > 2 t a x": "t2",
+		"> 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x":                                   "t1",
+		"> 1 t a b; 1 t a b > 1 t a b c; 1 t a b c > 1 t a b; 1 t a b > 1 t a x=3 y=4":  "t1",
+	} {
+		trail := trailOf(steps)
+		trail[2].Changes[0].Replaced = true // the flashback
+		rules := acceptedAt(t, text, trail)
+		rules.Retrace(TrailOf(trail))
+		if got := copyAfter(reopened(t, text, rules), []Step{{TS: 9, Changes: listing(present(TrailOf(trail))...).Changes}}); got != want {
+			t.Errorf("after %s the copy has %q, want %q", steps, got, want)
+		}
+	}
+}

@@ -234,9 +234,17 @@ func (r *Rules) asOf(table *fairfeedv1.Table, ts uint64) view {
 func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
 	own := r.named(namesOf(table))
 	v := view{table: table, rules: slices.Clone(own), groups: [][]*rule{own}, keysOnly: r.keysOnly}
+	var reused []int64
 	for _, alias := range r.lineage.Tables[table.Id].GetAliases() {
 		switch {
 		case alias.SinceTs > ts:
+		case alias.Reused:
+			isIt := func(c *fairfeedv1.Column) bool {
+				return c.Id == alias.ColumnId && strings.EqualFold(c.Name, alias.Name)
+			}
+			if alias.SinceTs <= r.ts && slices.ContainsFunc(table.Columns, isIt) {
+				reused = append(reused, alias.ColumnId)
+			}
 		case alias.ColumnId != 0:
 			if v.columnAliases == nil {
 				v.columnAliases = make(map[int64][]string)
@@ -267,6 +275,9 @@ func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
 				}
 			}
 		}
+	}
+	for _, id := range reused {
+		delete(v.columnAliases, id)
 	}
 	return v
 }

@@ -140,6 +140,7 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 			continue
 		case c.Before != nil:
 			t.carry(c.Before, c.After, 0)
+			t.noteReusedIDs(c)
 			t.retireTwin(c, changes)
 		case last.GetGone() && last.SeenTs < t.ts && last.Outline != nil: // It is back, and may have been altered meanwhile.
 			t.carry(last.Outline, c.After, last.HighestColumnId)
@@ -167,6 +168,22 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 	// An excluded table may be made in order to replace one that is sent.
 	if t.ts > t.rules.lineage.RulesTs && slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool { return c.Before == nil && t.rules.excludes(namesOf(c.After)) }) {
 		t.noteTwins()
+	}
+}
+
+// noteReusedIDs takes a DDL that only adds columns. A flashback takes a table's last column id back too, so TiDB gives it out again.
+func (t *Tracer) noteReusedIDs(c *fairfeedv1.TableChange) {
+	if c.Replaced || c.Before.Id != c.After.Id || len(c.After.Columns) <= len(c.Before.Columns) {
+		return
+	}
+	added := slices.DeleteFunc(slices.Clone(c.After.Columns), func(column *fairfeedv1.Column) bool {
+		return slices.ContainsFunc(c.Before.Columns, func(old *fairfeedv1.Column) bool { return old.Id == column.Id })
+	})
+	for _, column := range added {
+		isEarlier := func(alias *catalogv1.Alias) bool { return alias.ColumnId == column.Id && alias.SinceTs < t.ts }
+		if len(c.Before.Columns)+len(added) == len(c.After.Columns) && slices.ContainsFunc(t.rules.lineage.Tables[c.After.Id].GetAliases(), isEarlier) {
+			t.add(c.After, &catalogv1.Alias{ColumnId: column.Id, Name: strings.ToLower(column.Name), SinceTs: t.ts, Reused: true})
+		}
 	}
 }
 
@@ -214,7 +231,7 @@ func (t *Tracer) carryColumns(from, to *fairfeedv1.Table, highestColumnID int64)
 	for origin, column := range origins(from, to, highestColumnID) {
 		for _, alias := range aliases {
 			if alias.ColumnId == origin.Id {
-				t.add(to, &catalogv1.Alias{ColumnId: column.Id, Name: alias.Name, SinceTs: alias.SinceTs})
+				t.add(to, &catalogv1.Alias{ColumnId: column.Id, Name: alias.Name, SinceTs: alias.SinceTs, Reused: alias.Reused})
 			}
 		}
 	}

@@ -311,7 +311,9 @@ type Alias struct {
 	// If the table is held back for it, the database and name of the excluded table that it was, or of the one that it looked like.
 	CopyOf []string `protobuf:"bytes,6,rep,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	// It is held back for having got a partition of that table.
-	Exchanged     bool `protobuf:"varint,7,opt,name=exchanged,proto3" json:"exchanged,omitempty"`
+	Exchanged bool `protobuf:"varint,7,opt,name=exchanged,proto3" json:"exchanged,omitempty"`
+	// A new column of this name has the id of one that a flashback undid. That one's aliases do not count for it.
+	Reused        bool `protobuf:"varint,8,opt,name=reused,proto3" json:"reused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +397,13 @@ func (x *Alias) GetExchanged() bool {
 	return false
 }
 
+func (x *Alias) GetReused() bool {
+	if x != nil {
+		return x.Reused
+	}
+	return false
+}
+
 var File_fairfeed_catalog_v1_lineage_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
@@ -432,7 +441,7 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1a\n" +
-	"\bexcluded\x18\x05 \x01(\bR\bexcludedJ\x04\b\x06\x10\a\"\xc7\x01\n" +
+	"\bexcluded\x18\x05 \x01(\bR\bexcludedJ\x04\b\x06\x10\a\"\xdf\x01\n" +
 	"\x05Alias\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\x03R\bcolumnId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -441,7 +450,8 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\vreplaced_by\x18\x05 \x03(\x06R\n" +
 	"replacedBy\x12\x17\n" +
 	"\acopy_of\x18\x06 \x03(\tR\x06copyOf\x12\x1c\n" +
-	"\texchanged\x18\a \x01(\bR\texchangedB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
+	"\texchanged\x18\a \x01(\bR\texchanged\x12\x16\n" +
+	"\x06reused\x18\b \x01(\bR\x06reusedB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
 
 var (
 	file_fairfeed_catalog_v1_lineage_proto_rawDescOnce sync.Once
