@@ -45,6 +45,8 @@ func TestRules(t *testing.T) {
 			s.run(t, "adoption", adoptionCases, true)
 			s.run(t, "neighbours", neighbourCases, true)
 			s.run(t, "watermarks", watermarkCases, true)
+			s.run(t, "emptied", emptiedCases, true)
+			s.run(t, "rewrites", rewriteCases, true)
 			t.Run("crashes", s.crashEverywhere)
 			waiting.Wait()
 			s.run(t, "defaults", defaultCases, false)

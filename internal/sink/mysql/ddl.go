@@ -93,11 +93,7 @@ func (d dialect) Alter(diff replica.Diff) []string {
 	if len(clauses) == 0 {
 		return nil
 	}
-	statement := "ALTER TABLE " + diff.After.SQL(d) + " " + strings.Join(clauses, ", ")
-	if altersLeniently(diff) { // A refusal ends the session.
-		return []string{beLenient, statement, beStrict}
-	}
-	return []string{statement}
+	return d.rewriting(diff, "ALTER TABLE "+diff.After.SQL(d)+" "+strings.Join(clauses, ", "))
 }
 
 func (d dialect) indexName(index replica.Index) string {

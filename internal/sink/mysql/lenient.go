@@ -3,6 +3,7 @@ package mysql
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -43,11 +44,34 @@ func computes(t *replica.Table) bool {
 	})
 }
 
-// altersLeniently reports whether a rewrite may meet such rows, and can alter no stored value. An ascii column may have bytes that are no text.
-func altersLeniently(diff replica.Diff) bool {
-	return diff.OnlyWidens && computes(diff.After) && !slices.ContainsFunc(diff.Before.Written(), func(c replica.Column) bool {
-		return strings.Contains(c.Type, " CHARACTER SET 'ascii'") && c != diff.After.Column(c.ID)
-	})
+// rewriting returns what to run for an ALTER TABLE, which checks every row again if it copies them. It is lenient if it may
+// meet such rows, or the largest FLOAT(M,D), and can alter no stored value. A refusal ends the session.
+func (d dialect) rewriting(diff replica.Diff, statement string) (statements []string) {
+	bounded := func(c replica.Column) bool { return strings.HasPrefix(c.Type, "float(") }
+	if diff.Empty || !computes(diff.After) && !slices.ContainsFunc(diff.After.Columns, bounded) {
+		return []string{statement}
+	}
+	// No table takes the value. So this writes nothing, and fails as a strict ALTER would if a row meets the condition.
+	failIf := func(value, condition string) {
+		statements = append(statements, fmt.Sprintf("INSERT INTO fairfeed.stale_rows SELECT %s, '' FROM %s WHERE %s", value, diff.After.SQL(d), condition))
+	}
+	for _, c := range diff.After.Columns {
+		old, kept := diff.Kept[c.ID]
+		if !kept || c.Virtual() {
+			continue
+		}
+		from, to, name := parseType(old.Type), parseType(c.Type), d.Quote(old.Name)
+		if old.Differs || !to.holds(from) {
+			return []string{statement}
+		}
+		if from.charset == "ascii" && to.charset != "ascii" { // It may have bytes that are no text.
+			failIf("x'ff'", fmt.Sprintf("hex(%[1]s) <> hex(CONVERT(%[1]s USING utf8mb4))", name))
+		}
+		if c.NotNull && !old.NotNull {
+			failIf("NULL", name+" IS NULL")
+		}
+	}
+	return append(statements, beLenient, statement, beStrict)
 }
 
 // writeLeniently runs a statement that has so many invalid members, and undoes it if the server has altered another value.

@@ -118,6 +118,21 @@ func (m matcher) byList(tuples [][]string, how replica.Likeness) string {
 	return compare(m.asStored) + " AND " + compare(m.asBytes)
 }
 
+func (d dialect) Literal(c replica.Column) string {
+	form := "%s + 0"
+	switch name := parseType(c.Type).name; {
+	case name == "float":
+		form = "CAST(%s AS DOUBLE)"
+	case hasMembers(c) || name == "bit":
+		form = "CAST(%s AS UNSIGNED)"
+	case strings.HasSuffix(name, "binary") || strings.HasSuffix(name, "blob"):
+		form = "concat('x', quote(hex(%s)))"
+	case strings.HasSuffix(name, "char") || strings.HasSuffix(name, "text") || strings.HasPrefix(name, "date") || strings.HasPrefix(name, "time"):
+		form = "quote(CONVERT(%s USING utf8mb4))"
+	}
+	return fmt.Sprintf(form, d.Quote(c.Name))
+}
+
 func (d dialect) In(columns []replica.Column, tuples [][]string, how replica.Likeness) string {
 	return d.newMatcher(columns).condition(tuples, how)
 }

@@ -11,6 +11,7 @@ import (
 
 func TestAFullDiskOrAKilledSessionIsNoRefusal(t *testing.T) {
 	for failure, want := range map[driver.MySQLError]bool{
+		{Number: 1296, Message: "Got error 59 'Temp file write failure' from InnoDB"}:              false,
 		{Number: 3169, Message: "Session was killed"}:                                              false,
 		{Number: 3680, Message: "Failed to create schema directory 'shop' (errno: 28 - No space)"}: false,
 		{Number: 1005, Message: `Can't create table t (errno: 135 "No more room in record file")`}: false,

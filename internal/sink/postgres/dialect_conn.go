@@ -125,6 +125,8 @@ func (d dialect) upsert(t *replica.Table, target string, lines [][]byte) string 
 
 func isText(c replica.Column) bool { return strings.HasPrefix(c.Type, "text") }
 
+func (d dialect) Literal(c replica.Column) string { return "quote_literal(" + d.Quote(c.Name) + ")" }
+
 // In names a text twice to compare its bytes, since only the column's own collation can use an index.
 func (d dialect) In(columns []replica.Column, tuples [][]string, how replica.Likeness) string {
 	names := replica.Names(d, columns)

@@ -85,7 +85,7 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 	case !o.exists && w.progress.Adopted != 0 && w.progress.Position == nil:
 		return w.needsSnapshot(t, "is not there to adopt, and no snapshot brings its rows")
 	case !o.exists || w.progress.Position != nil: // The user's word is only for the tables of the takeover itself.
-		w.noteLack(t.PhysicalIDs)
+		w.progress.noteLack(t.PhysicalIDs)
 	}
 	if !o.exists {
 		if err := w.disown(o, nil); err != nil {
@@ -213,7 +213,7 @@ func (w *writer) doubtEmptyServer() error {
 		}
 	}
 	for _, t := range w.owned {
-		w.noteLack(t.PhysicalIDs)
+		w.progress.noteLack(t.PhysicalIDs)
 	}
 	return nil
 }

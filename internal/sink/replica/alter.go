@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -66,9 +65,7 @@ func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
 	if err == nil && a.empty {
 		err = w.becomeEmpty(old, filled)
 	} else if err == nil {
-		diff := compare(old, filled, false)
-		diff.OnlyWidens = !a.reshaped && !maps.Equal(old.Widened, filled.Widened)
-		err = w.become(old, filled, w.conn.Alter(diff))
+		err = w.become(old, filled, w.conn.Alter(compare(old, filled, false)))
 	}
 	if err == nil && filled.Partitioned {
 		merged, partitions := *filled, source.GetPartitioning().GetPartitions()
@@ -129,7 +126,7 @@ func (w *writer) becomeEmpty(old, next *Table) error {
 		}
 	}
 	// If the clear that calls for this is withdrawn after a crash, nothing else would tell that the rows are gone.
-	w.noteLack(old.PhysicalIDs)
+	w.noteEmptied(old)
 	it := redefinition(old, next)
 	w.owned[next.ID], it.shrinks, it.misleads = next, old, true
 	return w.step(it, append([]string{w.conn.Truncate(old), w.unmarkAll(old)}, statements...)...)
@@ -138,6 +135,11 @@ func (w *writer) becomeEmpty(old, next *Table) error {
 func (w *writer) become(old, next *Table, statements []string) error {
 	if w.owned[next.ID] = next; reflect.DeepEqual(old, next) {
 		return nil
+	}
+	if len(w.progress.Samples[old.ID]) > 0 && (old.ID != next.ID || !slices.Equal(old.KeyColumns(), next.KeyColumns())) {
+		if err := cmp.Or(w.releaseAll(old), w.glance(old)); err != nil {
+			return err
+		}
 	}
 	return w.step(redefinition(old, next), statements...)
 }

@@ -226,10 +226,10 @@ func (p *part) upsert(w *work, puts []put) error {
 const deletedAtOnce = 2000
 
 func (p *part) delete(e *encoder, keys [][]string) error {
-	if len(keys) > 0 {
-		p.touched[e.Table] = true
+	if len(keys) == 0 {
+		return nil
 	}
-	return p.deleteByKey(e.Table, keys)
+	return p.shrink(e.Table, func() error { return p.deleteByKey(e.Table, keys) })
 }
 
 func (p *part) deleteByKey(t *Table, keys [][]string) error {

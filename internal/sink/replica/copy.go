@@ -99,8 +99,12 @@ func (f *frozen) lock(definitions [][]string) error {
 		case !present[t.Name]:
 			return fmt.Errorf("%s is gone from the replica, or hidden from the sink's user: %w", t.Name, destination.ErrNotWhole)
 		}
-		if _, err := Query(f.conn, "SELECT 1 FROM "+t.SQL(f.conn)+" LIMIT 0"); err != nil {
+		filled, err := hasRows(f.conn, t.Name, f.progress.Samples[t.ID]...)
+		if err != nil {
 			return err
+		}
+		if !filled && f.progress.Filled[t.ID] { // The sink will find that too.
+			f.progress.noteLack(t.PhysicalIDs)
 		}
 		f.owned[t.ID] = t
 	}

@@ -64,7 +64,7 @@ func (w *writer) startAt(ts uint64, listed []*fairfeedv1.Table) {
 	}
 	if p.RewoundTS != 0 && ts > p.RewoundTS { // What was undone will not all come again.
 		for _, source := range listed {
-			w.noteLack(schema.PhysicalIDs(source))
+			w.progress.noteLack(schema.PhysicalIDs(source))
 		}
 	}
 	if ts < p.ResumeTS {
@@ -133,7 +133,11 @@ func (w *writer) settle() error {
 	clear(w.due)
 	clear(w.listed)
 	clear(w.unlisted)
-	maps.DeleteFunc(w.progress.Filled, func(id int64, _ bool) bool { return w.owned[id] == nil })
+	for id := range w.progress.Filled {
+		if w.owned[id] == nil {
+			w.progress.forget(id)
+		}
+	}
 	return w.markCleared()
 }
 
@@ -173,6 +177,7 @@ func (w *writer) drop(t *Table) error {
 		return err
 	}
 	t.PhysicalIDs = nil
+	w.progress.forget(t.ID)
 	return w.step(intent{Removed: []Name{t.Name}, Added: []*Table{t}, shrinks: t}, w.conn.Truncate(t), w.unmarkAll(t))
 }
 
@@ -183,6 +188,7 @@ func (w *writer) forgetIfMissing(source *fairfeedv1.Table) error {
 		return nil
 	case w.reloads(source) || t.abandoned():
 		delete(w.owned, source.Id)
+		w.progress.forget(t.ID)
 		return w.step(intent{Removed: []Name{t.Name}}, w.unmarkAll(t))
 	}
 	if err := w.step(intent{}); err != nil {

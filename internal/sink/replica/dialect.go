@@ -125,6 +125,8 @@ type Dialect interface {
 	AppendValue(dst []byte, c *fairfeedv1.Column, v row.Value) ([]byte, error)
 	// AppendRow takes the values of the columns that are not generated at the server.
 	AppendRow(dst []byte, columns []*fairfeedv1.Column, values []row.Value) ([]byte, error)
+	// Literal returns an expression that writes the value of a key's column as a literal.
+	Literal(Column) string
 	// In returns the condition that some columns match one of several tuples of literals.
 	In(columns []Column, tuples [][]string, how Likeness) string
 	// DeleteByKey returns a statement that deletes and locks only the rows whose keys are Identical to one of some tuples.

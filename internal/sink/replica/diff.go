@@ -10,8 +10,6 @@ type Diff struct {
 	Before, After *Table
 	// Empty says that the table has no rows, so that a column may take any type.
 	Empty bool
-	// OnlyWidens says that no column changes but by a Widening.
-	OnlyWidens bool
 	// Kept has the former state of each of After's columns that is not new, by its ID in After.
 	Kept           map[int64]Column
 	DroppedColumns []Column

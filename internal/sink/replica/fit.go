@@ -86,7 +86,7 @@ func (w *writer) doubtRounded(t *Table, found description, source *fairfeedv1.Ta
 		case err != nil:
 			return err
 		case len(rows) > 0:
-			w.noteLack(t.PhysicalIDs)
+			w.progress.noteLack(t.PhysicalIDs)
 		}
 	}
 	return nil

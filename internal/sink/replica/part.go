@@ -39,13 +39,15 @@ type part struct {
 	inTransaction bool
 	// impatient says that its waits for locks are limited.
 	impatient bool
-	// touched has the tables that it has written to, with true if it may have deleted rows. Others had emptied those in emptied.
+	// touched has the tables that it has written to. Others had deleted rows from those in emptied.
 	touched map[*Table]bool
 	emptied []*Table
+	// spent has the samples that it has deleted, and an empty list if it has deleted rows from a table that has none.
+	spent map[int64][]string
 }
 
 func (w *writer) startPart(number int, conn Conn) *part {
-	p := &part{writer: w, number: number, conn: conn, jobs: make(chan func() error, queuedChunks), touched: make(map[*Table]bool)}
+	p := &part{writer: w, number: number, conn: conn, jobs: make(chan func() error, queuedChunks), touched: map[*Table]bool{}, spent: map[int64][]string{}}
 	w.running.Go(func() {
 		for job := range p.jobs {
 			if w.ctx.Err() == nil {

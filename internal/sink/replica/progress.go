@@ -130,6 +130,9 @@ type progress struct {
 	Stale map[string]bool `json:",omitempty"`
 	// Lacking has the physical ids whose rows are not all there, nor owed. Filled has the ids of tables that are known to have rows.
 	Lacking, Filled idSet `json:",omitempty"`
+	// Samples has some rows of those. Spent is all that each other part stores, in case it commits and the lead does not.
+	Samples samples            `json:",omitempty"`
+	Spent   map[int64][]string `json:",omitempty"`
 	// RewoundTS, unless 0, is where a seek has taken the tables back to, although Position is still the one from before it.
 	RewoundTS uint64 `json:",omitempty"`
 	// Waiting says that fairfeed.waiting_rows may have some.
@@ -151,7 +154,7 @@ func (p progress) holdings() destination.Holdings {
 }
 
 func readProgress(conn Conn, subscriptionID uint64) (progress, error) {
-	p := progress{Stale: map[string]bool{}, Lacking: idSet{}, Filled: idSet{}}
+	p := progress{Stale: map[string]bool{}, Lacking: idSet{}, Filled: idSet{}, Samples: samples{}}
 	rows, err := Query(conn, fmt.Sprintf("SELECT format, resume_ts, progress FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
 	for _, r := range rows {
 		if stored, err := strconv.Atoi(r[0]); err != nil || stored > format {
@@ -162,9 +165,7 @@ func readProgress(conn Conn, subscriptionID uint64) (progress, error) {
 			return p, destination.Permanentf("fairfeed.parts cannot be read: %w; delete the subscription's rows from it, and seek with a snapshot", err)
 		}
 		p.AheadTS, p.parts = max(p.AheadTS, reached), len(rows)
-		if reached > p.ResumeTS { // That part may have deleted a table's last row.
-			clear(p.Filled)
-		}
+		p.spend(p.Spent)
 	}
 	return p, err
 }
@@ -245,6 +246,8 @@ func (p *part) commit(next progress, watermark uint64) error {
 	stored := "NULL"
 	if p.number == 0 {
 		stored = asJSON(p.conn, next)
+	} else if len(p.spent) > 0 {
+		stored = asJSON(p.conn, map[string]any{"Spent": p.spent})
 	}
 	if err := cmp.Or(p.checkOutgrown(), p.begin()); err != nil {
 		return err

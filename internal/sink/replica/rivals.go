@@ -9,16 +9,20 @@ import (
 // evict deletes those rivals of puts that are proven to be out of date. A stale row is. After changes were skipped, so is
 // one that has the very same bytes in one of the source's unique indexes. In neither case is there a watermark.
 func (p *part) evict(w *work, puts []put) (evicted bool, err error) {
-	err = inPackets(puts, func(some []put) error {
+	if len(p.evictions(w, puts[:1])) == 0 {
+		return false, nil
+	}
+	send := func(some []put) error {
 		for _, statement := range p.evictions(w, some) {
 			deleted, err := p.conn.Exec(statement)
-			if p.touched[w.Table] = true; err != nil {
+			if err != nil {
 				return err
 			}
 			evicted = evicted || deleted > 0
 		}
 		return nil
-	})
+	}
+	err = p.shrink(w.Table, func() error { return inPackets(puts, send) })
 	return evicted, err
 }
 

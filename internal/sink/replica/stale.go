@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,8 +47,9 @@ func (w *writer) markCleared() error {
 		filled, err := hasRows(w.conn, t.Name)
 		if filled {
 			err = w.lead.exec(w.marking(t, cleared)...)
-		} else if len(cleared) == len(t.PhysicalIDs) {
-			delete(w.progress.Filled, t.ID)
+		}
+		if len(cleared) == len(t.PhysicalIDs) {
+			w.progress.forget(t.ID)
 		}
 		if err != nil {
 			return err
@@ -112,7 +114,9 @@ func (w *writer) sweep() error {
 		}
 		marks, err := Query(w.conn, "SELECT 1 FROM fairfeed.stale_rows WHERE _fairfeed_table = "+w.conn.Text(t.Serial)+" LIMIT 1")
 		if len(marks) > 0 {
-			w.lead.touched[t], err = true, w.lead.exec(w.deleteStale(t, "TRUE"), w.unmarkAll(t))
+			if err = cmp.Or(w.releaseAll(t), w.lead.touch(t)); err == nil {
+				err = w.lead.exec(w.deleteStale(t, "TRUE"), w.unmarkAll(t))
+			}
 		}
 		if err != nil {
 			return w.explainWrite(t, err)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,15 +37,15 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 		}
 		w.progress.Intent = &it
 	}
-	if it.shrinks != nil {
-		delete(w.progress.Filled, it.shrinks.ID)
-	}
 	w.progress.AheadTS, w.progress.RewoundTS = max(w.progress.AheadTS, w.schemaTS), w.rewoundTS
 	if err = w.lead.commit(w.progress, 0); err == nil && len(it.Removed) > 0 && len(statements) > 0 {
 		err = w.awaitComparisons()
 	}
 	if err == nil && it.misleads {
 		err = w.guardSnapshots()
+	}
+	if err == nil && it.shrinks != nil {
+		err = cmp.Or(w.lead.begin(), w.releaseAll(it.shrinks))
 	}
 	if err != nil {
 		return err
@@ -58,6 +59,11 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if it.shrinks != nil {
+		if err := w.glance(it.shrinks); err != nil {
+			return err
+		}
 	}
 	return w.record(it)
 }

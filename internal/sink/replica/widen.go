@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -54,6 +55,7 @@ type growth struct {
 	// The server has taken some widenings, has yet to be asked for others, and has refused the rest, last because of obstacle.
 	taken, untried, refused Widenings
 	obstacle                error
+	refusedAt               time.Time
 	// singly says that it has refused several together, which does not tell whose fault that was.
 	singly bool
 }
@@ -172,7 +174,7 @@ func (w *writer) resize(source *fairfeedv1.Table, refusal error) error {
 		g.singly = true
 	default:
 		g.refused.add(g.untried)
-		g.obstacle = refusal
+		g.obstacle, g.refusedAt = refusal, time.Now()
 	}
 	clear(g.untried)
 	w.growths[source.Id] = g
@@ -186,6 +188,20 @@ func (w *writer) noteResized(id int64) {
 		if w.owned[id].has(column) {
 			g.taken[column] |= widening
 			delete(g.untried, column)
+		}
+	}
+}
+
+// refusalTerm is how long the sink takes an obstacle to stay. Each try costs two attempts, and may copy most of the table.
+const refusalTerm = time.Minute
+
+// forgetRefusals follows a flush, so that the sink gets on between two tries.
+func (r *replica) forgetRefusals() {
+	for id, g := range r.growths {
+		if g.obstacle != nil && time.Since(g.refusedAt) > refusalTerm {
+			clear(g.refused)
+			g.obstacle = nil
+			r.growths[id] = g
 		}
 	}
 }

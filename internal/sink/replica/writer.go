@@ -68,6 +68,8 @@ type writer struct {
 	mu struct {
 		sync.Mutex
 		leftOut LeftOut
+		// looks has one for each table that the flush writes to. The lock covers progress.Samples too.
+		looks map[*Table]func() error
 		// outgrown, unless nil, is why the transaction must not be committed.
 		outgrown error
 	}
@@ -80,6 +82,7 @@ func (r *replica) Open(ctx context.Context, env destination.Environment, turn de
 		due: map[int64]bool{}, listed: map[int64]bool{}, unlisted: map[int64]bool{}, cleared: map[int64]bool{},
 		loading: map[int64]bool{}, encoders: map[int64]*encoder{},
 	}
+	w.mu.looks = map[*Table]func() error{}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer func() {
 		if err != nil {
@@ -202,6 +205,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		return w.note(err)
 	}
 	w.failed, w.hasRows = w.failed && !w.hasRows, false
+	w.forgetRefusals()
 	return nil
 }
 
@@ -211,6 +215,9 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 	// No part commits unless all have written their rows.
 	err := w.inEach(others, (*part).checkCascades)
 	if w.lead.unfinished.Wait(); err == nil {
+		err = w.holdUnsampled()
+	}
+	if err == nil {
 		shown := w.shown(next)
 		err = w.inEach(others, func(p *part) error { return p.commit(next, shown) })
 	}

@@ -1,0 +1,115 @@
+package replicas
+
+import (
+	"database/sql"
+	"strings"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+// The sink tells its own deletes and inserts from somebody's emptying of a table.
+var emptiedCases = map[string]func(*replica){
+	"a delete that outlasts an insert, and the sink's attempt": func(r *replica) {
+		t := r.table(1, "t", 2, number("id"), text("s", "latin1_bin"))
+		r.load([]table{t}, t.put(1, `é'\`), t.put(5, "b"))
+		commit := r.hold("DELETE FROM @.t")
+		r.deliver(at(20, t.put(3, "c")))
+		commit()
+		r.deliver(at(21))
+		r.expectEmptied()
+	},
+
+	"a delete that the sink's own waits for": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(1, 1), t.put(2, 2), t.put(3, 3))
+		commit, done := r.hold("DELETE FROM @.t"), make(chan error, 1)
+		go func() { done <- r.try(at(20, remove(t.put(1, 1)), remove(t.put(3, 3)), t.put(4, 4))) }()
+		r.awaitStatement("DELETE", done)
+		commit()
+		sinktest.Must(r, <-done)
+		r.expectEmptied()
+	},
+
+	"a truncation that waits for another part than the lead": func(r *replica) {
+		first, t := r.plain(1, "first").unique(0, "n"), r.plain(2, "t").unique(0, "n")
+		r.params = "parts=2"
+		r.load([]table{first, t}, t.put(1, 1), t.put(2, 2), t.put(3, 3))
+		commit, done, truncated := r.hold("SELECT 1 FROM @.t WHERE id = 1 FOR UPDATE"), make(chan error, 1), make(chan error, 1)
+		go func() { done <- r.try(at(20, first.put(1, 1), remove(t.put(1, 1)), remove(t.put(3, 3)))) }()
+		r.awaitStatement("DELETE", done)
+		go func() {
+			_, err := r.db.ExecContext(r.Context(), "TRUNCATE "+r.database+".t")
+			truncated <- err
+		}()
+		r.awaitStatement("TRUNCATE", truncated)
+		commit()
+		r.Log(<-done)
+		sinktest.Must(r, <-truncated)
+		r.deliver(at(21))
+		r.expectEmptied()
+	},
+
+	"a truncation just before a partition goes": func(r *replica) {
+		t := r.plain(1, "t").hashed()
+		r.load([]table{t}, t.put(2, 2), t.put(1, 1))
+		r.exec("TRUNCATE @.t")
+		r.deliver(ddl(20, t, t.edit(func(t *fairfeedv1.Table) { t.Partitioning.Partitions[0].Id = 50 })))
+		r.expectEmptied()
+	},
+
+	"a comparison doubts the table before the sink has looked": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(1, 1))
+		r.exec("TRUNCATE @.t")
+		copied := must(r.freeze())
+		defer copied.Close()
+		if doubted := copied.Doubted(); !doubted.Contains(string(t.put(9).Key)) {
+			r.Errorf("got %q", doubted)
+		}
+	},
+
+	"parts that delete every row between them raise no alarm, whichever has committed": func(r *replica) {
+		t, fuse := r.plain(1, "t"), r.newFuse(r.T)
+		var rows, deletes []change.Change
+		for id := 0; id < 8<<8; id += 1 << 8 {
+			rows, deletes = append(rows, t.put(id, 1)), append(deletes, remove(t.put(id, 1)))
+		}
+		r.params, r.via = "parts=3", fuse.address
+		r.load([]table{t})
+		for n := range uint64(4) {
+			r.deliver(at(20+3*n, rows...), at(21+3*n, rows[0]))
+			w := r.running()
+			fuse.left.Store(int64(n))
+			r.Log(r.goOn(w, at(22+3*n, deletes...)))
+			r.deliver()
+			r.expectWhole("")
+		}
+	},
+}
+
+func (r *replica) expectEmptied() {
+	r.Helper()
+	r.expectNoWatermark()
+	sinktest.Fails(r, r.flaw, "--rescan-table "+r.database+".t")
+}
+
+// hold runs a statement in a transaction that stays open.
+func (r *replica) hold(statement string) (commit func()) {
+	other := must(r.db.BeginTx(r.Context(), &sql.TxOptions{Isolation: sql.LevelReadCommitted}))
+	r.Cleanup(func() { _ = other.Rollback() })
+	must(other.ExecContext(r.Context(), strings.ReplaceAll(statement, "@", r.database)))
+	return func() { sinktest.Must(r, other.Commit()) }
+}
+
+// awaitStatement returns once the server is running one with that verb on the table t, or its sender has ended.
+func (r *replica) awaitStatement(verb string, ended chan error) {
+	query := r.either("SELECT 1 FROM information_schema.processlist WHERE info RLIKE ", "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ ")
+	for began := time.Now(); len(ended) == 0 && must(r.ask(r.db, query+"'^"+verb+".*@[^0-9]'")) == ""; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			r.Fatalf("the server runs no %s", verb)
+		}
+	}
+}
