@@ -133,7 +133,7 @@ func (d *delivery) newPart(turn Turn, refuse func(*change.Change, error) error) 
 	asker := d.newAsker(turn)
 	return destination.Part{
 		Source: d.Source, Generation: d.Generation, Division: turn.Division, Number: d.part, Count: d.Parts, Session: turn.Session,
-		Identity: turn.Identity, Pace: &d.pace, Disk: d.host.Disk, Report: d.retrying, Refuse: refuse,
+		AckedTS: turn.AckedTS, Identity: turn.Identity, Pace: &d.pace, Disk: d.host.Disk, Report: d.retrying, Refuse: refuse,
 		Catalog: destination.Catalog{
 			Confirm:        func(ctx context.Context) error { return catalog.Confirm(ctx, d.Sink, d.part, turn.Session) },
 			Followed:       func(ctx context.Context) (own, others keys.Set, _ error) { return catalog.Followed(ctx, d.Sink) },

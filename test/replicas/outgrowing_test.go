@@ -115,6 +115,44 @@ var outgrowingCases = map[string]func(*replica){
 		r.expectWhole("1:中:中:第1 2:文:文:第2")
 	},
 
+	"a function of latin1 bytes sees the source's, in any spelling and width": func(r *replica) {
+		r.needMySQL()
+		t := r.table(1, "t", 1, number("id"), latin1("s", 20), latin1("z", 20)).computing(latin1("v", 20), "lower(`s`)").
+			computing(number("n"), "length(`v`)").computing(varchar("h", 40), "hex(concat(`s`, _utf8mb4'),', `z`))").indexed("h")
+		r.load([]table{t}, t.put(1, "é", "\xe9"), t.put(2, "\xe9", "a"), t.put(3, "\xe9", ""))
+		r.deliver(at(20, update(t.put(3, "\xe9", ""), t.put(3, "é", ""))))
+		const want = "1:2:C3A9292CE9 2:1:E9292C61 3:2:C3A9292C"
+		r.expect("SELECT id, n, h FROM @.t", want)
+		sinktest.Must(r, r.persist(at(21, t.put(4, "中", "中"))))
+		r.expect("SELECT id, n, h FROM @.t", want+" 4:3:E4B8AD292CE4B8AD")
+	},
+
+	"one that is added has rows sent again if their spelling matters": func(r *replica) {
+		r.needMySQL()
+		t := r.table(1, "t", 1, number("id"), latin1("s", 20), latin1("plain", 20))
+		r.load([]table{t}, t.put(1, "\xe9", "ff"))
+		harmless := t.computing(number("m"), "length(`plain`) - 1")
+		r.deliver(ddl(20, t, harmless))
+		r.expectWhole("1:é:ff:1")
+		next := harmless.computing(number("n"), "length(`s`)")
+		r.expectRescan(ddl(21, harmless, next), 1)
+		r.deliver(scan(22, r.tables, t.put(1, "\xe9", "ff")))
+		r.expectWhole("1:é:ff:1:1")
+		r.deliver(ddl(23, next, t))
+		r.expectWhole("1:é:ff")
+	},
+
+	"one that is adopted is mended, with its index": func(r *replica) {
+		r.needMySQL()
+		r.exec("CREATE TABLE @.t (id bigint PRIMARY KEY, s varchar(20) COLLATE latin1_bin, n bigint AS (length(s)), KEY i2 (n)); INSERT INTO @.t (id, s) VALUES (1, 'é')")
+		t := r.table(1, "t", 1, number("id"), latin1("s", 20)).computing(number("n"), "length(`s`)").indexed("n")
+		r.takeOver(t)
+		r.expectRescan(at(20), 1)
+		r.deliver(scan(21, r.tables, t.put(1, "é")))
+		r.expectWhole("1:é:2")
+		r.expect("SELECT id FROM @.t FORCE INDEX (i2) WHERE n = 2", "1")
+	},
+
 	"a table that takes another's name does not take its widenings": func(r *replica) {
 		r.needMySQL()
 		t, next := r.table(1, "t", 1, latin1("s", 20)), r.table(2, "t", 1, latin1("url", 1000))

@@ -14,6 +14,23 @@ var rewriteCases = map[string]func(*replica){
 		r.expect("SELECT CAST(f AS decimal(12)) FROM @.t", "100000000")
 	},
 
+	"a float that gets a scale keeps its digits": func(r *replica) {
+		t := r.table(1, "t", 1, number("id"), typed("f", fairfeedv1.Column_DOUBLE))
+		next := r.table(1, "t", 1, number("id"), scaled("f", fairfeedv1.Column_DOUBLE, 30, 2))
+		r.load([]table{t}, t.put(1, 1.2345))
+		r.deliver(ddl(20, t, next), at(21, next.put(2, 2.3456)))
+		r.expectWhole("1:1.2345 2:2.3456")
+	},
+
+	"so does one that got it before the snapshot": func(r *replica) {
+		r.needMySQL()
+		t := r.table(1, "t", 1, number("id"), scaled("f", fairfeedv1.Column_DOUBLE, 30, 2))
+		r.load([]table{t}, t.put(1, -0.07))
+		r.expectRescan(at(20, t.put(2, 1.2345)), 1)
+		r.deliver(scan(21, r.tables, t.put(1, -0.07), t.put(2, 1.2345)))
+		r.expectWhole("1:-0.07 2:1.2345")
+	},
+
 	"a virtual value that is cut short": func(r *replica) {
 		t := r.loadCutShort()
 		r.deliver(ddl(20, t, t.edit(func(t *fairfeedv1.Table) {

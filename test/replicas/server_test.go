@@ -49,6 +49,7 @@ func TestRules(t *testing.T) {
 			s.run(t, "rewrites", rewriteCases, true)
 			t.Run("crashes", s.crashEverywhere)
 			waiting.Wait()
+			s.run(t, "restores", restoreCases, false)
 			s.run(t, "defaults", defaultCases, false)
 			s.run(t, "packets", packetCases, false)
 			s.run(t, "server", serverCases, false)

@@ -9,8 +9,10 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/lab/proxy"
 )
 
@@ -45,6 +47,24 @@ var verifyCases = map[string]func(*replica){
 		}
 		r.deliver(scan(21, nil, t.put(1, 9)))
 		r.expectWhole("1:9")
+	},
+	"a substitute does not pass for a key that it may not stand for": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("it needs no substitutes")
+		}
+		t := r.table(1, "t", 1, typed("d", fairfeedv1.Column_DATE))
+		r.params = "substitute=true"
+		r.load([]table{t}, t.put(date(0, 0, 0)))
+		copied := must(r.freeze())
+		defer copied.Close()
+		var found string
+		sinktest.Must(r, copied.Scan(func([]byte) *fairfeedv1.Table { return t.Table }, func(e *destination.Entry) { found = fmt.Sprint(e.Row, e.Digest) }))
+		for want, c := range map[bool]change.Change{true: t.put(date(0, 0, 0)), false: t.put(date(2024, 4, 0))} {
+			e := copied.Expect(&c, t.Table, must(must(row.NewDecoder(t.Table)).Decode(new(row.Buffer), c.Key, c.Value)))
+			if equal := fmt.Sprint(e.Row, e.Digest) == found; equal != want {
+				r.Errorf("%s counts as equal: %t", e.Row, equal)
+			}
+		}
 	},
 	"no reader queues behind a schema change that waits for a comparison": func(r *replica) {
 		t := r.plain(1, "t")

@@ -32,6 +32,8 @@ type Part struct {
 	Division uint64
 	// Session is higher for each later owner.
 	Session uint64
+	// AckedTS is how far the former owners are known to have come.
+	AckedTS uint64
 	Catalog
 	Numbers
 	// Disk takes what outgrows a writer's memory.

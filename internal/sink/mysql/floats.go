@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // maxFloatScale is the most decimals that the server's rounding leaves as they are.
@@ -17,12 +18,30 @@ func keepsScale(c *fairfeedv1.Column) bool {
 	return c.Length != nil && c.Scale != nil && *c.Scale <= maxFloatScale
 }
 
+func isFloat(c *fairfeedv1.Column) bool {
+	return c.GetType() == fairfeedv1.Column_FLOAT || c.GetType() == fairfeedv1.Column_DOUBLE
+}
+
+// exceedsScale reports whether the server's rounding would change more than the last bits of a value.
+func exceedsScale(c *fairfeedv1.Column, v row.Value) bool {
+	if !isFloat(c) || !keepsScale(c) || v.IsNull() {
+		return false
+	}
+	f, unit := v.Float64(), math.Pow10(int(*c.Scale))
+	noise := max(math.Abs(f), 1) * 0x1p-51
+	if c.Type == fairfeedv1.Column_FLOAT {
+		noise += math.Abs(f) * 0x1p-23
+	}
+	_, fraction := math.Modf(f)
+	return math.Abs(fraction-math.Round(fraction*unit)/unit) > noise
+}
+
 // Rounding goes by the error of the server's rounding, which is under half a double's last bit from 2 up.
 func (d dialect) Rounding(c *fairfeedv1.Column) (size, doubtful string) {
-	if c.GetType() != fairfeedv1.Column_FLOAT && c.GetType() != fairfeedv1.Column_DOUBLE || c.Length == nil || keepsScale(c) {
-		return "", ""
+	if isFloat(c) && c.Length != nil && !keepsScale(c) {
+		size = fmt.Sprintf("(%d,%d)", c.GetLength(), c.GetScale())
 	}
-	return fmt.Sprintf("(%d,%d)", c.GetLength(), c.GetScale()), fmt.Sprintf("%[1]s <> 0 AND abs(%[1]s) < 2", d.Quote(c.Name))
+	return size, fmt.Sprintf("%[1]s <> 0 AND abs(%[1]s) < 2", d.Quote(c.GetName()))
 }
 
 // appendFloat writes the very bits that the server will store, so that the same literal finds them again.

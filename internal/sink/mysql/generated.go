@@ -73,3 +73,7 @@ func (d dialect) expression(text string) string {
 	}
 	return "(" + text + ")"
 }
+
+func (d dialect) Respell(source *fairfeedv1.Table, generated string, spelling func(*fairfeedv1.Column) string) string {
+	return expression.WithSourceBytes(source, generated, func(c *fairfeedv1.Column) string { return d.Quote(spelling(c)) + " = 0" })
+}

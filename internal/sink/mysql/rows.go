@@ -74,6 +74,9 @@ func (d dialect) AppendRow(dst []byte, columns []*fairfeedv1.Column, values []ro
 		if i > 0 {
 			dst = append(dst, ',')
 		}
+		if exceedsScale(columns[i], v) {
+			return nil, fmt.Errorf("column %q has a value with more decimals than its type", columns[i].Name)
+		}
 		if v.Kind() != row.JSON || d.mariaDB {
 			dst = d.AppendMatch(dst, columns[i], v)
 		} else if dst, err = appendJSON(dst, v.Bytes()); err != nil {

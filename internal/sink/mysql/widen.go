@@ -69,7 +69,9 @@ func (dialect) Widenings(source *fairfeedv1.Table, refusal error, rows iter.Seq[
 	if rows != nil {
 		for values := range rows {
 			for i, c := range source.Columns {
-				check(c, values[i].Bytes())
+				if check(c, values[i].Bytes()); exceedsScale(c, values[i]) {
+					needs[c.Id] = replica.Unrounded
+				}
 			}
 		}
 	}
@@ -141,6 +143,9 @@ func (dialect) Widen(source *fairfeedv1.Table, widenings replica.Widenings) *fai
 	for _, c := range slices.Concat(source.Columns, source.VirtualColumns) {
 		if widenings[c.Id]&replica.AnyCharacter != 0 && lacks[c.Charset] != nil {
 			c.Type, c.Charset, c.Collation = cmp.Or(largerText[c.Type], c.Type), "utf8mb4", widerCollation(c.Collation)
+		}
+		if widenings[c.Id]&replica.Unrounded != 0 && isFloat(c) {
+			c.Length, c.Scale = nil, nil
 		}
 		if widenings[c.Id]&replica.OffPage != 0 && isPinned(c) {
 			c.Type, c.Length = varying[c.Type], new(max(c.GetLength(), offPageLength(c)))

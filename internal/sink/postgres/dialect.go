@@ -234,3 +234,7 @@ func (dialect) Widen(source *fairfeedv1.Table, _ replica.Widenings) *fairfeedv1.
 func (dialect) ReadsBareBytes(*fairfeedv1.Column) bool { return false }
 
 func (dialect) Rounding(*fairfeedv1.Column) (size, doubtful string) { return "", "" }
+
+func (dialect) Respell(_ *fairfeedv1.Table, generated string, _ func(*fairfeedv1.Column) string) string {
+	return generated
+}

@@ -59,7 +59,7 @@ func (w *writer) makeRoom(name Name, left []Name) error {
 	if slices.ContainsFunc(left, func(n Name) bool { return strings.EqualFold(n.String(), name.String()) }) {
 		return nil
 	}
-	switch o, err := w.occupantOf(name); {
+	switch o, err := w.vacate(name); {
 	case err != nil:
 		return err
 	case o.exists:
@@ -78,6 +78,9 @@ func (w *writer) getsOnlyChanges(source *fairfeedv1.Table) bool {
 func (w *writer) acquire(source *fairfeedv1.Table) error {
 	t := w.designFor(source, &Table{Serial: newSerial()}, false)
 	o, err := w.occupantOf(t.Name)
+	if err == nil && o.exists && !w.listed[source.Id] {
+		o, err = w.vacate(t.Name)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -150,7 +153,7 @@ func (p progress) hadWhole(t *Table, filled bool) bool {
 		id, _, _ := row.SplitKey(key)
 		return key == nil || slices.Contains(t.PhysicalIDs, id)
 	})
-	return p.Watermark != 0 && p.Intent == nil && p.RewoundTS == 0 && !p.Waiting && !leftOut && !p.Stale[t.Serial] && !p.lacks(t) && (filled || !p.Filled[t.ID])
+	return p.Watermark != 0 && p.Intent == nil && p.RewoundTS == 0 && p.RestoredTS == 0 && !p.Waiting && !leftOut && !p.Stale[t.Serial] && !p.lacks(t) && (filled || !p.Filled[t.ID])
 }
 
 // adopt takes a table that no subscription has made.

@@ -57,6 +57,9 @@ func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
 		return err
 	}
 	if !a.empty {
+		if err := cmp.Or(w.doubtUnspelled(old, a.next, source), w.doubtUnscaled(old, a.next, source)); err != nil {
+			return err
+		}
 		if old, err = w.prepareRows(old, a); err != nil {
 			return err
 		}

@@ -167,7 +167,7 @@ func (p *part) applyTo(w *work) error {
 	p.mu.Unlock()
 	how, puts := Load, w.puts[:0]
 	for _, next := range w.puts {
-		if next.misfit != nil {
+		if next.misfit != nil && !p.outgrows(w, []put{next}, next.misfit) {
 			if err := p.leaveOut(w, next, next.misfit); err != nil {
 				return err
 			}

@@ -70,6 +70,7 @@ func (w *writer) startAt(ts uint64, listed []*fairfeedv1.Table) {
 	if ts < p.ResumeTS {
 		w.rewoundTS = ts
 	}
+	w.noteRestore(ts)
 }
 
 // mayStayAhead reports whether a flush can leave the tables as they are, because they may be ahead of the stream.
@@ -80,7 +81,7 @@ func (w *writer) mayStayAhead(checkpoint destination.Checkpoint) bool {
 			return false
 		}
 	}
-	return checkpoint.ResumeTS < w.progress.AheadTS && w.progress.Position != nil && len(w.cleared) == 0
+	return checkpoint.ResumeTS < w.progress.AheadTS && w.progress.Position != nil && w.progress.RestoredTS == 0 && len(w.cleared) == 0
 }
 
 // settle makes the server's tables those that are wanted.
@@ -88,10 +89,19 @@ func (w *writer) settle() error {
 	if len(w.due)+len(w.cleared) == 0 {
 		return nil
 	}
+	if w.progress.RestoredTS != 0 { // The watermark that came back with it may not be the tables'.
+		if err := w.lead.commit(w.progress, 0); err != nil {
+			return err
+		}
+	}
 	due := slices.Sorted(maps.Keys(w.due))
 	for _, id := range due { // Nothing is destroyed for a state that is out of reach.
 		if t, source := w.owned[id], w.wanted[id]; t != nil && source != nil && !w.missing[t.Serial] {
-			if _, err := w.plan(t, source); err != nil {
+			a, err := w.plan(t, source)
+			if err == nil {
+				err = w.doubtNames(t, a.next, source)
+			}
+			if err != nil {
 				return err
 			}
 		}

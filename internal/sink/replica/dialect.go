@@ -89,6 +89,8 @@ type Dialect interface {
 	Widen(source *fairfeedv1.Table, _ Widenings) *fairfeedv1.Table
 	// ReadsBareBytes reports whether a column's text is taken for a character in each byte if it is not UTF-8.
 	ReadsBareBytes(*fairfeedv1.Column) bool
+	// Respell has a generated column's functions of bytes see the source's. spelling names the column that says how another is spelled.
+	Respell(source *fairfeedv1.Table, generated string, spelling func(*fairfeedv1.Column) string) string
 	// Rounding returns any size that Column drops from a type, and the condition that a value stored under it may have been altered.
 	Rounding(*fairfeedv1.Column) (size, doubtful string)
 	// Options returns what follows the columns in CREATE TABLE.

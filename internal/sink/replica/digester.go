@@ -71,7 +71,11 @@ func (d *digester) ofValues(key []byte, values []row.Value) destination.Entry {
 		}
 		var cell []byte
 		if start := len(d.text); !v.IsNull() {
-			d.text = d.conn.AppendSelected(d.text, v)
+			if slices.Contains(d.key, i) && d.conn.CheckKey(c, v) != nil { // No row of the server's is provably this one.
+				d.text = append(v.AppendSQL(d.text), " (unfit for a key)"...)
+			} else {
+				d.text = d.conn.AppendSelected(d.text, v)
+			}
 			cell = d.text[start:]
 		}
 		d.cells = append(d.cells, cell)

@@ -30,6 +30,11 @@ func newEncoder(d Dialect, source *fairfeedv1.Table, t *Table) (*encoder, error)
 	decoder, err := row.NewDecoder(source)
 	e := &encoder{Table: t, dialect: d, decoder: decoder}
 	e.columns = t.withOwnColumns(source)
+	for place, c := range d.Widen(source, t.Widened).Columns {
+		if t.Widened[c.Id]&Unrounded != 0 {
+			e.columns[place] = c
+		}
+	}
 	e.written, e.key = e.places(t.Written()), e.places(t.KeyColumns())
 	e.identity = slices.Concat(e.key, e.places(t.Spellings()))
 	for place, c := range source.Columns {

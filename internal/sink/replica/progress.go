@@ -135,6 +135,10 @@ type progress struct {
 	Spent   map[int64][]string `json:",omitempty"`
 	// RewoundTS, unless 0, is where a seek has taken the tables back to, although Position is still the one from before it.
 	RewoundTS uint64 `json:",omitempty"`
+	// RestoredTS, unless 0, is what had been acknowledged when this progress was restored. It stays until the stream reaches AheadTS.
+	RestoredTS uint64 `json:",omitempty"`
+	// Doubted has those of Lacking for which the sink has yet to ask.
+	Doubted idSet `json:",omitempty"`
 	// Waiting says that fairfeed.waiting_rows may have some.
 	Waiting bool `json:",omitempty"`
 
@@ -143,7 +147,7 @@ type progress struct {
 }
 
 func (p progress) format() int {
-	if len(p.Lacking) > 0 || p.RewoundTS != 0 || p.Waiting {
+	if len(p.Lacking) > 0 || p.RewoundTS != 0 || p.RestoredTS != 0 || p.Waiting {
 		return format
 	}
 	return 1
@@ -154,7 +158,7 @@ func (p progress) holdings() destination.Holdings {
 }
 
 func readProgress(conn Conn, subscriptionID uint64) (progress, error) {
-	p := progress{Stale: map[string]bool{}, Lacking: idSet{}, Filled: idSet{}, Samples: samples{}}
+	p := progress{Stale: map[string]bool{}, Lacking: idSet{}, Filled: idSet{}, Doubted: idSet{}, Samples: samples{}}
 	rows, err := Query(conn, fmt.Sprintf("SELECT format, resume_ts, progress FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
 	for _, r := range rows {
 		if stored, err := strconv.Atoi(r[0]); err != nil || stored > format {

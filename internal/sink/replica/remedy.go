@@ -37,6 +37,9 @@ func (w *writer) explainDDL(name Name, err error) error {
 	if faultOf(err) == Passing {
 		return err
 	}
+	if w.progress.RestoredTS != 0 {
+		return w.notRestored(name, err)
+	}
 	return destination.Permanentf("%s cannot be made as the source has it: %w; remove the obstacle at the replica and `resume`, or change the table at the source and %s, or %s",
 		name, err, w.reloadRemedy(), w.leaveOutRemedy(name))
 }

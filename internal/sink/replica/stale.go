@@ -31,6 +31,7 @@ func (w *writer) ClearTables(_ keys.Share, ids []int64, _ uint64) error {
 func (w *writer) markCleared() error {
 	void := func(id int64, _ bool) bool { return w.cleared[id] || w.sources[id] == nil }
 	maps.DeleteFunc(w.progress.Lacking, void)
+	maps.DeleteFunc(w.progress.Doubted, void)
 	w.mu.leftOut.RemoveFunc(func(key []byte) bool {
 		id, _, _ := row.SplitKey(key)
 		return void(id, true)

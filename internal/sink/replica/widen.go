@@ -22,6 +22,8 @@ const (
 	AnyCharacter Widening = 1 << iota
 	// OffPage makes it so long that the server may keep its values apart from the row.
 	OffPage
+	// Unrounded takes the scale from a float. TiDB can add one to a column without rounding its values.
+	Unrounded
 )
 
 // Widenings is by the columns' ids.
@@ -37,8 +39,8 @@ func (all Widenings) add(more Widenings) {
 func (all Widenings) split() (sets []Widenings) {
 	offPage := Widenings{}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
-		if all[id]&AnyCharacter != 0 {
-			sets = append(sets, Widenings{id: AnyCharacter})
+		if own := all[id] &^ OffPage; own != 0 {
+			sets = append(sets, Widenings{id: own})
 		}
 		if all[id]&OffPage != 0 {
 			offPage[id] = OffPage
@@ -75,6 +77,9 @@ func (w *writer) widened(source *fairfeedv1.Table, old *Table) Widenings {
 		if old.ID == source.Id || old.Column(c.Id).Name == c.Name { // Another table's ids mean other columns.
 			all[c.Id] |= old.Widened[c.Id]
 		}
+		if old.ID == source.Id && w.wouldRound(old.Column(c.Id), source, c) {
+			all[c.Id] |= Unrounded
+		}
 	}
 	all.add(w.conn.Widenings(source, nil, nil))
 	all.add(w.conn.Inherited(source, all))
@@ -82,6 +87,36 @@ func (w *writer) widened(source *fairfeedv1.Table, old *Table) Widenings {
 		return nil
 	}
 	return all
+}
+
+// wouldRound reports whether a stored float is to get a scale, where it had none.
+func (w *writer) wouldRound(old Column, source *fairfeedv1.Table, c *fairfeedv1.Column) bool {
+	if old.ID == 0 || old.Virtual() || c.Type != fairfeedv1.Column_FLOAT && c.Type != fairfeedv1.Column_DOUBLE {
+		return false
+	}
+	next, _ := w.conn.Column(source, c, false)
+	_, rounded := w.conn.Decimals(old)
+	_, rounds := w.conn.Decimals(next)
+	return rounds && !rounded
+}
+
+// doubtUnscaled comes before a DOUBLE loses its scale, which has hidden what the server's rounding did to its last bits.
+// Its digests change too, so that a reload would not find its stale rows.
+func (w *writer) doubtUnscaled(old, next *Table, source *fairfeedv1.Table) error {
+	for _, c := range source.Columns {
+		_, rounded := w.conn.Decimals(old.Column(c.Id))
+		if _, rounds := w.conn.Decimals(next.Column(c.Id)); c.Type != fairfeedv1.Column_DOUBLE || !rounded || rounds {
+			continue
+		}
+		_, doubtful := w.conn.Rounding(&fairfeedv1.Column{Name: old.Column(c.Id).Name})
+		if w.progress.Stale[old.Serial] {
+			doubtful = "TRUE"
+		}
+		if err := w.doubtIf(doubtful, old, source); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // unwidened returns next without the new widenings that every row of old fits. A narrow column may have garbled its members.

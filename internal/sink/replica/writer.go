@@ -201,6 +201,9 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 			err = w.commit(checkpoint)
 		}
 	}
+	if err == nil {
+		err = w.rescanDoubted()
+	}
 	if err != nil {
 		return w.note(err)
 	}
@@ -212,6 +215,9 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 func (w *writer) commit(checkpoint destination.Checkpoint) error {
 	others, next := w.parts[1:], w.progress
 	next.Position, next.ResumeTS, next.Watermark, next.RewoundTS = checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark, 0
+	if next.ResumeTS >= max(next.AheadTS, next.RestoredTS) {
+		next.RestoredTS = 0
+	}
 	// No part commits unless all have written their rows.
 	err := w.inEach(others, (*part).checkCascades)
 	if w.lead.unfinished.Wait(); err == nil {

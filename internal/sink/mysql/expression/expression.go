@@ -35,18 +35,26 @@ type reader struct {
 func (r *reader) kindOfName(quoted string) string {
 	if r.kinds[quoted] == "" {
 		r.kinds[quoted] = kindUnknown
-		name := strings.ReplaceAll(quoted[1:len(quoted)-1], "``", "`")
-		for i, c := range slices.Concat(r.table.Columns, r.table.VirtualColumns) {
-			ok := strings.EqualFold(c.Name, name)
-			if ok && i >= len(r.table.Columns) {
-				_, ok = r.compute(c)
-			}
-			if ok {
-				r.kinds[quoted] = kindOfColumn(c)
-			}
+		c, virtual := r.column(quoted)
+		ok := c != nil
+		if virtual {
+			_, ok = r.compute(c)
+		}
+		if ok {
+			r.kinds[quoted] = kindOfColumn(c)
 		}
 	}
 	return r.kinds[quoted]
+}
+
+func (r *reader) column(quoted string) (_ *fairfeedv1.Column, virtual bool) {
+	name := strings.ReplaceAll(quoted[1:len(quoted)-1], "``", "`")
+	for i, c := range slices.Concat(r.table.Columns, r.table.VirtualColumns) {
+		if strings.EqualFold(c.Name, name) {
+			return c, i >= len(r.table.Columns)
+		}
+	}
+	return nil, false
 }
 
 // compute converts a column's expression to its type. By itself, MariaDB would make 0 of JSON's "10" and true.

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// Progress that is behind what was acknowledged has been restored. The tables need not have been: they may be another replica's
+// than the backup was meant for, or younger than it. Rows can be written again in either case, but names can no longer be trusted.
+
+// unacknowledgedTime allows for commits that were made before the restore, and never acknowledged.
+const unacknowledgedTime = time.Minute
+
+// noteRestore takes where the stream begins.
+func (w *writer) noteRestore(ts uint64) {
+	if p, acked := &w.progress, w.turn.AckedTS; p.Position != nil && max(ts, p.ResumeTS) < acked {
+		p.RestoredTS, p.AheadTS = acked, max(p.AheadTS, acked, min(tso.Add(acked, unacknowledgedTime), tso.FromTime(time.Now())))
+	}
+}
+
+// doubtNames comes before a table or its columns are renamed after a restore. If that repeats a swap, only new rows will mend it.
+func (w *writer) doubtNames(t, next *Table, source *fairfeedv1.Table) error {
+	renamed := func(c Column) bool { return next.has(c.ID) && next.Column(c.ID).Name != c.Name }
+	if w.progress.RestoredTS == 0 || t.Name == next.Name && !slices.ContainsFunc(t.Columns, renamed) {
+		return nil
+	}
+	found, err := w.describe(t.Name)
+	if err != nil {
+		return err
+	}
+	needed, err := w.describeAsCreated(*t)
+	if err != nil {
+		return err
+	}
+	for _, need := range needed.columns {
+		if has := found.column(need.name); has.sqlType != need.sqlType || has.expression != need.expression {
+			return w.notRestored(t.Name, fmt.Errorf("it lacks the column %s of the type %s", need.name, need.sqlType))
+		}
+	}
+	w.doubt(source)
+	return nil
+}
+
+func (w *writer) notRestored(name Name, why error) error {
+	return destination.Permanentf("the sink's progress was restored, and %s may not have been: %w; restore that too and `resume`, or drop it and %s", name, why, w.reloadRemedy())
+}
+
+// vacate is occupantOf for a name that the stream gives a table. The sink has had that name before if a restore has it repeat
+// this step. A table that nobody owns is then left over from that time. Nothing proves that, so it is only moved away.
+func (w *writer) vacate(name Name) (occupant, error) {
+	o, err := w.occupantOf(name)
+	if err != nil || !o.exists || o.table != nil || w.schemaTS > w.progress.RestoredTS {
+		return o, err
+	}
+	serial := newSerial()
+	aside, kept := Name{name.Database, "_fairfeed_" + serial}, Name{ownDatabase, w.conn.Fit(fmt.Sprintf("leftover_%.30s_%s", name.Table, serial))}
+	return occupant{}, w.step(intent{misleads: true}, w.conn.Rename([]Move{{name, aside}, {aside, kept}})...)
+}
