@@ -86,7 +86,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## PostgreSQL and files
 
 - Seen once: a table of two parts read as whole while it still had keys that had been removed. [A fault that fits](bugs/removed-keys-still-come.md) was mended, but the run never repeated.
-- A copy that is restored to a position whose ranges were widened, and not yet cleared, may keep rows that a range delete took.
 - Seen once: a bucket that failed now and then was left with a `.fairfeed-check-*` file.
 - File sinks reserve their numbers in etcd. That was not tried at its quota, or with hundreds of parts.
 - An imported PostgreSQL sink cannot be taken over while PD is down.
@@ -108,7 +107,6 @@ Restores, imports and holds:
 
 Sinks:
 
-- If TiDB changes a `DOUBLE` to `DOUBLE(30,2)` with no rewrite, a replica in MySQL rounds values that the store keeps. The SQL front cannot play that.
 - If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
 - A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed.
 - Raw keys in Debezium with no watermarks get no deletes of [rows from before their topic](bugs/unsnapshotted-topic-keeps-truncated-rows.md). For tables, an export lacks the position that an unacknowledged seek has left, and a sink that has never run knows of no such rows.
@@ -137,10 +135,8 @@ Stalls and tests:
 
 Widening in MySQL and MariaDB:
 
-- A virtual `ascii` or `utf8` column over a `utf8mb4` one has a `?` for what it lacks. A TiDB whose checks are switched off may show the text.
-- A column that the server would not widen is not tried again until the sink restarts, even if the obstacle has gone.
-- A virtual value that is too long still stops the widening of an `ascii` column, and may stop any other DDL that rewrites the table.
-- A former replica's table with `_fairfeed_rowid` or `_fairfeed_partition` may not be adoptable until those are dropped.
+- A virtual `ascii` or `utf8` column over a `utf8mb4` one has a `?` for what it lacks. A TiDB whose checks are switched off may show the text. Neither its rows nor its definitions say which it does, so only a real TiDB can settle this.
+- Seen once: MySQL would not widen a column, with error 1267, since a virtual one compared it with another collation.
 
 ## Never tested
 

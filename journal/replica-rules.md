@@ -105,4 +105,9 @@ An index over an expression, in a table with no primary key, crashes [the SQL fr
 | A second MySQL user may not replace the view | It may, whoever defined it |
 | An adopted table's check outlives the source's | It does. The row is refused, and comes once the check is dropped |
 
+Two more were about copies in PostgreSQL:
+
+- A copy that is restored to a widened position does get its clear. Such a position now carries its origin, as `catalog.TestAWidenedPositionFromABackupClearsWhatOnlyItOwes` shows. If that is forgotten, one that is behind the acknowledgement clears all that it owes.
+- A parameter that was changed in another cluster cannot hide a sink's return. An import no longer compares databases' URIs, and a copy is known by the positions that it stores. That is by reading, and was not run.
+
 A dump that includes `fairfeed` does delay destructive DDLs. That is the price of the guard, and the manual says so.

@@ -787,6 +787,14 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A dump from before the upgrade took the readers' guard away](older-dump-disarms-snapshot-guard.md)
 - [A replica retried "out of shared memory" with no remedy](lack-of-locks-names-no-remedy.md)
 - [A busy MySQL or MariaDB hid that a table had been emptied](busy-replica-hides-emptied-table.md)
+- [The sink's own writes hid that a replica's table had been emptied](emptied-replica-hides-behind-sinks-writes.md)
+- [Restoring one replica made another swap its tables twice](restore-repeats-swap-of-names.md)
+- [A full MariaDB stopped a replica, or had valid rows skipped](full-mariadb-counts-as-refusal.md)
+- [A DDL that copied a replica's table refused rows that the sink had taken](copying-ddl-refuses-taken-rows.md)
+- [A virtual `md5` or `length` of `latin1` text had other values than the source's](virtual-hash-of-latin1-differs.md)
+- [A replica rounded the values of a `DOUBLE` that had been given a scale](new-scale-rounds-replicas-floats.md)
+- [`verify` passed a key that `f4bab5e9` had substituted](verify-passes-substituted-key.md)
+- [A former replica's own columns kept its table from being adopted](former-replica-cannot-be-adopted.md)
 
 ### TiDB's imports, restores and flashbacks
 

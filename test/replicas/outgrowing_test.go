@@ -52,6 +52,22 @@ var outgrowingCases = map[string]func(*replica){
 		r.expectWhole("a")
 	},
 
+	"a former replica's own columns do not keep it from being adopted": func(r *replica) {
+		t := r.plain(1, "t").hashed()
+		rows := []change.Change{t.put(1, 1), t.put(2, 2)}
+		for _, handle := range []fairfeedv1.Table_Handle{fairfeedv1.Table_INTEGER, fairfeedv1.Table_ROW_ID} {
+			r := r.newReplica(r.T)
+			t := t.edit(func(t *fairfeedv1.Table) { t.Database, t.Handle = r.database, handle })
+			r.load([]table{t}, rows...)
+			r.exec("DELETE FROM fairfeed.parts WHERE subscription = '@'; DELETE FROM fairfeed.owned_tables WHERE subscription = '@'")
+			r = r.successor()
+			r.params = "adopt=true"
+			r.load([]table{t}, rows[1])
+			r.expect("SELECT id, n FROM @.t", "2:2")
+			r.expect(shownWatermark, fmt.Sprint(createdTS))
+		}
+	},
+
 	"a reload that widens a key keeps its rows, and sweeps the stale ones": func(r *replica) {
 		r.needMySQL()
 		for _, marked := range []bool{false, true} {

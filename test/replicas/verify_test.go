@@ -58,10 +58,10 @@ var verifyCases = map[string]func(*replica){
 		copied := must(r.freeze())
 		defer copied.Close()
 		var found string
-		sinktest.Must(r, copied.Scan(func([]byte) *fairfeedv1.Table { return t.Table }, func(e *destination.Entry) { found = fmt.Sprint(e.Row, e.Digest) }))
+		sinktest.Must(r, copied.Scan(func([]byte) *fairfeedv1.Table { return t.Table }, func(e *destination.Entry) { found = fmt.Sprint(string(e.Row), e.Digest) }))
 		for want, c := range map[bool]change.Change{true: t.put(date(0, 0, 0)), false: t.put(date(2024, 4, 0))} {
 			e := copied.Expect(&c, t.Table, must(must(row.NewDecoder(t.Table)).Decode(new(row.Buffer), c.Key, c.Value)))
-			if equal := fmt.Sprint(e.Row, e.Digest) == found; equal != want {
+			if equal := fmt.Sprint(string(e.Row), e.Digest) == found; equal != want {
 				r.Errorf("%s counts as equal: %t", e.Row, equal)
 			}
 		}

@@ -46,6 +46,8 @@ func (t sqlType) holds(old sqlType) bool {
 		return old.length <= textCharacters
 	case t.name != old.name && t.name != "var"+old.name:
 		return false
+	case strings.HasSuffix(t.name, "text"): // Its limit is in bytes.
+		return t.charset == old.charset || old.charset == "utf8" || old.charset == "ascii"
 	case t.name == "enum" || t.name == "set":
 		return strings.HasPrefix(t.detail+",", old.detail+",")
 	}

@@ -189,11 +189,25 @@ func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
 	case source.Partitioning != nil: // Nothing says which partition an old row is in.
 		t.PhysicalIDs = nil
 	}
+	if err == nil {
+		err = w.dropFormerIDs(t, found)
+	}
 	if err != nil {
 		return err
 	}
 	w.owned[source.Id], t.Partitioned = t, len(found.partitions) > 0
 	return w.step(intent{Added: []*Table{t}}, append(statements, w.markingIfNew(t, source)...)...)
+}
+
+// dropFormerIDs takes a former replica's ids of rows and partitions away, with their index. Nothing says that they are still the source's.
+func (w *writer) dropFormerIDs(t *Table, found description) error {
+	former := slices.DeleteFunc([]string{RowIDColumn, PartitionColumn}, func(name string) bool {
+		return found.column(name).name == "" || slices.ContainsFunc(t.Columns, func(c Column) bool { return strings.EqualFold(c.Name, name) })
+	})
+	if len(former) == 0 {
+		return nil
+	}
+	return w.step(intent{}, "ALTER TABLE "+t.SQL(w.conn)+" DROP COLUMN "+strings.Join(former, ", DROP COLUMN "))
 }
 
 // markingIfNew is for a table that the source has just created, so that all of its rows are yet to come.
