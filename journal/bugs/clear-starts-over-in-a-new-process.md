@@ -16,10 +16,15 @@ That is not only so for a handover. In `TestAClearThatANewProcessRepeatsTakesNot
 
 A mark for each finished partition, in a consumer group's offsets, would divide the time by the number of partitions. It would not close the bug, since one partition can outlast a process too. It also needs a right that users have not given, and risks deletes to save time, so it was not built. No refusal applies: the result is right, and only late.
 
-Three more designs were weighed, and not built:
+Two more designs were weighed, and not built:
 
 - A clear's notice shows that it is finished, so a repeat could read on from there. That would pass the test below, and help no clear that is cut short.
 - The tally could be logged in aborted records. The next process must then read that log, and every other reader must download it, so it only divides the time.
-- Reading backward needs to remember only the keys whose last record must stay: another's row, or a new one. A deleted key may be deleted again. In a topic of one subscription that set is empty at first, and the progress is just an offset. This is the one left to try. It needs another survey for tables' purges too, and a rule for readers who go by versions.
+
+Reading backward was built for raw keys, as a prototype whose marks were in memory. It judged windows of 1,000 offsets, and remembered only the keys whose last record must stay. Its mark was an offset, and the windows that had such keys.
+It was given 1,000 keys of ten versions each, and ended after every second window. The rows came out right, but it was dropped:
+
+- It wrote 10,000 deletes for the 1,000 keys, since each window deletes a key again. To remember the deleted keys is the very set that cannot be stored. For tables those deletes would also have old values.
+- Alone in its topic, no try read over 4,000 offsets. With ten rows of another subscription among them, the tries read 2,000, 5,996, 7,996, 9,996, 11,996 and 12,026, which is more than starting over.
 
 **Test** `TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew`, which is expected to fail.
