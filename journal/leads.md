@@ -46,7 +46,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - A plain consumer that waits for its turn is not told that it has been displaced.
 - Seen once: `describe` gave the old generation just after a seek.
-- Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions.
+- Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions. Three more runs of the history check with a gateway and tables lost no row.
 - If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
 - After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
 - Behind a slow proxy with deep buffers, a plain gRPC consumer may be dropped by the puller's keepalive.
