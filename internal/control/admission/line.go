@@ -12,7 +12,7 @@ import (
 // Ticket is a snapshot's place in the Line.
 type Ticket struct {
 	Name string
-	// ID rises from one subscription to the next. It is 0 for a snapshot that has yet to join, which counts as the youngest.
+	// ID is the timestamp at which it joined. It is 0 for a snapshot that has yet to join, which counts as the youngest.
 	ID       uint64
 	Priority queue.Priority
 	Rolling  bool

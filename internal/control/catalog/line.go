@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -81,10 +82,26 @@ func (c *Catalog) TicketLeft(sub *Subscription) admission.Ticket {
 }
 
 // Ticket returns the place of s's snapshot among the others, for the scheduler and for forecasts alike.
-// Among its like, the oldest subscription goes first. If a seek lost that place, a queue that outlasts the store's history would never move.
+// Among its like, the oldest subscription goes first, but see chargeForRestart.
 func (s *Subscription) Ticket() admission.Ticket {
 	return admission.Ticket{
-		Name: s.Name, ID: s.ID, Priority: ScanPriority(s.Priority), Rolling: s.Rolling, Shards: s.Census.Shards, Nodes: len(s.Census.ByNode),
+		Name: s.Name, ID: max(s.ID, s.head.GetRequeuedTs()), Priority: ScanPriority(s.Priority), Rolling: s.Rolling,
+		Shards: s.Census.Shards, Nodes: len(s.Census.ByNode),
+	}
+}
+
+// chargeForRestart follows a seek that begins e's snapshot again. Once it has read more than a whole one in vain, it goes to the back of the line.
+// If every seek lost the place, a line that outlasts the store's history would never move. If none did, a snapshot that does so alone would stop it.
+func (e entry) chargeForRestart(head *catalogv1.Head) {
+	census, progress := e.sub.Census, e.progress.Snapshot()
+	if len(progress.Unscanned) == 0 {
+		head.WastedShards = 0
+		return
+	}
+	finished := census.Shards - min(census.Count(progress.Unscanned), census.Shards)
+	head.WastedShards += max(finished, min(progress.Rows, 1))
+	if head.WastedShards > census.Shards {
+		head.RequeuedTs, head.WastedShards = head.AcceptTs, 0
 	}
 }
 

@@ -198,6 +198,9 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesSnapshot(head)
 	head.Rolling, head.Failure, head.Lost = head.Snapshot && s.rolling, "", false
 	head.SinkReceipts = e.receiptsAfterSeek(head.AcceptTs, s.ts, s.snapshot)
+	if s.snapshot {
+		e.chargeForRestart(head)
+	}
 	if s.move != nil {
 		if err := s.move(head); err != nil {
 			return err

@@ -928,7 +928,10 @@ type Head struct {
 	PositionKey []byte `protobuf:"bytes,129,opt,name=position_key,json=positionKey,proto3" json:"position_key,omitempty"`
 	Stop        *Stop  `protobuf:"bytes,121,opt,name=stop,proto3" json:"stop,omitempty"`
 	// Set if this generation's sink finds tables' rows by their names and keys.
-	Departure     *Departure `protobuf:"bytes,140,opt,name=departure,proto3" json:"departure,omitempty"`
+	Departure *Departure `protobuf:"bytes,140,opt,name=departure,proto3" json:"departure,omitempty"`
+	// When its snapshots last went to the back of the line, or 0. Since then, seeks have thrown away so many shards of unfinished ones.
+	RequeuedTs    uint64 `protobuf:"varint,170,opt,name=requeued_ts,json=requeuedTs,proto3" json:"requeued_ts,omitempty"`
+	WastedShards  uint64 `protobuf:"varint,171,opt,name=wasted_shards,json=wastedShards,proto3" json:"wasted_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1349,20 @@ func (x *Head) GetDeparture() *Departure {
 		return x.Departure
 	}
 	return nil
+}
+
+func (x *Head) GetRequeuedTs() uint64 {
+	if x != nil {
+		return x.RequeuedTs
+	}
+	return 0
+}
+
+func (x *Head) GetWastedShards() uint64 {
+	if x != nil {
+		return x.WastedShards
+	}
+	return 0
 }
 
 // Where a seek has left a sink's copy. It is void once the first part has acknowledged anything.
@@ -2233,7 +2250,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xe2\x11\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xaa\x12\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2300,7 +2317,10 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\alineage\x18x \x01(\fR\alineage\x12\"\n" +
 	"\fposition_key\x18\x81\x01 \x01(\fR\vpositionKey\x12-\n" +
 	"\x04stop\x18y \x01(\v2\x19.fairfeed.catalog.v1.StopR\x04stop\x12=\n" +
-	"\tdeparture\x18\x8c\x01 \x01(\v2\x1e.fairfeed.catalog.v1.DepartureR\tdeparture\x1a>\n" +
+	"\tdeparture\x18\x8c\x01 \x01(\v2\x1e.fairfeed.catalog.v1.DepartureR\tdeparture\x12 \n" +
+	"\vrequeued_ts\x18\xaa\x01 \x01(\x04R\n" +
+	"requeuedTs\x12$\n" +
+	"\rwasted_shards\x18\xab\x01 \x01(\x04R\fwastedShards\x1a>\n" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
