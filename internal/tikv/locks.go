@@ -51,12 +51,12 @@ func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.
 	return Bypass{TS: ts, later: union(known.later, later), committed: union(known.committed, committed)}, waitMS > 0, nil
 }
 
-// PushLocks has the transactions of locks commit above ts, if at all, as a read at ts does. It reports whether all of them will.
-func (s *Store) PushLocks(ctx context.Context, locks []*Lock, ts uint64) (pushed bool, _ error) {
+// PushLocks has the transactions of locks commit above ts, if at all, as a read at ts does. It returns the locks of those that may not.
+func (s *Store) PushLocks(ctx context.Context, locks []*Lock, ts uint64) (unpushed []*Lock, _ error) {
 	bypass, _, err := s.ResolveForRead(ctx, ts, locks, Bypass{})
-	return !slices.ContainsFunc(locks, func(l *Lock) bool {
+	return slices.DeleteFunc(slices.Clone(locks), func(l *Lock) bool {
 		_, later := slices.BinarySearch(bypass.later, l.LockVersion)
-		return !later
+		return later
 	}), err
 }
 

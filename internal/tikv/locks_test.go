@@ -155,9 +155,9 @@ func TestLocksArePushedOnlyIfNoneCanStillCommitBelow(t *testing.T) {
 		return &Lock{Key: []byte("b"), PrimaryLock: []byte("a"), LockType: kvrpcpb.Op_Put, LockVersion: startTS, LockTtl: 3000}
 	}
 	store := connect(t, &fakeStore{aliveTS: unyieldingTS})
-	for want, locks := range map[bool][]*Lock{true: {lock(deadTS)}, false: {lock(deadTS), lock(unyieldingTS)}} {
-		if pushed, err := store.PushLocks(t.Context(), locks, 30); pushed != want || err != nil {
-			t.Errorf("%d transactions: pushed %t, with error %v", len(locks), pushed, err)
+	for want, locks := range map[int][]*Lock{0: {lock(deadTS)}, 1: {lock(deadTS), lock(unyieldingTS)}} {
+		if left, err := store.PushLocks(t.Context(), locks, 30); !slices.Equal(left, locks[len(locks)-want:]) || err != nil {
+			t.Errorf("%d transactions: %v are left, with error %v", len(locks), left, err)
 		}
 	}
 }

@@ -288,7 +288,9 @@ func (s *store) ScanLocks(_ context.Context, route tikv.Route, ts uint64) (locks
 }
 
 // PushLocks pushes none: these locks have no least timestamp for their commit.
-func (*store) PushLocks(context.Context, []*tikv.Lock, uint64) (bool, error) { return false, nil }
+func (*store) PushLocks(_ context.Context, locks []*tikv.Lock, _ uint64) ([]*tikv.Lock, error) {
+	return locks, nil
+}
 
 // ClearLocks clears none: every transaction ends by itself.
 func (*store) ClearLocks(context.Context, []*tikv.Lock, uint64) (time.Duration, error) { return 0, nil }

@@ -61,7 +61,7 @@ type Store interface {
 
 type lockResolver interface {
 	Report(route tikv.Route, startTS uint64)
-	Push(ctx context.Context, route tikv.Route, ts uint64) bool
+	Push(ctx context.Context, route tikv.Route, ts uint64) (held keys.Set)
 	Run(ctx context.Context)
 }
 

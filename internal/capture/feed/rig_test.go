@@ -48,8 +48,11 @@ type reports map[uint64]map[uint64]bool
 func (reports) Run(context.Context) {}
 
 // Push succeeds, but for the shard on the right.
-func (reports) Push(_ context.Context, route tikv.Route, _ uint64) bool {
-	return route.Shard != right.Shard
+func (reports) Push(_ context.Context, route tikv.Route, _ uint64) keys.Set {
+	if route.Shard == right.Shard {
+		return keys.Set{route.Range}
+	}
+	return nil
 }
 
 func (r reports) Report(route tikv.Route, startTS uint64) {

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -29,10 +30,13 @@ func (f *Feed) Settle(ctx context.Context, set keys.Set, ts uint64) keys.Set {
 	if len(routes) == 0 {
 		return nil
 	}
+	heldKeys := 0
 	for _, route := range routes {
-		if !f.resolver.Push(ctx, route, ts) {
-			unsettled = append(unsettled, route.Range)
+		held := f.resolver.Push(ctx, route, ts)
+		if heldKeys += len(held); heldKeys > locks.MaxHeldKeys {
+			held = keys.NewSet(held.Span())
 		}
+		unsettled = append(unsettled, held...)
 	}
 	return set.Subtract(keys.NewSet(unsettled...))
 }

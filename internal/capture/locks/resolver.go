@@ -25,6 +25,8 @@ const (
 	Lifetime = 3 * time.Second
 	// maxResolving bounds the transactions that are resolved at once, and the shards of each.
 	maxResolving = 32
+	// MaxHeldKeys is how many locked keys are worth telling apart, since each is a step in a stream's progress. No async commit has more.
+	MaxHeldKeys = 256
 )
 
 // Timeout is for a scan for locks, by the number of the try. It starts short, since the node may be frozen and just failing over.
@@ -35,7 +37,7 @@ type Store interface {
 	Lookup(ctx context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, _ error)
 	ScanLocks(ctx context.Context, route tikv.Route, ts uint64) (locks []*tikv.Lock, rest keys.Range, _ error)
 	ClearLocks(ctx context.Context, locks []*tikv.Lock, ts uint64) (alive time.Duration, _ error)
-	PushLocks(ctx context.Context, locks []*tikv.Lock, ts uint64) (pushed bool, _ error)
+	PushLocks(ctx context.Context, locks []*tikv.Lock, ts uint64) (unpushed []*tikv.Lock, _ error)
 }
 
 // Config connects a Resolver to its surroundings.
@@ -163,21 +165,27 @@ func (r *Resolver) clearShard(ctx context.Context, route tikv.Route, startTS uin
 }
 
 // Push has the transactions that are open in a shard commit above ts, which the placement server must have passed.
-// It reports whether the shard's history is now final up to there.
-func (r *Resolver) Push(ctx context.Context, route tikv.Route, ts uint64) bool {
+// The shard's history is then final up to there, but for the keys that it returns.
+func (r *Resolver) Push(ctx context.Context, route tikv.Route, ts uint64) (held keys.Set) {
+	whole := keys.Set{route.Range}
 	for !route.Range.Empty() {
 		limited, cancel := context.WithTimeout(ctx, Lifetime)
 		locks, err := r.nextLocks(limited, &route, ts)
-		pushed := len(locks) == 0
-		if !pushed {
-			pushed, err = r.config.Store.PushLocks(limited, locks, ts)
+		if len(locks) > 0 {
+			locks, err = r.config.Store.PushLocks(limited, locks, ts)
 		}
 		cancel()
-		if err != nil || !pushed {
-			return false
+		if err != nil {
+			return whole
+		}
+		for _, l := range locks {
+			held = append(held, keys.Range{Start: string(l.Key), End: keys.Next(string(l.Key))})
+		}
+		if held = keys.NewSet(held...); len(held) > MaxHeldKeys {
+			held = keys.Set{held.Span()}
 		}
 	}
-	return true
+	return held
 }
 
 // nextLocks returns the first of route's locks at or below ts, and takes their keys off its range.

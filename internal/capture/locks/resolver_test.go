@@ -3,6 +3,7 @@ package locks
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -48,7 +49,7 @@ func (s *lockedStore) ScanLocks(ctx context.Context, route tikv.Route, _ uint64)
 	if route.Peer != s.peer {
 		return nil, keys.Range{}, &tikv.ShardError{Reason: tikv.PeerMismatch}
 	}
-	return []*tikv.Lock{{TxnSize: route.Shard}}, keys.Range{}, nil
+	return []*tikv.Lock{{Key: []byte(route.Range.Start), TxnSize: route.Shard}}, keys.Range{}, nil
 }
 
 func (s *lockedStore) Lookup(_ context.Context, set keys.Set, _ int) ([]tikv.Route, keys.Set, error) {
@@ -70,8 +71,11 @@ func (s *lockedStore) ClearLocks(_ context.Context, locks []*tikv.Lock, _ uint64
 	return s.alive, nil
 }
 
-func (s *lockedStore) PushLocks(context.Context, []*tikv.Lock, uint64) (bool, error) {
-	return s.alive > 0, nil
+func (s *lockedStore) PushLocks(_ context.Context, locks []*tikv.Lock, _ uint64) ([]*tikv.Lock, error) {
+	if s.alive > 0 {
+		return nil, nil
+	}
+	return locks, nil
 }
 
 func (s *lockedStore) startResolver(t *testing.T) *Resolver {
@@ -137,10 +141,12 @@ func TestLocksAreClearedThoughTheFeedsRouteNamesAFormerPeer(t *testing.T) {
 }
 
 func TestAShardIsPushedOnlyIfItsLocksAreFoundAndYield(t *testing.T) {
-	for store, want := range map[*lockedStore]bool{{alive: time.Minute}: true, {}: false, {alive: time.Minute, refusals: 1}: false} {
+	shard := routeOf(1).Range
+	locked := keys.Range{Start: shard.Start, End: keys.Next(shard.Start)}
+	for store, want := range map[*lockedStore]keys.Set{{alive: time.Minute}: nil, {}: {locked}, {alive: time.Minute, refusals: 1}: {shard}} {
 		synctest.Test(t, func(t *testing.T) {
-			if got := store.startResolver(t).Push(t.Context(), routeOf(1), 100); got != want {
-				t.Errorf("alive for %v, with %d refusals: pushed %t", store.alive, store.refusals, got)
+			if got := store.startResolver(t).Push(t.Context(), routeOf(1), 100); !slices.Equal(got, want) {
+				t.Errorf("alive for %v, with %d refusals: %v is held", store.alive, store.refusals, got)
 			}
 		})
 	}
