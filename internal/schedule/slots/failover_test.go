@@ -36,6 +36,8 @@ func TestNextHomeTakesOverRunningTasks(t *testing.T) {
 	if slots.HomeOf(node, []string{c[1].addr, c[2].addr}) != next.addr {
 		next = c[2]
 	}
+	c[0].page(nodeHomedAt(c[1], c[2], c[0])).await(t) // so both will see its streams break
+	c[0].page(nodeHomedAt(c[2], c[1], c[0])).await(t)
 	running := c[1].page(node).await(t)
 	c[2].page(node).await(t)
 	waiting := c[2].page(node)

@@ -23,7 +23,8 @@ const (
 	patienceTicks = 10
 	// holdTicks is how long a lapsed borrower keeps more than its share of a node's slots.
 	holdTicks = 15
-	// absenceTicks is how long a share is kept for a member that has never connected, and slots for one that a node does not answer.
+	// absenceTicks is how long a member that has never connected is awaited, and one whose stream broke is taken for dead.
+	// Slots are kept that long for one that a node does not answer.
 	absenceTicks = 50
 )
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
@@ -141,10 +142,51 @@ func TestALapsedBorrowerKeepsItsSlotsAndThenItsShare(t *testing.T) {
 	s.expect(0, 5, 4)
 
 	s.home.disconnect(s.b.session)
-	s.pass(partingTicks-1, s.a, s.c)
+	s.pass(2*absenceTicks, s.a, s.c)
 	s.expect(0, 5, 4)
-	s.pass(1, s.a, s.c)
+	s.home.setMembers([]string{"a", "c"}, s.now)
+	s.talk(s.a, s.c)
 	s.expect(0, 5, 6)
+}
+
+// A firewall that resets connections makes each side look dead to the other.
+func TestAPullerThatSeemsDeadAndStaysAMemberHasItsShareKept(t *testing.T) {
+	s := newStage(t, 6)
+	s.c.wantPages(20)
+	s.home.disconnect(s.b.session)
+	s.pass(partingTicks, s.a, s.c)
+	s.c.finishAll()
+	s.talk(s.c)
+	s.expect(0, 0, 6)
+
+	s.pass(absenceTicks, s.a, s.c)
+	s.c.finishAll()
+	s.talk(s.c)
+	s.expect(0, 0, 4)
+}
+
+func TestAHomeThatIsCutOffForGoodLendsOnlyItsShare(t *testing.T) {
+	s := newStage(t, 6)
+	s.a.wantPages(20)
+	s.now += 2 * lease
+	s.pass(absenceTicks, s.a)
+	s.home.disconnect(s.b.session)
+	s.home.disconnect(s.c.session)
+	s.pass(2*absenceTicks, s.a)
+	s.expect(2, 0, 0)
+}
+
+func TestTheCapCountsTheLongReadsOfASilentPuller(t *testing.T) {
+	s := newStage(t, 6)
+	s.b.wantPages(5)
+	s.talk(s.b)
+	s.c.wantPages(20)
+	s.pass(absenceTicks, s.a, s.c)
+	var wrong error
+	if running := len(s.b.running) + len(s.c.running); running > 6 {
+		wrong = fmt.Errorf("%d reads run on 6 slots", running)
+	}
+	testtool.KnownIssue(t, "scan-cap-passed-beside-silent-puller", wrong)
 }
 
 func TestALapsedBorrowerGetsNoGrantsUntilItIsBack(t *testing.T) {
@@ -453,6 +495,9 @@ func TestANewMembersShareIsKeptUntilItIsGivenUp(t *testing.T) {
 	s.pass(absenceTicks/2, s.a, s.b, s.c)
 	s.expect(0, 6, 0)
 	s.pass(absenceTicks, s.a, s.b, s.c)
+	s.expect(0, 6, 0)
+	s.home.setMembers([]string{"a", "b", "c"}, s.now)
+	s.talk(s.b)
 	s.expect(0, 8, 0)
 }
 

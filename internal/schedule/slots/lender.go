@@ -1,6 +1,7 @@
 package slots
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,12 +31,15 @@ type lender struct {
 	lending  bool                // from the first setMembers until stop
 	sessions map[string]*session // by borrower, this puller included
 	pools    map[uint64]*pool
+	// absent has the members with no session, and for how many more ticks each is taken for dead. One that fell silent, or
+	// stays a member, may only be cut off, and be lending its own share.
+	absent map[string]int
 	// lapses counts the leases that ran out, but for those of borrowers that were leaving anyway.
 	lapses atomic.Int64
 }
 
 func newLender(self string) *lender {
-	return &lender{self: self, sessions: make(map[string]*session), pools: make(map[uint64]*pool)}
+	return &lender{self: self, sessions: make(map[string]*session), pools: make(map[uint64]*pool), absent: make(map[string]int)}
 }
 
 func (l *lender) setCap(slots int, now time.Duration) {
@@ -61,6 +65,7 @@ func (l *lender) setMembers(members []string, now time.Duration) {
 			s.ticksLeft = min(s.ticksLeft, partingTicks)
 		}
 	}
+	maps.DeleteFunc(l.absent, func(addr string, _ int) bool { return !slices.Contains(members, addr) })
 	l.members, l.lending = members, true
 	l.reviewLocked(now)
 }
@@ -77,6 +82,7 @@ func (l *lender) open(addr string, wake wait.Signal, now time.Duration) (*sessio
 	}
 	s := newSession(addr, wake, now+lease)
 	l.sessions[addr] = s
+	delete(l.absent, addr)
 	l.reviewLocked(now)
 	return s, nil
 }
@@ -105,7 +111,7 @@ func (l *lender) receive(s *session, req *peerv1.BorrowRequest, now time.Duratio
 			wasUnanswered := a.unanswered
 			a.update(usage, now)
 			if wasUnanswered || !a.eligible() { // what it holds bears on the others' limit
-				p.tally(l.sessions, l.cap)
+				l.tallyLocked(p)
 			}
 			touched = append(touched, p)
 		}
@@ -145,10 +151,19 @@ func (l *lender) tick(now time.Duration) (expired []string) {
 		if s.ticksLeft == 1 {
 			l.endLocked(s)
 			expired = append(expired, addr)
+			if slices.Contains(l.members, addr) {
+				l.absent[addr] = absenceTicks
+				if s.lapsed && s.lapsedTicks > holdTicks {
+					l.absent[addr] = 0
+				}
+			}
 		}
 		s.ticksLeft = max(s.ticksLeft-1, 0)
 		s.lapsedTicks++
 		s.wake.Raise()
+	}
+	for addr, ticks := range l.absent {
+		l.absent[addr] = max(ticks-1, 0)
 	}
 	for _, p := range l.pools {
 		p.disputeTicks++
@@ -201,7 +216,7 @@ func (l *lender) poolLocked(node uint64) *pool {
 		for _, s := range l.sessions {
 			l.enrolLocked(p, s)
 		}
-		p.tally(l.sessions, l.cap)
+		l.tallyLocked(p)
 	}
 	return p
 }
@@ -210,9 +225,20 @@ func (l *lender) poolLocked(node uint64) *pool {
 func (l *lender) reviewLocked(now time.Duration) {
 	l.noteLapsesLocked(now)
 	for _, p := range l.pools {
-		p.tally(l.sessions, l.cap)
+		l.tallyLocked(p)
 		p.dispatch(now)
 	}
+}
+
+// tallyLocked divides p's slots among all the pullers that may be alive.
+func (l *lender) tallyLocked(p *pool) {
+	shares := len(l.sessions)
+	for _, ticks := range l.absent {
+		if ticks == 0 {
+			shares++
+		}
+	}
+	p.tally(l.sessions, shares, l.cap)
 }
 
 // noteLapsesLocked reports whether any lease has run out or been restored.

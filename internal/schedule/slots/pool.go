@@ -62,7 +62,7 @@ func (p *pool) suspended() bool { return p.disputed && p.disputeTicks <= patienc
 // tally starts or ends a dispute over the home, and sets how many of the node's slots are lent.
 // That is only the share of the borrowers who are certain to use no other home. So
 // pullers that lose sight of each other split the slots instead of each taking all.
-func (p *pool) tally(sessions map[string]*session, slots int) {
+func (p *pool) tally(sessions map[string]*session, shares, slots int) {
 	// present and dissenting count the prompt borrowers that do and do not name this puller as the home. kept is the
 	// slots of those that lapsed lately, cutOff of those that the node does not answer, and answered the others' work.
 	var present, dissenting, answered, kept, cutOff, registering int
@@ -93,7 +93,7 @@ func (p *pool) tally(sessions map[string]*session, slots int) {
 	} else if p.cutTicks >= leaseTicks { // registrations may queue at a node, as they do in a window
 		cutOff -= registering
 	}
-	share := max(1, slots*present/max(1, len(sessions)))
+	share := max(1, slots*present/max(1, shares))
 	lent := min(slots-kept, share) - cutOff
 	p.slots, p.kept, p.overdrawn = slots, kept+cutOff, lent <= 0 && kept+cutOff > 0
 	if p.overdrawn {
