@@ -237,7 +237,7 @@ func (p *Puller) assemble(now uint64) {
 		Sockets: &p.sockets, Feeds: p.eachFeed, Alarm: p.alarm, LinkQueue: p.setWires,
 	})
 	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Registered: p.feed.Registered, Disk: disk.Part(config.DiskLimit / 16 * historyDiskShare)}
-	p.backfill.Long = p.feed.LongHistory
+	p.backfill.Long, p.backfill.HasLargeLocks = p.feed.LongHistory, p.feed.HasLargeLocks
 	p.refills = refill.NewShelf(refill.Config{
 		Backfill: p.backfill, Log: p.log, Disk: p.backfill.Disk.Part(config.DiskLimit / 16 * refillDiskShare), Metrics: config.Metrics,
 	})

@@ -103,6 +103,12 @@ func (r *read) messageMemory() int64 {
 	return min(messageCopies*int64(max(r.messageBytes-smallMessageBytes, 0)), r.job.pool.Gate.Memory()/messageParts)
 }
 
+// lacksRoomForLocks reports whether r might refuse a message of open locks. A catch-up brings them all, and the job's earlier messages give no warning.
+func (r *read) lacksRoomForLocks() bool {
+	large, bounded := r.job.pool.HasLargeLocks, 0 < r.messageBytes && r.messageBytes < tikv.MaxHistoryMessageBytes
+	return bounded && large != nil && large(r.task.span.Start, smallMessageBytes/2)
+}
+
 // learn follows a read of t. A node puts together what has piled up, so its messages vary.
 func (h *History) learn(t *task, largestBytes int) {
 	t.history.messageBytes = min(largestBytes*3/2, tikv.MaxHistoryMessageBytes)
@@ -154,6 +160,10 @@ func (h *History) read(_ context.Context, r *read) error {
 	paused := r.task.history.pause
 	if r.task.history.pause = nil; paused.awaits(r.task) {
 		return paused.resume(own)
+	}
+	if r.lacksRoomForLocks() {
+		r.task.history.messageBytes = tikv.MaxHistoryMessageBytes
+		return errPlanAgain
 	}
 	r.inLine, own.stopWaiting = context.WithCancel(r.inLine)
 	defer own.stopWaiting()

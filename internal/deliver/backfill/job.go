@@ -48,6 +48,8 @@ type Pool struct {
 	// Long, if set, reports whether the changes above ts in the shard of key are likely to be many.
 	Long  func(key string, ts uint64) bool
 	Costs Costs
+	// HasLargeLocks, if set, reports whether the open transactions in the shard of key hold over so many bytes.
+	HasLargeLocks func(key string, bytes int64) bool
 	// Registered, if set, reports whether the feed has a live registration of a route's shard.
 	Registered func(tikv.Route) bool
 
