@@ -44,6 +44,11 @@ type HistoryRequest struct {
 	Heard func()
 	// Messages, if set, bounds what a read that is not Long receives.
 	Messages *MessageLimit
+	// Parallel may be nil.
+	Parallel *Parallel
+
+	// pageEnded, if set, is given the last key of each full page of stored versions.
+	pageEnded func(key []byte)
 }
 
 // MessageLimit refuses a message of over MaxBytes before it is read, unless that is MaxHistoryMessageBytes.
@@ -120,7 +125,11 @@ func (s *Store) readHistory(ctx context.Context, read *historyRead, open func(co
 		}
 	}
 	// The feed gives the same reason when the shard really has gone, and this then says so.
-	return s.readVersions(ctx, request, max(request.Span.Start, string(read.lastKey)), read.take)
+	start := max(request.Span.Start, string(read.lastKey))
+	if request.Parallel != nil {
+		return s.readVersionsInParallel(ctx, read, start)
+	}
+	return s.readVersions(ctx, request, start, read.take)
 }
 
 // resume registers for the rows that have not been visited yet, and visits them.

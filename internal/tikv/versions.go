@@ -87,6 +87,9 @@ func (s *Store) readVersions(ctx context.Context, request HistoryRequest, start 
 			r.wanted = append(r.wanted, new(Row)) // so that the last change is not kept waiting for an older version
 			return r.flush(ctx)
 		}
+		if key, _, _ := splitVersionKey(response.Kvs[recordsPerScan-1].Key); request.pageEnded != nil {
+			request.pageEnded(key)
+		}
 		scan.StartKey = append(response.Kvs[recordsPerScan-1].Key, 0)
 		if err := r.flush(ctx); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/capture/poll"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -37,6 +38,7 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 	request := poll.Request{
 		Route: s.route, From: s.checkpoint(), Goal: f.Now(), Ahead: s.attempt.polledAhead, Idle: s.attempt.idlePolls > 0, Memory: f.pollMemory,
 		ResolveTimeout: locks.Timeout.Delay(s.attempt.failures + 1), Patience: n.longestPoll.patience(s.attempt.stalls, 0),
+		Parallel: f.parallelPollLocked(s),
 	}
 	if request.Idle && tso.Sub(f.Now(), n.pulse.highTS) < 2*n.pollPeriodLocked() {
 		request.Goal, request.Settled = n.pulse.highTS, true
@@ -79,6 +81,19 @@ func (n *node) startPollLocked(s *shard, ticket *slots.Ticket) {
 	})
 }
 
+// parallelPollLocked lets a poll that must read every stored version take more slots, as history does. A standby's takes none.
+func (f *Feed) parallelPollLocked(s *shard) *tikv.Parallel {
+	task := slots.Task{Node: s.route.Node, Class: queue.History, Owner: polledShards}
+	parallel := &tikv.Parallel{Acquire: func(ctx context.Context) (func(), error) {
+		ticket, err := f.slots.Acquire(ctx, task)
+		return ticket.Release, err
+	}}
+	if class, _ := f.urgency(s); class != queue.Standby && s.attempt.parallel != nil {
+		parallel.PageEnds = s.attempt.parallel.PageEnds
+	}
+	return parallel
+}
+
 // logPollLocked publishes what a poll has read. The caller holds both mutexes.
 func (n *node) logPollLocked(s *shard, result poll.Result, safepoint uint64) {
 	if result.To <= s.resolved && len(result.Rows) == 0 && result.GapTS == 0 {
@@ -103,7 +118,7 @@ func (n *node) pollPeriodLocked() time.Duration {
 // restLocked schedules the next poll of s.
 func (n *node) restLocked(s *shard, request poll.Request, result poll.Result) {
 	f, a, period := n.feed, s.attempt, n.pollPeriodLocked()
-	next := attempt{hinted: true, pollUntil: a.pollUntil, polledAhead: result.Ahead}
+	next := attempt{hinted: true, pollUntil: a.pollUntil, polledAhead: result.Ahead, parallel: request.Parallel}
 	switch {
 	case max(result.To, request.From) < request.Goal:
 		isOld := func(ts uint64) bool { return tso.Sub(request.Goal, ts) >= locks.Lifetime || f.agedUnseen(ts) }

@@ -96,6 +96,8 @@ type attempt struct {
 	idlePolls int
 	// polledAhead is what polls have logged beyond a lock.
 	polledAhead poll.Ahead
+	// parallel is that of the last poll, or nil.
+	parallel *tikv.Parallel
 	// awaitsSafepoint says that its catch-up has ended, but may not be logged until the safepoint has been checked.
 	awaitsSafepoint bool
 }

@@ -43,6 +43,7 @@ type Request struct {
 	// The node has ResolveTimeout for each page of locks, and may then be quiet for Patience at a time.
 	ResolveTimeout, Patience time.Duration
 	Memory                   *budget.Bytes
+	Parallel                 *tikv.Parallel
 }
 
 // Result is the changes above From and at or below To that no earlier poll has brought, and perhaps some that one has.
@@ -101,7 +102,7 @@ func Read(ctx context.Context, store Store, r Request) (result Result, err error
 		result.CaughtUp = true
 		heard := func() { silence.Reset(r.Patience) }
 		heard()
-		history := tikv.HistoryRequest{Route: r.Route, Span: r.Route.Range, From: owed.from, To: readTo, Heard: heard}
+		history := tikv.HistoryRequest{Route: r.Route, Span: r.Route.Range, From: owed.from, To: readTo, Heard: heard, Parallel: r.Parallel}
 		err = store.History(ctx, history, func(row *tikv.Row) bool {
 			if owed.includes(row) {
 				readTo = result.keep(row, r.Memory, max(result.To, owed.from), readTo)
