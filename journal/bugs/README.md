@@ -418,6 +418,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [`unless_connected` displaced a healthy consumer in a rolling restart](unless-connected-displaces-in-rolling-restart.md)
 - [After a change in place, `unless_connected` displaced a healthy consumer](change-disarms-unless-connected.md)
 - [A consumer of batches was told that its own latest position was stale](forgotten-departure-refuses-position.md)
+- [Another program at a former puller's address ended a consumer](other-program-ends-consumer.md)
 - [Deleting a subscription let a displaced consumer have a lease again](delete-revives-displaced-consumer.md)
 - [After a loss of etcd, successors no longer waited for some pullers' leases](takeover-overlaps-after-lost-etcd.md)
 - [A watermark came again over a table that had just been emptied](watermark-repeats-over-emptied-table.md)

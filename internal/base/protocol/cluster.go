@@ -94,19 +94,22 @@ func (p *Pin) ID() ClusterID {
 	return ""
 }
 
-// strangerError says that another cluster has answered.
+// strangerError says that another cluster has answered, or another program if answer is empty.
 type strangerError struct {
 	address        string
 	wanted, answer ClusterID
 }
 
 func (e strangerError) Error() string {
+	if e.answer == "" {
+		return e.address + " now belongs to another program than fairfeed"
+	}
 	return fmt.Sprintf("%s now belongs to another fairfeed cluster; if that one has replaced this program's, restart the program", e.address)
 }
 
 func (e strangerError) GRPCStatus() *status.Status { return status.New(codes.Unavailable, e.Error()) }
 
-// IsStranger reports whether err says that a server of another cluster has answered.
+// IsStranger reports whether err says that a server outside the cluster has answered.
 func IsStranger(err error) bool { return errors.As(err, new(strangerError)) }
 
 // FollowSuccessor moves the pin if err came from a cluster of the same lineage, as there is after
@@ -125,13 +128,16 @@ func (p *Pin) DialOptions() []grpc.DialOption {
 }
 
 // name returns the context for a call, and what judges its answer.
-func (p *Pin) name(ctx context.Context, conn *grpc.ClientConn) (context.Context, func(metadata.MD) error) {
+func (p *Pin) name(ctx context.Context, conn *grpc.ClientConn) (context.Context, func(metadata.MD, error) error) {
 	wanted := p.ID()
 	if wanted != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, clusterHeader, string(wanted))
 	}
-	return ctx, func(header metadata.MD) error {
+	return ctx, func(header metadata.MD, err error) error {
 		answer := clusterIn(header[clusterHeader])
+		if wanted != "" && answer == "" && lacksService(err) {
+			return strangerError{conn.Target(), wanted, answer}
+		}
 		if answer == "" {
 			return nil // Nobody has answered, or a puller that is yet to be upgraded.
 		}
@@ -146,11 +152,20 @@ func (p *Pin) name(ctx context.Context, conn *grpc.ClientConn) (context.Context,
 	}
 }
 
+// lacksService reports whether gRPC has refused a service that every puller and gateway has.
+func lacksService(err error) bool {
+	if status.Code(err) != codes.Unimplemented {
+		return false
+	}
+	methods := "/" + strings.TrimPrefix(status.Convert(err).Message(), "unknown service ") + "/"
+	return methods == legMethods || methods == publicMethods
+}
+
 func (p *Pin) unary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	ctx, judge := p.name(ctx, conn)
 	var header metadata.MD
 	err := invoke(ctx, method, request, reply, conn, append(slices.Clip(options), grpc.Header(&header))...)
-	if stranger := judge(header); stranger != nil {
+	if stranger := judge(header, err); stranger != nil {
 		return stranger
 	}
 	return err
@@ -168,14 +183,14 @@ func (p *Pin) stream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.Clie
 type pinnedStream struct {
 	grpc.ClientStream
 	// judge is nil once it has passed the stream.
-	judge func(metadata.MD) error
+	judge func(metadata.MD, error) error
 }
 
 func (s *pinnedStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
 	if s.judge != nil {
 		header, _ := s.Header() // RecvMsg has given any error.
-		if stranger := s.judge(header); stranger != nil {
+		if stranger := s.judge(header, err); stranger != nil {
 			return stranger
 		}
 		s.judge = nil
