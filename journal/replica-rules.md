@@ -95,6 +95,15 @@ It was the same when measured again, with widening and the other later fixes:
 | PostgreSQL, snapshot | 73, 63, 59 | 69, 76, 76 |
 | PostgreSQL, changes | 31, 30, 33 | 28, 30, 34 |
 
+[Sample rows](bugs/emptied-replica-hides-behind-sinks-writes.md) cost nothing that shows either. They mostly cost at deletes, though, of which this load has none.
+
+| | Before | With samples |
+|---|---|---|
+| MySQL, snapshot | 39, 33, 39 | 33, 39, 45 |
+| MySQL, changes | 25, 20, 23 | 20, 23, 24 |
+| PostgreSQL, snapshot | 56, 61, 68 | 67, 57, 62 |
+| PostgreSQL, changes | 44, 32, 33 | 33, 43, 35 |
+
 An index over an expression, in a table with no primary key, crashes [the SQL front's own replica](sql-front.md). A sink's replica is not affected, and `TestReplicas` has the case.
 
 ## Suspicions that were ruled out
