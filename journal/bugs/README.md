@@ -32,6 +32,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Streams that hold up others
 
+- [A consumer on a slow link is ended again and again while quick ones keep memory short](slow-link-starves-beside-quick-readers.md) (partly fixed)
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
 
 ### Memory

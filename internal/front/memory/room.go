@@ -33,6 +33,8 @@ type room struct {
 	stuck   int64
 	holders map[*call]struct{}
 	line    []*claim
+	// turns counts the times that a call has become a holder.
+	turns uint64
 }
 
 // account is a call's standing in its room, and is under that room's mutex.
@@ -45,6 +47,8 @@ type account struct {
 	turn time.Duration
 	// stalled is how long it had kept memory when its consumer's last call was ended.
 	stalled time.Duration
+	// heldSince orders the holders by when they last had nothing.
+	heldSince uint64
 }
 
 func (a *account) held() int64 { return a.claimed + a.queued }
@@ -97,6 +101,10 @@ func (r *room) addLocked(c *claim, bytes, reserved int64) {
 	call := c.call
 	if c.bytes == 0 {
 		c.since.set()
+	}
+	if call.held() == 0 {
+		r.turns++
+		call.heldSince = r.turns
 	}
 	if bytes < 0 || call.held() == 0 || c.made && call.queued == 0 {
 		call.moved()

@@ -13,7 +13,9 @@ import (
 const (
 	// A call that is known to be slow may stall for up to slowPatience, while only slow ones wait.
 	slowPatience = 16 * time.Second
-	// That is remembered of a consumer for seatMemory after its stream was ended.
+	// Such calls have that time beside quick ones too, in one part in asideDivisor of what a room gives in turn.
+	asideDivisor = 3
+	// A consumer's pace is remembered for seatMemory after its stream was ended.
 	seatMemory = 5 * time.Minute
 	// maxNameBytes keeps a request that will be refused from being remembered.
 	maxNameBytes = 128
@@ -65,8 +67,9 @@ func (r *room) stalls() (stalls []stall) {
 	}
 	// Patience falls with the shortage, so that many stalled readers keep others waiting hardly longer than a few.
 	usual := max(time.Duration(float64(maxPatience)*float64(r.limit.Load())/float64(r.limit.Load()+needed)), minPatience)
+	aside := r.asideLocked()
 	for _, c := range slices.SortedFunc(maps.Keys(r.holders), func(a, b *call) int { return cmp.Compare(b.held(), a.held()) }) {
-		if needed > 0 && !c.sweeping.Load() && c.stalledLocked(usual, waiter) {
+		if needed > 0 && !c.sweeping.Load() && c.stalledLocked(usual, waiter) && (!aside[c] || c.stalledLocked(usual, c)) {
 			// A leg sends its frames from a goroutine of their own, so it can end while one is blocked.
 			closes := c.queued > 0 || c.sending.Load() && (!c.isLeg() || c.ctx.Err() != nil)
 			needed, stalls = needed-c.held(), append(stalls, stall{c, max(c.turn, c.stalled, c.movedAt.age(), maxPatience), closes})
@@ -74,6 +77,21 @@ func (r *room) stalls() (stalls []stall) {
 		}
 	}
 	return stalls
+}
+
+// asideLocked returns the calls that have come back and may go at their own pace, since any claim in line fits beside them all.
+func (r *room) asideLocked() map[*call]bool {
+	rest := r.limit.Load() - r.limit.Load()/reserveDivisor
+	spare, aside := rest/asideDivisor, make(map[*call]bool)
+	for _, c := range r.line {
+		spare = min(spare, rest-c.call.held()-c.wanted)
+	}
+	for _, c := range slices.SortedFunc(maps.Keys(r.holders), func(a, b *call) int { return cmp.Compare(a.heldSince, b.heldSince) }) {
+		if c.stalled > 0 && c.held() <= spare {
+			spare, aside[c] = spare-c.held(), true
+		}
+	}
+	return aside
 }
 
 func (g *Guard) end(s stall) {

@@ -1,8 +1,12 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
+	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,11 +14,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
@@ -136,6 +142,77 @@ func readSlowly(t *testing.T, request *fairfeedv1.SubscribeRequest) {
 			t.Fatalf("it never got past its pause: %v", err)
 		}
 	}
+}
+
+// writingStream writes each frame to its connection.
+type writingStream struct {
+	*queueingStream
+	conn *conn
+}
+
+func (s writingStream) SendMsg(any) error {
+	_, err := s.conn.Write(make([]byte, writeStep))
+	return err
+}
+
+// readLeg opens one leg of a Go consumer, on a link that takes r.takes for each of so many frames.
+func (r reader) readLeg(ctx context.Context, guard *Guard, frames int) error {
+	pipe, _ := net.Pipe()
+	conn := guard.enrol(slowConn{pipe, r.takes})
+	defer conn.Close()
+	link := writingStream{&queueingStream{ctx: peer.NewContext(ctx, &peer.Peer{LocalAddr: conn.LocalAddr()})}, conn}
+	return guard.rationStream(nil, link, &grpc.StreamServerInfo{FullMethod: pullerv1.Puller_Read_FullMethodName}, func(_ any, stream grpc.ServerStream) (err error) {
+		stream.(rationedStream).call.recognize(&pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: &pullerv1.Reader{Name: r.name, Session: 1}}})
+		for ; frames > 0 && err == nil; frames-- {
+			claim := budget.NewClaim(stream.Context())
+			select {
+			case <-claim.Ask(r.rowBytes):
+				err = stream.SendMsg(mem.SliceBuffer("frame"))
+			case <-stream.Context().Done():
+			}
+			claim.Release()
+			err = cmp.Or(err, stream.Context().Err())
+		}
+		return err
+	})
+}
+
+// readOnSlowLink returns the error of the fifth try, while eight legs of other keep memory short.
+func readOnSlowLink(t *testing.T, other reader) (err error) {
+	withGuard(t, func(ctx context.Context, _ *testing.T, guard *Guard) {
+		var others sync.WaitGroup
+		defer others.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for range 8 {
+			others.Go(func() {
+				for ctx.Err() == nil {
+					_ = other.readLeg(ctx, guard, math.MaxInt)
+				}
+			})
+		}
+		err = errCrowded
+		for try := 0; try < 5 && err != nil; try++ {
+			err = reader{name: "slow", rowBytes: other.rowBytes, takes: 3 * maxPatience}.readLeg(ctx, guard, 1)
+		}
+	})
+	return err
+}
+
+func TestAGoConsumerOnASlowLinkComesBackAndIsGivenTime(t *testing.T) {
+	for _, other := range []reader{
+		{name: "slow", rowBytes: 5e6, takes: 3 * maxPatience}, {name: "slow", rowBytes: heapBytes, takes: 3 * maxPatience},
+		{name: "steady", rowBytes: 5e6, takes: quickTurn}, {name: "steady", rowBytes: heapBytes, takes: quickTurn},
+		{name: "quick", rowBytes: 5e6, takes: 50 * time.Millisecond}, {name: "quick", rowBytes: 5e6, takes: 150 * time.Millisecond},
+	} {
+		if err := readOnSlowLink(t, other); err != nil {
+			t.Errorf("beside %+v, it got %v", other, err)
+		}
+	}
+}
+
+func TestAGoConsumerOnASlowLinkGetsARowThatFillsTheRoomBesideQuickOnes(t *testing.T) {
+	testtool.KnownIssue(t, "slow-link-starves-beside-quick-readers", readOnSlowLink(t, reader{name: "quick", rowBytes: heapBytes, takes: 50 * time.Millisecond}))
 }
 
 // blockedStream takes nothing until its caller goes away.

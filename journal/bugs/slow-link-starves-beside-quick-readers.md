@@ -1,0 +1,16 @@
+# A consumer on a slow link is ended again and again while quick ones keep memory short
+
+**Found by** a test that had been dropped with the old guard of memory, once it was [put back](../checks-reviewed.md#the-checks-that-were-restored). It has been shown only on the guard, and not with real processes.
+
+**How it showed.** A Go consumer's link takes 3 s for a write. Beside eight legs that take their 5 MB rows in 50 or 150 ms, at 256 MiB, it was ended five times of five, in each of 20 runs. No row is lost.
+
+**Cause.** A consumer that comes back earns time, but at most 16 turns of the quickest stream that waits. That held even where the waiter would have fitted beside it.
+
+**Partial fix.** Such consumers go at their own pace in up to a third of what a room gives in turn, as long as every claim in line fits beside them. That is about 7 MB at 256 MiB. The oldest holders have it first. 100 runs of 100 pass.
+
+**Cost.** Quick readers can lack that third for up to 16 s at a time.
+
+**What is left.** If its row is larger than that third, or another's does not fit beside it, it is still ended for as long as quick readers wait.
+Sparing it there would hold them up for as long as it takes, which is [the opposite bug](earned-patience-starves-others.md). A rare long turn is left to try.
+
+**Test.** `memory.TestAGoConsumerOnASlowLinkComesBackAndIsGivenTime`. The expected failure is `TestAGoConsumerOnASlowLinkGetsARowThatFillsTheRoomBesideQuickOnes`.
