@@ -123,12 +123,13 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 
 type run struct {
 	Options
-	setting rig.Config
-	log     *slog.Logger
-	rig     *rig.Rig
-	store   *writers.Store
-	history record.History
-	ddls    atomic.Int64
+	setting      rig.Config
+	log          *slog.Logger
+	rig          *rig.Rig
+	store        *writers.Store
+	history      record.History
+	hasDatabases atomic.Bool
+	ddls         atomic.Int64
 
 	mu     sync.Mutex // guards report.Faults
 	report Report
@@ -162,7 +163,8 @@ func (r *run) fleetConfig() consumers.Config {
 		Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut, UpgradeFrom: r.UpgradeFrom, Program: r.PullerBin,
 		SinkDir: r.setting.SinkDir, Database: r.rig.Database, DatabaseFailedSince: r.rig.DatabaseFailedSince,
 		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, ChangeRates: r.ChangeRates,
-		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note, AwaitThaw: r.rig.AwaitThaw, LedgerKept: r.rig.LedgerKept, DDLs: r.ddls.Load,
+		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note, AwaitThaw: r.rig.AwaitThaw, LedgerKept: r.rig.LedgerKept, StampsKept: r.rig.StampsKept,
+		DDLs: r.ddls.Load, HasDatabases: r.hasDatabases.Load,
 	}
 	if r.Extras.Has(extras.Gateway) {
 		config.Gateway = r.rig.Gateway
@@ -213,8 +215,11 @@ func (r *run) letFaultsLast(ctx, faults context.Context, endFaults func(), fleet
 		chance.Sleep(ctx, r.Duration)
 		return nil
 	}
-	// Operators may wait for a snapshot that the faults starve. So those end first, and what still waits long after has hung.
-	defer time.AfterFunc(r.Duration+2*patience, endFaults).Stop()
+	// A run that misses the first deadline has failed. Its faults end, since they may starve what an operator waits for, and its record is still judged.
+	defer time.AfterFunc(r.Duration+2*patience, func() {
+		fleet.Overdue()
+		endFaults()
+	}).Stop()
 	defer time.AfterFunc(r.Duration+3*patience+r.LongestFault, fleet.Abort).Stop()
 	ctx, cancel := context.WithTimeout(ctx, r.Duration+3*patience+r.LongestFault)
 	defer cancel()
@@ -293,16 +298,14 @@ func (r *run) load(ctx context.Context) error {
 func (r *run) startTiDB(ctx, faults context.Context) (stop func() error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	var err error
-	starting, started := context.WithCancel(ctx)
 	stopWriting := background(ctx, func(writing context.Context) {
-		defer started()
 		if r.Extras.Has(extras.Tables) {
 			err = tidb.Run(ctx, writing, faults, tidb.Config{
-				Seed: r.Seed, Store: r.store, Rig: r.rig, Labels: !r.losesEtcd(), Tangles: r.Extras.Has(extras.Behind), Note: r.noteDDL, Started: started,
+				Seed: r.Seed, Store: r.store, Rig: r.rig, Labels: !r.losesEtcd(), Tangles: r.Extras.Has(extras.Behind), Note: r.noteDDL,
+				Started: func() { r.hasDatabases.Store(true) },
 			}, &r.history)
 		}
 	})
-	<-starting.Done() // A rule that leaves out an unknown database is refused.
 	return func() error {
 		defer giveUp()
 		defer time.AfterFunc(patience, giveUp).Stop()

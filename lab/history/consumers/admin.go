@@ -133,7 +133,7 @@ func (s *subscription) create(ctx, faults context.Context) error {
 		default:
 			spec.Start = fairfeedv1.SubscriptionSpec_TIMESTAMP
 		}
-		created, err := api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+		created, err := s.fleet.sendCreate(ctx, api, spec)
 		if asksForClaim(err) && s.lastSaved != nil { // Its last subscription went with etcd.
 			created, err = api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec, Claim: true})
 		}

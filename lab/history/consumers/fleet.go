@@ -63,10 +63,12 @@ type Config struct {
 	Note func(kind string, args ...any)
 	// AwaitThaw returns once each process that can run sinks has been seen not to be frozen.
 	AwaitThaw func()
-	// LedgerKept says whether the loss of etcd left PD's alone.
-	LedgerKept func() bool
+	// LedgerKept says whether the loss of etcd left PD's alone, and StampsKept whether that or every puller's disk.
+	LedgerKept, StampsKept func() bool
 	// DDLs counts those that have begun.
 	DDLs func() int64
+	// HasDatabases says whether TiDB's are known to exist.
+	HasDatabases func() bool
 }
 
 // Fleet is some subscriptions and their consumers. It must be stopped.
@@ -287,6 +289,11 @@ func (f *Fleet) Progress() Progress {
 		p.Calm, p.Watermark = p.Calm && s.calm.Load(), min(p.Watermark, s.watermark())
 	}
 	return p
+}
+
+// Overdue fails the run, and lets it go on.
+func (f *Fleet) Overdue() {
+	f.mishap("the loss of etcd", errors.New("the subscriptions were not recovered in time, while faults went on"))
 }
 
 // Abort fails the run, and ends every stream and call, so that nobody waits for one that has hung.

@@ -253,9 +253,15 @@ func (s *subscription) awaitNewEpoch(ctx context.Context, state *saved, imported
 		s.fleet.count(wentBack, outdated)
 		s.fleet.count(wentOn, !refilled)
 		switch {
-		case !s.fleet.LedgerKept() || s.fleet.HoldsLapse:
-		case outdated && !imported && !held:
+		case s.fleet.HoldsLapse:
+		case outdated && !imported && !held && s.fleet.StampsKept():
 			return errors.New("it was changed since the backup, and was not held")
+		case !outdated && held && s.extra != extras.Backups && !s.current().Retried:
+			return errors.New("its state was current, and yet it was held")
+		case !s.fleet.LedgerKept():
+			if want.Snapshot && !refilled {
+				return errors.New("nothing shows that its state was current, and yet its rows do not come again")
+			}
 		case !outdated && refilled && s.extra != extras.Backups && !s.hasSink && !s.current().Retried:
 			return errors.New("its state was current, and yet its rows come again")
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -52,6 +53,18 @@ func (s *subscription) drawChangeOfRules() *fairfeedv1.ChangeSubscriptionRequest
 
 func (s *subscription) drawRescanOfTables() *fairfeedv1.ChangeSubscriptionRequest {
 	return &fairfeedv1.ChangeSubscriptionRequest{Name: s.name, RescanTables: []string{chance.Pick(s.random, tidb.Patterns...)}}
+}
+
+// sendCreate repeats one that leaves tables out, if it was refused before their databases can have existed.
+func (f *Fleet) sendCreate(ctx context.Context, api fairfeedv1.FairfeedClient, spec *fairfeedv1.SubscriptionSpec) (*fairfeedv1.Subscription, error) {
+	leavesOut := slices.ContainsFunc(spec.Tables, func(rule string) bool { return strings.HasPrefix(rule, "!") })
+	for {
+		isEarly := !f.HasDatabases()
+		created, err := api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
+		if !leavesOut || !isEarly || status.Code(err) != codes.InvalidArgument || !chance.Sleep(ctx, 20*time.Millisecond) {
+			return created, err
+		}
+	}
 }
 
 // findsNoTables reports whether a rescan was refused since its rule picks none that are followed.

@@ -109,6 +109,7 @@ func (r *Rig) LoseEtcd(ctx context.Context, note func(kind string, args ...any))
 			r.replaceDisk(m, map[Loss]string{Lost: emptyDisk, Restored: oldDisk}[loss])
 		}
 		someIsBlank := losesDisks || slices.ContainsFunc(r.pullers, (*member).knowsNoCluster)
+		r.disksKept = !someIsBlank
 		for _, m := range victims {
 			r.start(m)
 		}
@@ -157,6 +158,10 @@ func (m *member) knowsNoCluster() bool {
 
 // LedgerKept reports whether LoseEtcd has left PD's etcd alone.
 func (r *Rig) LedgerKept() bool { return r.ledgerKept }
+
+// StampsKept reports whether something still knows each subscription's last change: PD's etcd, or else all the pullers' disks.
+// A single disk shows that etcd went back, but its puller may have been cut off from that change.
+func (r *Rig) StampsKept() bool { return r.ledgerKept || r.disksKept }
 
 // seize waits for the members' faults to end, and lets none begin until release.
 func seize(members []*member) (release func()) {

@@ -126,9 +126,9 @@ type Rig struct {
 	pullers   []*member
 	gateway   *member
 	// etcd is nil unless the pullers have their own.
-	etcd        *member
-	etcdAddress string
-	ledgerKept  bool
+	etcd                  *member
+	etcdAddress           string
+	ledgerKept, disksKept bool
 	// sinkRunners only run sinks, and listen on sinkAddresses.
 	sinkRunners   []*member
 	sinkAddresses []string
