@@ -310,10 +310,10 @@ An independent model-run review read every altered line of the tests and the lab
 | The refusal of an earlier command's export was deleted with its test | Kinder, and a regression: values got out | Both are back |
 | A labelled import's order was swapped; a rename did not assert that its column stays out; an `ENUM` key's `DELETE` was dropped | Kinder | Each is played again |
 | The replicas' suite opens a sink again after a deadlock, up to five times | Kinder | The deadlock is fixed, and the retry is gone |
-| The import tests wait for each puller's first look at the tables | **Kinder:** in those, no import begins before it | Unchanged |
-| [The history check](bugs/history-check-gives-no-verdict.md) ends its faults at the deadline for the loss of etcd, and waits two minutes more | **Kinder in time,** where it hung or gave no verdict. No check of data changed | Unchanged |
-| It creates subscriptions only once its databases exist | **A little kinder** | Unchanged |
-| The tests of a rolling upgrade from `9638e84` went with its code | Kinder, and in the changelog | Unchanged |
+| The import tests wait for each puller's first look at the tables | **Kinder:** in those, no import begins before it | [See below](#the-checks-that-were-restored) |
+| [The history check](bugs/history-check-gives-no-verdict.md) ends its faults at the deadline for the loss of etcd, and waits two minutes more | **Kinder in time,** where it hung or gave no verdict. No check of data changed | [See below](#the-checks-that-were-restored) |
+| It creates subscriptions only once its databases exist | **A little kinder** | [See below](#the-checks-that-were-restored) |
+| The tests of a rolling upgrade from `9638e84` went with its code | Kinder, and in the changelog | [See below](#the-checks-that-were-restored) |
 
 It also found these statements of the manual narrower than before. All stand.
 
@@ -362,3 +362,20 @@ The tests that were added since `f4bab5e9` were also read for ways to fail by ch
 Two older tests slept where they now wait for a state.
 
 Tests on the shared lab of `test` cannot be repeated with `-count`, since their names stay taken. Run the package again instead.
+
+## The checks that were restored
+
+Nobody else has read these changes yet. One showed a fault of the product.
+
+| Check | Now | What is still not as it was |
+|---|---|---|
+| A replica's seek back, and a table's seek forward | The sink runs. For a seek forward a lock on its progress holds it, or it might pass that time and skip nothing | |
+| Pages that come seldom | Beside starts, beside 199 recoveries, and beside 1,000 | Beside 1,000 the page is overdue, since [the rule for failovers](../docs/scheduler.md) has others wait |
+| The model's absent pullers | A test of its own keeps them away for up to 74 s after PD's etcd is replaced. 100 seeds passed. With the roll call cut to 20 s, seed 17 failed and 87 others passed | |
+| The model's races in real time | A test of its own, in place of the flag. 100 seeds passed. `make test` plays 4 seeds of each, and `make test-faults` 100 | |
+| A loss of PD's etcd in the history check | A subscription with a snapshot must be refilled, a current one must not be held, and a changed one must be | The last is not asked if pullers' disks were lost too, and none in the seeds whose holds lapse |
+| A Go consumer's return on a slow link | It must get its row in five tries, beside its own legs and beside others'. **Beside quick readers it failed** | [Partly fixed](bugs/slow-link-starves-beside-quick-readers.md) |
+| Imports before the first look at the tables | The tests no longer wait for that look, and in a new one the import is certain to come first | Three cases wait, since they demand that a table is spared its scan, which is promised only after the look |
+| The history check's deadline for the loss of etcd | A run that misses it fails again. Its record is still judged | |
+| Its creates before the databases exist | They race again. One with a `!` rule is repeated if it is refused that early | |
+| The rolling upgrade from `9638e84` | That release's catalog, with the field that it adds, must take the newer kinds of subscription in a format that it refuses | **Their refusal beside a running puller of that release is not tested.** Its code is gone, since rolling upgrades start from `f4bab5e9` |

@@ -23,7 +23,24 @@ The options below were weighed on paper.
 | A dropped partition is not emptied | `replica` |
 | Watermarks go on during an import | `unfed`, `replica` |
 | A new id is read from 300 ms after its DDL | `complete`, `replica` |
-| The same, with 20 ms | Nothing. Some tables had writes that early, and why none was lost was not traced |
+| The same, with 20 ms | Nothing at first. Planted again in a later build, `complete` and `replica` |
+
+So the judge sees that last fault, and it is the workload that needs luck. In the second run five new ids had a write within 20 ms, and none within 4. Such a write counts only if a stream's rules pick its table and no snapshot brings the row. The first run's record is gone.
+`TestANewTableOrPartitionIsFollowedFromTheVeryNextTimestamp` needs no luck. It fails if a new id is read a single timestamp late, which the pipeline's own tests let pass.
+
+## Subscriptions that are behind
+
+The check passed on `f4bab5e9`, whose seeks and changes lose rows. It had four gaps, which the extra `behind` closes:
+
+| Gap | Now |
+|---|---|
+| Operators acted on subscriptions that were about a second behind, and never on a paused one | They wait for two to five DDLs, after the parts have left one by one |
+| A seek with no snapshot began an empty copy, of which little was asked | The copy goes on, and only rows whose last change was skipped are excused |
+| A rescan that did nothing left a right copy | Its rows must come. This holds without the extra too |
+| Imports came one at a time in each session, and named their tables | They overlap and are retried, with all five signs |
+
+Imports that name no table are in only half of the seeds. Each makes young tables come again, which would mend what a seek has lost.
+`all` lacks this extra, so that the seeds on record keep their workload. [The runs](history-runs.md#with-subscriptions-that-are-behind) have its results.
 
 ## What it found
 

@@ -217,7 +217,7 @@ The machine's 32 cores had a load of 100 to 200 during nearly all of these.
 | With both fixes, on four cores | 3 twelve times, 4 twice, 9101 and 41074 | None broke `takeover` or `fenced`. **Two runs of 3 broke `delivered`,** each beside a second run and other clusters on those cores. One was [a consumer that keeps crashing](bugs/restarting-consumer-outgrows-the-disk.md). In the other, calls to etcd timed out and leases kept lapsing |
 
 No run of 9101 had a failed export, so nothing shows a second bug beside [the refused import](bugs/lapsed-puller-calls-itself-old.md).
-The check still plays no overlapping or retried imports and no flashbacks. It can also count a consumer as not cut off if the run ends during a seek, since it marks a consumer as replaced before it sends the seek.
+The check still plays no flashbacks. It can also count a consumer as not cut off if the run ends during a seek, since it marks a consumer as replaced before it sends the seek.
 Operators seek so late only after lost history, and the run waits for them unless its time is up. So that verdict nearly always comes beside `delivered`, as in seed 41074, whose record is gone. Trace one that comes alone.
 
 ### The untraced failures of `delivered`, played again

@@ -72,6 +72,9 @@ They include lost, late, repeated and wrong rows, early and falling watermarks, 
 Seed 9 on `045818dd`, with 26,707 raw transactions and 1,666,571 rows read, kept every promise in the table. A new session's longest wait was 5.3 s, which the checker allows.
 The checker caught only 25 of its 26 planted faults in that run. It missed lost webhook requests, so that run's verdict on webhooks is weaker.
 
+That record is gone, so we read the checker's two successors. Both compare a webhook's copy at its watermarks, and neither asks for each change. A lost request then shows only if none of its rows is overwritten or repeated first, so we infer that those were.
+The history check's `complete` asks for each change of raw keys. For tables `TestAWebhookGetsEveryChangeBeforeItsWatermark` now does, with changes that leave no trace in a copy. With a tenth of the requests dropped in real pullers, it named 14 lost changes of 100.
+
 ## Not checked
 
 - Lag at full size, 20,000 moves in a minute, the ten minutes for a queued task, pacing, refusals, priorities, the scan cap and memory limits.

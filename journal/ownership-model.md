@@ -25,7 +25,7 @@ The history check never lost etcd. So nothing could have judged [the design that
 
 So any step can be left out of a history. `-reduce` does that, and took most failures from 400 steps to under 30 lines.
 A seed repeats, since the model makes every heartbeat and every update of a cache itself. `-repeats` checks that by playing each twice.
-At first pullers also watched and beat in real time, and a failure could come in one run of many. `-real-time` still does that.
+At first pullers also watched and beat in real time, and a failure could come in one run of many. `TestPullersThatRaceWithCallsLeaveNoWrongCopy` still does that.
 
 ## On `9638e84`
 

@@ -18,7 +18,6 @@ var (
 	clusterSeeds = flag.Int("cluster-seeds", 16, "how many histories of two clusters to try")
 	repeats      = flag.Bool("repeats", false, "play each history of two clusters twice, and compare the logs")
 	reduces      = flag.Bool("reduce", false, "leave out every step that a failure of two clusters can do without")
-	inRealTime   = flag.Bool("real-time", false, "let the pullers of two clusters also watch and beat by themselves, so that a seed does not repeat")
 )
 
 const (
@@ -27,14 +26,34 @@ const (
 	patience = 10 * time.Minute
 )
 
-func TestTwoClustersLeaveNoWrongCopy(t *testing.T) {
+// variant is what a history of two clusters adds to the plain one of its seed.
+type variant struct {
+	// realTime lets the pullers also watch and beat by themselves, so that a seed does not repeat.
+	realTime bool
+	// stragglers lets pullers stay away after PD's etcd is replaced, for as long as the manual allows.
+	stragglers bool
+}
+
+func TestTwoClustersLeaveNoWrongCopy(t *testing.T) { tryClusters(t, *clusterSeeds, variant{}) }
+
+func TestPullersThatComeBackLateLeaveNoWrongCopy(t *testing.T) {
+	tryClusters(t, variantSeeds(), variant{stragglers: true})
+}
+
+func TestPullersThatRaceWithCallsLeaveNoWrongCopy(t *testing.T) {
+	tryClusters(t, variantSeeds(), variant{realTime: true})
+}
+
+func variantSeeds() int { return max(*clusterSeeds/10, 4) }
+
+func tryClusters(t *testing.T, seeds int, v variant) {
 	anyFailed := t.Failed
-	for seed := range uint64(*clusterSeeds) {
+	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			if t.Parallel(); anyFailed() && flag.Lookup("test.failfast").Value.String() == "true" {
 				t.Skip("-failfast does not stop parallel tests by itself")
 			}
-			d, err := playClusters(t.Context(), seed)
+			d, err := playClusters(t.Context(), seed, v)
 			d.report(t, err)
 		})
 	}
@@ -47,8 +66,8 @@ func TestASeedOfTwoClustersRepeats(t *testing.T) {
 	for seed := range uint64(*clusterSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			first, _ := playClusters(t.Context(), seed)
-			second, _ := playClusters(t.Context(), seed)
+			first, _ := playClusters(t.Context(), seed, variant{})
+			second, _ := playClusters(t.Context(), seed, variant{})
 			for i := range min(len(first.log), len(second.log)) {
 				if first.log[i] != second.log[i] {
 					t.Fatalf("after %q\ncame %q\nor %q", first.log[max(i-5, 0):i], first.log[i], second.log[i])
@@ -58,14 +77,15 @@ func TestASeedOfTwoClustersRepeats(t *testing.T) {
 	}
 }
 
-func playClusters(ctx context.Context, seed uint64) (*deployment, error) {
-	if !*inRealTime {
+func playClusters(ctx context.Context, seed uint64, v variant) (*deployment, error) {
+	if !v.realTime {
 		ctx = catalog.Stepped(ctx)
 	}
 	try := func(steps []uint64) (*deployment, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		d := newDeployment(ctx, seed)
+		d.variant = v
 		defer d.close()
 		return d, play(func() { d.run(seed, steps) })
 	}
@@ -89,6 +109,7 @@ func playClusters(ctx context.Context, seed uint64) (*deployment, error) {
 // any time. So nothing is expected of a command. A copy is judged by what the catalog that gives it a watermark says it follows.
 type deployment struct {
 	*history
+	variant
 	scratch string
 
 	pd *etcdServer
@@ -110,6 +131,8 @@ type deployment struct {
 	backups []backup
 	// pdIsUnmended says that PD's etcd was replaced, and some puller has yet to look at it.
 	pdIsUnmended bool
+	// unmendedTS is when that began.
+	unmendedTS uint64
 
 	readers []*reader
 	// replicas has what has been delivered under each name, or to each place.

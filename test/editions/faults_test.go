@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // faults is what may befall a deployment. One that is listed twice is twice as likely.
@@ -94,15 +96,19 @@ func (d *deployment) replaceEtcds(volumes backup) {
 		d.logf("  %s", etcd.name)
 		etcd.restore(volumes[etcd])
 	}
-	d.tick()
+	if now := d.tick(); !d.pdIsUnmended {
+		d.unmendedTS = now
+	}
 	d.pdIsUnmended = d.pdIsUnmended || slices.Contains(replaced, d.pd)
 	for _, m := range d.machines {
 		if m.puller != nil {
 			m.reconnect()
 		}
 	}
-	if d.start(pick(d.history, d.machines)); d.oneIn(2) {
+	if d.start(pick(d.history, d.machines)); d.oneIn(2) && !d.stragglers {
 		d.startAll()
+	} else if d.absenceLeft() > 0 {
+		d.wait()
 	}
 }
 
@@ -203,12 +209,27 @@ func (d *deployment) keepUp() {
 	}
 }
 
+// longestAbsence is just under the time for which pullers wait for one that may show that PD's etcd went back.
+const longestAbsence = 74 * time.Second
+
+// absenceLeft is for how much longer a puller may stay away.
+func (d *deployment) absenceLeft() time.Duration {
+	if !d.stragglers || !d.pdIsUnmended {
+		return 0
+	}
+	return longestAbsence - tso.Sub(d.clock.Advance(0), d.unmendedTS)
+}
+
 func (d *deployment) wait() {
+	if left := d.absenceLeft(); left > 10*time.Second {
+		d.pass(pick(d.history, []time.Duration{5 * time.Second, left / 2, left - 5*time.Second}))
+		return
+	}
 	d.pass(pick(d.history, []time.Duration{5 * time.Second, 2 * time.Minute}))
 }
 
 func (d *deployment) pass(duration time.Duration) {
-	if d.pdIsUnmended { // A data directory that stays away counts as lost.
+	if d.pdIsUnmended && duration > d.absenceLeft() { // A data directory that stays away for longer counts as lost.
 		if d.anyIsFrozen() {
 			return
 		}

@@ -209,9 +209,10 @@ func tableThatLacksRowsHasNoWatermark(r *rig, db *database) {
 	r.run("subscription", "change", "gappy", "--add-prefix", "gappy-unscanned/", "--changes-only")
 	expectWhole(false, "keys were added with no scan")
 	refill()
-	r.run("subscription", "pause", "gappy") // Or it may pass that time before the seek commits, and then skips nothing.
+	blocker := must(db.Connect(r.Context()))
+	must(blocker.Exec(r.Context(), "BEGIN; SELECT FROM gappy_ff_parts FOR SHARE")) // Or it may pass that time before the seek commits, and then skips nothing.
 	r.run("subscription", "seek", "gappy", "--to", "now", "--force")
-	r.run("subscription", "resume", "gappy")
+	check(blocker.Close(r.Context()))
 	expectWhole(false, "a seek forward")
 	refill()
 	r.put("gappy/1", "NUL \x00")

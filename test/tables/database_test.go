@@ -113,9 +113,11 @@ func (r *sqlReplica) progress(column string) uint64 {
 	return must(strconv.ParseUint(r.query("SELECT coalesce(max(" + column + "), 0) FROM fairfeed.replicas WHERE subscription = '" + r.name + "'")[0][0], 10, 64))
 }
 
-func (r *sqlReplica) status() *fairfeedv1.SinkStatus {
-	return must(r.front.api.DescribeSubscription(r.t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: r.name})).Parts[0].Sink
+func (r *sqlReplica) describe() *fairfeedv1.Subscription {
+	return must(r.front.api.DescribeSubscription(r.t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: r.name}))
 }
+
+func (r *sqlReplica) status() *fairfeedv1.SinkStatus { return r.describe().Parts[0].Sink }
 
 // reach waits until a column of the progress has passed all that the source has committed.
 func (r *sqlReplica) reach(column string) {
@@ -145,11 +147,30 @@ func (r *sqlReplica) mustBeRunning() {
 	}
 }
 
-// seek pauses first, so that no watermark of the old generation can come after it.
 func (r *sqlReplica) seek(flags string) {
-	r.pause()
+	r.t.Helper()
 	r.command("seek", "--force "+flags)
-	r.command("resume", "")
+	r.awaitNewGeneration()
+}
+
+// awaitNewGeneration returns once it has acknowledged the present, so that no watermark of the old one can follow.
+func (r *sqlReplica) awaitNewGeneration() {
+	r.t.Helper()
+	now := must(r.front.store.GetTimestamp(r.t.Context()))
+	await(r.t, r.name+" goes on after its seek", func() bool {
+		r.mustBeRunning()
+		return r.describe().CheckpointTs >= now
+	})
+}
+
+// skip seeks forward while the sink waits for a lock. Otherwise it may pass that time before the seek commits, and skip nothing.
+func (r *sqlReplica) skip() {
+	r.t.Helper()
+	r.run("BEGIN")
+	r.query("SELECT resume_ts FROM fairfeed.parts WHERE subscription = '" + r.name + "' FOR UPDATE")
+	r.command("seek", "--force --to now")
+	r.run("COMMIT")
+	r.awaitNewGeneration()
 }
 
 func (r *sqlReplica) pause() {

@@ -51,6 +51,7 @@ var namedImports = map[string]func(*importer) (ts uint64, end func()){
 		return im.define(target, "target", `,"mode":2`), func() { im.define(target, "target", "") }
 	},
 	"labelled": func(im *importer) (uint64, func()) {
+		im.awaitWitnesses()
 		end, remove := must(im.control.RegisterTask(im.Context(), "lightning")), im.label(tableKeys(target))
 		im.awaitReason("target", "labelled")
 		return im.now(), func() {
@@ -60,6 +61,7 @@ var namedImports = map[string]func(*importer) (ts uint64, end func()){
 		}
 	},
 	"label": func(im *importer) (uint64, func()) { // It goes before the task.
+		im.awaitWitnesses()
 		end, remove := must(im.control.RegisterTask(im.Context(), "lightning")), im.label(tableKeys(target))
 		im.awaitReason("target", "labelled")
 		return im.now(), func() { check(im, remove()); check(im, end()) }
@@ -125,6 +127,7 @@ func TestARestoreHoldsOnlyTheTablesThatItMayHaveCreated(t *testing.T) {
 	im := startTiDB(t)
 	followers, others := im.follow(restored, "restored"), slices.Concat(im.follow(busy, "busy"), im.follow(idle, "idle"))
 	fromTheLog := im.follow(restored+1, "logged")
+	im.awaitWitnesses()
 	end := must(im.control.RegisterTask(t.Context(), "restore"))
 	im.awaitReason("busy", "/tidb/brie/import/restore/")
 	ts := im.create(restored, "restored")
@@ -147,6 +150,31 @@ func TestARestoreHoldsOnlyTheTablesThatItMayHaveCreated(t *testing.T) {
 	}
 	for _, f := range others {
 		f.isUndisturbed()
+	}
+}
+
+func TestAnImportThatBeginsBeforeAnyLookAtTheTablesLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, tool := range []string{"lightning", "restore"} {
+		t.Run(tool, func(t *testing.T) {
+			im := startImporter(t)
+			end := must(im.control.RegisterTask(t.Context(), tool))
+			im.withTables().ingest(backupTS, target, 1)
+			followers := []*follower{
+				im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "target", Tables: []string{"shop.target"}}),
+				im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "keys", Prefixes: [][]byte{[]byte(tableKeys(target))}}),
+			}
+			im.awaitWitnesses() // The ingested row must not pass for one.
+			for _, f := range followers {
+				now := im.now()
+				f.until("get a checkpoint", func() bool { return f.position > now })
+			}
+			im.ingest(backupTS, target, 2)
+			check(t, end())
+			for _, f := range followers {
+				f.gets(target, "target", 1, 2)
+			}
+		})
 	}
 }
 

@@ -196,7 +196,6 @@ type follower struct {
 
 // follow returns a follower of a table by name, and one of its keys. Both are live.
 func (im *importer) follow(id int64, name string) []*follower {
-	defer im.awaitWitnesses()
 	return []*follower{
 		im.subscribe(&fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{"shop." + name}}).passes(im.now()),
 		im.subscribe(&fairfeedv1.SubscriptionSpec{Name: name + "-keys", Prefixes: [][]byte{[]byte(tableKeys(id))}}).passes(im.now()),

@@ -96,7 +96,8 @@ func (g replicaRig) seekPastDDLs(t *testing.T) {
 	r.pause()
 	s.run(skippedDDLs)
 	s.landed()
-	r.seek("--to now")
+	r.command("seek", "--force --to now")
+	r.command("resume", "")
 	s.run("INSERT orders VALUES (4, 40, 4)")
 	g.awaitSink(t, r.name, s.landed())
 	const all = `SELECT id, total FROM sought.orders UNION ALL SELECT id, total FROM sought.baskets

@@ -120,11 +120,16 @@ func TestACopyFollowsAFlashbackOverADDL(t *testing.T) {
 func (im *importer) lock(key string) (rollBack func() error) {
 	open := must(im.store.Begin())
 	check(im, open.Set([]byte(key), []byte("locked")))
+	committer := im.prewrite(open)
+	return func() error { return committer.CleanupMutations(im.Context()) }
+}
+
+func (im *importer) prewrite(open *transaction.KVTxn) transaction.CommitterProbe {
 	committer := must(transaction.TxnProbe{KVTxn: open}.NewCommitter(1))
 	committer.SetLockTTL(uint64(patience.Milliseconds()))
 	committer.SetUseAsyncCommit() // No read can push its way past such a lock.
 	check(im, committer.PrewriteAllMutations(im.Context()))
-	return func() error { return committer.CleanupMutations(im.Context()) }
+	return committer
 }
 
 func TestAStoreWithoutTiDBNeedsNoShardOfDefinitions(t *testing.T) {

@@ -105,7 +105,7 @@ func (g replicaRig) adopt(t *testing.T) {
 	r.mustEqual()
 	r.seek(fmt.Sprint("--to ", before))
 	r.mustEqual()
-	r.seek("--to now")
+	r.skip()
 	if r.reach("resume_ts"); r.watermark() != 0 {
 		t.Error("a replica that has skipped changes shows a watermark")
 	}

@@ -372,22 +372,32 @@ func TestOnlySoManyPagesRunBesideAWideWindow(t *testing.T) {
 }
 
 func TestPagesThatComeSeldomAreNotTakenForLong(t *testing.T) {
-	for pause, wantStart := range map[time.Duration]bool{tookHoldsFor / 2: true, 2 * tookHoldsFor: false} {
-		s := newStage(t, 2)
-		s.c.wantPages(1)
-		s.talk(s.c)
-		s.now += time.Millisecond
-		s.c.finishAll()
-		s.pass(int(pause/tick), s.a, s.b, s.c)
-		s.b.want(queue.Lane{Class: queue.Start}, 1000)
-		s.talk(s.b)
-		s.c.wantPages(1)
-		s.talk(s.c)
-		s.now += term
-		s.b.finishAll()
-		s.talk(s.b, s.c)
-		if starts := len(s.c.running) == 1 && s.b.nodes[s.node].wide; starts != wantStart {
-			t.Errorf("%v after a short page, the next starts beside a wide window: %v", pause, starts)
+	for name, c := range map[string]struct {
+		class   queue.Class
+		count   int
+		pageDue time.Duration
+	}{
+		"starts":     {queue.Start, 1000, time.Hour},
+		"recoveries": {queue.Recovery, failoverTasks - 1, time.Hour},
+		"a failover, which only an overdue page does not sit out": {queue.Recovery, 1000, 0},
+	} {
+		for pause, wantStart := range map[time.Duration]bool{tookHoldsFor / 2: true, 2 * tookHoldsFor: false} {
+			s := newStage(t, 2)
+			s.c.wantPages(1)
+			s.talk(s.c)
+			s.now += time.Millisecond
+			s.c.finishAll()
+			s.pass(int(pause/tick), s.a, s.b, s.c)
+			s.b.want(queue.Lane{Class: c.class}, c.count)
+			s.talk(s.b)
+			s.c.wantWithin(queue.Lane{Class: queue.Page}, 1, c.pageDue)
+			s.talk(s.c)
+			s.now += term
+			s.b.finishAll()
+			s.talk(s.b, s.c)
+			if starts := len(s.c.running) == 1 && s.b.nodes[s.node].wide; starts != wantStart {
+				t.Errorf("%v after a short page, the next starts beside a wide window of %s: %v", pause, name, starts)
+			}
 		}
 	}
 }

@@ -7,10 +7,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
-func (a *actor) want(lane queue.Lane, count int) {
+func (a *actor) want(lane queue.Lane, count int) { a.wantWithin(lane, count, queue.MaxWait) }
+
+func (a *actor) wantWithin(lane queue.Lane, count int, due time.Duration) {
 	for range count {
 		t := new(Ticket)
-		t.task = queue.Task[*Ticket]{Order: queue.Order{Lane: lane, Due: a.stage.now + queue.MaxWait}, Value: t}
+		t.task = queue.Task[*Ticket]{Order: queue.Order{Lane: lane, Due: a.stage.now + due}, Value: t}
 		a.submit(a.stage.node, t)
 	}
 }
