@@ -41,7 +41,7 @@ func (d *Definition) String() string {
 type Column struct {
 	ID         int64
 	Name, Type string
-	// Added is its value in rows that are older than it. A stream tells that only when it adds the column.
+	// Added is its value in rows that are older than it. A list of tables leaves out a NULL.
 	Added Value `json:",omitempty"`
 }
 

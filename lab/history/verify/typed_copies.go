@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -119,7 +120,7 @@ func (c *typedCopy) apply(e *record.Event, keyless bool) {
 	case record.Tables:
 		c.tables = listed(e.Tables)
 		c.drop(func(_ string, id int64) bool { return c.tables.owner(id) == nil })
-		c.reshape()
+		c.reshape(record.Null)
 	case record.SchemaChange:
 		for _, change := range e.TableChanges {
 			c.drop(func(_ string, id int64) bool {
@@ -127,7 +128,7 @@ func (c *typedCopy) apply(e *record.Event, keyless bool) {
 			})
 		}
 		c.tables, c.reached = c.tables.after(e.TableChanges), max(c.reached, e.TS)
-		c.reshape()
+		c.reshape("")
 	case record.Clear:
 		c.drop(func(key string, id int64) bool {
 			return keyless && slices.Contains(e.IDs, id) || !keyless && e.Keys.Contains(key)
@@ -159,8 +160,8 @@ func (c *typedCopy) put(row record.TypedRow) {
 	c.rows[string(row.Key)] = held
 }
 
-// reshape gives each row just its table's columns.
-func (c *typedCopy) reshape() {
+// reshape gives each row just its table's columns. untold is for a new one that has no added value.
+func (c *typedCopy) reshape(untold record.Value) {
 	for _, row := range c.rows {
 		d := c.tables.owner(row.id)
 		if d == nil || row.cells == nil {
@@ -171,7 +172,7 @@ func (c *typedCopy) reshape() {
 		})
 		for _, column := range d.Columns {
 			if _, has := row.cells[column.ID]; !has {
-				row.cells[column.ID] = column.Added
+				row.cells[column.ID] = cmp.Or(column.Added, untold)
 			}
 		}
 	}
