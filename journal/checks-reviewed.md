@@ -370,7 +370,7 @@ Nobody else has read these changes yet. One showed a fault of the product.
 | Check | Now | What is still not as it was |
 |---|---|---|
 | A replica's seek back, and a table's seek forward | The sink runs. For a seek forward a lock on its progress holds it, or it might pass that time and skip nothing | |
-| Pages that come seldom | Beside starts, beside 199 recoveries, and beside 1,000 | Beside 1,000 the page is overdue, since [the rule for failovers](../docs/scheduler.md) has others wait |
+| Pages that come seldom | Beside starts, beside 199 recoveries, and beside 1,000 | Beside 1,000 the page is overdue, since [the rule for failovers](../docs/internals/scheduler.md) has others wait |
 | The model's absent pullers | A test of its own keeps them away for up to 74 s after PD's etcd is replaced. 100 seeds passed. With the roll call cut to 20 s, seed 17 failed and 87 others passed | |
 | The model's races in real time | A test of its own, in place of the flag. 100 seeds passed. `make test` plays 4 seeds of each, and `make test-faults` 100 | |
 | A loss of PD's etcd in the history check | A subscription with a snapshot must be refilled, a current one must not be held, and a changed one must be | The last is not asked if pullers' disks were lost too, and none in the seeds whose holds lapse |

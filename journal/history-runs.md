@@ -237,3 +237,20 @@ Seed 41088 is [the want of slots](bugs/small-pullers-slow-snapshots.md). In its 
 Twelve of them got rows in the last 3 s, and two had got none. The [pullers' memory](bugs/large-rows-pass-small-memory-limit.md#under-random-faults) was sampled too.
 
 Seeds 41104, 90002, 91052, 77008, 100, 7008, 504, 9100 and 9110 have not been played again.
+
+## With subscriptions that are behind
+
+Unless a row says otherwise, these had `--extras tables,behind --subscriptions 1 --writers 1 --shards 12`, on four busy cores.
+For `f4bab5e9`, copy `lab/history` and `lab/proc` into its tree and build the check there, since that contains the Go client.
+
+| Build | Seeds | Result |
+|---|---|---|
+| `f4bab5e9`, with today's client | 120001 to 120003 | **All broke `errors` and `delivered`,** since the protocols differ, and one `fenced`. Two broke `replica` too, over plain gRPC |
+| `f4bab5e9`, with its own | 120001 to 120006 | **All six broke `replica`,** 20 times in all, and nothing else: 13 copies lacked rows, 3 had wrong values, and 4 had not got a rescan |
+| Shortly before `ba908fa5` | 120001 to 120006 | Five passed. **120006 broke `resume`,** with [a heartbeat before `Opened`](bugs/heartbeat-before-opened.md) |
+| `ba908fa5`, with `etcd` and `edits` too, and three subscriptions | 122001, 122015, 122017, 122023, 122051 | All passed. Each lost PD's etcd, under [the stricter rules](checks-reviewed.md#the-checks-that-were-restored) |
+| Near `f0cdaac2` | 120007 to 120018 | Eleven passed. **120013 broke `replica`,** by the check's fault |
+| The same, with the flags of `make test-faults` | 9101 three times, and 3 with `all,-tables` twice | All passed. One run of 3 was fresh only once the writers had stopped |
+| `ba908fa5`, reading new ids 20 ms late, with only `--extras tables` | 31 | Broke `complete` and `replica`, [as it should](history-of-tables.md#that-it-can-fail) |
+
+In 120013 a seek skipped the `ADD COLUMN` of a column with no default. The manual gives it NULL where `Tables` has no `added_value`, and the check's copy gave it nothing. The record passes with that mended.
