@@ -19,6 +19,8 @@ type device struct {
 	hung atomic.Int32
 	// removing is held for a removal, since each call that hangs keeps a thread.
 	removing sync.Mutex
+	// writingBack is held for one file's writeback.
+	writingBack sync.Mutex
 	// waited sums the nanoseconds by which reads and writes were slower than a sound disk's.
 	waited atomic.Int64
 	hook   atomic.Pointer[func(bytes int)]

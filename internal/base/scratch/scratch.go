@@ -111,13 +111,15 @@ type File struct {
 	disk *Disk
 	file osFile
 	// length is what has been written.
-	length int64
+	length    int64
+	writeback writeback
 }
 
 type osFile interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	syscall.Conn
 	Name() string
 }
 
@@ -176,6 +178,7 @@ func (f *File) AppendPieces(data []byte, ends []int) ([]Extent, error) {
 		start = end
 	}
 	f.length += int64(len(data))
+	defer f.planWriteBack()
 	return extents, f.disk.withRoom(func() error {
 		return f.disk.device.move(len(data), func() error {
 			_, err := f.file.WriteAt(data, offset)

@@ -1,0 +1,44 @@
+package scratch
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Left alone, the kernel gathers gigabytes of dirty pages and then writes them all at once, which stalls every
+// other user of the disk. So they are written back as they come, a piece at a time. No writer waits for that.
+const (
+	// writeBackAfter gathers small writes, and spares the disk a file that is soon removed.
+	writeBackAfter = time.Second
+	// writeBackBytes is the most that another program's sync finds ahead of it.
+	writeBackBytes = 4 << 20
+)
+
+// writeback is how far a file has reached the disk.
+type writeback struct {
+	planned atomic.Bool
+	end     atomic.Int64
+	// done is guarded by the device's writingBack.
+	done int64
+}
+
+func (f *File) planWriteBack() {
+	f.writeback.end.Store(f.length)
+	if !f.writeback.planned.Swap(true) {
+		time.AfterFunc(writeBackAfter, f.writeBack)
+	}
+}
+
+func (f *File) writeBack() {
+	f.disk.device.writingBack.Lock()
+	defer f.disk.device.writingBack.Unlock()
+	w := &f.writeback
+	w.planned.Store(false)
+	for end := w.end.Load(); w.done < end; {
+		bytes := min(end-w.done, writeBackBytes)
+		if syncRange(f.file, w.done, bytes) != nil {
+			return // The file was removed, or a read will find out what is lost.
+		}
+		w.done += bytes
+	}
+}
