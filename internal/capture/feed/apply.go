@@ -17,10 +17,14 @@ func (n *node) apply(batch *tikv.Batch) error {
 	n.mu.Lock()
 	defer n.unlockAndYield()
 	n.pulse.quietTicks = 0
+	commitTS := n.transit.commitTS
 	for events := range slices.Chunk(batch.Events, shardsPerPass) {
 		if err := n.eventsLocked(events); err != nil {
 			return err
 		}
+	}
+	if n.transit.commitTS > commitTS {
+		n.drain.reached(n.transit.commitTS, n.feed.estimatedNow())
 	}
 	if len(batch.Resolved.Shards) > 0 {
 		n.resolvedLocked(&batch.Resolved)

@@ -48,6 +48,7 @@ func (t *transit) delay() time.Duration { return max(t.latest-t.usual, 0) }
 func (n *node) timeLocked(ts uint64, listed []*member) {
 	if !slices.ContainsFunc(listed, func(m *member) bool { return m != nil && !m.resting && m.shard.rows.OldestLock() <= ts }) {
 		n.transit.arrived(ts, time.Now())
+		n.drain.reached(ts, n.feed.estimatedNow())
 		n.limitBacklogLocked(max(ts, n.transit.commitTS))
 		n.pulse.timed, n.pulse.timedRound = true, n.pulse.round
 	}

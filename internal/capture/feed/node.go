@@ -66,6 +66,7 @@ type node struct {
 	clock   clock
 	transit transit
 	backlog backlog
+	drain   drain
 	effects effects
 	// unverified lists the shards whose catch-ups await a check of the safepoint; some may have moved on.
 	unverified []*shard
@@ -238,5 +239,5 @@ func (n *node) markDown(cause error) {
 		n.unparkLocked(len(n.parked))
 	}
 	clear(n.retired)
-	n.conn, n.outbox, n.pulse, n.backlog = nil, nil, newPulse(), backlog{}
+	n.conn, n.outbox, n.pulse, n.backlog, n.drain = nil, nil, newPulse(), backlog{}, drain{}
 }

@@ -76,6 +76,10 @@ func (n *node) registerLocked(g grant) {
 		n.startPollLocked(s, g.ticket)
 		return
 	}
+	if n.drain.underWay(n.feed.estimatedNow()) {
+		n.awaitDrainLocked(s)
+		return
+	}
 	liveUntil := s.checkpoint()
 	n.skipWaitLocked(s)
 	if !s.attempt.long && n.feed.looksLong(s, liveUntil, s.checkpoint()) {
