@@ -25,18 +25,18 @@ type writeback struct {
 func (f *File) planWriteBack() {
 	f.writeback.end.Store(f.length)
 	if !f.writeback.planned.Swap(true) {
-		time.AfterFunc(writeBackAfter, f.writeBack)
+		file := f.file
+		time.AfterFunc(writeBackAfter, func() { f.disk.device.writeBack(file, &f.writeback) })
 	}
 }
 
-func (f *File) writeBack() {
-	f.disk.device.writingBack.Lock()
-	defer f.disk.device.writingBack.Unlock()
-	w := &f.writeback
+func (d *device) writeBack(file osFile, w *writeback) {
+	d.writingBack.Lock()
+	defer d.writingBack.Unlock()
 	w.planned.Store(false)
 	for end := w.end.Load(); w.done < end; {
 		bytes := min(end-w.done, writeBackBytes)
-		if syncRange(f.file, w.done, bytes) != nil {
+		if syncRange(file, w.done, bytes) != nil {
 			return // The file was removed, or a read will find out what is lost.
 		}
 		w.done += bytes
