@@ -8,7 +8,7 @@ import (
 
 // A catch-up takes one of its node's slots, and then waits there for all that its stream has queued. After a pause
 // that is seconds of changes, and a few such catch-ups would keep every other puller's recoveries from the node.
-// So registrations wait at the puller while the stream drains. They could not have ended before that anyway.
+// So shards that nobody reads here wait at the puller while the stream drains.
 const (
 	// A drain begins when a stream is suddenly later by drainJump, and ends once it is within drainedWithin of the present.
 	drainJump, drainedWithin = 2 * time.Second, 500 * time.Millisecond
@@ -41,11 +41,17 @@ func (d *drain) reached(ts, now uint64) {
 
 func (d *drain) underWay(now uint64) bool { return now < d.untilTS }
 
-// awaitDrainLocked gives back the slot of s, which asks for another a tick later.
-func (n *node) awaitDrainLocked(s *shard) {
+// putOffLocked gives back the slot of s, which asks for another a tick later. It declines if a leg waits for s.
+func (n *node) putOffLocked(s *shard) bool {
 	n.lockFeed()
 	defer n.feed.mu.Unlock()
+	for w := range n.feed.watches {
+		if w.ranges.Overlaps(s.Span()) {
+			return false
+		}
+	}
 	n.feed.interruptLocked(s)
 	s.attempt.hinted = true
 	n.feed.backOffLocked(s, time.Now().Add(tickInterval))
+	return true
 }

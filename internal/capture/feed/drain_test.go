@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -15,16 +17,21 @@ func TestAStreamThatDrainsAfterAPauseTakesNoSlotOfItsNode(t *testing.T) {
 		// In each step after the pause, the stream brings so much of the store's time.
 		pause, brings time.Duration
 		onlyRounds    bool
+		read          bool
 		wantWait      time.Duration
 	}{
 		"a stream that gains":        {pause: 12 * time.Second, brings: step + time.Second, wantWait: 12 * step},
 		"one of a quiet node":        {pause: 12 * time.Second, brings: step + time.Second, onlyRounds: true, wantWait: 12 * step},
 		"a stream that stays behind": {pause: 12 * time.Second, brings: step, wantWait: drainPatience},
+		"a shard that is read":       {pause: 12 * time.Second, brings: step + time.Second, read: true},
 		"a brief pause":              {pause: time.Second, brings: step},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, plentyOfMemory, func(r *rig) {
 				r.startLive(busy, split)
+				if test.read {
+					defer r.Watch(keys.Set{split.Range}, 100, change.NoPrevious).Close()
+				}
 				ts := tso.Add(r.Now(), -test.brings)
 				bring := func() {
 					if ts = tso.Add(ts, test.brings); test.onlyRounds {

@@ -76,8 +76,7 @@ func (n *node) registerLocked(g grant) {
 		n.startPollLocked(s, g.ticket)
 		return
 	}
-	if n.drain.underWay(n.feed.estimatedNow()) {
-		n.awaitDrainLocked(s)
+	if n.drain.underWay(n.feed.estimatedNow()) && n.putOffLocked(s) {
 		return
 	}
 	liveUntil := s.checkpoint()
