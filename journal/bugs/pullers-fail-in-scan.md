@@ -88,3 +88,29 @@ So the stand-in itself stalls, probably because the pullers' logs saturate the o
 The last run's worst stream is merged by the puller that freezes. That freeze cost it 4.8 to 5.0 s on machine C, which leaves no slack, and was not traced.
 
 The release fails too. With seed 53201, in turn on one idle machine, the lag p99 was 4.4, **8.0** and **5.9** s for `f4bab5e9`, and 4.2, **6.6** and **8.1** s for `27a604b1`. The host's wait was under 20 s in all but the first. The disk was not watched.
+
+## Three peaks, traced
+
+On 32 idle cores we sampled the lag, the dirty pages, the disk and each process's CPU every second, and timed a small `fsync` of our own.
+
+**The kernel wrote the logs all at once.** They grow by 150 MB a second during the scan, and this machine lets dirty pages stand until they are a tenth of its memory.
+That came at 96 s, by chance soon after the kill. It then wrote 10 GB in five seconds, a sync took 186 ms in place of 3, and lag reached 3.0 s. That disk took 3 GB a second; that slower ones made the earlier peaks of 6 to 9 s is an inference.
+Scratch files are now written back a second after they grow, 4 MiB at a time. A first trial had the writers wait for that. It worked too, but a burst could then no longer outrun a slow disk.
+We had also suspected the deletion of the killed puller's log, which delayed no sync. The price is that files which live over a second now always reach the disk: 16 GB in 136 s, where it was 12.
+
+**A puller that woke took its heirs' slots.** We had not suspected this. It reads 12 s of backlog, meets the splits and moves in it, and registers those shards. Each catch-up holds a slot until the rest of the backlog is read.
+The heirs' own recoveries waited up to 2.4 s, and most subscriptions lagged. Now shards that no leg reads are not registered while their stream drains. The first form of that rule put off [those that are read too](#a-run-that-failed-beside-the-fix).
+
+**The plain stream pays mostly its consumer's own wait.** It is a second behind when its puller freezes, waits 3 s for a heartbeat, and rests 0.2 s. So it reaches the next puller 4.2 to 4.3 s behind.
+That one sends rows within 10 ms, leaves the frozen owner after 50 ms, and has sent the rest within 0.4 to 0.9 s. Nothing was changed. This peak alone makes a p99 of 3.6 to 3.9 s.
+
+| Build | Length | Seed | Host's wait | Slowest sync | Lag p99 | Longest lag: freeze | Waking | 92 to 112 s |
+|---|---|---|---|---|---|---|---|---|
+| `7c657011` | 136 s | 53201 | 66 s | **190 ms** | 4.1 s | 5.2 s | **3.9 s** | **3.0 s** |
+| Writers wait for writeback | 136 s | 53201 | 222 s | 10 ms | 3.8 s | 4.9 s | 2.2 s | 1.8 s |
+| Writeback behind them | 45 s | 53201, 53202, 53203 | 132, 32, 13 s | 10 ms | | 4.9, 4.7, 4.7 s | **4.0,** 2.0, 2.1 s | |
+| And no registration in a drain | Whole | 53201, 53301, 53302 | 159, 38, 12 s | 10, 10, 60 ms | 3.9, 3.7, 3.6 s | 4.96, 4.7, 4.7 s | 1.3, 1.3, 1.3 s | 1.9, 1.8, 1.9 s |
+
+One more short run, and one of `zone-lost`, failed because a line of our tracing panicked on short subscription names.
+
+**Tests.** `scratch.TestFilesLeaveNoDirtyPagesToTheKernel` and `feed.TestAStreamThatDrainsAfterAPauseTakesNoSlotOfItsNode`. The bug stays open for pullers that are short of CPU, which were not tried again.

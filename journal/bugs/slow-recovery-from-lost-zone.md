@@ -22,7 +22,17 @@ Two things prolong the lag where processors are short. Clients' transactions sta
 In the second, the machine was 93 to 96% busy for four seconds from the waking, and the kernel's share went from 16% to 48%. Every subscription that we sampled peaked then, at 2.6 to 5.1 s, and all were fresh three seconds later.
 A tenth of the size, on eight cores with room to spare, peaked at 1.8 s. So the shared machine is the likely cause, but only separate ones could prove it.
 
-**Open.** Left to try:
+**What fills the machine** is the stand-in. For four to six seconds from the waking, its twenty woken nodes took 10 to 16 of the 32 cores, three quarters of that in the kernel, while free memory fell by 12 GB. That is about what they owe their old streams.
+Under 5% of the machine was idle for most of that time. The two woken pullers took one or two cores each, and the four others no more than that, of the three that they may use. No sync took over 10 ms.
+
+| Run, with [the fixes for a waking puller](pullers-fail-in-scan.md#three-peaks-traced) | Host's wait | Idle before the waking | Longest lag from 92 s | Fresh by 77 s |
+|---|---|---|---|---|
+| Whole | 579 s | 29% | **10.4 s** | **No** |
+| Cut to 142 s | 5 s | 48% | 3.2 s | Yes |
+
+In the first, lag went on rising for some seconds after the nodes had calmed, which was not traced, and the newcomer was not live at 270 s.
+
+**Open.** Left to try, though none would free those cores:
 
 - A shard could keep its registration until it has a slot for the next, when many are regrouped at once.
 - A push of a long value's lock leaves a gap in its shard. One run counted 190.
