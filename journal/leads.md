@@ -123,6 +123,7 @@ Stalls and tests:
 
 - A convoy's leader waits for a follower with no deadline, in `isFollowed`. No stall could be made of it.
 - Sorters share memory and disk with no fairness.
+- Seen once: in `scan-stalls-quiet-shards.yaml` the plain stream [fell 14 s behind](bugs/pullers-fail-in-scan.md#a-run-that-failed-beside-the-fix), beginning before the scan.
 - A piece still waits for its consumer with a message in hand. `cluster wait` ignores `--sinks=only` processes.
 - **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.
 - Seen: after etcd was wiped under running pullers, none had exited in 75 s, though rows stopped at 58.

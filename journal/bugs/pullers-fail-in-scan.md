@@ -114,3 +114,18 @@ That one sends rows within 10 ms, leaves the frozen owner after 50 ms, and has s
 One more short run, and one of `zone-lost`, failed because a line of our tracing panicked on short subscription names.
 
 **Tests.** `scratch.TestFilesLeaveNoDirtyPagesToTheKernel` and `feed.TestAStreamThatDrainsAfterAPauseTakesNoSlotOfItsNode`. The bug stays open for pullers that are short of CPU, which were not tried again.
+
+### A run that failed beside the fix
+
+The table's whole runs had the rule's first form. With the final one, a run of 45 s on seed 53201 peaked at 4.6 s in the freeze and 1.3 s at the waking. These are the other scenarios, on three machines:
+
+| Scenario | Rule | Host's wait | Lag p99 |
+|---|---|---|---|
+| `larkspur`, seed 53303 | First form | 1,838 s | 1.08 s |
+| `scan-stalls-quiet-shards` | First form | 1,422 s | **Invalid:** it passed its wall limit |
+| The same | First form | 37 s | **13.5 s** |
+| The same | Neither fix | 2 s | 2.15 s |
+| The same, twice | Final | 21 and 38 s | 2.04 and 2.02 s |
+
+In the run of 13.5 s, the plain stream fell behind before the scan began and had caught up by 30 s. The median subscription stayed at 1.6 s.
+We narrowed the rule for that, but it may not have been the cause: in the last two runs no registration met a drain at all. So that failure is not traced.
