@@ -106,16 +106,16 @@ func (f *Feed) looksLong(s *shard, liveUntil, fromTS uint64) bool {
 
 // LongHistory reports whether the shard of key is so busy that reading its changes above ts would be long work for its node.
 func (f *Feed) LongHistory(key string, ts uint64) bool {
-	return f.isLiveAnd(key, func(s *shard) bool { return f.looksLong(s, f.Now(), ts) })
+	return f.isRegisteredAnd(key, func(s *shard) bool { return s.State() == live && f.looksLong(s, f.Now(), ts) })
 }
 
 // HasLargeLocks reports whether the open transactions in the shard of key hold over so many bytes, or too many to keep.
 func (f *Feed) HasLargeLocks(key string, bytes int64) bool {
-	return f.isLiveAnd(key, func(s *shard) bool { return s.rows.Shedding() || s.rows.Bytes() > bytes })
+	return f.isRegisteredAnd(key, func(s *shard) bool { return s.rows.Shedding() || s.rows.Bytes() > bytes })
 }
 
-// isLiveAnd calls holds with the mutex of the shard's node.
-func (f *Feed) isLiveAnd(key string, holds func(*shard) bool) bool {
+// isRegisteredAnd calls holds with the mutex of the shard's node.
+func (f *Feed) isRegisteredAnd(key string, holds func(*shard) bool) bool {
 	f.mu.Lock()
 	s := f.table.At(key)
 	n := f.nodes[s.route.Node]
@@ -125,7 +125,7 @@ func (f *Feed) isLiveAnd(key string, holds func(*shard) bool) bool {
 	}
 	n.lock()
 	defer n.unlock()
-	return s.State() == live && s.route.Node == n.id && holds(s)
+	return s.registered() && s.route.Node == n.id && holds(s)
 }
 
 // sendAloneLocked cancels a catch-up that has proved long, and has it sent again when its node has no queue.

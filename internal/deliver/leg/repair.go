@@ -139,7 +139,15 @@ func (r *repair) awaitDue(ctx context.Context) (due bool, _ error) {
 		}
 		r.takeSettled(settled.Swap(nil))
 	}
+	r.leaveKeysAhead()
 	return true, nil
+}
+
+// leaveKeysAhead leaves to a later repair the keys that are already as far as this one could bring them.
+func (r *repair) leaveKeysAhead() {
+	if behind := r.progress().Behind(r.ranges, r.highestResolved); len(behind) > 0 && r.highestResolved <= r.upTo {
+		r.ranges, r.pace = behind, newPace(r.leg, behind)
+	}
 }
 
 // takeSettled leaves to a later repair the keys that are not among settled.

@@ -223,3 +223,18 @@ func TestARepairLeavesToTheNextTheKeysThatWereNotSettled(t *testing.T) {
 		t.Errorf("with one settled, it reads %v up to %d", r.ranges, r.highestResolved)
 	}
 }
+
+func TestAPartialRepairDoesNotReadKeysThatAreFurtherOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 0, 1<<30, time.Second, 0)
+		from := now()
+		time.Sleep(10 * time.Second)
+		m.hold(shard('f'))
+		time.Sleep(10 * time.Second)
+		r := &repair{leg: &leg{service: service}, ranges: keys.NewSet(shard('b'), shard('f')), upTo: now(), stream: streamRunning}
+		r.sent.Store(&keys.Progress{TS: from, Ahead: keys.Timeline{{Range: shard('b'), TS: now() - 1}}})
+		if due, err := r.awaitDue(t.Context()); !due || len(r.ranges) != 1 || r.ranges[0] != shard('f') {
+			t.Errorf("it reads %v, with error %v", r.ranges, err)
+		}
+	})
+}
