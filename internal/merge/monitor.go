@@ -23,6 +23,8 @@ const (
 	pingRests = 5
 	// deadAfter is several missed heartbeats. It doubles with each leg that is lost, up to maxDeadAfter, in case a message needs longer.
 	deadAfter, maxDeadAfter = 3 * time.Second, 10 * time.Minute
+	// maxCrowdsPause is how much longer a leg waits for a puller with very many. If one pause had them all opened again, that would make the next.
+	maxCrowdsPause = 9 * time.Second
 )
 
 var errSilent = errors.New("the puller has gone silent")
@@ -197,16 +199,24 @@ func (h *legHealth) check() (lost, probe bool) {
 	defer h.mu.Unlock()
 	lostAfter := h.place.lostAfter
 	silent, stalled, sinceProbe, patience := h.watch.Silence(h.lastHeard, lostAfter), time.Since(h.lastProgress), time.Since(h.probed), h.patienceLocked()
+	keptFor := min(h.place.probeRest, maxCrowdsPause)
 	if h.lastHeard.Equal(h.opened) { // On a crowded puller it waits to be let in, and opening another would add to the crowd.
-		lostAfter += h.place.probeRest
+		lostAfter, keptFor = lostAfter+h.place.probeRest, 0
 	}
-	h.alarm.Reset(max(monitorInterval, patience-stalled, min(h.place.probeRest-sinceProbe, lostAfter-silent)))
+	untilDue := lostAfter - silent
+	if untilDue < 0 {
+		untilDue += keptFor
+	}
+	h.alarm.Reset(max(monitorInterval, patience-stalled, min(h.place.probeRest-sinceProbe, untilDue)))
 	switch {
 	case h.delivering && time.Since(h.lastHeard) > monitorInterval: // a wait for the consumer is not held against the leg
 		h.alarm.Stop()
 		h.blocked = true
-	case silent > lostAfter:
+	case silent > lostAfter+keptFor:
 		return true, false
+	case silent > lostAfter && sinceProbe > silent-lostAfter: // It may move, but to reopen it here would add to the crowd.
+		h.probed = time.Now()
+		return false, true
 	case sinceProbe < h.place.probeRest:
 	case h.warned, stalled >= patience && sinceProbe > min(stalled/8, maxProbeGap) || h.place.watched() && sinceProbe >= stallAfter:
 		h.probed, h.warned = time.Now(), false

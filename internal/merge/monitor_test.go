@@ -60,3 +60,21 @@ func TestALegThatRestsFromProbesStillLeavesASilentPuller(t *testing.T) {
 		c.wantLegsSoon(t, map[string]int{"b": 1})
 	})
 }
+
+func TestAPauseOfACrowdedPullerIsProbedBeforeItsLegsAreGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		crowded := place{probeRest: time.Minute, lostAfter: deadAfter}
+		h := newLegHealth(crowded, nil, func() {})
+		time.Sleep(time.Second)
+		h.delivered(true, crowded)
+		for i, step := range []struct {
+			wait        time.Duration
+			lost, probe bool
+		}{{deadAfter + monitorInterval, false, true}, {time.Second, false, false}, {maxCrowdsPause, true, false}} {
+			time.Sleep(step.wait)
+			if lost, probe := h.check(); lost != step.lost || probe != step.probe {
+				t.Errorf("look %d: lost %t, probe %t", i, lost, probe)
+			}
+		}
+	})
+}
