@@ -11,6 +11,7 @@ var (
 	expectedFailure = regexp.MustCompile(`KnownIssue\([\w.]+, "([\w-]+)"`)
 	indexedBug      = regexp.MustCompile(`\]\(([\w-]+)\.md\)`)
 	listedBug       = regexp.MustCompile(`journal/bugs/([\w-]+)\.md\)`)
+	namedScenario   = regexp.MustCompile("\\*\\*Scenario\\.\\*\\* `([^`]+)`")
 )
 
 func TestKnownIssuesAreThoseThatTestsExpectToFail(t *testing.T) {
@@ -21,13 +22,18 @@ func TestKnownIssuesAreThoseThatTestsExpectToFail(t *testing.T) {
 		slices.Sort(found)
 		return slices.Compact(found)
 	}
-	// No test asserts a speed.
 	_, all, _ := strings.Cut(readPage(t, "README.md"), "## Known issues")
-	untimed, _, _ := strings.Cut(all, "### Timing")
-	listed := names(listedBug, untimed)
-	tested := names(expectedFailure, shell{t: t, dir: repository}.ok(`grep -rh --include='*_test.go' KnownIssue .`))
-	if !slices.Equal(listed, tested) {
-		t.Errorf("the README lists\n%v\nand tests expect to fail on\n%v", listed, tested)
+	_, timed, _ := strings.Cut(all, "### Timing")
+	shown := names(expectedFailure, shell{t: t, dir: repository}.ok(`grep -rh --include='*_test.go' KnownIssue .`))
+	for _, name := range names(listedBug, timed) {
+		named := namedScenario.FindStringSubmatch(readPage(t, "journal/bugs/"+name+".md"))
+		if named != nil && readPage(t, named[1]) != "" && !slices.Contains(shown, name) {
+			shown = append(shown, name)
+		}
+	}
+	slices.Sort(shown)
+	if listed := names(listedBug, all); !slices.Equal(listed, shown) {
+		t.Errorf("the README lists\n%v\nand these have an expected failure or, for timing, a scenario:\n%v", listed, shown)
 	}
 	open, _, _ := strings.Cut(readPage(t, "journal/bugs/README.md"), "## Fixed")
 	if listed, indexed := names(listedBug, all), names(indexedBug, open); !slices.Equal(listed, indexed) {

@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug: who found it, how it showed, its cause, its fix and its test. An open one says what was tried, and what is left to try.
-Unless it is a matter of timing, it has a test that is expected to fail, marked with `testtool.KnownIssue`. [Leads](../leads.md) has what is only suspected, and [what broke](../what-broke.md) the earlier bugs.
+It has a test that is expected to fail, marked with `testtool.KnownIssue`, or else names its scenario and says why. [Leads](../leads.md) has what is only suspected, and [what broke](../what-broke.md) the earlier bugs.
 
 ## Open
 
@@ -20,7 +20,6 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 - [A brief lag on nearly full links](brief-lag-on-tight-links.md)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
-- [Behind a huge transaction, a shard's history is read again at once](history-read-again-behind-huge-transaction.md)
 - [Keys that begin with `r` and are written without pause lag with the size of their shard](busy-r-keys-lag-with-shard-size.md)
 - [A heavy stream that the puller merges is the first to fall behind](merged-stream-starves-first.md)
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
@@ -124,6 +123,7 @@ Unless it is a matter of timing, it has a test that is expected to fail, marked 
 
 ### Lag and the scan cap
 
+- [Behind a huge transaction, a shard's history was read again at once](history-read-again-behind-huge-transaction.md)
 - [Once its processors were full, a cluster with many consumers never recovered](overloaded-cluster-never-recovers.md)
 - [A scan that a DDL brought was overdue at once](ddl-scan-is-overdue-at-once.md)
 - [Lag goes on rising after a short outage of placement](placement-outage-lag.md)

@@ -6,6 +6,22 @@
 
 **Cause.** Not proven. The profile shows legs being opened, so one pause probably had them all given up as silent after 3 s, and opening them again made the next pause. The puller used under five of its cores, so it was not out of room.
 
-**Open.** It has not been worked on, nor measured again. Left to try: keep a silent leg while other legs on its connection are heard, and spread the reopening over time.
+**Partly fixed.** A leg was already kept while others on its connection were heard, but a pause silences them all. After 3 s a leg now probes, and moves if another puller would serve it.
+Otherwise it is kept for its rest between probes, which grows with the puller's legs, and for at most 9 s more.
 
-**Test.** No test asserts a speed. [The benchmark](../measurements.md#breadth-at-the-last-release) shows it.
+We stopped a puller of two cores for 3.5 s under 20,000 consumers, once for each build, on a busy machine:
+
+| | Worst lag | Until all were first fresh | Return |
+|---|---|---|---|
+| Before | 10.4 s | 73 s | 73 s |
+| After | 6.1 s | 88 s | 115 s |
+
+The last two columns have no such stop in them. One run cannot say whether their rise is a cost or the machine.
+
+**Cost.** A leg that a crowded puller has really lost is opened again up to 9 s later.
+
+**Open.** It was not measured again at 100,000, which needs a whole machine.
+
+**Test.** `merge.TestAPauseOfACrowdedPullerIsProbedBeforeItsLegsAreGivenUp`.
+
+**Scenario.** `test/breadth/small_test.go` has [the benchmark](../measurements.md#breadth-at-the-last-release). No small test can show this, since it takes the real cost of 100,000 streams.

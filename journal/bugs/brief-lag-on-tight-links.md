@@ -5,3 +5,5 @@
 **Open.** It is not traced. The time fits a puller that takes up its second copy again, after two minutes of rest.
 
 One later run, on four cores of a busy machine, stayed under 0.6 s from 100 s on. Its p99 was 1.1 s, with a peak of 1.8 s near 85 s. It kept its promises.
+
+**Scenario.** `scenarios/cases/tight-links.yaml`. No small test can show this, since it was seen once, and its cause is unknown.

@@ -26,3 +26,5 @@ Both follow from reading it; it was not played on limited links. Left to try: le
 bin/fairfeed-lab campaign scenarios/overload/campaign.yaml --seeds 82001-82200 --parallel 9
 bin/fairfeed-lab campaign --seeds 17472
 ```
+
+**Scenario.** `scenarios/overload/campaign.yaml`. No small test can show this, since it takes a host that withholds processors, and one seed in a hundred has it.

@@ -21,10 +21,13 @@ We had guessed only the first. Two trial builds, which were not committed, told 
 
 **Open.** Remembered routes are no use alone, and the second wait guards against lost rows. A puller that is cut off cannot see whether the store has collected history meanwhile, as the store still reaches placement.
 
-Left to try: take the cluster's GC hold as proof for as long as its last renewal lasts. The heir would have to know that the hold is still below its checkpoint, though a keeper beyond the partition may have raised it, or an operator [removed it](lost-etcd-leaves-hold.md).
-We chose the wait over that risk. [Second copies](../second-copies.md), which are now the default, avoid it wherever there is room for them.
+**The GC hold is no proof.** A hold is only advice: an application that calls the store client's GC sets the safepoint directly, and may do so for the first time during the partition.
+Take two runs that differ only in that. The heir hears nothing from placement in either, and its catch-up ends without an error in both. In one it lacks a change. So an heir that sends a watermark in the other sends a wrong one there.
 
-**Test.** No test asserts a speed. The first fails its `lag` checks, and the second passes:
+We built the best case for that rule, in which a hold always stands at the last safepoint that was read, and is trusted while placement is silent. The heir went on at once, and claimed history from 100 where the store had collected up to 150, with no gap.
+It was dropped. [Second copies](../second-copies.md), which are the default, avoid the wait wherever there is room for them.
+
+**Test.** `feed.TestACatchUpWithoutPlacement` expects the wait, and fails on that trial. Of these, the first fails its `lag` checks, and the second passes:
 
 ```sh
 bin/fairfeed-lab run scenarios/metadata-outage.yaml --set 'pullers.flags=[--hot-standby=no]'

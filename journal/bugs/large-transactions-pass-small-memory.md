@@ -26,3 +26,5 @@ At its peak, 26 MB were two blocks of the log, 16 a held catch-up, and 12 the sa
 Left to try, with both steps: cut a commit into several blocks, and free a held catch-up's rows as they are encoded. Until then, give it 256 MiB.
 
 **Test.** None of its own, since the peak falls on either side of the limit. `TestARowOfAThirdOfTheMemoryLimitFits` shows the same cause, and is expected to fail.
+
+**Scenario.** `scenarios/known/large-transactions-on-a-small-puller.yaml`. No small test can show this, since it depends on when the heap is collected.

@@ -8,3 +8,5 @@ To see it, give the small subscriptions of `scenarios/cases/gateway-beside-many-
 Each of the stream's messages waits for its connection's writer, and that for every other goroutine. [Idle subscriptions](../idle-subscriptions.md) has the trace, and what was tried.
 
 [Crowding](../crowding.md) shows no clear gain here. In alternate runs of 28 s on eight cores, the p99 was 4.9 and 3.2 s without it, and 3.3 and 4.3 s with it. Neither build fell behind without bound in those.
+
+**Scenario.** `scenarios/known/merged-stream-starves-first.yaml`. No small test can show this, since it comes of the order in which Go runs goroutines on full processors.

@@ -2,8 +2,15 @@
 
 **Found by** a model's review of the manual's caveats against the promises.
 
-**How it shows.** The others take a silent puller for dead after 10 s at most, and lend its slots again. If it still reaches a storage node, that node can see more scans than the cap.
+**How it showed.** The others took a silent puller for dead after 10 s at most, and lent its slots again. It did the same with theirs. So while a puller was cut off from its peers alone, a node could see twice the cap.
 
-**Cause.** The cap rests on [the pullers hearing each other](../../docs/internals/scheduler.md#slots-across-pullers). A storage node enforces none.
+**Cause.** The cap rests on [the pullers hearing each other](../../docs/internals/scheduler.md#slots-across-pullers). A storage node enforces none. A home divided the slots among the pullers that had a connection to it.
 
-**Open.** No fix has been tried since [the design](../scan-cap.md), and it has no expected failure yet.
+**Partly fixed.** It now divides them among the members that etcd lists. One whose connection broke while it was prompt is taken for dead, since its heirs need the slots, but only for 10 s. By then a dead one's entry has expired.
+
+**Cost.** If a puller dies while etcd is down, its share of the slots is idle from 10 s later until etcd returns.
+
+**Open.** Three excesses are left: reads that a silent puller still runs after 4 s, those 10 s if a firewall resets connections, and the share of one that has lost etcd as well.
+The others cannot tell a puller that froze with reads at a node from one whose machine is gone, and no node says what it is running. To count those reads for ever would stop every snapshot on a node whose slots a lost machine held.
+
+**Tests.** `slots.TestAHomeThatIsCutOffForGoodLendsOnlyItsShare` and `TestAPullerThatSeemsDeadAndStaysAMemberHasItsShareKept`. `TestTheCapCountsTheLongReadsOfASilentPuller` is expected to fail.

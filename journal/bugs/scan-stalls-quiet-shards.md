@@ -27,3 +27,5 @@ The last run also had [two rules that were dropped](../crowding.md#what-we-guess
 At full size all three pullers still gave up their second copies.
 
 **Test.** `TestAScanOfTinyShardsIsHeldToWhatTheProcessorsCanSpare` in `internal/schedule/headroom`, and `fairfeed-lab run scenarios/known/scan-stalls-quiet-shards.yaml`.
+
+**Scenario.** `scenarios/known/scan-stalls-quiet-shards.yaml`. No small test can show this, since it takes processors that are really full, and a large heap.

@@ -41,3 +41,5 @@ bin/fairfeed-lab campaign scenarios/overload/campaign.yaml --seeds 82001-82200
 bin/fairfeed-lab run scenarios/larkspur-chaos.yaml --set seed=2
 bin/fairfeed-lab run journal/scenarios/larkspur-chaos-tenth.yaml
 ```
+
+**Scenario.** `journal/scenarios/larkspur-chaos-tenth.yaml`. No small test can show this, since it takes minutes of overlapping faults, and only some seeds have it.

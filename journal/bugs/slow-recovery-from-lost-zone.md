@@ -43,3 +43,5 @@ No test asserts a speed. This shows it:
 ```sh
 bin/fairfeed-lab run scenarios/zone-lost.yaml
 ```
+
+**Scenario.** `scenarios/zone-lost.yaml`. No small test can show this, since it is the real time that a third of a large store's registrations take.

@@ -29,8 +29,19 @@ No other order of snapshots would mend that, so none was tried. Left to trace: w
 **What the status says.** Nearly all said "waiting for scan slots". [Three kinds of wait were misnamed](late-snapshot-names-wrong-cause.md), which is fixed.
 The time that is left is still far too low, often 2 s for a wait of 30. The forecast spreads shards over the nodes that led them at acceptance, and gives pages every slot. The manual says so.
 
-**Open.** More slots are the remedy. One thing is left to try: a snapshot keeps its subscription's place in line when it is sought again, so one that can never fit in the store's history starves later ones that could.
-In a later run of seed 70024 on four cores the line did move: about one snapshot finished in every 25 s, and four were left when the check's patience ended, at under five minutes. So it showed no wait of ten.
-Ordering by the seek instead [outlived them all](../checks.md#snapshots-that-outlast-history).
+**Fixed: the starvation.** A snapshot kept its subscription's place in line whenever it was sought again, so one that could never fit in the store's history starved later ones that could.
+A seek now adds the shards that it throws away to a count in the subscription's head. Once that passes the snapshot's own size, the snapshot goes to the back of the line.
+One unfinished try is always less than that, so a snapshot whose turn came just before its history went keeps its place.
 
-**Test.** None: what is left is a speed, which only those runs show.
+| Rejected | Why |
+|---|---|
+| Order by the seek | It [outlived them all](../checks.md#snapshots-that-outlast-history) |
+| Send back one that is first in line when it is sought | When all are outlived together, each that is sought seems to be first |
+
+**Cost.** Two fields in the head. The count rests on acknowledged progress, so a consumer that acknowledges nothing during its snapshot still keeps its place.
+
+**Open.** Too few slots still make snapshots wait, and more slots are the remedy. In a run of seed 70024 on four cores before the fix, about one snapshot finished in every 25 s, and four were left when the check's patience ended.
+
+**Test.** `catalog.TestASnapshotThatKeepsBeginningAgainLosesItsPlaceOnceItHasHadItsTurn`.
+
+**Scenario.** `scenarios/overload/campaign.yaml`. No small test can show this, since it is the real time that too few slots take. The seeds of the history check above are the surest way to see it.

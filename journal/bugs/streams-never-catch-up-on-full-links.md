@@ -27,3 +27,5 @@ We had guessed that the scan took the room. It had 2.5 million of the 120 millio
 ```sh
 taskset -c 0-3 bin/fairfeed-lab run scenarios/cases/faults-on-full-links.yaml
 ```
+
+**Scenario.** `scenarios/cases/faults-on-full-links.yaml`. No small test can show this, since it takes processors that are really full.
