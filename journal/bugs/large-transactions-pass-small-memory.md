@@ -27,4 +27,4 @@ Left to try, with both steps: cut a commit into several blocks, and free a held 
 
 **Test.** None of its own, since the peak falls on either side of the limit. `TestARowOfAThirdOfTheMemoryLimitFits` shows the same cause, and is expected to fail.
 
-**Scenario.** `scenarios/known/large-transactions-on-a-small-puller.yaml`. No small test can show this, since it depends on when the heap is collected.
+**Scenario.** `scenarios/known/large-transactions-on-a-small-puller.yaml`. No small test can show this, since it depends on when the heap is collected. The scenario has no previous values, and has not yet passed the limit: its peak was 123 MiB, and 125 with half the rows.

@@ -1,4 +1,4 @@
-# Transactions of 24 MB pass through a puller of 128 MiB while its shards' leaders move. Its peak is near the limit, and passes it in some runs.
+# Transactions of 24 MB pass through a puller of 128 MiB while its shards' leaders move. Its peak is near the limit.
 name: large-transactions-on-a-small-puller
 seed: 34
 duration_s: 45
