@@ -8,6 +8,8 @@
 
 **Fix.** A position shows whole tables, and [seals its exact ranges](../sealed-positions.md). Eight other things had such bounds, and that page says what became of each: clears, rewinds, plans, parts, layouts, statuses, and two kinds of error.
 
+An independent model-run test of that fix found a ninth. A change of parts in mid-snapshot cleared the rest of each table, from a withheld key on. It now clears and scans the whole table.
+
 **Cost.** A sealed position is about twice as long. A table with withheld rows that would span parts goes by hash, so each part reads all of it in a snapshot. Whoever lacks the key sends one table's rows again.
 
 **Test.** `tables.TestNoPositionHasTheKeyOfAWithheldRow`, `TestAMarkerInWithheldColumnsAndRowsNeverGetsOut` and `TestAConsumersTokenReadsNoLegOfANarrowedSubscription`. No shard of the stand-in begins inside such a table, so parts and rewinds have only `admission.TestNoPartBeginsInAnUncutRange` and `pipeline.TestRewindsShowNoWithheldKeyAndStillPrecedeEveryRepeat`.

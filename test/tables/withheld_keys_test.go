@@ -79,6 +79,10 @@ func TestNoPositionHasTheKeyOfAWithheldRow(t *testing.T) {
 	for name, midway := range map[string]func(*restartingConsumer){
 		"forgetful": func(c *restartingConsumer) { c.position = nil },
 		"imported":  func(c *restartingConsumer) { reimport(c, func(*fairfeedv1.ExportedSubscription) {}) },
+		"divided": func(c *restartingConsumer) {
+			f.expect(c.t, "fairfeed subscription change --parts 1 --force "+c.name)
+			c.position = nil
+		},
 		"keyless": func(c *restartingConsumer) {
 			reimport(c, func(sub *fairfeedv1.ExportedSubscription) { sub.PositionKey = nil })
 		},

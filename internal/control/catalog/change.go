@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // maxDivisionBytes bounds the spans that added keys bring, which an export must have room for beside the keys.
@@ -187,6 +188,9 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 		owed = owed.Union(progress.Owed)
 	}
 	if edit.divided && sub.hasConsumers() {
+		if sub.Rules().WithholdRows() { // The clear would begin at the key of any row.
+			owed = row.WidenAll(owed)
+		}
 		// A row that is still to come may be older than changes that a consumer has stored, so those cannot be left out of the replay.
 		unfinished := owed.Intersect(ranges).Subtract(edit.scan).Subtract(added)
 		edit.scan, edit.clear = edit.scan.Union(unfinished), edit.clear.Union(unfinished)
