@@ -47,6 +47,7 @@ func TestATransactionThatCannotBePushedHoldsOnlyItsOwnKeysAfterARestart(t *testi
 	call(tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
 		Mutations: []*kvrpcpb.Mutation{{Key: locked, Value: []byte("first")}}, PrimaryLock: locked, StartVersion: startTS, LockTtl: 3600_000,
 	})
+	commitTS := now() // A watermark may have passed its start before it took the lock.
 	// A new log begins near the subscriptions that are fresh.
 	puller.until("the transaction is old", func() bool { return tso.Sub(now(), startTS) > 15*time.Second })
 	sh.ok(`for name in b c d; do fairfeed subscription create $name --prefix a/ --start now; done`)
@@ -76,10 +77,10 @@ func TestATransactionThatCannotBePushedHoldsOnlyItsOwnKeysAfterARestart(t *testi
 	}
 	sh.ok(`put a/free other`)
 	expect("other")
-	if watermark > startTS {
-		t.Fatalf("the watermark %d has passed a transaction of %d", watermark, startTS)
+	if watermark >= commitTS {
+		t.Fatalf("the watermark %d has passed a transaction of %d", watermark, commitTS)
 	}
-	call(tikvrpc.CmdCommit, &kvrpcpb.CommitRequest{Keys: [][]byte{locked}, StartVersion: startTS, CommitVersion: startTS + 1})
+	call(tikvrpc.CmdCommit, &kvrpcpb.CommitRequest{Keys: [][]byte{locked}, StartVersion: startTS, CommitVersion: commitTS})
 	sh.ok(`put a/locked second`)
 	expect("other", "first", "second")
 }
