@@ -94,7 +94,10 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 	// Tables swap names, and so come under the condition. TRUE asks for every new one, whatever it looks like.
 	const create = `fairfeed subscription create --table 'shop.*' --columns '!/^c.*[0-3]$.*/' --where 'shop./[02468]$.*/: id < 3' `
 	lab.expect(t, create+`unlike; `+create+`all --where 'shop.*: TRUE'`)
-	model := narrowing{narrowed: map[int64]bool{}, departed: map[int64]bool{}, vacated: map[string]bool{}, heirs: map[*table]bool{}, held: map[*table]bool{}, alike: map[*table]bool{}}
+	model := narrowing{
+		narrowed: map[int64]bool{}, departed: map[int64]bool{}, held: map[*table]bool{}, alike: map[*table]bool{},
+		doubts: doubts{lastSeen: map[*table]table{}, holders: map[string][]table{}, columns: map[int64]bool{}},
+	}
 	fates := make([]map[string]fate, len(source.states))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -126,8 +129,6 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 
 var columnLeftOut, rowLeftOut = regexp.MustCompile(`c\d*[0-3]:\d+ `), regexp.MustCompile(`id:[345]\]`)
 
-var columnKept = regexp.MustCompile(`c\d*[4-9]:\d+ `)
-
 // narrowedTexts returns what can be judged of a copy, and what that should be.
 func narrowedTexts(copied, whole string, fates map[string]fate, holdsBack bool) (got, want string) {
 	of := func(line string) fate {
@@ -135,14 +136,14 @@ func narrowedTexts(copied, whole string, fates map[string]fate, holdsBack bool) 
 		return fates[name]
 	}
 	without := func(text string, goes func(line string) bool) string {
-		lines := slices.DeleteFunc(strings.Split(text, "\n"), goes)
-		for i, line := range lines {
-			if of(line).heir {
-				lines[i] = columnKept.ReplaceAllString(line, "")
+		return strings.Join(slices.DeleteFunc(slices.Sorted(strings.SplitSeq(text, "\n")), goes), "\n")
+	}
+	for _, fate := range fates {
+		for _, id := range fate.doubted {
+			if column := fmt.Sprint("c", id, ":"); !strings.Contains(copied, column) {
+				whole = regexp.MustCompile(column+`\d+ `).ReplaceAllString(whole, "")
 			}
 		}
-		slices.Sort(lines)
-		return strings.Join(lines, "\n")
 	}
 	got = without(copied, func(line string) bool { return holdsBack && of(line).alike && !of(line).held })
 	return got, without(columnLeftOut.ReplaceAllString(whole, ""), func(line string) bool {
@@ -151,17 +152,60 @@ func narrowedTexts(copied, whole string, fates map[string]fate, holdsBack bool) 
 }
 
 // fate says that a table is under the condition, that it has looked like one that is, and that it is surely held back for that.
-// An heir's columns may be withheld ones under new names.
-type fate struct{ narrowed, alike, held, heir bool }
+type fate struct {
+	narrowed, alike, held bool
+	// doubted columns must be right in every row, or be in none.
+	doubted []int64
+}
+
+// doubts follows the columns that may be withheld ones under new names, since they came while their table was outside the rules.
+type doubts struct {
+	lastSeen map[*table]table
+	// holders has, in order, the tables that have given up each name.
+	holders map[string][]table
+	columns map[int64]bool
+}
+
+func (d doubts) mayBeWithheld(column int64) bool { return column%10 <= 3 || d.columns[column] }
+
+// enter takes a table that is recovered, or moved into the rules.
+func (d doubts) enter(t *table) {
+	last, isShadow := d.lastSeen[t], false
+	for _, holder := range d.holders[t.name] {
+		sentOnlyKey := len(holder.columns) > 0 && len(slices.DeleteFunc(slices.Clone(holder.columns), d.mayBeWithheld)) == 0
+		isShadow = holder.id != t.id && (isShadow || sentOnlyKey && holder.id < t.id)
+	}
+	lostOne := slices.ContainsFunc(last.columns, func(id int64) bool { return d.mayBeWithheld(id) && !slices.Contains(t.columns, id) })
+	for _, id := range t.columns {
+		d.columns[id] = d.columns[id] || isShadow || lostOne && !slices.Contains(last.columns, id)
+	}
+}
+
+// step takes the tables that were within the rules before it, and all that there are now.
+func (d doubts) step(before map[*table]table, after []*table) {
+	for t, former := range before {
+		if d.lastSeen[t] = former; t.name != former.name || t.database != shop || !slices.Contains(after, t) {
+			d.holders[former.name] = append(d.holders[former.name], former)
+		}
+	}
+	for _, t := range after {
+		if _, stays := before[t]; !stays && t.database == shop {
+			d.enter(t)
+		}
+	}
+}
+
+func (d doubts) of(t *table) []int64 {
+	return slices.DeleteFunc(slices.Clone(t.columns), func(id int64) bool { return !d.columns[id] })
+}
 
 // narrowing follows the condition for names that end in an even digit.
 type narrowing struct {
 	narrowed map[int64]bool
 	// departed has the tables that have left the rules, and that a new one still looks like.
-	departed map[int64]bool
-	// vacated has the names of the tables that have sent only their key. heirs have come into the rules under one of those.
-	vacated            map[string]bool
-	alike, held, heirs map[*table]bool
+	departed    map[int64]bool
+	alike, held map[*table]bool
+	doubts      doubts
 }
 
 // step has the source take one, and returns the tables' fates by name.
@@ -172,10 +216,7 @@ func (n narrowing) step(source *source) map[string]fate {
 		if t.database != shop {
 			continue
 		}
-		if !slices.ContainsFunc(t.columns, func(id int64) bool { return id%10 > 3 }) {
-			n.vacated[t.name] = true
-		}
-		if before[t] = (table{id: t.id, name: t.name, partitions: slices.Clone(t.physical())}); len(t.columns) == 0 { // Tables share no column but the key.
+		if before[t] = (table{id: t.id, name: t.name, columns: slices.Clone(t.columns), partitions: slices.Clone(t.physical())}); len(t.columns) == 0 { // Tables share no column but the key.
 			mayHold, holds = mayHold || was[t.id] || n.alike[t], holds || was[t.id] && !n.alike[t]
 			if was[t.id] || n.alike[t] {
 				originals[t] = t.id
@@ -183,6 +224,7 @@ func (n narrowing) step(source *source) map[string]fate {
 		}
 	}
 	source.step()
+	n.doubts.step(before, source.tables)
 	for t, id := range originals {
 		if t.id != id || t.database != shop || !slices.Contains(source.tables, t) {
 			n.departed[id] = true
@@ -202,8 +244,8 @@ func (n narrowing) step(source *source) map[string]fate {
 				n.narrowed[t.id], n.alike[t] = n.narrowed[t.id] || was[other.id], n.alike[t] || wasAlike[owner]
 			}
 		}
-		n.heirs[t] = n.heirs[t] || !stays && n.vacated[t.name]
-		fates[t.name] = fate{n.narrowed[t.id], n.alike[t], n.held[t], n.heirs[t]}
+		delete(n.departed, t.id)
+		fates[t.name] = fate{n.narrowed[t.id], n.alike[t], n.held[t], n.doubts.of(t)}
 	}
 	return fates
 }

@@ -23,7 +23,7 @@ const unknownID = -1
 
 func (t *Tracer) noteOutline(table *fairfeedv1.Table) {
 	last := t.rules.lineage.Tables[table.Id]
-	if last == nil || last.SeenTs > t.ts {
+	if len(last.GetAliases()) == 0 || last.SeenTs > t.ts {
 		return
 	}
 	var names strings.Builder

@@ -33,23 +33,47 @@ func (l *lineage) addRename(id int64, rename *catalogv1.Rename) bool {
 // noteRename takes a table that gives up its name at this step.
 func (t *Tracer) noteRename(table *fairfeedv1.Table) {
 	l, names := t.rules.lineage, namesOf(table)
-	withholds := func(alias *catalogv1.Alias) bool {
-		return (isHold(alias) || alias.ColumnId != 0) && alias.SinceTs < t.ts
-	}
-	if slices.ContainsFunc(l.Tables[table.Id].GetAliases(), withholds) {
+	if withheldBefore(l.Tables[table.Id], t.ts) || t.vacated[names] {
+		t.vacated[names] = true
 		rename := &catalogv1.Rename{Ts: t.ts, Database: names[0], Name: names[1], Held: t.rules.ofLocked(table, t.ts-1).isHeld(), Excluded: t.rules.excludes(names)}
 		t.learned = l.addRename(table.Id, rename) || t.learned
 	}
 }
 
+func withheldBefore(table *catalogv1.TableLineage, ts uint64) bool {
+	return slices.ContainsFunc(table.GetAliases(), func(alias *catalogv1.Alias) bool {
+		return (isHold(alias) || alias.ColumnId != 0) && alias.SinceTs < ts
+	})
+}
+
+// vacated returns the names that tables are recorded to have given up.
+func (l *lineage) vacated() map[[2]string]bool {
+	names := make(map[[2]string]bool)
+	for _, table := range l.Tables {
+		for _, rename := range table.Renames {
+			names[[2]string{rename.Database, rename.Name}] = true
+		}
+	}
+	return names
+}
+
 // predecessor returns the last table that gave up a table's name before ts, and whose shadow table that may be. It may return nil.
 func (l *lineage) predecessor(table *fairfeedv1.Table, ts uint64) (last *catalogv1.TableLineage) {
 	names, lastTS := namesOf(table), uint64(0)
+	var sentTS uint64 // It is no shadow table of those that had the name before it was last sent under that.
+	for _, own := range l.Tables[table.Id].GetRenames() {
+		if own.Ts < ts && !own.Held && names == [2]string{own.Database, own.Name} {
+			sentTS = own.Ts
+		}
+	}
 	for _, other := range l.Tables {
 		before, _ := findRename(other.Renames, ts)
 		for i, rename := range other.Renames[:before] {
+			if rename.Ts < sentTS || names != [2]string{rename.Database, rename.Name} {
+				continue
+			}
 			isLater := cmp.Or(cmp.Compare(rename.Ts, lastTS), cmp.Compare(other.Outline.GetId(), last.GetOutline().GetId())) > 0
-			if isLater && other.Outline != nil && names == [2]string{rename.Database, rename.Name} && !isNamesake(table, other, before-i) {
+			if isLater && other.Outline != nil && withheldBefore(other, rename.Ts) && !isNamesake(table, other, before-i) {
 				last, lastTS = other, rename.Ts
 			}
 		}

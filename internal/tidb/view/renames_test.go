@@ -130,3 +130,25 @@ func TestANewColumnWithAnUndoneOnesIDIsSentButNotOneThatAFlashbackBrings(t *test
 		}
 	}
 }
+
+func TestWhichColumnsATableHasWhenItComesBack(t *testing.T) {
+	for name, c := range map[string]struct{ trail, want string }{
+		"had the name since": {"> 1 t a b; 1 t a b >; > 2 t a x; 2 t a x >; > 2 t a x", "t2*"},
+		"wider":              {"> 1 t a c b; 1 t a c b >; > 2 t a c x; 2 t a c x >; > 2 t a c x", "t3*"},
+		"swapped names":      {"> 1 t a b, > 2 u a x; 1 t a b > 1 u a b, 2 u a x > 2 t a x; 2 t a x >; > 2 t a x", "t2* u1"},
+		"had it earlier":     {"> 1 t a c x; 1 t a c x >; > 2 t a c b; 2 t a c b >; > 1 t a c x", "t2*"},
+		"after a stand-in":   {"> 1 t a c b; 1 t a c b >; > 3 t a c; 3 t a c > 3 u a c; > 2 t a c x", "t2* u2"},
+		"may be converted":   {"> 1 t a b; 1 t a b >; > 1 t a x=3", "t1*"},
+	} {
+		for stored := 1; stored < len(trailOf(c.trail)); stored++ {
+			trail := trailOf(c.trail)
+			trail[len(trail)-1].Changes[0].Snapshot = true
+			rules := acceptedAt(t, "!b*", trail)
+			rules.Retrace(TrailOf(trail[:stored]))
+			resumed := Step{TS: trail[stored-1].TS, Changes: listing(present(TrailOf(trail[:stored]))...).Changes}
+			if got := copyAfter(reopened(t, "!b*", rules), append([]Step{resumed}, trail[stored:]...)); got != c.want {
+				t.Errorf("%s, resumed after step %d: the copy has %q, want %q", name, stored, got, c.want)
+			}
+		}
+	}
+}

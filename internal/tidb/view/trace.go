@@ -29,6 +29,8 @@ type Tracer struct {
 	// departed has, of each family, the last original that went. It may be copied where it is not followed, or may have been already.
 	departed originals
 	tables   map[int64]*fairfeedv1.Table
+	// vacated has the names that a table has given up while it withheld something. Their later holders are recorded too.
+	vacated map[[2]string]bool
 	// ts is that of the last step, and learned says that the lineage has gained by it.
 	start, ts      uint64
 	begun, learned bool
@@ -74,9 +76,10 @@ func (t *Tracer) Take(step Step) (learned bool) {
 // begin makes up for the DDLs that no trail has had, as when their history is gone: it compares the tables with those last seen.
 func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 	l := t.rules.lineage
+	t.vacated = l.vacated()
 	byID, unknown := make(map[int64]*fairfeedv1.Table), make(map[[2]string]*fairfeedv1.Table)
 	for _, c := range created {
-		if byID[c.After.Id] = c.After; l.Tables[c.After.Id] == nil && t.ts > l.TracedTs {
+		if byID[c.After.Id] = c.After; len(l.Tables[c.After.Id].GetAliases()) == 0 && t.ts > l.TracedTs {
 			unknown[namesOf(c.After)] = c.After
 		}
 	}
