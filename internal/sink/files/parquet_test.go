@@ -59,6 +59,14 @@ func (f fixture) largestFooter(rows, valueBytes int) (footerBytes uint32) {
 	return footerBytes
 }
 
+func TestLargeRowsGetFewRowGroups(t *testing.T) {
+	for _, group := range writeParquet(t, 32, 1<<20) {
+		if group.NumRows() < 4 {
+			t.Errorf("a row group ends after %d rows of 1 MiB", group.NumRows())
+		}
+	}
+}
+
 func TestAFileOfLargeRowsKeepsFewGroupsBounds(t *testing.T) {
 	if kept := parquetFixture(t, "").largestFooter(32, 1<<20); kept > 4<<20 {
 		t.Errorf("%d MiB were kept until the file's end", kept>>20)
