@@ -109,13 +109,12 @@ Sinks:
 
 - If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
 - A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed.
-- Raw keys in Debezium with no watermarks get no deletes of [rows from before their topic](bugs/unsnapshotted-topic-keeps-truncated-rows.md). For tables, an export lacks the position that an unacknowledged seek has left, and a sink that has never run knows of no such rows.
+- For [rows from before their topic](bugs/unsnapshotted-topic-keeps-truncated-rows.md), an export lacks the position that an unacknowledged seek has left, and a sink that has never run knows of no such rows.
 - Seen once: a file sink's late uploads stay unlisted.
 - The name of a partial index's condition was not checked against TiDB.
 
 Tables that are held back:
 
-- Seen: with seed 14, `TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL` finds a column missing. It may have been added while its table was outside the rules and lost a withheld one, which is as intended.
 - A store's own error text is passed on in statuses, and may have the key of a withheld row.
 - Seen twice, with seeks and `MODIFY COLUMN`: a PostgreSQL replica stopped, and asked for a table's rows again since a column was converted. That may be as intended.
 

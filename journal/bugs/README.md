@@ -53,10 +53,13 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A topic's readers keep earlier rows that neither it nor the store shows](topics-readers-keep-unknown-rows.md)
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
 
 ### PostgreSQL, files and their readers
 
+- [A replica misses an emptying if the sink writes both sample rows meanwhile](emptying-slips-past-samples.md)
+- [A replica does not notice a backup that is as new as its last acknowledgement](restore-past-acknowledgement-goes-unseen.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -720,6 +723,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A position has the primary key of a withheld row](position-has-withheld-key.md)
 - [A replay from before an exclusion sent the table's copies](replay-forgets-exclusion.md)
 - [A column that was renamed in an unfollowed shadow table got out of a narrow table](only-column-renamed-in-shadow.md)
+- [A recovered table lost columns that it had been sending](recovered-table-loses-columns.md)
 - [An exclusion with a full-width `！` sent its table or column](fullwidth-bang-sends-excluded-table.md)
 - [After a flashback, the next column was withheld in the place of an undone one](flashback-hides-next-column.md)
 

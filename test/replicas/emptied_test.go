@@ -2,10 +2,12 @@ package replicas
 
 import (
 	"database/sql"
+	"fmt"
 	"strings"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -31,6 +33,22 @@ var emptiedCases = map[string]func(*replica){
 		commit()
 		sinktest.Must(r, <-done)
 		r.expectEmptied()
+	},
+
+	"a delete that the sink's update of both samples waits for": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(1, 1), t.put(2, 2), t.put(3, 3))
+		commit, done := r.hold("DELETE FROM @.t"), make(chan error, 1)
+		go func() { done <- r.try(at(20, update(t.put(1, 1), t.put(1, 7)), update(t.put(3, 3), t.put(3, 9)))) }()
+		r.awaitStatement("(INSERT|REPLACE)", done)
+		commit()
+		sinktest.Must(r, <-done)
+		r.deliver(at(21))
+		var wrong error
+		if rows := must(r.ask(r.db, allRows)); rows != "1:7 2:2 3:9" && must(r.ask(r.db, shownWatermark)) != "0" {
+			wrong = fmt.Errorf("it has %s under a watermark", rows)
+		}
+		testtool.KnownIssue(r.T, "emptying-slips-past-samples", wrong)
 	},
 
 	"a truncation that waits for another part than the lead": func(r *replica) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -55,6 +56,29 @@ var restoreCases = map[string]func(*replica){
 		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)), ddl(22, t, wide), at(23, wide.put(2, 2, 2)))
 		r.deliver(at(muchLater))
 		r.expectWhole("1:1: 2:2:2")
+	},
+
+	"they do so too if nothing has been acknowledged since": func(r *replica) {
+		t := r.plain(2, "t")
+		r.load([]table{r.plain(1, "other")})
+		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
+		r.part.AckedTS = createdTS
+		stop := r.try(at(muchLater))
+		testtool.KnownIssue(r.T, "restore-past-acknowledgement-goes-unseen", stop)
+		sinktest.Stops(r, stop, "already has rows")
+	},
+
+	"a swap that was never acknowledged is not repeated under a watermark": func(r *replica) {
+		t, spare := r.plain(1, "t"), r.plain(2, "spare")
+		r.load([]table{t, spare}, t.put(1, 1), spare.put(2, 2))
+		r.restoreProgressAfter(ddl(20, t, t.renamed("spare"), spare, spare.renamed("t")))
+		r.part.AckedTS = createdTS
+		r.deliver(at(muchLater))
+		var wrong error
+		if rows := must(r.ask(r.db, allRows)); rows != "2:2" && must(r.ask(r.db, shownWatermark)) != "0" {
+			wrong = fmt.Errorf("it has %s under a watermark", rows)
+		}
+		testtool.KnownIssue(r.T, "restore-past-acknowledgement-goes-unseen", wrong)
 	},
 
 	"a table whose name the sink never had stays": func(r *replica) {

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
@@ -156,6 +157,37 @@ func TestACopyFromBeforeItsTopicLosesTheRowsThatGo(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test.play(k.takeOver(t, name, test.rest, test.flags))
+		})
+	}
+}
+
+func TestATruncationDeletesInheritedRowsThatTheStoreNoLongerShows(t *testing.T) {
+	t.Parallel()
+	k := startTopics(t)
+	for name, hide := range map[string]func(takeover){
+		"skipped": func(c takeover) {
+			c.ask("pause", "")
+			c.run("DELETE FROM b WHERE n > 9")
+			c.ask("seek", "--force --to now")
+			c.ask("resume", "")
+		},
+		"narrowed": func(c takeover) { c.ask("change", "--force --changes-only --where 'n <= 9'") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := k.takeOver(t, name, "{table}", "")
+			hide(c)
+			hidden := must(c.store.GetTimestamp(t.Context()))
+			await(t, "the sink acknowledges that", func() bool {
+				return must(c.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})).CheckpointTs >= hidden
+			})
+			c.run("TRUNCATE b")
+			c.awaitSink(t, name, c.landed())
+			var wrong error
+			if got, want := canalCopy(t, slices.Concat(c.earlier, c.records(t, name+"."))), c.canalRows(); len(got) != len(want) {
+				wrong = fmt.Errorf("the copy has %d rows, and the source %d", len(got), len(want))
+			}
+			testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", wrong)
 		})
 	}
 }

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,17 +13,47 @@ import (
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
+
+func readLostHistory(context.Context, map[int64]uint64, func(*peerv1.ReadDeliveredResponse) error) error {
+	return status.Error(codes.OutOfRange, "history is gone")
+}
+
+// silence returns an error if the sink has neither stopped nor told its readers anything.
+func (f fixture) silence(stop error) error {
+	if destination.IsPermanent(stop) {
+		return nil
+	}
+	if must(f, stop); len(f.records()) > 0 {
+		return nil
+	}
+	return errors.New("readers keep the rows that they had before the topic")
+}
+
+func TestInheritedRowsWhoseHistoryIsGoneDoNotStayInSilence(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.CreateTopic("orders", 1, nil), f.openAt(1, "{table}?").list(newDefinition(5, "orders")))
+	w := f.openAt(1, "{table}?")
+	w.part.ReadDelivered = readLostHistory
+	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", f.silence(w.list()))
+}
+
+func TestAClearReachesDebeziumsKeysFromBeforeTheTopic(t *testing.T) {
+	f := newFixture(t)
+	w := f.begin(debezium, 8, func(part *destination.Part) {
+		part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
+	})
+	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", f.silence(w.Clear(prefix("k"), 0)))
+}
 
 func TestInheritedRowsWhoseHistoryIsGoneStopATakeover(t *testing.T) {
 	f := newFixture(t)
 	open := func(rest string) *tableWriter {
 		w := f.openAt(1, rest)
-		w.part.ReadDelivered = func(context.Context, map[int64]uint64, func(*peerv1.ReadDeliveredResponse) error) error {
-			return status.Error(codes.OutOfRange, "history is gone")
-		}
+		w.part.ReadDelivered = readLostHistory
 		return w
 	}
 	ofTiCDC := `{"id":0,"database":"shop","table":"a","pkNames":["id"],"isDdl":false,"type":"INSERT","data":[{"id":"1"}]}`
