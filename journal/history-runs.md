@@ -246,11 +246,15 @@ For `f4bab5e9`, copy `lab/history` and `lab/proc` into its tree and build the ch
 | Build | Seeds | Result |
 |---|---|---|
 | `f4bab5e9`, with today's client | 120001 to 120003 | **All broke `errors` and `delivered`,** since the protocols differ, and one `fenced`. Two broke `replica` too, over plain gRPC |
-| `f4bab5e9`, with its own | 120001 to 120006 | **All six broke `replica`,** 20 times in all, and nothing else: 13 copies lacked rows, 3 had wrong values, and 4 had not got a rescan |
+| `f4bab5e9`, with its own | 120001 to 120006 | **All six broke `replica`,** 20 times in all, and nothing else. Two of those look like the check's own fault below |
+| The same, with that fault mended | The same | **All six broke `replica`,** and nothing else: 14 streams' copies lacked rows, 3 had wrong values, and 8 had not got a rescan |
 | Shortly before `ba908fa5` | 120001 to 120006 | Five passed. **120006 broke `resume`,** with [a heartbeat before `Opened`](bugs/heartbeat-before-opened.md) |
 | `ba908fa5`, with `etcd` and `edits` too, and three subscriptions | 122001, 122015, 122017, 122023, 122051 | All passed. Each lost PD's etcd, under [the stricter rules](checks-reviewed.md#the-checks-that-were-restored) |
 | Near `f0cdaac2` | 120007 to 120018 | Eleven passed. **120013 broke `replica`,** by the check's fault |
 | The same, with the flags of `make test-faults` | 9101 three times, and 3 with `all,-tables` twice | All passed. One run of 3 was fresh only once the writers had stopped |
+| `d72c53d9`, on other cores | 121001 to 121100 | 98 passed. **121056 and 121095 broke `replica`,** by the same fault of the check |
+| `47657fab`, with `--duration 60s` | 123001 to 123008 | All passed |
+| The same, with only `--extras all,behind` | 124001 | Passed |
 | `ba908fa5`, reading new ids 20 ms late, with only `--extras tables` | 31 | Broke `complete` and `replica`, [as it should](history-of-tables.md#that-it-can-fail) |
 
-In 120013 a seek skipped the `ADD COLUMN` of a column with no default. The manual gives it NULL where `Tables` has no `added_value`, and the check's copy gave it nothing. The record passes with that mended.
+In 120013, 121056 and 121095 a seek skipped the `ADD COLUMN` of a column with no default. The manual gives it NULL where `Tables` has no `added_value`, and the check's copy gave it nothing. The three records pass with that mended.
