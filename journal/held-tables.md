@@ -32,7 +32,7 @@ A consumer sees the end of a hold as a rename into the rules, with a scan. The l
 A look-alike that is there when the rules are set may be a shadow table in mid-copy. If it would show withheld columns, the rules are refused until they name it. For withheld rows that would refuse too much: the manual's `billing`, and the removal of any one shard. Two more facts narrow it.
 
 - **Age.** TiDB's ids only rise, so a shadow table has a higher one than its original.
-- **Rows.** A copy has its original's values under the same keys. The twin's first eight rows are looked up, and compared in the columns that both define alike. One match makes it a copy, since gh-ost's may lag.
+- **Rows.** A copy has its original's values under the same keys. The twin's first eight rows are looked up, and compared in the columns that both define alike. One match makes it a copy, since gh-ost's may lag. So does a quarter of [a wider sample](bugs/stale-copy-passes-for-own.md).
 
 | The twin's rows | It is younger | It is older |
 |---|---|---|

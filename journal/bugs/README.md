@@ -73,6 +73,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 
+### Security
+
+- [A copy is sent if most of its original's rows have changed since](changed-copy-passes-for-own.md)
+
 ## Fixed
 
 ### Following the store
@@ -726,6 +730,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A recovered table lost columns that it had been sending](recovered-table-loses-columns.md)
 - [An exclusion with a full-width `！` sent its table or column](fullwidth-bang-sends-excluded-table.md)
 - [After a flashback, the next column was withheld in the place of an undone one](flashback-hides-next-column.md)
+- [A column with an undone one's id was withheld once it was renamed](renamed-reused-column-vanishes.md)
+- [A start in the past sent a shadow table that had since been dropped](past-start-sends-dropped-shadow.md)
+- [A copy was sent once its original's first rows had changed](stale-copy-passes-for-own.md)
 
 ### The project's own tests
 

@@ -8,6 +8,6 @@
 
 **Fix.** An ordinary DDL that adds a column under an id with aliases records that this name is another column's. Ending the aliases when a column goes was not built, since a flashback can also bring a withheld column back.
 
-**Cost.** If the new column is renamed, it is withheld again until a rule lists it. So is one that was added in history that is gone. `describe` names both.
+**Cost.** A column that was added in history that is gone is withheld until a rule lists it. `describe` names it.
 
 **Test.** `view.TestANewColumnWithAnUndoneOnesIDIsSentButNotOneThatAFlashbackBrings`.

@@ -1,11 +1,15 @@
 package tables
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 // onlineAlter is what pt-online-schema-change and gh-ost do, under names that neither would choose.
@@ -32,6 +36,17 @@ func (n narrowed) expect(script string, want ...string) {
 	n.lab.expect(n.t, "n="+n.database+`; sub() { fairfeed subscription $1 $n "${@:2}"; }; create() { sub create --table "$n.*" "$@"; }
 		consume() { s=0; fairfeed consume $n --ack --take-over --until now >$n.out 2>&1 || s=$?; cat $n.out; if grep SECRET $n.out; then exit 1; fi; return $s; }
 		`+script, want...)
+}
+
+// leak returns an error if a create is accepted, and its stream has a secret.
+func (n narrowed) leak(create string) error {
+	n.t.Helper()
+	found := filepath.Join(n.t.TempDir(), "found")
+	n.expect(`{ ` + create + ` && (consume) | grep SECRET; } >` + found + ` || true`)
+	if secrets := must(os.ReadFile(found)); strings.Contains(string(secrets), "SECRET") {
+		return fmt.Errorf("it sends %s", secrets)
+	}
+	return nil
 }
 
 func TestWhatIsWithheldStaysSo(t *testing.T) {
@@ -84,6 +99,38 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.expect(`sub change --force --where "$n.users: tenant = 1" --remove-table $n.shadow; consume`, `"bo"`)
 			n.commit("RENAME TABLE users TO former, shadow TO users")
 			n.expect(`consume; sub delete --force; ! create --where "$n.users: tenant = 1"`, `"ann"`, `"former": it looks like a copy`)
+		},
+		"dropped": func(n narrowed) {
+			n.run("CREATE TABLE shadow LIKE users; INSERT INTO shadow SELECT * FROM users; CREATE TABLE notes (line TEXT); INSERT INTO notes VALUES ('goes on')")
+			past := fmt.Sprint(n.landed())
+			n.commit("DROP TABLE shadow")
+			for _, rule := range []string{`--table "!$n.users"`, `--columns "$n.users: id"`} {
+				n.expect(`create `+rule+` --snapshot --start `+past+`; consume; sub delete --force`, "goes on")
+				n.expect(`create `+rule+`; sub seek --force --snapshot --to `+past+`; consume; sub delete --force`, "goes on")
+			}
+		},
+		"masked": func(n narrowed) {
+			n.run("CREATE TABLE sample LIKE users; INSERT INTO sample SELECT * FROM users")
+			past := fmt.Sprint(n.landed())
+			n.commit("UPDATE sample SET ssn = NULL")
+			n.expect(`! create --table "!$n.users" --snapshot --start `+past, `"sample": it looks like a copy`)
+			n.expect(`create --table "!$n.users"; ! sub seek --force --snapshot --to `+past, `"sample": it looks like a copy`)
+			n.expect(`sub change --force --remove-table $n.sample; sub seek --force --snapshot --to ` + past + `; consume`)
+		},
+		"stale": func(n narrowed) {
+			n.run("CREATE TABLE shard LIKE users")
+			for id := 3; id <= 40; id++ {
+				n.run(fmt.Sprintf("INSERT INTO users VALUES (%d, 1, 'n%[1]d', 'SECRET'); INSERT INTO shard VALUES (%[1]d, 1, 'n%[1]d', 'open')", id))
+			}
+			n.commit("UPDATE users SET ssn = 'open' WHERE id = 40")
+			n.expect(`create --table "!$n.users"; consume; sub delete --force`, "open")
+			n.run("DROP TABLE shard; CREATE TABLE backup LIKE users; INSERT INTO backup SELECT * FROM users")
+			for _, statement := range []string{"UPDATE users SET tenant = 7 WHERE id <= 12", "DELETE FROM users WHERE id <= 35"} {
+				n.commit(statement)
+				n.expect(`! create --table "!$n.users"`, `"backup": it looks like a copy`)
+			}
+			n.commit("UPDATE users SET tenant = 8")
+			testtool.KnownIssue(n.t, "changed-copy-passes-for-own", n.leak(`create --table "!$n.users"`))
 		},
 		"twins": func(n narrowed) {
 			n.commit("CREATE TABLE staff LIKE users; ALTER TABLE staff PARTITION BY HASH (id) PARTITIONS 3; INSERT INTO staff VALUES (2, 2, 'cy', 'open'), (5, 2, 'di', 'open')")

@@ -43,14 +43,35 @@ func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, 
 	if err := parsed.Accept(trail, rules.Tables, earlier); err != nil {
 		return nil, invalidIf(err)
 	}
-	refusal, err := parsed.CheckCopies(ctx, func(ctx context.Context, span keys.Range) (key, value []byte, _ error) {
-		return s.cfg.FirstRow(ctx, span, trail[len(trail)-1]().TS, false)
-	})
-	if err != nil {
-		return nil, status.Errorf(codes.Unavailable, "cannot tell whether some table is a copy of a withheld one: %v", err)
+	if err := s.checkCopies(ctx, parsed, trail[len(trail)-1]().TS); err != nil {
+		return nil, err
+	}
+	if len(former.Tables) == 0 && ts < trail[len(trail)-1]().TS {
+		if err := s.checkPast(ctx, parsed, trail, ts); err != nil {
+			return nil, err
+		}
 	}
 	lineage, err = parsed.Lineage()
-	return lineage, invalidIf(cmp.Or(refusal, err))
+	return lineage, invalidIf(err)
+}
+
+func (s *Service) checkCopies(ctx context.Context, rules *view.Rules, ts uint64) error {
+	refusal, err := rules.CheckCopies(ctx, func(ctx context.Context, span keys.Range) (key, value []byte, _ error) {
+		return s.cfg.FirstRow(ctx, span, ts, false)
+	})
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "cannot tell whether some table is a copy of a withheld one: %v", err)
+	}
+	return invalidIf(refusal)
+}
+
+// checkPast refuses to begin at ts, before a subscription was created, if some table was a copy then.
+func (s *Service) checkPast(ctx context.Context, rules *view.Rules, trail view.Trail, ts uint64) error {
+	if trail[0]().TS > ts { // It begins now, or the catalog will say that this history is gone.
+		return nil
+	}
+	rules.DoubtPast(trail, ts)
+	return s.checkCopies(ctx, rules, ts)
 }
 
 func checkSize(kept []string, added ...[]string) error {
@@ -172,7 +193,11 @@ func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uin
 		}
 	}
 	parsed.Date(max(sub.ID, sub.Edition))
-	parsed.Retrace(trail)
+	if parsed.Retrace(trail); ts < sub.ID {
+		if err := s.checkPast(ctx, parsed, trail, ts); err != nil {
+			return err
+		}
+	}
 	return s.cfg.Catalog.KeepLineage(ctx, sub, parsed)
 }
 

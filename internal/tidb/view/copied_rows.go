@@ -1,9 +1,12 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math/big"
 	"slices"
+	"sort"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +21,8 @@ import (
 const (
 	// comparedRows has a margin for those that have changed since a lagging shadow table got them.
 	comparedRows = 8
+	// maxProbes bounds the search for a twin's further rows. Together, those searches take another maxReads at most.
+	maxProbes = 128
 	// A twin that is beyond maxReads counts as one whose rows cannot be compared.
 	maxReads, readsAtOnce = 40_000, 32
 )
@@ -26,7 +31,11 @@ const (
 type FirstRow func(context.Context, keys.Range) (key, value []byte, _ error)
 
 // doubt is a twin that new rules would send, and a table like it whose rows they begin to withhold.
-type doubt struct{ twin, original view }
+type doubt struct {
+	twin, original view
+	// past says that the twin has passed already, so only its earlier rows can tell against it.
+	past bool
+}
 
 // origin says where a twin's rows are from.
 type origin int
@@ -56,7 +65,7 @@ func (d *doubter) add(v view, wasSent bool) {
 			continue
 		}
 		for _, original := range d.familyOf(first, wasSent) {
-			next := doubt{v, original}
+			next := doubt{twin: v, original: original}
 			if !next.mayBeShadow() && first.isHeld() { // An excluded table that is the younger is mostly the other's scratch copy.
 				break
 			}
@@ -79,15 +88,36 @@ func (d *doubter) familyOf(first view, onlyNew bool) []view {
 	return d.members[f][0]
 }
 
-// CheckCopies must follow Accept. It refuses the rules if they would send withheld rows through a table that is there already.
+// DoubtPast takes a time on a trail, before the rules were set, at which a stream will begin. A twin may have had other rows then.
+func (r *Rules) DoubtPast(trail Trail, ts uint64) {
+	tables := present(trail[:sort.Search(len(trail), func(i int) bool { return trail[i]().TS > ts })])
+	doubts := &doubter{rules: r, former: r, originals: newOriginals(), members: make(map[*family][2][]view)}
+	for _, table := range tables {
+		doubts.originals.put(r.of(table))
+	}
+	r.doubts = nil
+	for _, table := range tables {
+		if v := r.of(table); !v.isHeld() && !r.excludes(namesOf(table)) {
+			doubts.add(v, false)
+		}
+	}
+	for i := range r.doubts {
+		r.doubts[i].past = true
+	}
+}
+
+// CheckCopies must follow Accept or DoubtPast. It refuses the rules if they would send withheld rows through a table that is there already.
 func (r *Rules) CheckCopies(ctx context.Context, firstRow FirstRow) (refusal, err error) {
-	origins, reads := make([]origin, len(r.doubts)), 0
+	origins, reads, readsPerRow := make([]origin, len(r.doubts)), 0, 0
+	for _, d := range r.doubts {
+		readsPerRow += d.readsPerRow()
+	}
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(readsAtOnce)
 	for i, d := range r.doubts {
-		if reads += comparedRows * (1 + len(keysOf(d.original.table))); reads <= maxReads {
+		if reads += comparedRows * d.readsPerRow(); reads <= maxReads {
 			reading.Go(func() (err error) {
-				origins[i], err = d.compare(ctx, firstRow)
+				origins[i], err = d.compare(ctx, firstRow, min(maxProbes, maxReads/readsPerRow))
 				return err
 			})
 		}
@@ -96,7 +126,7 @@ func (r *Rules) CheckCopies(ctx context.Context, firstRow FirstRow) (refusal, er
 		return nil, err
 	}
 	for i, d := range r.doubts {
-		if origins[i] == copiedRows || origins[i] == unknownRows && d.mayBeShadow() {
+		if origins[i] == copiedRows || origins[i] == unknownRows && d.mayBeShadow() && !d.past {
 			return d.twin.errorf("it looks like a copy of %q.%q, whose rows are withheld; name it in a rule of its own, "+
 				"with --table or --add-table to send it whole, with ! or --remove-table to leave it out, or with --where, which may be TRUE for a pattern",
 				d.original.table.Database, d.original.table.Name), nil
@@ -105,38 +135,96 @@ func (r *Rules) CheckCopies(ctx context.Context, firstRow FirstRow) (refusal, er
 	return nil, nil //nolint:nilnil // Both are errors.
 }
 
-// compare looks for the twin's first rows in the original.
-func (d doubt) compare(ctx context.Context, firstRow FirstRow) (origin, error) {
+func (d doubt) readsPerRow() int { return 1 + len(keysOf(d.original.table)) }
+
+// compare looks for the twin's rows in the original. It is a copy if one of its first rows is there, or else a quarter of
+// those of a wider sample whose keys are: among so many, two shards may have a row in common by chance.
+func (d doubt) compare(ctx context.Context, firstRow FirstRow, probes int) (origin, error) {
 	ours, theirs := sharedColumns(d.twin.table, d.original.table), sharedColumns(d.original.table, d.twin.table)
 	if ours == nil || theirs == nil {
 		return unknownRows, nil
 	}
-	found, buffer := unknownRows, new(row.Buffer)
-	for rest, left := keysOf(d.twin.table), comparedRows; len(rest) > 0 && left > 0; {
-		key, value, err := firstRow(ctx, rest[0])
-		if err != nil {
-			return unknownRows, err
-		} else if key == nil {
-			rest = rest[1:]
-			continue
+	sameKeys, sameRows, buffer := 0, 0, new(row.Buffer)
+	lookUp := func(span keys.Range) ([]byte, error) {
+		key, value, err := firstRow(ctx, span)
+		if err != nil || key == nil {
+			return nil, err
 		}
-		found, rest, left = ownRows, rest.After(keys.Next(string(key))), left-1
 		_, handle, _ := row.SplitKey(key)
 		for _, partition := range keysOf(d.original.table) {
 			same := partition.Start + string(handle)
 			otherKey, otherValue, err := firstRow(ctx, keys.Range{Start: same, End: keys.Next(same)})
 			if err != nil {
-				return unknownRows, err
+				return nil, err
 			} else if otherKey == nil {
 				continue
 			}
+			sameKeys++
 			a, errA := ours.Decode(buffer, key, value)
 			if b, errB := theirs.Decode(buffer, otherKey, otherValue); errA != nil || errB != nil || slices.EqualFunc(a, b, row.Value.Equal) {
-				return copiedRows, nil
+				sameRows++
+			}
+		}
+		return key, nil
+	}
+	found, rest := unknownRows, keysOf(d.twin.table)
+	for left := comparedRows; len(rest) > 0 && left > 0; {
+		switch key, err := lookUp(rest[0]); {
+		case err != nil:
+			return unknownRows, err
+		case sameRows > 0:
+			return copiedRows, nil
+		case key == nil:
+			rest = rest[1:]
+		default:
+			found, rest, left = ownRows, rest.After(keys.Next(string(key))), left-1
+		}
+	}
+	sameKeys = 0
+	err := sample(rest, probes, lookUp)
+	if sameRows > 0 && 4*sameRows >= sameKeys {
+		found = copiedRows
+	}
+	return found, err
+}
+
+// sample gallops through each range and then bisects its way to the last key, since the store can only be asked for a range's first.
+// It begins with the last range, since a purge takes the first.
+func sample(set keys.Set, probes int, first func(keys.Range) (key []byte, _ error)) error {
+	for _, span := range slices.Backward(set) {
+		// Keys count as numbers that are as wide as the first one.
+		var last, stride *big.Int
+		for width, passedEnd := 0, false; probes > 0; {
+			probes--
+			key, err := first(span)
+			if err != nil {
+				return err
+			}
+			if width = cmp.Or(width, len(key)); key == nil && last == nil {
+				break
+			}
+			at := new(big.Int).SetBytes(slices.Concat(key, make([]byte, width))[:width])
+			switch {
+			case last == nil:
+				last, stride = at, big.NewInt(1)
+			case key == nil:
+				passedEnd, stride = true, stride.Rsh(stride, 1)
+			case passedEnd:
+				last, stride = at, stride.Rsh(stride, 1)
+			default:
+				last, stride = at, stride.Lsh(stride.Sub(at, last), 1)
+			}
+			for ; stride.Sign() > 0; stride.Rsh(stride, 1) {
+				if span.Start = string(new(big.Int).Add(last, stride).Bytes()); span.Start < span.End {
+					break
+				}
+			}
+			if stride.Sign() <= 0 {
+				break
 			}
 		}
 	}
-	return found, nil
+	return nil
 }
 
 // sharedColumns returns a decoder of the columns that a copy from other would have unchanged. It is nil unless such a copy would have the same keys.

@@ -181,15 +181,23 @@ func (l *lineage) hasHolds(table *fairfeedv1.Table) bool {
 	return slices.ContainsFunc(l.Tables[table.Id].GetAliases(), isHold)
 }
 
-// transientBy returns the ids of a trail's tables that had come and gone by ts, and left no successor.
-func transientBy(trail Trail, ts uint64) map[int64]bool {
-	transient := make(map[int64]bool)
+// transientBy returns the ids of a trail's tables that had come and gone by ts, and left no successor. It also returns the names in use at ts.
+func transientBy(trail Trail, ts uint64) (transient map[int64]bool, lasting map[[2]string]bool) {
+	transient, lasting = make(map[int64]bool), make(map[[2]string]bool)
 	for step := range trail.backward() {
+		if step.TS > ts {
+			continue
+		}
 		for _, c := range step.Changes {
-			if step.TS <= ts && c.Before != nil {
+			if _, changesLater := transient[c.After.GetId()]; c.After != nil && !changesLater {
+				lasting[namesOf(c.After)] = true
+			}
+		}
+		for _, c := range step.Changes {
+			if c.Before != nil {
 				transient[c.Before.Id] = c.After == nil || transient[c.After.Id]
 			}
 		}
 	}
-	return transient
+	return transient, lasting
 }

@@ -176,3 +176,21 @@ func TestAnExclusionHoldsInAReplayFromBeforeItWasSet(t *testing.T) {
 		}
 	}
 }
+
+func TestATableThatIsGoneWhenTheRulesAreSetMayBeACopy(t *testing.T) {
+	for name, c := range map[string]struct{ rules, trail, want string }{
+		"shadow of excluded":  {"||!shop.cards", "> 1 cards a b, > 2 next a b, > 3 notes c; 2 next a b >, 3 notes c >", "notes1"},
+		"older than excluded": {"||!shop.tmp", "> 1 t a b, > 2 tmp a b; 1 t a b >", "t2"},
+		"leftover":            {"shop.t: !b", "> 1 old a b, > 2 t a b; 1 old a b >", "t1"},
+		"replaced twin":       {"|shop.t: a = 1", "> 1 t a b, > 2 twin a b; 2 twin a b >; > 3 twin a b", "t2 twin2"},
+	} {
+		rules, _ := parse(c.rules)
+		none, _ := parse("")
+		if err := rules.Accept(TrailOf(trailOf(c.trail)), nil, none); err != nil {
+			t.Fatal(name, err)
+		}
+		if got := copyAfter(reopened(t, c.rules, rules), trailOf(c.trail)[:1]); got != c.want {
+			t.Errorf("%s: the stream begins with %q, want %q", name, got, c.want)
+		}
+	}
+}

@@ -116,10 +116,13 @@ func TestEndlessSwapsDoNotGrowTheLineage(t *testing.T) {
 func TestANewColumnWithAnUndoneOnesIDIsSentButNotOneThatAFlashbackBrings(t *testing.T) {
 	const text = "!b*"
 	for steps, want := range map[string]string{
-		"> 1 t a; 1 t a > 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x":                    "t2",
-		"> 1 t a; 1 t a > 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x; 1 t a x > 2 t a x": "t2",
-		"> 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x":                                   "t1",
-		"> 1 t a b; 1 t a b > 1 t a b c; 1 t a b c > 1 t a b; 1 t a b > 1 t a x=3 y=4":  "t1",
+		"> 1 t a; 1 t a > 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x":                                         "t2",
+		"> 1 t a; 1 t a > 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x; 1 t a x > 2 t a x":                      "t2",
+		"> 1 t a; 1 t a > 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x; 1 t a x > 1 t a y; 1 t a y > 1 t a z":   "t2",
+		"> 1 t a; 1 t a > 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x; 1 t a x > 1 t a b; 1 t a b > 1 t a z":   "t1",
+		"> 1 t a; 1 t a > 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x; 1 t a x > 1 t a b2; 1 t a b2 > 1 t a x": "t1",
+		"> 1 t a b; 1 t a b > 1 t a; 1 t a > 1 t a x":                                                        "t1",
+		"> 1 t a b; 1 t a b > 1 t a b c; 1 t a b c > 1 t a b; 1 t a b > 1 t a x=3 y=4":                       "t1",
 	} {
 		trail := trailOf(steps)
 		trail[2].Changes[0].Replaced = true // the flashback

@@ -234,17 +234,10 @@ func (r *Rules) asOf(table *fairfeedv1.Table, ts uint64) view {
 func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
 	own := r.named(namesOf(table))
 	v := view{table: table, rules: slices.Clone(own), groups: [][]*rule{own}, keysOnly: r.keysOnly}
-	var reused []int64
+	reused := r.lineage.reusedIDs(table, min(ts, r.ts))
 	for _, alias := range r.lineage.Tables[table.Id].GetAliases() {
 		switch {
-		case alias.SinceTs > ts:
-		case alias.Reused:
-			isIt := func(c *fairfeedv1.Column) bool {
-				return c.Id == alias.ColumnId && strings.EqualFold(c.Name, alias.Name)
-			}
-			if alias.SinceTs <= r.ts && slices.ContainsFunc(table.Columns, isIt) {
-				reused = append(reused, alias.ColumnId)
-			}
+		case alias.SinceTs > ts, alias.Reused, alias.SinceTs < reused[alias.ColumnId]:
 		case alias.ColumnId != 0:
 			if v.columnAliases == nil {
 				v.columnAliases = make(map[int64][]string)
@@ -276,10 +269,23 @@ func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
 			}
 		}
 	}
-	for _, id := range reused {
-		delete(v.columnAliases, id)
-	}
 	return v
+}
+
+// reusedIDs returns, for the columns that have the id of an undone one by ts, when they were added.
+func (l *lineage) reusedIDs(table *fairfeedv1.Table, ts uint64) (since map[int64]uint64) {
+	for _, alias := range l.Tables[table.Id].GetAliases() {
+		isIt := func(c *fairfeedv1.Column) bool {
+			return c.Id == alias.ColumnId && strings.EqualFold(c.Name, alias.Name)
+		}
+		if alias.Reused && alias.SinceTs <= ts && slices.ContainsFunc(table.Columns, isIt) {
+			if since == nil {
+				since = make(map[int64]uint64)
+			}
+			since[alias.ColumnId] = alias.SinceTs
+		}
+	}
+	return since
 }
 
 // Agree reports whether former rules gave table the same columns and rows. They may or may not have known of its later names.

@@ -37,6 +37,8 @@ type Tracer struct {
 	// Of the tables from before settledTS, only the transient are taken for copies.
 	settledTS uint64
 	transient map[int64]bool
+	// lasting has the names that tables have at settledTS.
+	lasting map[[2]string]bool
 }
 
 // NewTracer returns one that awaits a trail that begins at start.
@@ -106,13 +108,23 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 			t.depart(id)
 		}
 	}
-	var added []*fairfeedv1.Table
+	var added, byAge []*fairfeedv1.Table
 	for _, id := range slices.Sorted(maps.Keys(byID)) {
-		if names := namesOf(byID[id]); l.HighestId != 0 && id > l.HighestId && unknown[names] != nil && !t.rules.excludes(names) {
+		switch names := namesOf(byID[id]); {
+		case l.HighestId != 0 && id > l.HighestId && unknown[names] != nil && !t.rules.excludes(names):
 			added = append(added, byID[id])
-		} else {
+		case t.rules.excludes(names) || t.transient[id] && !t.lasting[names] && !t.rules.speaksFor(names):
+			byAge = append(byAge, byID[id])
+		default:
 			t.note(byID[id])
 		}
+	}
+	// Whoever set the rules could not see a table that was gone. It is no copy of an excluded one that is younger.
+	for _, table := range byAge {
+		if !t.rules.excludes(namesOf(table)) {
+			t.suspect(table)
+		}
+		t.note(table)
 	}
 	// Originals go first. Their ids do not say which they are, since TRUNCATE gives a new one.
 	slices.SortStableFunc(added, func(a, b *fairfeedv1.Table) int {
@@ -144,6 +156,7 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 		case c.Before != nil:
 			t.carry(c.Before, c.After, 0)
 			t.noteReusedIDs(c)
+			t.renameReused(c)
 			t.retireTwin(c, changes)
 		case last.GetGone() && last.SeenTs < t.ts && last.Outline != nil: // It is back, and may have been altered meanwhile.
 			t.carry(last.Outline, c.After, last.HighestColumnId)
@@ -186,6 +199,20 @@ func (t *Tracer) noteReusedIDs(c *fairfeedv1.TableChange) {
 		isEarlier := func(alias *catalogv1.Alias) bool { return alias.ColumnId == column.Id && alias.SinceTs < t.ts }
 		if len(c.Before.Columns)+len(added) == len(c.After.Columns) && slices.ContainsFunc(t.rules.lineage.Tables[c.After.Id].GetAliases(), isEarlier) {
 			t.add(c.After, &catalogv1.Alias{ColumnId: column.Id, Name: strings.ToLower(column.Name), SinceTs: t.ts, Reused: true})
+		}
+	}
+}
+
+// renameReused follows such a column to its next name, unless it was withheld under the last.
+func (t *Tracer) renameReused(c *fairfeedv1.TableChange) {
+	reused := t.rules.lineage.reusedIDs(c.Before, t.ts)
+	if c.Replaced || len(reused) == 0 {
+		return
+	}
+	before := t.rules.ofLocked(c.Before, t.ts)
+	for origin, column := range origins(c.Before, c.After, noneConverted) {
+		if since := reused[origin.Id]; since != 0 && origin.Id == column.Id && before.leftOutAs(origin) == "" {
+			t.add(c.After, &catalogv1.Alias{ColumnId: column.Id, Name: strings.ToLower(column.Name), SinceTs: since, Reused: true})
 		}
 	}
 }
@@ -289,7 +316,7 @@ func (t *Tracer) note(table *fairfeedv1.Table) {
 // Retrace learns all that a trail says, in both directions, for the streams that will begin anywhere on it.
 func (r *Rules) Retrace(trail Trail) {
 	t := NewTracer(r, trail[0]().TS)
-	t.transient = transientBy(trail, t.settledTS)
+	t.transient, t.lasting = transientBy(trail, t.settledTS)
 	for step := range trail.Steps() {
 		t.Take(step)
 	}
