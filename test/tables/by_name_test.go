@@ -112,4 +112,8 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 	seek(0)
 	seek(0)
 	catchUp("two seeks past a truncation")
+
+	swap()
+	must(im.api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "shop", Rolling: true}))
+	catchUp("a seek with a snapshot past a swap")
 }

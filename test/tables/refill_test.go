@@ -57,7 +57,9 @@ func TestNoPurgeGoesWithoutItsScan(t *testing.T) {
 		},
 		"lost": func(t *testing.T, c refillCase) {
 			c.begin("all")
-			for _, remedy := range [][]string{{"--rescan-table lost.a"}, {"--remove-table lost.a --add-table lost.b", "--add-table lost.a"}} {
+			c.ask("change", "--add-table lost.b") // It looks like a copy of a. No remedy may name it.
+			c.same()
+			for _, remedy := range [][]string{{"--rescan-table lost.a"}, {"--remove-table lost.a", "--add-table lost.a"}} {
 				c.ask("pause", "")
 				check(t, c.DeleteTopic("lost.all"))
 				for _, flags := range remedy {

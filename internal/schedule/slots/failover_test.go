@@ -31,18 +31,32 @@ func TestLostBorrowersSlotsReturn(t *testing.T) {
 func TestNextHomeTakesOverRunningTasks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 2)
+	c[0].page(nodeHomedAt(c[1], c[2], c[0])).await(t) // so both will see its streams break
+	c[0].page(nodeHomedAt(c[2], c[1], c[0])).await(t)
+	outliveHome(t, c, c[0].stop)
+}
+
+func TestAHomeThatNeverBorrowedIsSucceededOnceItIsNoMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	outliveHome(t, c, func() {
+		c[0].stop()
+		announce(c[1:], 0)
+	})
+}
+
+// outliveHome has two pullers borrow all of a node's slots from the first, which then ends.
+func outliveHome(t *testing.T, c []*puller, end func()) {
 	node := nodeHomedAt(c...)
 	next := c[1]
 	if slots.HomeOf(node, []string{c[1].addr, c[2].addr}) != next.addr {
 		next = c[2]
 	}
-	c[0].page(nodeHomedAt(c[1], c[2], c[0])).await(t) // so both will see its streams break
-	c[0].page(nodeHomedAt(c[2], c[1], c[0])).await(t)
 	running := c[1].page(node).await(t)
 	c[2].page(node).await(t)
 	waiting := c[2].page(node)
 
-	c[0].stop()
+	end()
 	next.awaitLent(t, node, 2, 1)
 	running.Release()
 	waiting.await(t)

@@ -141,6 +141,8 @@ func TestWhichColumnsATableHasWhenItComesBack(t *testing.T) {
 		"swapped names":      {"> 1 t a b, > 2 u a x; 1 t a b > 1 u a b, 2 u a x > 2 t a x; 2 t a x >; > 2 t a x", "t2* u1"},
 		"had it earlier":     {"> 1 t a c x; 1 t a c x >; > 2 t a c b; 2 t a c b >; > 1 t a c x", "t2*"},
 		"after a stand-in":   {"> 1 t a c b; 1 t a c b >; > 3 t a c; 3 t a c > 3 u a c; > 2 t a c x", "t2* u2"},
+		"older namesake":     {"> 1 u a x, > 2 t a b; 1 u a x >; 2 t a b >; > 1 t a x", "t2*"},
+		"late namesake":      {"> 1 t a b; 1 t a b > 1 u a b; 1 u a b > 1 v a b; 1 v a b >; > 2 t a x", "t2*"},
 		"may be converted":   {"> 1 t a b; 1 t a b >; > 1 t a x=3", "t1*"},
 	} {
 		for stored := 1; stored < len(trailOf(c.trail)); stored++ {
