@@ -123,11 +123,11 @@ Stalls and tests:
 - A convoy's leader waits for a follower with no deadline, in `isFollowed`. No stall could be made of it.
 - Sorters share memory and disk with no fairness.
 - Seen once: in `scan-stalls-quiet-shards.yaml` the plain stream [fell 14 s behind](bugs/pullers-fail-in-scan.md#a-run-that-failed-beside-the-fix), beginning before the scan.
-- A piece still waits for its consumer with a message in hand. `cluster wait` ignores `--sinks=only` processes.
+- A piece still waits for its consumer with a message in hand.
 - **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.
 - Seen: after etcd was wiped under running pullers, none had exited in 75 s, though rows stopped at 58.
 - Seen: each DDL that needs a scan cost about 1 s of a catch-up, so 40 took 46 s and not 6. With rows of 3 MB and a disk of 64 MiB, one stream was still catching up 100 s after the faults.
-- With a change of rules pending, a stream waits for the definitions before `Opened`, with no heartbeat.
+- With a change of rules pending, a stream waits for the definitions before `Opened`, with no heartbeat. The released API promises that `Opened` comes first, so none was added. A retry now goes on where the last try was.
 - Seen once, at a load of 200: the SQL front could not commit for two minutes at its start, with an empty error, which is how its client reports a timeout at PD.
 - Seen once, at a load of 450: five tests of file sinks gave up after two minutes, one with no acknowledgement while it said `delivering`. A stalled disk is likely, and not shown. They now print their sinks' stacks.
 - Seen once: `TestARowThatNoStreamCanCarryStopsTheSink` failed with a reset connection, and then passed ten runs.

@@ -18,7 +18,8 @@ func newClusterWaitCommand() *cobra.Command {
 		Use:   "wait",
 		Short: "Wait until the next puller may be restarted",
 		Long: `Wait until the cluster has settled: every puller reaches the store and etcd, has its
-share of the keys, and has registered all the second copies that it has room for.`,
+share of the keys, and has registered all the second copies that it has room for.
+Some process must also be running each sink that is not paused.`,
 		Example: "  systemctl restart fairfeed && fairfeed cluster wait --limit 30m",
 		Args:    takes(0),
 	}

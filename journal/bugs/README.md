@@ -153,6 +153,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Streams that hold up others
 
+- [One subscription's expired position gave healthy streams `UNAVAILABLE`](expired-position-fails-other-streams.md)
 - [A slow peek never got past a large row while memory was short](slow-peek-never-passes-large-row.md)
 - [Under API v2, a consumer that owed far more of one key than the disk holds never caught up](hot-key-outgrows-the-disk.md)
 - [One open transaction stopped a busy rolling snapshot of other shards](open-transaction-stops-portions.md)
@@ -645,6 +646,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Statuses and alerts
 
+- [`cluster wait` returned while no process ran a sink](cluster-wait-ignores-sinks.md)
 - [A heartbeat that etcd refused left no trace](failed-heartbeat-is-not-logged.md)
 - [A polled shard did not name its hung node](hung-poll-says-context-canceled.md)
 - [A replica that lacked rows said that it was delivering](emptied-replica-fires-no-alert.md)

@@ -28,5 +28,6 @@ Probing was tried on a bare socket. The server fills the worker's window with wh
 
 The kernel opens a window only once much of it is free, and the worker's own buffers hide more. So a limit of 10 s would displace all four, and three would go on writing old rows over the spare's.
 Only a sign of life that the worker sends can tell them apart. Workers that follow the manual of `f4bab5e9` owe none.
+It sets no lowest rate of acknowledgements, so a deadline for them would displace a worker that stores its rows once a minute. Ending the stream with code 14 asks for a sign, but a slow worker sees that only after the rows in its buffers. Neither was built.
 
 **Tests.** `TestASpareSucceedsAFrozenHTTPWorker` is expected to fail. The two beside it cover the table.

@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 
 	"github.com/tikv/client-go/v2/util/codec"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
@@ -203,5 +205,29 @@ func TestReadersAtManyPositionsAllGetEveryDDL(t *testing.T) {
 			})
 		}
 		readers.Wait()
+	})
+}
+
+func TestAnExpiredPositionFailsNobodyElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, answer := &commenter{tables: 1}, make(chan struct{})
+		s := store.serve(t, 40)
+		s.config.Read = func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error {
+			if <-answer; ts == 1 {
+				return status.Error(codes.OutOfRange, "gone")
+			}
+			return store.read(ctx, set, ts, snapshot, take)
+		}
+		ask := func(ts uint64, want codes.Code) {
+			if _, err := s.Definitions(t.Context(), []string{"*.*"}, ts); status.Code(err) != want {
+				t.Errorf("at %d it says %v", ts, err)
+			}
+		}
+		go ask(1, codes.OutOfRange)
+		synctest.Wait()
+		go ask(lastDDL, codes.OK)
+		synctest.Wait()
+		close(answer)
+		synctest.Wait()
 	})
 }

@@ -221,6 +221,8 @@ func (s *Service) step(ctx context.Context, from, to uint64) (*known, error) {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		case f.resolved() < from && f.history.From == from && code(f.err) == codes.OutOfRange:
 			return nil, f.err
+		case code(f.err) == codes.OutOfRange && f.history.From < min(from, s.config.Now()):
+			// It had gone back for another position. The next one begins later.
 		case code(f.err) != codes.Canceled && s.checkTables(f.history.From) == nil || s.life.Err() != nil:
 			return nil, status.Errorf(codes.Unavailable, "cannot read TiDB's definitions: %s", status.Convert(f.err).Message())
 		}

@@ -171,3 +171,30 @@ func TestAStreamThatHasGivenUpItsLegsIsStillConnected(t *testing.T) {
 		t.Error("it counts as having no consumer")
 	}
 }
+
+// unplacedSinks has no process that runs them.
+type unplacedSinks struct{ patientSinks }
+
+func (unplacedSinks) WhyWaiting(*catalog.Subscription, int) string { return "no process runs sinks" }
+
+func (unplacedSinks) Status(*catalog.Subscription) []*fairfeedv1.SinkStatus {
+	return []*fairfeedv1.SinkStatus{{State: fairfeedv1.SinkStatus_WAITING}}
+}
+
+func TestAClusterIsNotSettledWhileNoProcessRunsASink(t *testing.T) {
+	w := newWorld(t)
+	w.cfg.Sinks = patientSinks{}
+	must(w.create(snapshotOf("orders", 10)))
+	must(w.cfg.Catalog.SetSink(w.ctx, w.cfg.Catalog.Cached("orders"), "file:///orders"))
+	if reason := w.unplacedSink(); reason != "" {
+		t.Fatalf("at first it waits for %s", reason)
+	}
+	w.cfg.Sinks = unplacedSinks{}
+	if reason := w.unplacedSink(); !strings.Contains(reason, "the sink of orders") {
+		t.Errorf("it waits for %q", reason)
+	}
+	must(w.UpdateSubscription(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(true)}))
+	if reason := w.unplacedSink(); reason != "" {
+		t.Errorf("after a pause it waits for %s", reason)
+	}
+}

@@ -58,7 +58,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, req *fairfeedv1.GetClust
 		out.Pullers = append(out.Pullers, puller)
 	}
 	out.GcHolder, out.GcHoldTs = s.gcHolder(in.now)
-	out.UnsettledReason = in.unsettled()
+	out.UnsettledReason = cmp.Or(in.unsettled(), s.unplacedSink())
 	out.Settled = out.UnsettledReason == ""
 	out.LossForecast = forecastLoss(out.Pullers, in.view.Inheritance())
 	return out, nil

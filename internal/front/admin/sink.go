@@ -221,7 +221,7 @@ func (s *Service) addSinkStatus(out *fairfeedv1.Subscription, sub *catalog.Subsc
 			worst = i
 		}
 	}
-	if withheld, _ := s.cfg.Catalog.Withheld(sub); sub.Paused || sub.Failure != "" || withheld != "" {
+	if !s.mayRun(sub) {
 		return
 	}
 	sink, name := out.Parts[worst].Sink, "the sink"
@@ -237,6 +237,26 @@ func (s *Service) addSinkStatus(out *fairfeedv1.Subscription, sub *catalog.Subsc
 	case fairfeedv1.SinkStatus_WAITING:
 		out.StateReason = fmt.Sprintf("%s is waiting: %s", name, s.cfg.Sinks.WhyWaiting(sub, worst))
 	}
+}
+
+// unplacedSink says which sink the cluster waits for, as after a restart of a process that runs only sinks, or returns "".
+func (s *Service) unplacedSink() string {
+	for _, sub := range s.cfg.Catalog.All() {
+		if uri, _ := sub.Sink(); uri == "" || !s.mayRun(sub) {
+			continue
+		}
+		for part, sink := range s.cfg.Sinks.Status(sub) {
+			if sink.State == fairfeedv1.SinkStatus_WAITING {
+				return fmt.Sprintf("the sink of %s to run, or to be paused (%s)", sub.Name, s.cfg.Sinks.WhyWaiting(sub, part))
+			}
+		}
+	}
+	return ""
+}
+
+func (s *Service) mayRun(sub *catalog.Subscription) bool {
+	withheld, _ := s.cfg.Catalog.Withheld(sub)
+	return !sub.Paused && sub.Failure == "" && withheld == ""
 }
 
 var urgency = map[fairfeedv1.SinkStatus_State]int{
