@@ -79,9 +79,19 @@ func (u *upkeep) round(ctx context.Context, chosen bool) error {
 		return err
 	}
 	holdErr := u.keeper.Lead(ctx, now, safepoint)
+	return errors.Join(holdErr, u.updateFailures(ctx, safepoint), u.sweep(ctx, now), u.forgetReleased(ctx, now, safepoint))
+}
+
+func (u *upkeep) updateFailures(ctx context.Context, safepoint uint64) error {
 	stale := slices.DeleteFunc(u.snapshot(), func(e entry) bool { return !e.hasStaleFailure(safepoint) })
-	failErr := forEach(ctx, stale[:min(len(stale), roundCalls)], func(ctx context.Context, e entry) error { return unlessDeleted(u.updateFailure(ctx, e.sub.Name)) })
-	return errors.Join(holdErr, failErr, u.sweep(ctx, now), u.forgetReleased(ctx, now, safepoint))
+	// After a restore it may be about to be held, and the seek that a failure advises would be refused.
+	stale = slices.DeleteFunc(stale, func(e entry) bool { return u.awaitsMend(e.sub) })
+	return forEach(ctx, stale[:min(len(stale), roundCalls)], func(ctx context.Context, e entry) error { return unlessDeleted(u.updateFailure(ctx, e.sub.Name)) })
+}
+
+func (c *Catalog) awaitsMend(sub *Subscription) bool {
+	v := c.judgementOf(sub).verdict
+	return v == needsEpoch || v == pending && sub.Epoch < c.meta.RestoredTs
 }
 
 // unrenewedFor returns for how long this puller has seen the record of the hold go unwritten.

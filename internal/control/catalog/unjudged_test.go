@@ -1,0 +1,30 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+)
+
+func TestARestoredSubscriptionIsNotCalledFailedBeforeItIsHeld(t *testing.T) {
+	w := newWorld(t)
+	w = w.start(w.etcd, Config{Self: "original"})
+	w.consume("orders")
+	backup := w.backUpEtcd()
+	safepoint := w.fake.Advance(time.Second)
+	w.fake.Collect(safepoint)
+
+	restored := w.start(backup, Config{})
+	upkeep := newUpkeep(restored.Catalog)
+	check(t, upkeep.updateFailures(w.ctx, safepoint))
+	sub := restored.Cached("orders")
+	if _, isHeld := restored.Withheld(sub); sub.Failure != "" && !isHeld {
+		t.Errorf("it is not held yet, and says: %s", sub.Failure)
+	}
+	w.fake.Advance(listedFor)
+	restored.beat()
+	check(t, upkeep.updateFailures(w.ctx, safepoint))
+	sub = restored.Cached("orders")
+	if reason, isHeld := restored.Withheld(sub); !isHeld || sub.Failure == "" {
+		t.Errorf("in the end it is withheld for %q, and has failed for %q", reason, sub.Failure)
+	}
+}
