@@ -379,3 +379,32 @@ Nobody else has read these changes yet. One showed a fault of the product.
 | The history check's deadline for the loss of etcd | A run that misses it fails again. Its record is still judged | |
 | Its creates before the databases exist | They race again. One with a `!` rule is repeated if it is refused that early | |
 | The rolling upgrade from `9638e84` | That release's catalog, with the field that it adds, must take the newer kinds of subscription in a format that it refuses | **Their refusal beside a running puller of that release is not tested.** Its code is gone, since rolling upgrades start from `f4bab5e9` |
+
+## Since `ecc73952`
+
+A model that had written none of them read the changes up to `f3b870c3`.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The model of narrowed copies judged no column of a table that entered under a vacated name | **Kinder, and it hid [a bug](bugs/recovered-table-loses-columns.md)** that seeds 8, 9 and 11 had found | It excuses only a column that may be a withheld one, and judges its values if it comes |
+| Its seed 14 failed | The product is right. A table lost a withheld column and gained another outside the rules, as a `CHANGE` would. In seed 5 a table came in under such a one's name | The manual and the model have both rules |
+| It allows a hold for looking like a departed table | Kinder, as the manual now is. It does not demand that hold, but `view`'s tests do | The excuse ends when that table returns |
+| Two row groups for 32 large rows became a bound on the footer | The old demand contradicted the bound on memory. But groups of one row passed | A group has at least four such rows |
+| Tests name their look-alikes | The same assertions, for a new refusal that has its own tests | The lost topic's remedy is the bare removal again |
+| A home opens its streams before it stops | **Narrower.** The old test fails now, since a member that never connected keeps its share | The old case is back, but the home must leave the members. That is the fix's cost while etcd is down |
+| A share returns when its member leaves; an excluded table is swapped in by one statement | As exact as before, for changed promises | |
+| The copy by name lost its seek with a snapshot | Narrower | It is back |
+| An earlier export of a subscription that never left its catalog is trusted | Narrower than its expected failure. It rests on its author's finding, which was not checked | Unchanged |
+| The history check gives a listed column with no added value NULL | Right by the manual. A missing value still fails | |
+| It excuses refills after an unnamed import, and keys that a seek skipped | Only with the new extra `behind` | |
+| The marker test, the emptied replica, pushed locks, long trails, restarts before a lock, the list of known issues and the restored checks | As strict or stricter | |
+
+| Planted fault | Caught by |
+|---|---|
+| The recovered table's bug | Seed 11 with the present model. **The kinder one passed** |
+| Every table looks like every other | The model's own seed |
+| No departed table is an original | `view.TestWhichTablesAreHeldBack` |
+| Age tells no namesake | **Neither `view`'s tests nor the model's own seed.** Now `TestWhichColumnsATableHasWhenItComesBack` |
+| Row groups of 1 MiB; of 16 MiB; bounds of 8 MiB | The restored test alone; the test of groups; that of the footer |
+
+The new tests of processes and timing were read for ways to fail by chance. One committed a transaction at a timestamp from before its lock, which a watermark may have passed. It now takes one afterwards.

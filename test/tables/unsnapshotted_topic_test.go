@@ -171,6 +171,22 @@ func TestATruncationDeletesInheritedRowsThatTheStoreNoLongerShows(t *testing.T) 
 			c.ask("seek", "--force --to now")
 			c.ask("resume", "")
 		},
+		"imported": func(c takeover) {
+			c.ask("pause", "")
+			c.run("DELETE FROM b WHERE n > 9")
+			c.ask("seek", "--force --to now --snapshot")
+			export := must(exportOf(c.t.Context(), c.api, c.database))
+			c.ask("delete", "--force")
+			must(c.api.ImportSubscriptions(c.t.Context(), export))
+			c.ask("resume", "")
+		},
+		"succeeded": func(c takeover) {
+			c.ask("delete", "--force")
+			c.run("DELETE FROM b WHERE n > 9")
+			c.landed()
+			c.create(c.session, c.database, "{table}")
+			c.awaitSink(c.t, c.database, must(c.store.GetTimestamp(c.t.Context())))
+		},
 		"narrowed": func(c takeover) { c.ask("change", "--force --changes-only --where 'n <= 9'") },
 	} {
 		t.Run(name, func(t *testing.T) {
