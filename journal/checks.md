@@ -323,6 +323,25 @@ But the peaks came back later, so the spares are not the whole cause, or countin
 | `4ec2f922` | `make test`, at a load of 200 | Two tests shared a subscription's name, and [two fixes collided](bugs/rescan-in-seek-spoils-pruning.md) |
 | `72a07bd8` | `.ci/run`, on 24 busy cores | Passed in 25 minutes |
 | `27a604b1` | `.ci/run`, on 32 idle cores | Passed in 23 minutes |
+| `7c657011` | The merge's hostile histories, 1,000 seeds | Passed |
+| `3d2e2d65` | `make test` five times, at a load of 25 to 130 | The last four passed. In the first, a puller looked for TiDB as of a moment before the test's lock, so the test now starts its pullers later |
+| `349c46d5` | `make test`, beside many scripts | [A consumer met another program](bugs/other-program-ends-consumer.md), and a test's process was killed from outside |
+| `09e3fa10` | All 251 reproductions from before this release | 248 hold. The others are those of [the frozen HTTP worker](bugs/frozen-http-worker-keeps-its-part.md), [the distant PostgreSQL](bugs/distant-postgres-lags-more.md) and [the old export](bugs/older-export-drops-sink-identity.md) |
+| `b93774c0` | `.ci/run`, going on after failures, at a load of up to 160 | One failed, since the README lacked a known issue. It took 31 minutes |
+| `34698937` | `make test`, at a load of about 100 | The first three of five runs passed. The others had not ended when this was written |
+| The same | History seed 9101, 20 times | All passed |
+| The same | Seeds 10002 and 98008, at that load | 10002 broke `delivered`, and its recovery from the loss of etcd ran out of time. 98008 gave no verdict, for the same want of time |
 
-Seed 3 also broke `delivered` in several runs on overloaded cores. No five runs of `make test` in a row have been made.
-These fixes have had no independent test: the second round on [held tables](held-tables.md) and on widening, [crowding](crowding.md), and those of restores and flashbacks.
+Seed 3 also broke `delivered` in several runs on overloaded cores.
+
+An independent model-run check of clients' records had 16 runs on `7c657011`, with 255 faults and about 1,100 DDLs. Nine showed nothing wrong, and one led to a loss at the end of a restore, since fixed.
+Six failed for what it took for gaps in its checker, not all of which it traced. An alarm about `partial` markers was left unexplained. It did not check the promises of time, of security or of upgrades.
+
+These fixes have had no independent test:
+
+- restores that end beside other imports, `create --wait` during one, and split batches;
+- debts through claims, and the exports of `f4bab5e9` that guessed a table to be whole;
+- Kafka's lost register, the second round on its inherited rows, and smaller Parquet files;
+- a replica's rescans after a restore;
+- the wider comparison of twins, and the columns of recovered tables;
+- `cluster wait` with sinks, slow consumers on real links, and lag under [crowding](crowding.md).

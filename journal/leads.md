@@ -101,6 +101,8 @@ These come from the fixes' authors and from independent model-run tests. Each is
 
 Restores, imports and holds:
 
+- An ingested table may be missed where one follower of the definitions succeeds another, in a long history of DDLs.
+- A seek with no snapshot past a pending repair may lose that repair's clear, if the subscription withholds rows.
 - A collection while no puller runs is forgotten if PD is then restored. It harms a subscription only if its GC hold had lapsed too, and nothing that is left records it.
 - Seen: an unacknowledged change of rules counts as a clear of every table. So a seek or a change of parts then scans them all, or is refused if the subscription began with no snapshot and has had a rescan.
 - A PD that elects more often than every 75 s keeps a dead cluster listed, since each election renews etcd's leases. That only delays a claim.
@@ -120,6 +122,9 @@ Tables that are held back:
 
 Stalls and tests:
 
+- A change of a `*.*` subscription across many wide DDLs took 15.1 s, beside a timeout of 15. It was not timed again after that work was trimmed.
+- `LastImportEnd` sees only the history that is in memory, so `create --wait` may return early after a restart.
+- Seen once, among 1,560 DDLs of a table of 900 columns: a puller of 128 MiB reached 133.
 - A convoy's leader waits for a follower with no deadline, in `isFollowed`. No stall could be made of it.
 - Sorters share memory and disk with no fairness.
 - Seen once: in `scan-stalls-quiet-shards.yaml` the plain stream [fell 14 s behind](bugs/pullers-fail-in-scan.md#a-run-that-failed-beside-the-fix), beginning before the scan.

@@ -43,6 +43,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
+- [An import misses the lost shard of a table that is newer than its export](import-misses-loss-of-newer-table.md)
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 
 ### Consumers, takeovers and gateways
@@ -72,6 +73,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### What a copy is owed
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
+- [After two seeks, a copy that goes by names keeps a dropped table's rows](two-seeks-keep-dropped-rows.md)
 
 ### Security
 

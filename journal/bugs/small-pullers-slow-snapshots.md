@@ -41,7 +41,7 @@ One unfinished try is always less than that, so a snapshot whose turn came just 
 **Cost.** Two fields in the head. The count rests on acknowledged progress, so a consumer that acknowledges nothing during its snapshot still keeps its place.
 
 **Open.** Too few slots still make snapshots wait, and more slots are the remedy. In a run of seed 70024 on four cores before the fix, about one snapshot finished in every 25 s, and four were left when the check's patience ended.
-After it, that seed still broke `delivered` for 18 streams, on four cores that also ran builds and tests. So no run has yet shown a gain.
+After it, that seed still broke `delivered` for 18 and 39 streams, on four cores that also ran builds and tests. Side by side at a load of 140, it broke it for 39 on `7c657011` and for 29 on `34698937`. One pair shows neither a gain nor a loss.
 
 **Test.** `catalog.TestASnapshotThatKeepsBeginningAgainLosesItsPlaceOnceItHasHadItsTurn`.
 

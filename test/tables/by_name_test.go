@@ -9,6 +9,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 // placements has the table in which a copy keeps each row.
@@ -59,7 +60,7 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 	source, byID, byName := newSource(t, im.store, *seed), placements{}, placements{}
 	first, second := source.createFilled(), source.createFilled()
 	must(im.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "shop", Tables: []string{"shop.*"}}}))
-	catchUp := func(after string) {
+	read := func() {
 		now := source.now()
 		stream := must(im.api.Subscribe(ctx, "shop", client.Options{}))
 		defer stream.Close()
@@ -72,6 +73,9 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 			stream.Ack(batch.Position)
 		}
 		check(t, stream.Flush(ctx))
+	}
+	catchUp := func(after string) {
+		read()
 		for by, rows := range map[string]placements{"id": byID, "name": byName} {
 			if err := rows.compare(source); err != nil {
 				t.Fatalf("after %s, by %s: %v", after, by, err)
@@ -116,4 +120,16 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 	swap()
 	must(im.api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "shop", Rolling: true}))
 	catchUp("a seek with a snapshot past a swap")
+
+	source.tables = slices.DeleteFunc(source.tables, func(t *table) bool { return t == first })
+	source.commit()
+	between := source.now()
+	source.create()
+	source.tables[len(source.tables)-1].name = first.name
+	source.commit()
+	seek(between)
+	seek(0)
+	read()
+	check(t, byID.compare(source))
+	testtool.KnownIssue(t, "two-seeks-keep-dropped-rows", byName.compare(source))
 }

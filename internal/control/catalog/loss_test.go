@@ -1,13 +1,17 @@
 package catalog
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 func (w *world) reimport(export *fairfeedv1.Export) *Subscription {
@@ -92,4 +96,28 @@ func TestOnlyASeekAnswersALossThatHasBeenNoticed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// splitStore has been followed in some keys, and has lost others.
+type splitStore struct{ followed, rebuilt keys.Set }
+
+func (s splitStore) Known() keys.Set { return s.followed }
+
+func (s splitStore) Unsplit(_ context.Context, set keys.Set) (keys.Set, error) {
+	return s.rebuilt.Intersect(set), nil
+}
+
+func TestAnImportNoticesTheLostShardOfATableThatIsNewerThanItsExport(t *testing.T) {
+	older, newer := keys.Set{row.Range(100)}, keys.Set{row.Range(200)}
+	importAfterLosing := func(table keys.Set) error {
+		w := newWorld(t)
+		w = w.start(w.etcd, Config{Splits: func() Splits { return splitStore{older, table} }})
+		must(w.Create(w.ctx, must(ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.*"}})), admission.Census{}))
+		if !w.reimport(must(w.Export(w.ctx))).Lost {
+			return errors.New("the subscription goes on")
+		}
+		return nil
+	}
+	check(t, importAfterLosing(older))
+	testtool.KnownIssue(t, "import-misses-loss-of-newer-table", importAfterLosing(newer))
 }
