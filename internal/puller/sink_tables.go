@@ -11,6 +11,7 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -90,20 +91,21 @@ func (s sinkTables) ReadDelivered(request *peerv1.ReadDeliveredRequest, stream p
 func (d deliveredTables) read(ctx context.Context, ts uint64, ids []int64) error {
 	all, err := d.puller.tables.Definitions(ctx, d.rules.Tables, ts)
 	var comparesBytes bool
-	if err == nil && len(d.rules.Where) > 0 {
+	if err == nil && len(d.rules.Where)+len(d.sub.Rules().Where) > 0 {
 		comparesBytes, err = d.puller.tables.ComparesBytes(ctx, ts)
 	}
 	if err != nil {
 		return err
 	}
 	asked, narrower := row.Ranges(ids), view.NewStream(d.former, comparesBytes)
+	keyless := keylessTables{map[int64]bool{}, view.NewStream(d.present, comparesBytes)}
 	for _, table := range all {
 		if !slices.ContainsFunc(schema.PhysicalIDs(table), func(id int64) bool { return asked.Overlaps(row.Range(id)) }) {
 			continue
 		}
 		visible, err := narrower.Alter(ts, []*fairfeedv1.TableChange{{After: table}})
 		if err == nil && len(visible) > 0 {
-			err = d.send(&peerv1.ReadDeliveredResponse{Table: visible[0].After, Withheld: d.withheld(ts, table, visible[0].After)})
+			err = d.define(ts, table, visible[0].After, keyless)
 		}
 		if err != nil {
 			return err
@@ -117,26 +119,62 @@ func (d deliveredTables) read(ctx context.Context, ts uint64, ids []int64) error
 		if err != nil {
 			return status.Error(codes.FailedPrecondition, err.Error())
 		}
-		return d.send(&peerv1.ReadDeliveredResponse{Rows: rows})
+		return d.send(&peerv1.ReadDeliveredResponse{Rows: keyless.redact(encoded, rows)})
 	})
 }
 
-// withheld returns columns of narrowed. Its readers may never have had these rows, so once the rules
-// for a table have changed, a delete has only what finds its row: the key, or if there is none, the columns that stay.
-func (d deliveredTables) withheld(ts uint64, whole, narrowed *fairfeedv1.Table) (ids []int64) {
-	present, staying := d.present.At(ts), narrowed
-	if d.followed.Matches(whole.Database, whole.Name) && present.Sends(whole) {
-		if present.Agree(d.former.At(ts), whole) {
-			return nil
-		}
-		staying = present.Narrowed(whole)
+// define sends a table, and adds it to keyless if it belongs there.
+func (d deliveredTables) define(ts uint64, whole, narrowed *fairfeedv1.Table, keyless keylessTables) error {
+	present := d.present.At(ts)
+	isSent := d.followed.Matches(whole.Database, whole.Name) && present.Sends(whole)
+	if isSent && present.Agree(d.former.At(ts), whole) {
+		return d.send(&peerv1.ReadDeliveredResponse{Table: narrowed})
 	}
-	key := schema.KeyColumns(narrowed)
+	if schema.KeyColumns(narrowed) == nil {
+		for _, id := range schema.PhysicalIDs(whole) {
+			keyless.ids[id] = true
+		}
+		if isSent {
+			_, _ = keyless.present.Alter(ts, []*fairfeedv1.TableChange{{After: whole}}) // It fails if no column stays, and then all are withheld.
+		}
+	}
+	return d.send(&peerv1.ReadDeliveredResponse{Table: narrowed, Withheld: d.withheld(ts, whole, narrowed)})
+}
+
+// withheld returns columns of narrowed. Its readers may never have had these rows, so once the rules for a table have changed,
+// a delete has only what finds its row, as far as the present rules let that out: the key, or if there is none, every column.
+func (d deliveredTables) withheld(ts uint64, whole, narrowed *fairfeedv1.Table) (ids []int64) {
+	key, kept := schema.KeyColumns(narrowed), d.present.At(ts).KeptColumns(whole)
 	for place, column := range narrowed.Columns {
-		stays := slices.ContainsFunc(staying.Columns, func(c *fairfeedv1.Column) bool { return c.Id == column.Id })
-		if !slices.Contains(key, place) && (key != nil || !stays) {
+		if !slices.Contains(kept, column.Id) || key != nil && !slices.Contains(key, place) {
 			ids = append(ids, column.Id)
 		}
 	}
 	return ids
+}
+
+// keylessTables has those whose rules have changed. Their deletes have whole rows, which must pass the present rules too.
+type keylessTables struct {
+	ids     map[int64]bool
+	present *view.Stream
+}
+
+// redact leaves only the store's key of a row that the present rules withhold, or cannot test. narrowed is from whole.
+func (k keylessTables) redact(whole, narrowed []byte) (redacted []byte) {
+	if len(k.ids) == 0 {
+		return narrowed
+	}
+	passes := map[string]bool{}
+	if picked, err := k.present.Narrow(whole); err == nil {
+		for c := range change.All(picked) {
+			passes[string(c.Key)] = true
+		}
+	}
+	for c := range change.All(narrowed) {
+		if id, _, _ := row.SplitKey(c.Key); k.ids[id] && !passes[string(c.Key)] {
+			c.Value = nil
+		}
+		redacted = change.Append(redacted, &c)
+	}
+	return redacted
 }

@@ -532,6 +532,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A Debezium topic could not keep its former schema](former-debezium-schema-is-refused.md)
 - [A topic that had no snapshot kept its rows' former columns](unsnapshotted-topic-keeps-old-columns.md)
 - [A topic that had no snapshot got no deletes of the rows from before it](unsnapshotted-topic-keeps-truncated-rows.md)
+- [The deletes of a topic's inherited rows had withheld values](inherited-deletes-send-withheld-values.md)
+- [An inherited row with a zero date in its key stopped a topic](inherited-bad-key-stops-topic.md)
+- [An inherited row whose change of key was skipped outlived its table](stranded-inherited-row-stays.md)
 - [A skipped change of key left the former key in copies for good](skipped-change-of-key-leaves-former-key.md)
 - [A sink that was given the mode `long` wrapped its keys once it was moved](moved-long-sink-wraps-keys.md)
 - [After a topic's register was lost, its keys got other partitions or schemas](lost-register-moves-keys.md)

@@ -1,8 +1,10 @@
 package kafka
 
 import (
+	"math"
 	"slices"
 
+	"github.com/twmb/franz-go/pkg/kgo"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -10,12 +12,20 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // A table that came with no scan has inherited rows: its readers may have them from TiCDC or from another topic, and no purge finds them.
 // The first time that its rows must go, those are read from the store. See journal/bugs/unsnapshotted-topic-keeps-truncated-rows.md.
+
+// redactedHeader marks a delete that lacks values, in a table with no key. Readers who go by values cannot apply it, so a purge does not count it.
+const redactedHeader = "redacted"
+
+func isRedacted(record *kgo.Record) bool {
+	return slices.ContainsFunc(record.Headers, func(h kgo.RecordHeader) bool { return h.Key == redactedHeader })
+}
 
 // markInherited decides for the entries of an earlier release.
 func (w *tableWriter) markInherited() error {
@@ -97,6 +107,13 @@ type formerTable struct {
 	*table
 	// withheld has the ids of the columns that its deletes leave out.
 	withheld []int64
+	// partlyStays says that some of its partitions keep their rows.
+	partlyStays     bool
+	strict, lenient encoding.Table
+}
+
+func (t *formerTable) withholds(place int) bool {
+	return slices.Contains(t.withheld, t.Columns[place].Id)
 }
 
 // deleteStored leaves no transaction open and no deadline running while it waits for the store.
@@ -106,16 +123,19 @@ func (w *tableWriter) deleteStored(since map[int64]uint64) error {
 	}
 	w.deadline.Stop()
 	defer w.deadline.Reset(w.timeout)
-	tables := map[int64]formerTable{}
+	tables := map[int64]*formerTable{}
 	return w.part.ReadDelivered(w.ctx, since, func(message *peerv1.ReadDeliveredResponse) error {
 		w.deadline.Reset(w.timeout)
 		defer w.deadline.Stop()
 		w.setTime()
 		if definition := message.Table; definition != nil {
-			t := &table{Table: definition, address: schema.Address(definition), keyColumns: schema.KeyColumns(definition)}
+			t := &formerTable{table: describeTable(definition), withheld: message.Withheld}
 			for _, id := range schema.PhysicalIDs(definition) {
+				if _, goes := since[id]; !goes {
+					t.partlyStays = true
+				}
 				if entry := w.register.tables[id]; entry.Address == t.address {
-					t.topic, tables[id] = entry.Topic, formerTable{t, message.Withheld}
+					t.topic, tables[id] = entry.Topic, t
 				}
 			}
 		}
@@ -131,7 +151,15 @@ func (w *tableWriter) deleteStored(since map[int64]uint64) error {
 	})
 }
 
-func (w *tableWriter) deleteInherited(t formerTable, id int64, stored change.Change) error {
+// deleteInherited passes over a row whose key cannot be sent, unless the topic shows that readers had rows before the sink.
+func (w *tableWriter) deleteInherited(t *formerTable, id int64, stored change.Change) error {
+	takenOver := w.register.topics[t.topic].TakenOver
+	if slices.ContainsFunc(t.keyColumns, t.withholds) {
+		if !takenOver {
+			return nil
+		}
+		return status.Errorf(codes.FailedPrecondition, "--columns now withholds the key of table %q.%q", t.Database, t.Name)
+	}
 	if t.decoder == nil {
 		if err := w.markUsed(w.register.tables[id]); err != nil {
 			return err
@@ -139,23 +167,41 @@ func (w *tableWriter) deleteInherited(t formerTable, id int64, stored change.Cha
 		if err := w.compile(t.table); err != nil {
 			return err
 		}
-		if len(t.withheld) > 0 {
-			t.encoder = w.lenientEncoder(t.table)
-		}
+		t.strict, t.lenient = t.encoder, w.lenientEncoder(t.table)
 	}
-	w.buffer.Reset()
-	values, err := t.decoder.Decode(&w.buffer, stored.Key, stored.Value)
+	c := &change.Change{Key: stored.Key, Op: fairfeedv1.Change_DELETE, CommitTS: w.definedTS}
+	values, err := w.inheritedValues(t, c, stored.Value)
 	if err != nil {
 		return destination.Permanentf("%w", err)
 	}
-	for place, column := range t.Columns {
-		if slices.Contains(t.withheld, column.Id) {
+	if reason := t.encoder.CheckKey(values); reason != nil && t.partlyStays { // The delete could take another partition's row.
+		if !takenOver {
+			return nil
+		}
+		return w.refuse(c, reason)
+	}
+	t.redacted = t.keyColumns == nil && (len(t.withheld) > 0 || len(stored.Value) == 0)
+	if t.encoder = t.strict; t.redacted || len(t.withheld) > 0 {
+		t.encoder = t.lenient
+	}
+	return w.refuseIfLarge(c, w.deleteAndInsert(t.table, c, values, nil))
+}
+
+// inheritedValues returns as much of the row that c deletes as may be sent. A row that is withheld comes with no value.
+func (w *tableWriter) inheritedValues(t *formerTable, c *change.Change, stored []byte) ([]row.Value, error) {
+	if len(stored) == 0 {
+		return make([]row.Value, len(t.Columns)), nil
+	}
+	w.buffer.Reset()
+	values, err := t.decoder.Decode(&w.buffer, c.Key, stored)
+	if err != nil {
+		return nil, err
+	}
+	for place := range t.Columns {
+		if t.withholds(place) {
 			values[place] = row.Value{}
 		}
 	}
-	c := &change.Change{Key: stored.Key, Op: fairfeedv1.Change_DELETE, CommitTS: w.definedTS}
-	if reason := t.encoder.CheckKey(values); reason != nil {
-		return w.refuse(c, reason)
-	}
-	return w.refuseIfLarge(c, w.deleteAndInsert(t.table, c, values, nil))
+	// It follows all that readers have got, even after a seek to an earlier time.
+	return w.asReadersHaveIt(t.table, &change.Change{Key: c.Key, CommitTS: math.MaxUint64}, values, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -14,6 +15,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -60,7 +62,34 @@ func TestInheritedRowsWhoseHistoryIsGoneStopATakeover(t *testing.T) {
 	must(t, f.CreateTopic("a", 1, nil), f.client().ProduceSync(t.Context(), &kgo.Record{Topic: "a", Value: []byte(ofTiCDC)}).FirstErr())
 	must(t, open("{table}?").list(newDefinition(5, "a"), newDefinition(6, "b")), open("{table}?").list(newDefinition(5, "a")))
 	sinktest.Stops(t, open("{table}?").list(newDefinition(7, "a")), "new topics")
+	keyWithheld := open("{table}?")
+	keyWithheld.part.ReadDelivered = readOneRow("a", edit(5, 1, "", "1=a"), newDefinition(5, "a").Columns[0].Id)
+	sinktest.Stops(t, keyWithheld.list(newDefinition(7, "a")), "withholds the key")
 	must(t, open("new.{table}?").list(newDefinition(7, "a")), open("{table}?readers=events").list(newDefinition(7, "a")))
+}
+
+// readOneRow answers with a table that has the row which c leaves.
+func readOneRow(name string, c change.Change, withheld ...int64) func(context.Context, map[int64]uint64, func(*peerv1.ReadDeliveredResponse) error) error {
+	return func(_ context.Context, _ map[int64]uint64, take func(*peerv1.ReadDeliveredResponse) error) error {
+		return take(&peerv1.ReadDeliveredResponse{Table: newDefinition(5, name), Withheld: withheld, Rows: change.Append(nil, &c)})
+	}
+}
+
+func TestAStrandedInheritedRowIsDeletedUnderItsFormerKey(t *testing.T) {
+	f := newFixture(t)
+	skipped := edit(5, 1, "1=a", "2="+strings.Repeat("h", 30_000))
+	w := f.openTables("all?max-message-bytes=20000", func(part *destination.Part) { sinktest.PassRefused(part) })
+	w.part.ReadDelivered = readOneRow("t", skipped)
+	must(t, w.list(newDefinition(5, "t")), w.deliver(skipped), w.list())
+	f.expectMessages("all", "DELETE t 1=")
+}
+
+func TestInheritedRowsWhoseKeyIsWithheldDoNotStayInSilence(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.CreateTopic("orders", 1, nil), f.openAt(1, "{table}?").list(newDefinition(5, "orders")))
+	w := f.openAt(1, "{table}?")
+	w.part.ReadDelivered = readOneRow("orders", edit(5, 1, "", "1=a"), newDefinition(5, "orders").Columns[0].Id)
+	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", f.silence(w.list()))
 }
 
 func TestAnEarlierReleasesTablesInheritRowsIfSomeWereSkipped(t *testing.T) {

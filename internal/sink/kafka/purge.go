@@ -81,7 +81,7 @@ func (w *tableWriter) purgeTopic(topic *description, starts []int64, c clearing)
 
 func (p *purge) note(record *kgo.Record) {
 	h := readHeaders(record)
-	if !h.isChange() {
+	if !h.isChange() || isRedacted(record) {
 		return
 	}
 	covered := p.cleared.Contains(h.keyBytes) && !p.isOfOtherStore(h)

@@ -56,6 +56,8 @@ type table struct {
 	router  *router
 	// addedBytes is how much longer its last record was than the row in the store.
 	addedBytes int
+	// redacted says that the row at hand gets redactedHeader.
+	redacted bool
 }
 
 func (t *table) name() tableName { return tableName{t.Database, t.Name} }
@@ -64,12 +66,18 @@ func newTableWriter(w *writer) *tableWriter {
 	return &tableWriter{writer: w, java: javaPartitioner(w.topic), postponed: postponed{disk: w.part.Disk}}
 }
 
+func describeTable(definition *fairfeedv1.Table) *table {
+	key := schema.KeyColumns(definition)
+	return &table{Table: definition, address: schema.Address(definition), keyColumns: key, wanders: definition.Handle == fairfeedv1.Table_ROW_ID && key != nil}
+}
+
 func (w *tableWriter) newTable(definition *fairfeedv1.Table) (*table, error) {
-	t := &table{Table: definition, address: schema.Address(definition), topic: topicOf(w.path, definition), keyColumns: schema.KeyColumns(definition)}
+	t := describeTable(definition)
+	t.topic = topicOf(w.path, definition)
 	if _, taken := w.register.topics[secondName(t.topic)]; taken {
 		t.topic = secondName(t.topic)
 	}
-	if t.wanders = t.Handle == fairfeedv1.Table_ROW_ID && t.keyColumns != nil; t.wanders && w.part.Count > 1 {
+	if t.wanders && w.part.Count > 1 {
 		return nil, destination.Permanentf("the key of table %q.%q is not clustered, so the changes of one of its values would come from several parts, "+
 			"out of order; change the subscription to one part, or remove that table from it", t.Database, t.Name)
 	}
@@ -283,6 +291,9 @@ func (w *tableWriter) appendRecords(records []*kgo.Record, t *table, encoder enc
 		name = deleteOp
 	}
 	record := w.address(w.records.newRecord(both[:len(key)], both[len(key):], name, c.CommitTS), c.Key, t.topic, 0)
+	if t.redacted {
+		record.Headers = append(slices.Clip(record.Headers), kgo.RecordHeader{Key: redactedHeader, Value: []byte("true")})
+	}
 	w.group = w.route(records, t.router, record, c.Key, r.Values)
 	return w.group
 }

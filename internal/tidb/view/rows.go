@@ -42,15 +42,23 @@ func (v view) bind(binder *condition.Binder) (tests []func([]row.Value) bool, _ 
 	return tests, nil
 }
 
-func (v view) rows(binder *condition.Binder) (r *rows, err error) {
-	r = &rows{table: v.table, whole: !v.keysOnly && len(v.rules) == 0, keySuffices: v.keysOnly && len(v.rules) == 0 && row.KeyHoldsPrimary(v.table)}
+// KeptColumns returns the ids of those that are not left out, even of a table that does not suit the rules.
+func (r *Rules) KeptColumns(table *fairfeedv1.Table) []int64 { return r.of(table).keptColumns() }
+
+func (v view) keptColumns() (ids []int64) {
 	leftOut := v.leftOut()
 	for _, column := range v.table.Columns {
 		if leftOut[strings.ToLower(column.Name)] == "" {
-			r.kept = append(r.kept, column.Id)
+			ids = append(ids, column.Id)
 		}
 	}
-	slices.Sort(r.kept)
+	slices.Sort(ids)
+	return ids
+}
+
+func (v view) rows(binder *condition.Binder) (r *rows, err error) {
+	r = &rows{table: v.table, whole: !v.keysOnly && len(v.rules) == 0, keySuffices: v.keysOnly && len(v.rules) == 0 && row.KeyHoldsPrimary(v.table)}
+	r.kept = v.keptColumns()
 	if r.tests, err = v.bind(binder); err != nil {
 		return nil, fmt.Errorf("%w; acknowledge the last checkpoint, and with `subscription change` give it a --where that suits it or --remove-table it; "+
 			"if the condition suits only its later rows, seek to now with a snapshot", err)
