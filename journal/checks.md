@@ -328,9 +328,12 @@ But the peaks came back later, so the spares are not the whole cause, or countin
 | `349c46d5` | `make test`, beside many scripts | [A consumer met another program](bugs/other-program-ends-consumer.md), and a test's process was killed from outside |
 | `09e3fa10` | All 251 reproductions from before this release | 248 hold. The others are those of [the frozen HTTP worker](bugs/frozen-http-worker-keeps-its-part.md), [the distant PostgreSQL](bugs/distant-postgres-lags-more.md) and [the old export](bugs/older-export-drops-sink-identity.md) |
 | `b93774c0` | `.ci/run`, going on after failures, at a load of up to 160 | One failed, since the README lacked a known issue. It took 31 minutes |
-| `34698937` | `make test`, at a load of about 100 | The first three of five runs passed. The others had not ended when this was written |
+| `34698937` | `make test` five times, at a load of 45 to 160 | All passed |
 | The same | History seed 9101, 20 times | All passed |
-| The same | Seeds 10002 and 98008, at that load | 10002 broke `delivered`, and its recovery from the loss of etcd ran out of time. 98008 gave no verdict, for the same want of time |
+| The same | Seeds 10002 and 98008, at that load | 10002 broke `delivered`, and its recovery from the loss of etcd ran out of time. 98008 gave no verdict, since placement did not answer in time |
+| `253f4449` | `.ci/run` | Passed in 25 minutes |
+| The same | Seed 98008, beside that | As 10002: it broke `delivered` for 80 streams, and its recovery ran out of time. Neither had a wrong row, and neither was traced |
+| The same | `larkspur`, `pullers-fail` and `larkspur-tables`, with seeds 53301 to 53303, on 32 idle cores | Each kept its promises in one run, with a standing lag p99 of 0.50, 3.6 and 1.7 s. The last missed goals |
 
 Seed 3 also broke `delivered` in several runs on overloaded cores.
 

@@ -15,8 +15,8 @@
 | Those that went before a seek, if an export and import follow before the sink has run | An export lacks the position that the seek left |
 | Those of a paused sink that is moved with `--changes-only`, and then sought with a snapshot | It marks only tables that it does not scan. No test shows this case |
 | Those whose key `--columns` has come to withhold, with the same exception | Their deletes [would let it out](inherited-deletes-send-withheld-values.md) |
-| In a table with no key, those whose values new rules withhold, for readers who find rows by values | Their deletes have the record's key, but not those values |
-| Those with a key that the format cannot write, when only some partitions go, unless the topic has another program's records | Their deletes [could take other rows](inherited-bad-key-stops-topic.md) |
+| In a table with no key, those whose values new rules withhold, for readers who find rows by values | Their deletes have the record's key, but not those values. No test shows this case |
+| Those with a key that the format cannot write, when only some partitions go, unless the topic has another program's records | Their deletes [could take other rows](inherited-bad-key-stops-topic.md). No test shows this case |
 | Raw keys in Debezium without `watermarks=true` | They are not read from the store, and a clear has no notice |
 
 In each end-to-end case, a truncated table of 30 rows kept 21.
