@@ -334,6 +334,7 @@ But the peaks came back later, so the spares are not the whole cause, or countin
 | `253f4449` | `.ci/run` | Passed in 25 minutes |
 | The same | Seed 98008, beside that | As 10002: it broke `delivered` for 80 streams, and its recovery ran out of time. Neither had a wrong row, and neither was traced |
 | The same | `larkspur`, `pullers-fail` and `larkspur-tables`, with seeds 53301 to 53303, on 32 idle cores | Each kept its promises in one run, with a standing lag p99 of 0.50, 3.6 and 1.7 s. The last missed goals |
+| `9ca21462`, with the same code | `go test ./test` twice, on idle cores | **The first failed,** and its output was not kept, so the test and the cause are unknown. The second passed |
 
 Seed 3 also broke `delivered` in several runs on overloaded cores.
 
