@@ -118,7 +118,6 @@ Sinks:
 
 Tables that are held back:
 
-- A store's own error text is passed on in statuses, and may have the key of a withheld row.
 - Seen twice, with seeks and `MODIFY COLUMN`: a PostgreSQL replica stopped, and asked for a table's rows again since a column was converted. That may be as intended.
 
 Stalls and tests:

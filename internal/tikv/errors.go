@@ -1,12 +1,15 @@
 package tikv
 
 import (
+	"cmp"
+	"errors"
 	"reflect"
 	"regexp"
 	"strings"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 )
 
@@ -89,3 +92,19 @@ func regionError(e *errorpb.Error) *ShardError {
 
 // Each kind of error is a field, most in snake case and some in camel case.
 var fieldName, wordStart = regexp.MustCompile(`name=(\w+)`), regexp.MustCompile(`([a-z])([A-Z])`)
+
+// keylessError has only the first words of an error of the store or its client. The rest may name a
+// withheld row's key, which ends those words at once, whether it is in hex, in quotes or in bytes.
+type keylessError struct{ error }
+
+func (e keylessError) Error() string {
+	return strings.TrimRight(firstWords.FindString(e.error.Error()), " ,:(")
+}
+
+func (e keylessError) Unwrap() error { return e.error }
+
+var firstWords = regexp.MustCompile(`^[A-Za-z_ ,:=(]*`)
+
+func keyError(e *kvrpcpb.KeyError) error {
+	return keylessError{errors.New(cmp.Or(e.Abort, e.Retryable, e.String()))}
+}

@@ -57,6 +57,8 @@ type fakeStore struct {
 	// locks belong to dead transactions, except that of aliveTS.
 	locks   []*kvrpcpb.LockInfo
 	aliveTS uint64
+	// refusal, if set, answers each scan for locks and each question about a transaction.
+	refusal *kvrpcpb.KeyError
 	// writingTS, unless 0, is the start of a one-phase commit that is in flight.
 	writingTS uint64
 	// splitInto is what the one shard has become, which only the node knows.
@@ -203,6 +205,9 @@ func (f *fakeStore) KvScan(ctx context.Context, r *kvrpcpb.ScanRequest) (*kvrpcp
 }
 
 func (f *fakeStore) KvScanLock(_ context.Context, r *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
+	if f.refusal != nil {
+		return &kvrpcpb.ScanLockResponse{Error: f.refusal}, nil
+	}
 	if f.writingTS != 0 && f.writingTS <= r.MaxVersion {
 		return &kvrpcpb.ScanLockResponse{Error: &kvrpcpb.KeyError{Locked: &kvrpcpb.LockInfo{LockVersion: f.writingTS}}}, nil
 	}
@@ -210,6 +215,9 @@ func (f *fakeStore) KvScanLock(_ context.Context, r *kvrpcpb.ScanLockRequest) (*
 }
 
 func (f *fakeStore) KvCheckTxnStatus(_ context.Context, r *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
+	if f.refusal != nil {
+		return &kvrpcpb.CheckTxnStatusResponse{Error: f.refusal}, nil
+	}
 	if f.failsOnce.Swap(false) {
 		return nil, status.Error(codes.Unavailable, "the node has stalled")
 	}

@@ -1,7 +1,6 @@
 package tikv
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -96,7 +95,7 @@ func (s *Store) getBelow(ctx context.Context, route Route, wanted [][]byte, comm
 			case lock != nil && !slices.Contains(request.Context.ResolvedLocks[:passed], lock.LockVersion):
 				request.Context.ResolvedLocks = append(request.Context.ResolvedLocks, lock.LockVersion)
 			case pair.Error != nil:
-				return nil, fmt.Errorf("the store refused a read: %s", cmp.Or(pair.Error.Abort, pair.Error.Retryable, "the key is being written"))
+				return nil, fmt.Errorf("the store refused a read: %w", keyError(pair.Error))
 			}
 		}
 		if len(request.Context.ResolvedLocks) == passed {

@@ -46,7 +46,7 @@ func (s *Store) ResolveForRead(ctx context.Context, ts uint64, locks []*kvrpcpb.
 	}
 	waitMS, later, committed, err := resolver.ResolveLocksForRead(tikv.NewBackoffer(ctx, resolveBackoffMS), ts, met, false)
 	if err != nil {
-		return known, false, fmt.Errorf("resolving locks: %w", err)
+		return known, false, fmt.Errorf("resolving locks: %w", keylessError{err})
 	}
 	return Bypass{TS: ts, later: union(known.later, later), committed: union(known.committed, committed)}, waitMS > 0, nil
 }
@@ -90,7 +90,7 @@ func (s *Store) ScanLocks(ctx context.Context, route Route, ts uint64) (locks []
 		s.hasKeyspaces.Store(new(true))
 		return s.ScanLocks(ctx, route, ts)
 	case response.Error != nil:
-		return nil, rest, fmt.Errorf("the store refused a scan for locks: %v", response.Error)
+		return nil, rest, fmt.Errorf("the store refused a scan for locks: %w", keyError(response.Error))
 	case countHolders(response.Locks) >= recordsPerScan:
 		rest = keys.Range{Start: keys.Next(string(response.Locks[len(response.Locks)-1].Key)), End: route.Range.End}
 	}
@@ -176,7 +176,7 @@ func (s *Store) ClearLocks(ctx context.Context, locks []*Lock, ts uint64) (alive
 			aliveMS, err = resolver.ResolveLocks(tikv.NewBackoffer(ctx, resolveBackoffMS), 0, transaction[1:])
 		}
 		if err != nil {
-			return 0, err
+			return 0, keylessError{err}
 		}
 		if left := time.Duration(aliveMS) * time.Millisecond; left > 0 && (alive == 0 || left < alive) {
 			alive = left

@@ -118,7 +118,7 @@ func (d *pageDecoder) finish() (Page, error) {
 		case pair.Error.GetLocked() != nil:
 			page.Locks = append(page.Locks, pair.Error.Locked)
 		case pair.Error != nil:
-			return Page{}, fmt.Errorf("the store refused a snapshot read: %s", pair.Error.GetAbort()+pair.Error.GetRetryable())
+			return Page{}, fmt.Errorf("the store refused a snapshot read: %w", keyError(pair.Error))
 		case len(page.Locks) == 0:
 			d.last = len(page.Changes)
 			page.Add(pair.Key, pair.Value, d.request.TS)

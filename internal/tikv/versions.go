@@ -128,7 +128,7 @@ func (r *versionReader) check(err error, refusal *errorpb.Error, pairs []*kvrpcp
 	case refusal != nil:
 		return regionError(refusal)
 	case failed >= 0:
-		return fmt.Errorf("%w: %v", ErrVersionsHidden, pairs[failed].Error)
+		return fmt.Errorf("%w: %w", ErrVersionsHidden, keyError(pairs[failed].Error))
 	}
 	r.Heard()
 	return nil

@@ -739,6 +739,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After a flashback, the next column was withheld in the place of an undone one](flashback-hides-next-column.md)
 - [A column with an undone one's id was withheld once it was renamed](renamed-reused-column-vanishes.md)
 - [A start in the past sent a shadow table that had since been dropped](past-start-sends-dropped-shadow.md)
+- [A store's error could put a withheld row's key in a status](store-error-has-withheld-key.md)
 - [A copy was sent once its original's first rows had changed](stale-copy-passes-for-own.md)
 
 ### The project's own tests

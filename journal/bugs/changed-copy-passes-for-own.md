@@ -6,6 +6,11 @@
 
 **Cause.** A twin counts as a copy only if sampled rows are equal in every column that both tables have.
 
-**What was tried.** A wider sample was built, and finds a copy of which about a quarter still matches. Taking some equal columns for a match was not built. The test's true shard has its sibling's keys, tenants and names, and differs in one column, exactly as this copy does. So any rule that refuses the one refuses to remove a shard beside the other.
+**What was tried.**
+
+- A wider sample was built, and finds a copy of which about a quarter still matches.
+- Refusing every look-alike that is younger than the withheld table, whatever its rows, was built and run. It closes this case, and the six reproductions that exclude a table still held. But `TestWhatIsWithheldStaysSo` failed at each step that excludes one table beside an unrelated one of its shape. It would refuse `--remove-table` for any shard but the youngest, which is a step that the manual prescribes. It would also still send a copy that is the older, after a swap. So it was undone.
+
+**Why no rule can tell.** Take a true shard that has its sibling's keys, tenants and names, and differs in one column, as in the test. The store holds the same definitions and rows as for this copy, and the history that would tell them apart is collected after ten minutes. The first must be sent, and the second must not. This is one of [the histories that no rule can tell apart](../held-tables.md#what-no-rule-can-tell).
 
 **Test.** The end of `stale` in `tables.TestWhatIsWithheldStaysSo` is expected to fail.
