@@ -103,7 +103,6 @@ Restores, imports and holds:
 
 - **Seen once, and not yet tried again:** on `a1560507`, the HTTP consumer of a subscription that was 18 s old got `OUT_OF_RANGE`, as if no hold stood. The cluster was new, the store kept 15 s of history, and its two pullers had been paused five times, with overlaps. An acknowledgement ahead of the consumer's stored position was not ruled out.
 - An ingested table may be missed where one follower of the definitions succeeds another, in a long history of DDLs.
-- A seek with no snapshot past a pending repair may lose that repair's clear, if the subscription withholds rows.
 - A collection while no puller runs is forgotten if PD is then restored. It harms a subscription only if its GC hold had lapsed too, and nothing that is left records it.
 - Seen: an unacknowledged change of rules counts as a clear of every table. So a seek or a change of parts then scans them all, or is refused if the subscription began with no snapshot and has had a rescan.
 - A PD that elects more often than every 75 s keeps a dead cluster listed, since each election renews etcd's leases. That only delays a claim.

@@ -43,7 +43,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
-- [An import misses the lost shard of a table that is newer than its export](import-misses-loss-of-newer-table.md)
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 
 ### Consumers, takeovers and gateways
@@ -387,6 +386,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A cluster that was cut off from PD started a sink that another had claimed](cut-off-cluster-starts-claimed-sink.md)
 - [A step of PD's clock ended the wait for a witness](clock-step-ends-roll-call.md)
 - [A shard that was lost between an export and its import went unnoticed](shard-lost-before-import.md)
+- [An import missed the lost shard of a table that was newer than its export](import-misses-loss-of-newer-table.md)
+- [A loss of the definitions' shard failed no subscription](lost-definitions-fail-nothing.md)
+- [A seek lost the clear of a pending repair among withheld rows](seek-loses-clear-of-repair.md)
 
 ### Consumers, takeovers and gateways
 

@@ -1,11 +1,19 @@
-# An import misses the lost shard of a table that is newer than its export
+# An import missed the lost shard of a table that was newer than its export
 
 **Found by** an independent model-run test of [the fix for shards that are lost before an import](shard-lost-before-import.md).
 
-**How it shows.** A subscription to `a.*` is exported, and then gets a new table. It is deleted, an unsafe recovery replaces that table's shard, and it is imported. It runs with no failure, and its replay empties the table in the copy, which had the only rows left.
+**How it showed.** A subscription to `a.*` was exported, and then got a new table. It was deleted, an unsafe recovery replaced that table's shard, and it was imported. It ran with no failure, and its replay emptied the table in the copy, which had the only rows left.
 
-**Cause.** An export's `split_keys` has only the ids that were followed then, and `findRebuilt` looks at no others. By reading, a `TRUNCATE` or a new partition does the same.
+**Cause.** An export's `split_keys` had only the ids that were followed then, and an import looked at no others. A `TRUNCATE`, a new partition or a rename into the rules did the same.
 
-**Open.** No fix has been tried. The export could also say whether the keys above the highest id were in a shard that had been split, since every later table's shard comes from that one.
+**Fix.** An export asks PD about the keys of all other tables, and of those to come. An import looks them all up, and fails the subscription if a rebuilt shard has an id that its rules have picked since its position. If the definitions cannot say, it fails too.
+An export must work without the store. So if PD has not answered in a second, all keys count as split if the followed ones are. TiKV begins with one shard, so that is wrong only after an earlier recovery.
 
-**Test.** `catalog.TestAnImportNoticesTheLostShardOfATableThatIsNewerThanItsExport` is expected to fail.
+| Rejected | Why |
+|---|---|
+| One flag for the keys above the highest id | It misses a rename into the rules, and an exchange |
+| Keeping every table's keys in the record of splits | A loss that nobody followed would fail later subscriptions |
+
+**Cost.** An export of subscriptions to tables takes up to a second more for each page. Their import asks PD for the shards of every table, 2,048 to a call.
+
+**Tests.** `catalog.TestAnImportNoticesTheLostShardOfATableThatIsNewerThanItsExport` and `tables.TestAnImportFailsForTheLostShardOfATableThatCameAfterTheExport`.

@@ -1,6 +1,8 @@
 package tables
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,18 +30,48 @@ func TestAShardThatIsLostBetweenADeleteAndAnImportFailsTheSubscription(t *testin
 	if sub := reimport(func() {}); sub.State == fairfeedv1.Subscription_FAILED {
 		t.Fatalf("with no loss it has failed: %s", sub.StateReason)
 	}
-	sub := reimport(func() {
-		im.killPullers(0, 1)
-		must(im.control.Change(ctx, control.Change{Do: scenario.LoseShards, OfTables: true, Shards: 100}, 0))
-		im.await("the empty shard", func() bool {
-			return must(im.store.GetPDClient().GetRegion(ctx, []byte(rowsOf(busy)))).Meta.GetRegionEpoch().GetVersion() == 1
-		})
-		im.startPullers(0, 1)
-	})
+	sub := reimport(func() { im.loseUnseen(100, busy) })
 	if sub.State != fairfeedv1.Subscription_FAILED || !strings.Contains(sub.StateReason, "lost some of its data") {
 		t.Fatalf("it is %s: %s", sub.State, sub.StateReason)
 	}
 	im.operate(t, "busy", "seek --to now --snapshot --force")
 	f.start()
 	f.getsKeys()
+}
+
+// loseUnseen has an unsafe recovery replace some of the tables' shards at a time, until that of one of ids is among them.
+func (im *importer) loseUnseen(shards int, ids ...int64) {
+	im.killPullers(0, 1)
+	im.await("an empty shard", func() bool {
+		must(im.control.Change(im.Context(), control.Change{Do: scenario.LoseShards, OfTables: true, Shards: shards}, 0))
+		return slices.ContainsFunc(ids, func(id int64) bool { return im.isRebuilt(rowsOf(id)) })
+	})
+	im.startPullers(0, 1)
+}
+
+func (im *importer) isRebuilt(key string) bool {
+	return must(im.store.GetPDClient().GetRegion(im.Context(), []byte(key))).Meta.GetRegionEpoch().GetVersion() == 1
+}
+
+func TestAnImportFailsForTheLostShardOfATableThatCameAfterTheExport(t *testing.T) {
+	im, ctx := startTiDB(t), t.Context()
+	for _, name := range []string{"busy", "newer"} {
+		must(im.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{"shop." + name + "*"}}}))
+	}
+	export := must(im.api.ExportSubscriptions(ctx, new(fairfeedv1.ExportSubscriptionsRequest)))
+	var newer []int64 // They are many, so that the loss is likely to spare the other shards.
+	for id := int64(100); id < 150; id++ {
+		im.create(id, fmt.Sprint("newer", id))
+		newer = append(newer, id)
+	}
+	check(t, im.control.SplitTables(ctx, newer...))
+	im.operate(t, "busy", "delete --force")
+	im.operate(t, "newer", "delete --force")
+	im.loseUnseen(1, newer...)
+	fails := map[string]bool{"newer": true, "busy": im.isRebuilt(rowsOf(busy)) || im.isRebuilt(metaKey("DBs", ""))}
+	for _, sub := range must(im.api.ImportSubscriptions(ctx, export)).Subscriptions {
+		if failed := sub.State == fairfeedv1.Subscription_FAILED; failed != fails[sub.Spec.Name] {
+			t.Errorf("%s is %s: %s", sub.Spec.Name, sub.State, sub.StateReason)
+		}
+	}
 }

@@ -22,6 +22,10 @@ const definitionsPatience = 10 * time.Second
 type Definitions interface {
 	// TableKeys returns where DDLs and imports may change the keys of set, if anywhere.
 	TableKeys(ctx context.Context, set keys.Set) keys.Set
+	// Narrow returns sub with only the keys that its tables are known to have now.
+	Narrow(sub *Subscription) *Subscription
+	// Picked returns the keys of the tables that rules pick at any time from from to to.
+	Picked(ctx context.Context, rules []string, from, to uint64) (keys.Set, error)
 	// Skipped returns the keys that a stream of sub would clear or scan for the DDLs and imports above from, and up to to.
 	Skipped(ctx context.Context, sub *Subscription, from, to uint64) (keys.Set, error)
 	// Renamed returns the keys whose rows a copy of some time from from to to misplaces, if it matches the tables at ts by their names.

@@ -31,6 +31,14 @@ func (*fakeDefinitions) TableKeys(_ context.Context, set keys.Set) keys.Set {
 	return set.Clip(schema.TableKeys)
 }
 
+func (*fakeDefinitions) Narrow(sub *Subscription) *Subscription {
+	return &Subscription{Ranges: keys.Set{row.Range(changedID)}}
+}
+
+func (d *fakeDefinitions) Picked(context.Context, []string, uint64, uint64) (keys.Set, error) {
+	return row.Ranges([]int64{addedID, changedID}), d.err
+}
+
 func (d *fakeDefinitions) Skipped(context.Context, *Subscription, uint64, uint64) (keys.Set, error) {
 	return keys.Set{row.Range(skippedID)}, d.err
 }

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // A page of an export ends before it passes either of these, unless one subscription does so alone.
@@ -31,15 +30,12 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 	}
 	placed, _ := c.placedHold()
 	export.Holds, export.CatalogId = termsOf(placed), c.meta.CatalogId
-	var split keys.Set
-	if splits := c.splits(); splits != nil {
-		split = splits.Known()
-	}
 	page, more := c.Page(after)
+	splitKeys := c.surveySplits(ctx, page)
 	for _, listed := range page {
 		if e := c.entry(listed.Name); e.sub != nil {
-			exported := e.export()
-			exported.SplitKeys = e.sub.Ranges.Outline(split.Meeting(e.sub.Ranges.Span())).Proto()
+			exported, atStake := e.export(), e.sub.keysAtStake()
+			exported.SplitKeys = atStake.Outline(splitKeys(e.sub).Meeting(atStake.Span())).Proto()
 			export.Subscriptions = append(export.Subscriptions, exported)
 		}
 	}

@@ -112,16 +112,27 @@ func (e edit) mergedWith(next edit) edit {
 
 // forReplay returns what a new generation that begins at ts keeps of e: the keys whose older changes
 // would undo a scan, or bring back rows that a range delete has taken. A later seek may go further back.
-func (e editions) forReplay(ts uint64, h horizon) editions {
+// It also keeps the rescans of owed keys, since only those show which bounds ConcealedClear may tell.
+func (e editions) forReplay(ts uint64, h horizon, owed keys.Set) editions {
 	kept := editions{former: covering(e.everCleared()), changesOnly: e.changesOnly}
 	if ts < e.base {
 		kept.base = e.base
 	}
 	for _, old := range e.edits {
 		replayed := edit{edition: old.edition, scan: old.rescan, rescan: old.rescan, passed: old.fromStore()}
-		if (old.edition > ts || h.needs(old)) && len(replayed.rescan)+len(replayed.passed) > 0 {
+		if (old.edition > ts || h.needs(old) || slices.ContainsFunc(old.rescan, owed.Overlaps)) && len(replayed.rescan)+len(replayed.passed) > 0 {
 			kept = kept.with(replayed)
 		}
 	}
 	return kept.atMost(MaxEdits / 2)
+}
+
+// mergedRescans returns the keys of the merged rescans that have some of owed. Such a rescan is owed whole, or it would look begun.
+func (e editions) mergedRescans(owed keys.Set) (set keys.Set) {
+	for _, edit := range e.edits {
+		if edit.merged && slices.ContainsFunc(edit.rescan, owed.Overlaps) {
+			set = set.Union(edit.rescan)
+		}
+	}
+	return set
 }

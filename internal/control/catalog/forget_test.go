@@ -47,7 +47,7 @@ func TestARescanThatIsTooLargeToKeepIsKeptInOutline(t *testing.T) {
 	if kept.keyBytes() > maxFormerBytes || !kept.knows(100) || kept.knows(0) {
 		t.Errorf("it keeps %d bytes, from edition %d on", kept.keyBytes(), kept.base)
 	}
-	if missed := huge.Subtract(kept.forReplay(60, horizon{}).rescannedAfter(60)); len(missed) > 0 {
+	if missed := huge.Subtract(kept.forReplay(60, horizon{}, nil).rescannedAfter(60)); len(missed) > 0 {
 		t.Errorf("a replay leaves %d ranges unscanned", len(missed))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // Splits is the record of the keys whose shards are past version 1. Only an unsafe recovery takes a key back there.
@@ -24,12 +25,20 @@ func (c *Catalog) splits() Splits {
 	return c.config.Splits()
 }
 
+// keysAtStake returns those whose loss takes rows from s's copy. A table that has lost its definition looks dropped.
+func (s *Subscription) keysAtStake() keys.Set {
+	if len(s.Tables) == 0 {
+		return s.Ranges
+	}
+	return s.Ranges.Union(keys.Set{schema.Keys})
+}
+
 // FailLost fails the subscriptions that follow keys whose data the store has lost, and ends their
 // streams with reason. Only a seek clears that. It spares those created or sought after noticedTS, so it may be repeated.
 func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint64, reason string) error {
 	affected := func(sub *Subscription) bool {
 		beganLater := sub.placedTS() > noticedTS && sub.placedTS() != sub.ImportTS()
-		return !sub.Lost && !beganLater && sub.Ranges.Overlaps(lost)
+		return !sub.Lost && !beganLater && sub.keysAtStake().Overlaps(lost)
 	}
 	if err := c.Sync(ctx); err != nil {
 		return err
@@ -61,6 +70,34 @@ func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint6
 	})
 }
 
+// surveySplits returns a function that covers a subscription's keys whose shards are past version 1.
+// The record has only those that are followed, and a DDL may give the subscription's tables any others.
+func (c *Catalog) surveySplits(ctx context.Context, subs []*Subscription) func(*Subscription) keys.Set {
+	splits := c.splits()
+	if splits == nil {
+		return func(*Subscription) keys.Set { return nil }
+	}
+	var others keys.Set
+	known := splits.Known()
+	if i := slices.IndexFunc(subs, func(sub *Subscription) bool { return len(sub.Tables) > 0 }); i >= 0 {
+		others = subs[i].keysAtStake().Subtract(known) // They all have the same.
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookInterval)
+	defer cancel()
+	unsplit, err := splits.Unsplit(ctx, others)
+	surveyed := known.Union(others.Subtract(unsplit))
+	return func(sub *Subscription) keys.Set {
+		switch {
+		case err == nil:
+			return surveyed
+		// The store is away, or large. It began as one shard, so its other keys are taken to be like those that are followed.
+		case len(sub.Tables) > 0 && len(known) > 0 && c.hasDefinitions() && len(c.config.Definitions().Narrow(sub).Ranges.Subtract(known)) == 0:
+			return known.Union(sub.Ranges)
+		}
+		return known
+	}
+}
+
 // findRebuilt looks for the losses that no puller could notice, since the subscription was in no catalog.
 func (c *Catalog) findRebuilt(ctx context.Context, all []*imported) error {
 	splits := c.splits()
@@ -71,10 +108,25 @@ func (c *Catalog) findRebuilt(ctx context.Context, all []*imported) error {
 	if err != nil {
 		return unavailable("%v", err)
 	}
-	for _, in := range all {
-		in.isRebuilt = slices.ContainsFunc(in.split, rebuilt.Overlaps)
+	return forEach(ctx, all, func(ctx context.Context, in *imported) error {
+		in.isRebuilt = slices.ContainsFunc(in.split, rebuilt.Overlaps) && c.mayHaveHad(ctx, in.exported, in.split.Intersect(rebuilt))
+		return nil
+	})
+}
+
+// mayHaveHad is false if the definitions show that e's tables have had none of some of its keys since its position.
+func (c *Catalog) mayHaveHad(ctx context.Context, e entry, set keys.Set) bool {
+	if len(e.sub.Tables) == 0 || !c.hasDefinitions() || set.Overlaps(schema.Keys) {
+		return true
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
+	defer cancel()
+	now, err := c.store.Now(ctx)
+	if err != nil {
+		return true
+	}
+	picked, err := c.config.Definitions().Picked(ctx, e.sub.Tables, min(e.progress.Slowest().TS, now), now)
+	return err != nil || slices.ContainsFunc(set, picked.Overlaps)
 }
 
 // recallLoss fails a state from before the store lost some of its data, unless somebody has answered that loss and it sends all its rows again.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 func (w *world) reimport(export *fairfeedv1.Export) *Subscription {
@@ -98,26 +98,53 @@ func TestOnlyASeekAnswersALossThatHasBeenNoticed(t *testing.T) {
 	}
 }
 
-// splitStore has been followed in some keys, and has lost others.
-type splitStore struct{ followed, rebuilt keys.Set }
+// splitStore has been followed in some keys, and has others at version 1.
+type splitStore struct {
+	followed, unsplit keys.Set
+	err               error
+}
 
-func (s splitStore) Known() keys.Set { return s.followed }
+func (s *splitStore) Known() keys.Set { return s.followed }
 
-func (s splitStore) Unsplit(_ context.Context, set keys.Set) (keys.Set, error) {
-	return s.rebuilt.Intersect(set), nil
+func (s *splitStore) Unsplit(_ context.Context, set keys.Set) (keys.Set, error) {
+	return s.unsplit.Intersect(set), s.err
 }
 
 func TestAnImportNoticesTheLostShardOfATableThatIsNewerThanItsExport(t *testing.T) {
-	older, newer := keys.Set{row.Range(100)}, keys.Set{row.Range(200)}
-	importAfterLosing := func(table keys.Set) error {
-		w := newWorld(t)
-		w = w.start(w.etcd, Config{Splits: func() Splits { return splitStore{older, table} }})
-		must(w.Create(w.ctx, must(ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.*"}})), admission.Census{}))
-		if !w.reimport(must(w.Export(w.ctx))).Lost {
-			return errors.New("the subscription goes on")
-		}
-		return nil
+	older, newer, others := keys.Set{row.Range(changedID)}, keys.Set{row.Range(addedID)}, keys.Set{row.Range(skippedID)}
+	away := errors.New("PD is away")
+	for name, c := range map[string]struct {
+		atExport       splitStore
+		unsplit        keys.Set
+		definitionsErr error
+		fails          bool
+	}{
+		"a newer table":                      {splitStore{followed: older}, newer, nil, true},
+		"nothing was followed":               {splitStore{}, newer, nil, true},
+		"it was at version 1 all along":      {splitStore{followed: older, unsplit: newer}, newer, nil, false},
+		"the definitions":                    {splitStore{followed: older}, keys.Set{schema.Keys}, nil, true},
+		"somebody else's table":              {splitStore{followed: older.Union(others)}, others, nil, false},
+		"nobody knows whose table":           {splitStore{followed: older}, others, away, true},
+		"an export without the store":        {splitStore{followed: older, err: away}, newer, nil, true},
+		"one where not all shards are split": {splitStore{followed: others, err: away}, newer, nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, store := newWorld(t), &c.atExport
+			w = w.start(w.etcd, Config{Splits: func() Splits { return store }, Definitions: func() Definitions { return &fakeDefinitions{err: c.definitionsErr} }})
+			must(w.Create(w.ctx, must(ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.*"}})), admission.Census{}))
+			export := must(w.Export(w.ctx))
+			store = &splitStore{unsplit: c.unsplit}
+			if failed := w.reimport(export).Lost; failed != c.fails {
+				t.Errorf("that it has failed is %t", failed)
+			}
+		})
 	}
-	check(t, importAfterLosing(older))
-	testtool.KnownIssue(t, "import-misses-loss-of-newer-table", importAfterLosing(newer))
+}
+
+func TestALossOfTheDefinitionsFailsASubscriptionToTables(t *testing.T) {
+	w := newShopWorld(t, fairfeedv1.SubscriptionSpec_NOW, "")
+	check(t, w.FailLost(w.ctx, schema.Keys, w.fake.Advance(time.Second), "the store lost m"))
+	if !w.Cached("shop").Lost {
+		t.Error("it goes on, and its next list of tables is empty")
+	}
 }

@@ -92,7 +92,9 @@ func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (
 			}
 			a.alsoOwed = request.owed
 		}
-		shape.editions = sub.shape.editions.forReplay(request.ts, c.horizonAt(now, safepoint))
+		owedRows := e.allOwedRows()
+		shape.editions = sub.shape.editions.forReplay(request.ts, c.horizonAt(now, safepoint), owedRows)
+		request.owed = request.owed.Union(shape.editions.mergedRescans(owedRows))
 		shape.editions.changesOnly = shape.editions.changesOnly.Intersect(request.unscannedKeys(sub))
 		heard = shape.editions.current()
 		request.rolling = request.mustRoll(sub, shape.editions)

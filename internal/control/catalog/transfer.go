@@ -341,8 +341,8 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	if in.split, err = parseKeys(exported.SplitKeys, nil); err != nil {
 		return nil, err
 	}
-	in.split = in.split.Intersect(spec.Ranges)
 	in.exported = entry{sub: newSubscription(in.name, proto.CloneOf(in.head), new(*in.shape), 0), progress: slices.Clone(in.positions)}
+	in.split = in.split.Intersect(in.exported.sub.keysAtStake())
 	in.prepare = func(now uint64) error {
 		// The export does not know what was numbered after it.
 		in.head.ImportTs = now

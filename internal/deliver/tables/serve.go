@@ -34,6 +34,12 @@ func (s *Service) Select(ctx context.Context, sub *catalog.Subscription, leg *pu
 	}
 }
 
+// Picked implements catalog.Definitions.
+func (s *Service) Picked(ctx context.Context, rules []string, from, to uint64) (set keys.Set, err error) {
+	err = s.when(ctx, from, to, func(k *known) { set = set.Union(k.selection(rules).during(k.from, k.to, keys.Everything)) })
+	return set, err
+}
+
 // Keys returns those of the tables that rules have lately picked. It waits for the definitions only if the puller has none.
 func (s *Service) Keys(ctx context.Context, rules []string) (keys.Set, error) {
 	if _, err := filter.Parse(rules); err != nil {
