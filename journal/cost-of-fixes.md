@@ -67,7 +67,7 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 | [Tables that are held back](held-tables.md) | A look-alike, or a table that has had an excluded partition, is absent, under a watermark, until it is named. An online schema change of a narrowed table brings a scan. A subscription that excludes a table by name is merged by one puller for each part, even for the Go client |
 | [Sealed positions](sealed-positions.md) | A position in mid-table is about twice as long. Each part reads all of a table with withheld rows that spans parts, which the forecast does not count. A change of parts in mid-snapshot scans such a table from its start |
 | [Possible copies](held-tables.md#twins) | Excluding or removing a table is refused until its younger look-alikes are named, if they are empty, have no clustered key or share its rows. That can meet the `--remove-table` that a stopped replica advises. The comparison takes up to 40,000 reads of one row. A replay from before the rules lacks a look-alike that had been dropped by then |
-| [Definitions](bugs/definitions-have-no-budget.md) | A puller whose definitions take over half of its limit refuses streams of tables, and one of 128 MiB holds about 90,000 columns. A long backlog of DDLs reopens legs each time that it fills its share |
+| [Definitions](bugs/definitions-have-no-budget.md) | A puller whose definitions take over half of its limit refuses streams of tables, and one of 128 MiB holds about 55,000 columns. A long backlog of DDLs reopens legs each time that it fills its share |
 | [Crowded pullers](crowding.md) | Where live work leaves almost no CPU, a scan of tiny shards is five to ten times slower, a light stream lags up to 0.5 s more, and a frozen puller with no ready heir is left up to 1.5 s later |
 | [Hot keys under API v2](bugs/hot-key-outgrows-the-disk.md) | The store sends their old values twice |
 | [Scratch files](bugs/pullers-fail-in-scan.md) | Those that live over a second always reach the disk: 16 GB in 136 s of `pullers-fail.yaml` on a trial build, where it was 12 (one run each) |

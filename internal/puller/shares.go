@@ -44,8 +44,9 @@ func (p *Puller) bufferShare(sixteenths int64) int64 {
 }
 
 // definitionBytes leaves a small heap what the runtime, the collector and the reading of a definition's JSON need.
+// That includes 10 MiB for the code that follows tables, which is resident beyond programBytes.
 func (p *Puller) definitionBytes() int64 {
-	const restBytes = 52 << 20
+	const restBytes = 62 << 20
 	return min(p.memoryShare(definitionShare), heapOf(p.config.MemoryLimit)-restBytes)
 }
 
