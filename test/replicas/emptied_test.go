@@ -2,12 +2,10 @@ package replicas
 
 import (
 	"database/sql"
-	"fmt"
 	"strings"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -38,17 +36,45 @@ var emptiedCases = map[string]func(*replica){
 	"a delete that the sink's update of both samples waits for": func(r *replica) {
 		t := r.plain(1, "t")
 		r.load([]table{t}, t.put(1, 1), t.put(2, 2), t.put(3, 3))
-		commit, done := r.hold("DELETE FROM @.t"), make(chan error, 1)
-		go func() { done <- r.try(at(20, update(t.put(1, 1), t.put(1, 7)), update(t.put(3, 3), t.put(3, 9)))) }()
-		r.awaitStatement("(INSERT|REPLACE)", done)
-		commit()
-		sinktest.Must(r, <-done)
-		r.deliver(at(21))
-		var wrong error
-		if rows := must(r.ask(r.db, allRows)); rows != "1:7 2:2 3:9" && must(r.ask(r.db, shownWatermark)) != "0" {
-			wrong = fmt.Errorf("it has %s under a watermark", rows)
+		r.emptyBefore(at(20, update(t.put(1, 1), t.put(1, 7)), update(t.put(3, 3), t.put(3, 9))))
+	},
+
+	"the same with a key of several types": func(r *replica) {
+		float := &fairfeedv1.Column{Name: "f", Type: fairfeedv1.Column_DOUBLE}
+		t := r.table(1, "t", 3, text("s", "latin1_bin"), number("id"), float, number("n"))
+		first, last := t.put("", -1, 0.1, 1), t.put(`é'\`, 3, 1e30, 3)
+		r.load([]table{t}, first, t.put("b", 2, 2.0, 2), last)
+		r.emptyBefore(at(20, update(first, t.put("", -1, 0.1, 7)), update(last, t.put(`é'\`, 3, 1e30, 9))))
+	},
+
+	"the same with the store's ids for a key, in partitions": func(r *replica) {
+		t := r.plain(1, "t")
+		keyless := t.hashed().edit(func(t *fairfeedv1.Table) { t.Handle, t.Indexes = fairfeedv1.Table_ROW_ID, nil })
+		t = t.hashed()
+		r.load([]table{keyless}, t.put(2, 2), t.put(1, 1), t.put(3, 3))
+		r.emptyBefore(at(20, update(t.put(1, 1), t.put(1, 7)), update(t.put(3, 3), t.put(3, 9))))
+	},
+
+	"the same in a replay": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(2, 2))
+		inserts := at(20, t.put(1, 1), t.put(3, 3))
+		r.deliver(inserts)
+		r.seek(createdTS, t)
+		r.emptyBefore(inserts)
+	},
+
+	"parts that update the samples between them do not wait for each other": func(r *replica) {
+		t := r.plain(1, "t")
+		var rows, updates []change.Change
+		for id := 0; id < 8<<8; id += 1 << 8 {
+			rows, updates = append(rows, t.put(id, 1)), append(updates, update(t.put(id, 1), t.put(id, 2)))
 		}
-		testtool.KnownIssue(r.T, "emptying-slips-past-samples", wrong)
+		r.params = "parts=3"
+		r.load([]table{t}, rows...)
+		r.deliver(at(20, updates...))
+		r.expect("SELECT DISTINCT n FROM @.t", "2")
+		r.expect(shownWatermark, "20")
 	},
 
 	"a truncation that waits for another part than the lead": func(r *replica) {
@@ -112,6 +138,17 @@ func (r *replica) expectEmptied() {
 	r.Helper()
 	r.expectNoWatermark()
 	sinktest.Fails(r, r.flaw, "--rescan-table "+r.database+".t")
+}
+
+// emptyBefore has the sink write a batch while a delete of every row has yet to commit.
+func (r *replica) emptyBefore(b batch) {
+	r.Helper()
+	commit, done := r.hold("DELETE FROM @.t"), make(chan error, 1)
+	go func() { done <- r.try(b) }()
+	r.awaitStatement("(INSERT|REPLACE|SELECT(?=.*FOR UPDATE$))", done)
+	commit()
+	sinktest.Must(r, <-done)
+	r.expectEmptied()
 }
 
 // hold runs a statement in a transaction that stays open.

@@ -147,7 +147,7 @@ func (p *part) apply(all []*work) error {
 }
 
 func (p *part) applyTo(w *work) error {
-	err := p.touch(w.Table)
+	sampled, err := p.touch(w.Table, w.encoder)
 	if err == nil {
 		err = p.checkUnclear(w)
 	}
@@ -186,6 +186,9 @@ func (p *part) applyTo(w *work) error {
 		if err := p.write(w, puts, Load); faultOf(err) < InRow {
 			return err
 		}
+	}
+	if err := p.overwrite(w, puts, sampled); err != nil {
+		return err
 	}
 	if w.replays && w.constrained && !p.progress.Stale[w.Serial] {
 		return p.replay(w, puts)

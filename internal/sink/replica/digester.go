@@ -48,12 +48,12 @@ func newDigester(conn Conn, source *fairfeedv1.Table, t *Table) *digester {
 	return d
 }
 
-func (d *digester) quoted(c *fairfeedv1.Column) string {
-	return d.conn.Quote(d.table.Column(c.Id).Name)
+func (d *digester) selected(c *fairfeedv1.Column) string {
+	return d.conn.Select(c, d.conn.Quote(d.table.Column(c.Id).Name))
 }
 
 func (d *digester) query() string {
-	return "SELECT " + Join(d.columns, func(c *fairfeedv1.Column) string { return d.conn.Select(c, d.quoted(c)) }) + " FROM " + d.table.SQL(d.conn)
+	return "SELECT " + Join(d.columns, d.selected) + " FROM " + d.table.SQL(d.conn)
 }
 
 func (d *digester) ofValues(key []byte, values []row.Value) destination.Entry {

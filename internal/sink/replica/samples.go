@@ -11,7 +11,7 @@ import (
 )
 
 // The sink notices that somebody has emptied a table by looking for rows that it knows to be there. Any row will do until it
-// writes to the table. From then on its own inserts could pass for those, so it first picks samples, and accounts for each that it deletes.
+// writes to the table. From then on its own inserts could pass for those, so it first picks samples, and accounts for each that it deletes or overwrites.
 
 const (
 	// glancedAtOnce is how many idle tables one commit looks into.
@@ -111,12 +111,16 @@ func (p *part) samplesOf(t *Table) []string {
 	return without(p.progress.Samples[t.ID], p.spent[t.ID])
 }
 
+// sampleKeys has the key of each sample, as a keyNamer gives it.
+type sampleKeys map[string]string
+
 // touch comes before a part writes to a table. The first to do so looks for all, or it might pick a row that another has deleted.
-func (p *part) touch(t *Table) error {
+// It needs no encoder after releaseAll.
+func (p *part) touch(t *Table, e *encoder) (sampleKeys, error) {
 	p.touched[t] = true
 	p.mu.Lock()
 	if p.mu.looks[t] == nil {
-		p.mu.looks[t] = sync.OnceValue(func() error { return p.look(t) })
+		p.mu.looks[t] = sync.OnceValues(func() (sampleKeys, error) { return p.look(t, e) })
 	}
 	look := p.mu.looks[t]
 	p.mu.Unlock()
@@ -124,20 +128,25 @@ func (p *part) touch(t *Table) error {
 }
 
 // look takes a lock, so that nobody truncates the table until the commit.
-func (p *part) look(t *Table) error {
+func (p *part) look(t *Table, e *encoder) (sampleKeys, error) {
 	if !p.progress.Filled[t.ID] {
-		return nil
+		return nil, nil
 	}
 	picked, err := pickSamples(p.conn, t, p.samplesOf(t))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(picked) > 0 {
-		p.mu.Lock()
-		p.progress.Samples[t.ID] = picked
-		p.mu.Unlock()
+	if len(picked) == 0 {
+		return nil, p.expect(t, findAll(p.conn, t.Name))
 	}
-	return p.expect(t, findAll(p.conn, t.Name, picked...))
+	p.mu.Lock()
+	p.progress.Samples[t.ID] = picked
+	p.mu.Unlock()
+	found, err := newKeyNamer(p.conn, e).ofRows(picked)
+	if err == nil && len(found) < len(picked) {
+		p.emptied = append(p.emptied, t)
+	}
+	return found, err
 }
 
 // expect takes a table for emptied unless a query has a row.
@@ -149,15 +158,42 @@ func (p *part) expect(t *Table, query string) error {
 	return err
 }
 
-// release comes before the part deletes some samples. Locking them waits for anybody who has done so first.
-func (p *part) release(t *Table, samples []string) error {
-	p.spent[t.ID] = append(p.spent[t.ID], samples...)
+// lock waits for anybody who has deleted some samples and has yet to commit.
+func (p *part) lock(t *Table, samples []string) error {
 	for _, sample := range samples {
 		if err := p.expect(t, findAll(p.conn, t.Name, sample)+" FOR UPDATE"); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// release comes before the part deletes some samples.
+func (p *part) release(t *Table, samples []string) error {
+	p.spent[t.ID] = append(p.spent[t.ID], samples...)
+	return p.lock(t, samples)
+}
+
+// overwrite comes before the part writes rows, which would put back a sample that is gone. The other samples may be other parts' to lock.
+func (p *part) overwrite(w *work, puts []put, keys sampleKeys) error {
+	samples := p.samplesOf(w.Table)
+	if len(samples) == 0 {
+		return nil
+	}
+	var written []string
+	namer := newKeyNamer(p.conn, w.encoder)
+	for _, next := range puts {
+		key, err := namer.ofPut(next)
+		if err != nil {
+			return err
+		}
+		for _, sample := range samples {
+			if keys[sample] == string(key) {
+				written = append(written, sample)
+			}
+		}
+	}
+	return p.lock(w.Table, written)
 }
 
 // shrink runs deletes. If a sample is gone after them, undoing them for a moment tells whose doing that was.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -115,7 +114,10 @@ func (w *writer) sweep() error {
 		}
 		marks, err := Query(w.conn, "SELECT 1 FROM fairfeed.stale_rows WHERE _fairfeed_table = "+w.conn.Text(t.Serial)+" LIMIT 1")
 		if len(marks) > 0 {
-			if err = cmp.Or(w.releaseAll(t), w.lead.touch(t)); err == nil {
+			if err = w.releaseAll(t); err == nil {
+				_, err = w.lead.touch(t, nil)
+			}
+			if err == nil {
 				err = w.lead.exec(w.deleteStale(t, "TRUE"), w.unmarkAll(t))
 			}
 		}

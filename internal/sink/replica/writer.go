@@ -69,7 +69,7 @@ type writer struct {
 		sync.Mutex
 		leftOut LeftOut
 		// looks has one for each table that the flush writes to. The lock covers progress.Samples too.
-		looks map[*Table]func() error
+		looks map[*Table]func() (sampleKeys, error)
 		// outgrown, unless nil, is why the transaction must not be committed.
 		outgrown error
 	}
@@ -82,7 +82,7 @@ func (r *replica) Open(ctx context.Context, env destination.Environment, turn de
 		due: map[int64]bool{}, listed: map[int64]bool{}, unlisted: map[int64]bool{}, cleared: map[int64]bool{},
 		loading: map[int64]bool{}, encoders: map[int64]*encoder{},
 	}
-	w.mu.looks = map[*Table]func() error{}
+	w.mu.looks = map[*Table]func() (sampleKeys, error){}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer func() {
 		if err != nil {
@@ -245,6 +245,7 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 
 // finish does what only the lead can, since it needs to see all the parts' rows. Nothing waits or is stale beside a watermark.
 func (w *writer) finish(next progress) error {
+	w.noteFindings()
 	err := w.lead.begin()
 	if err == nil && next.Watermark != 0 {
 		err = w.sweep()
