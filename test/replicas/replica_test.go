@@ -48,6 +48,10 @@ func (s *server) newReplica(t *testing.T) *replica {
 	r.database = fmt.Sprint("shop", r.part.ID)
 	r.part.Name, r.user = r.database, r.either("root", pgserver.User)
 	r.part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: r.skipped}, nil }
+	r.part.Reserve = func(_ context.Context, through uint64) (func(context.Context, uint64), error) {
+		r.part.Ceiling = through
+		return nil, nil
+	}
 	r.exec("CREATE SCHEMA @")
 	drop := "DROP SCHEMA " + r.database + r.either("", " CASCADE")
 	t.Cleanup(func() { _, _ = s.db.ExecContext(context.Background(), drop) }) // Each owner lists all the server's tables.

@@ -2,12 +2,12 @@ package replicas
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -63,9 +63,8 @@ var restoreCases = map[string]func(*replica){
 		r.load([]table{r.plain(1, "other")})
 		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
 		r.part.AckedTS = createdTS
-		stop := r.try(at(muchLater))
-		testtool.KnownIssue(r.T, "restore-past-acknowledgement-goes-unseen", stop)
-		sinktest.Stops(r, stop, "already has rows")
+		r.deliver(at(muchLater))
+		r.expectWhole("1:1")
 	},
 
 	"a swap that was never acknowledged is not repeated under a watermark": func(r *replica) {
@@ -73,12 +72,49 @@ var restoreCases = map[string]func(*replica){
 		r.load([]table{t, spare}, t.put(1, 1), spare.put(2, 2))
 		r.restoreProgressAfter(ddl(20, t, t.renamed("spare"), spare, spare.renamed("t")))
 		r.part.AckedTS = createdTS
-		r.deliver(at(muchLater))
-		var wrong error
-		if rows := must(r.ask(r.db, allRows)); rows != "2:2" && must(r.ask(r.db, shownWatermark)) != "0" {
-			wrong = fmt.Errorf("it has %s under a watermark", rows)
+		r.expectRescan(at(muchLater), 1, 2)
+		r.deliver(scan(muchLater+1, []table{t, spare}, t.put(1, 1), spare.put(2, 2)))
+		r.expectWhole("2:2")
+	},
+
+	"nor if the backup was taken while it was under way": func(r *replica) {
+		t, spare := r.plain(1, "t"), r.plain(2, "spare")
+		r.load([]table{t, spare}, t.put(1, 1), spare.put(2, 2))
+		var restore func()
+		r.afterReservation(1, func() error {
+			restore = r.saveProgress()
+			return nil
+		})
+		r.deliver(ddl(20, t, t.renamed("spare"), spare, spare.renamed("t")))
+		restore()
+		r.exec(fmt.Sprintf("CREATE TABLE fairfeed.renaming_%d (id integer PRIMARY KEY)", r.part.ID)) // That backup has it too.
+		r.expectRescan(at(muchLater), 1, 2)
+	},
+
+	"nor if the sink was running when it was restored": func(r *replica) {
+		t, spare := r.plain(1, "t"), r.plain(2, "spare")
+		r.load([]table{t, spare}, t.put(1, 1), spare.put(2, 2))
+		var restore func()
+		r.afterReservation(2, func() error {
+			restore()
+			return nil
+		})
+		w := r.running()
+		restore = r.saveProgress()
+		sinktest.Fails(r, r.goOn(w, ddl(20, t, t.renamed("spare"), spare, spare.renamed("t"))), "was restored")
+		r.expectRescan(at(muchLater), 1, 2)
+	},
+
+	"a catalog that fails on either side of a swap does not pass for a restore": func(r *replica) {
+		for nth := range 2 {
+			r := r.newReplica(r.T)
+			t, spare := r.plain(1, "t"), r.plain(2, "spare")
+			r.load([]table{t, spare}, t.put(1, 1), spare.put(2, 2))
+			r.afterReservation(nth+1, func() error { return errors.New("etcd is away") })
+			sinktest.Fails(r, r.try(ddl(20, t, t.renamed("spare"), spare, spare.renamed("t"))), "etcd is away")
+			r.deliver(at(21))
+			r.expectWhole("2:2")
 		}
-		testtool.KnownIssue(r.T, "restore-past-acknowledgement-goes-unseen", wrong)
 	},
 
 	"a table whose name the sink never had stays": func(r *replica) {
@@ -92,12 +128,33 @@ var restoreCases = map[string]func(*replica){
 
 // restoreProgressAfter delivers and acknowledges some batches, and then puts the sink's own rows back as they were.
 func (r *replica) restoreProgressAfter(batches ...batch) {
-	for _, own := range []string{"parts", "owned_tables"} {
-		r.exec(fmt.Sprintf("CREATE TABLE @.%[1]s AS SELECT * FROM fairfeed.%[1]s WHERE subscription = '@'", own))
-		defer r.exec(fmt.Sprintf("DELETE FROM fairfeed.%[1]s WHERE subscription = '@'; INSERT INTO fairfeed.%[1]s SELECT * FROM @.%[1]s", own))
-	}
+	defer r.saveProgress()()
 	r.deliver(batches...)
 	r.part.AckedTS = batches[len(batches)-1].ts
+}
+
+func (r *replica) saveProgress() (restore func()) {
+	each := func(statements string) {
+		for _, own := range []string{"parts", "owned_tables"} {
+			r.exec(fmt.Sprintf(statements, own))
+		}
+	}
+	each("CREATE TABLE @.%[1]s AS SELECT * FROM fairfeed.%[1]s WHERE subscription = '@'")
+	return func() {
+		each("DELETE FROM fairfeed.%[1]s WHERE subscription = '@'; INSERT INTO fairfeed.%[1]s SELECT * FROM @.%[1]s")
+	}
+}
+
+// afterReservation has the catalog do something once it has stored the nth number from now, and answer with its error.
+func (r *replica) afterReservation(nth int, then func() error) {
+	reserve := r.part.Reserve
+	r.part.Reserve = func(ctx context.Context, through uint64) (func(context.Context, uint64), error) {
+		release, err := reserve(ctx, through)
+		if nth--; nth == 0 {
+			err = then()
+		}
+		return release, err
+	}
 }
 
 // expectRescan wants the sink to have asked for some tables' rows by the end of a batch, and to show no watermark meanwhile.

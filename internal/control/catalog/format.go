@@ -32,7 +32,7 @@ import (
 //	retired/RETIRE_TS/ACCEPT_TS         this GC hold is to be released once more
 //	tombstones/NAME                     Tombstone
 //	left/HASH                           empty; such a name was used, and the ledger may not say so
-//	markers/ID-HASH/N                   in decimal, the highest number that a file sink's part may have used at that place
+//	markers/ID-HASH/N                   in decimal, the highest number that a file sink's part may have used at that place, or a replica's last step
 //
 // Pullers watch live/ and meta. A head sorts before its parts, and is written before them.
 const (

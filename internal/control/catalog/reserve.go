@@ -18,8 +18,12 @@ import (
 // seeks, deletes and imports, and so does the record. Its writes are few and small, and wait for no budget.
 // They outlast the catalog too, so the ledger has the highest. After an import or a restore, all up to that count as used.
 
-// chainOf stands for a part's chain of markers, in whichever catalog.
+// chainOf stands for a part's chain of markers, in whichever catalog, or for the steps of a replica's DDLs.
+// A replica has no place, and nor has a file sink that has just taken over from one.
 func (s *Subscription) chainOf(part int) uint64 {
+	if s.SinkKind().Mirrors {
+		return hashOf("steps")
+	}
 	return hashOf(fmt.Sprintf("%d %s", part, s.SinkIdentity().GetPlace()))
 }
 

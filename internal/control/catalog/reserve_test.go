@@ -39,6 +39,18 @@ func TestAReservationOutlastsAllButItsPlace(t *testing.T) {
 	w.wantCeiling(0)
 }
 
+func TestAReplicasStepsAreNoFileSinksMarkers(t *testing.T) {
+	w := newShopWorld(t, fairfeedv1.SubscriptionSpec_NOW, "mysql://db/")
+	must(w.ReserveMarkers(w.ctx, "shop", 0, 1<<58, anyOwner))
+	if dues := must(w.Dues(w.ctx, w.Cached("shop"))); dues[0].Ceiling != 1<<58 {
+		t.Errorf("the replica is due %+v", dues)
+	}
+	must(w.MoveSink(w.ctx, w.Cached("shop"), "file:shop", "", false, false, admission.Census{}))
+	if dues := must(w.Dues(w.ctx, w.Cached("shop"))); dues[0].Ceiling != 0 {
+		t.Errorf("the folder is due %+v", dues)
+	}
+}
+
 func TestAFormerOwnerLowersNoReservationOfItsSuccessors(t *testing.T) {
 	w := newSinkWorld(t)
 	w.bind("a folder")

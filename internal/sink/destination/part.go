@@ -72,7 +72,7 @@ type Catalog struct {
 	Vouch func(Holdings) ([]byte, error)
 }
 
-// Numbers is what the catalog keeps for a Chain. Other writers ignore it.
+// Numbers is what the catalog keeps for a Chain. A replica reserves the numbers of its DDLs' steps, and other writers ignore it.
 type Numbers struct {
 	// AckedSequence is a Chain's Sequence as of the part's last acknowledgement, or 0.
 	AckedSequence uint64

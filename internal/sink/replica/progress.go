@@ -118,6 +118,8 @@ func needDatabase(conn Conn, name string) error {
 
 // progress is what part 0 stores with each commit, as JSON.
 type progress struct {
+	// Step rises before and after each DDL, to no less than its timestamp. It comes first, where a commit looks for it.
+	Step                uint64
 	Position            []byte
 	ResumeTS, Watermark uint64
 	// AheadTS is how far some rows or definitions may have come. The replica is not whole until its stream is there too.
@@ -135,7 +137,7 @@ type progress struct {
 	Spent   map[int64][]string `json:",omitempty"`
 	// RewoundTS, unless 0, is where a seek has taken the tables back to, although Position is still the one from before it.
 	RewoundTS uint64 `json:",omitempty"`
-	// RestoredTS, unless 0, is what had been acknowledged when this progress was restored. It stays until the stream reaches AheadTS.
+	// RestoredTS, unless 0, is how far the sink had come when this progress was restored. It stays until the stream reaches AheadTS.
 	RestoredTS uint64 `json:",omitempty"`
 	// Doubted has those of Lacking for which the sink has yet to ask.
 	Doubted idSet `json:",omitempty"`
@@ -206,7 +208,10 @@ func (w *writer) claim() error {
 	if err != nil {
 		return err
 	}
-	w.found = w.progress
+	if w.progress.Step == 0 {
+		w.progress.Step = max(w.turn.Ceiling, 1)
+	}
+	w.found, w.storedStep = w.progress, w.progress.Step
 	for _, key := range w.progress.LeftOut {
 		w.mu.leftOut.Add(key)
 	}
@@ -247,9 +252,9 @@ var errDisplaced = errors.New("the replica was restored, or another subscription
 
 // commit ends a part's transaction. Only part 0 stores next.
 func (p *part) commit(next progress, watermark uint64) error {
-	stored := "NULL"
+	stored, sameStep := "NULL", ""
 	if p.number == 0 {
-		stored = asJSON(p.conn, next)
+		stored, sameStep = asJSON(p.conn, next), fmt.Sprintf(` AND progress LIKE '{"Step":%d,%%'`, p.storedStep)
 	} else if len(p.spent) > 0 {
 		stored = asJSON(p.conn, map[string]any{"Spent": p.spent})
 	}
@@ -257,11 +262,13 @@ func (p *part) commit(next progress, watermark uint64) error {
 		return err
 	}
 	owned, err := p.conn.Exec(fmt.Sprintf(`UPDATE fairfeed.parts SET resume_ts = %d, watermark = nullif(%d, 0), progress = %s, format = %d, subscription = %s
-		WHERE subscription_id = %d AND part = %d AND session = %d AND resume_ts = %d`,
-		next.ResumeTS, watermark, stored, next.format(), p.conn.Text(p.turn.Name), p.turn.ID, p.number, p.turn.Session, p.progress.ResumeTS))
+		WHERE subscription_id = %d AND part = %d AND session = %d AND resume_ts = %d%s`,
+		next.ResumeTS, watermark, stored, next.format(), p.conn.Text(p.turn.Name), p.turn.ID, p.number, p.turn.Session, p.progress.ResumeTS, sameStep))
 	if err != nil || owned == 0 {
 		return cmp.Or(err, errDisplaced)
 	}
-	p.inTransaction = false
+	if p.inTransaction = false; p.number == 0 {
+		p.storedStep = next.Step
+	}
 	return execAll(p.conn, "COMMIT")
 }

@@ -10,17 +10,39 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// Progress that is behind what was acknowledged has been restored. The tables need not have been: they may be another replica's
-// than the backup was meant for, or younger than it. Rows can be written again in either case, but names can no longer be trusted.
+// Progress that is behind the catalog has been restored. The tables need not have been: they may be another replica's than
+// the backup was meant for, or younger than it. Rows can be written again in either case, but names can no longer be trusted.
+// So the catalog hears of each DDL before and after it runs, whereas rows can wait for their acknowledgement.
 
 // unacknowledgedTime allows for commits that were made before the restore, and never acknowledged.
 const unacknowledgedTime = time.Minute
 
 // noteRestore takes where the stream begins.
 func (w *writer) noteRestore(ts uint64) {
-	if p, acked := &w.progress, w.turn.AckedTS; p.Position != nil && max(ts, p.ResumeTS) < acked {
-		p.RestoredTS, p.AheadTS = acked, max(p.AheadTS, acked, min(tso.Add(acked, unacknowledgedTime), tso.FromTime(time.Now())))
+	p, reached := &w.progress, uint64(0)
+	if max(ts, p.ResumeTS) < w.turn.AckedTS {
+		reached = w.turn.AckedTS
 	}
+	if p.Step < w.turn.Ceiling && ts <= w.turn.Ceiling {
+		reached = max(reached, w.turn.Ceiling)
+	}
+	if p.Step = max(p.Step, w.turn.Ceiling); p.Position != nil && reached != 0 {
+		p.RestoredTS, p.AheadTS = max(p.RestoredTS, reached), max(p.AheadTS, reached, min(tso.Add(reached, unacknowledgedTime), tso.FromTime(time.Now())))
+	}
+}
+
+func (w *writer) countStep() { w.progress.Step = max(w.progress.Step+1, w.schemaTS) }
+
+// commitStep tells the catalog only what the server has, so that no crash of the sink passes for a restore.
+func (w *writer) commitStep() error {
+	err := w.lead.commit(w.progress, 0)
+	if err != nil || w.progress.Position == nil || w.progress.Step <= w.turn.Ceiling {
+		return err
+	}
+	if _, err = w.turn.Reserve(w.ctx, w.progress.Step); err == nil {
+		w.turn.Ceiling = w.progress.Step
+	}
+	return err
 }
 
 // doubtNames comes before a table or its columns are renamed after a restore. If that repeats a swap, only new rows will mend it.

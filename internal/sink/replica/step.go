@@ -36,9 +36,10 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 			return err
 		}
 		w.progress.Intent = &it
+		w.countStep()
 	}
 	w.progress.AheadTS, w.progress.RewoundTS = max(w.progress.AheadTS, w.schemaTS), w.rewoundTS
-	if err = w.lead.commit(w.progress, 0); err == nil && len(it.Removed) > 0 && len(statements) > 0 {
+	if err = w.commitStep(); err == nil && len(it.Removed) > 0 && len(statements) > 0 {
 		err = w.awaitComparisons()
 	}
 	if err == nil && it.misleads {
@@ -102,8 +103,11 @@ func (w *writer) record(it intent) error {
 	if err := w.lead.exec(statements...); err != nil {
 		return err
 	}
+	if w.progress.Intent != nil && it.Witness != (Name{}) {
+		w.countStep()
+	}
 	w.progress.Intent = nil
-	return w.lead.commit(w.progress, 0)
+	return w.commitStep()
 }
 
 func (w *writer) resolveIntent() error {

@@ -33,6 +33,8 @@ type writer struct {
 
 	// found is the progress as of Open.
 	found, progress progress
+	// storedStep is the Step that the server has.
+	storedStep uint64
 	// unsynced is nil if the last flush is durable.
 	unsynced func(context.Context) error
 	// skipped says that the stream has left out rows or changes for good.
