@@ -42,6 +42,7 @@ func TestRules(t *testing.T) {
 			s.run(t, "limits", limitCases, true)
 			s.run(t, "widening", wideningCases, true)
 			s.run(t, "outgrowing", outgrowingCases, true)
+			s.run(t, "collations", collationCases, true)
 			s.run(t, "adoption", adoptionCases, true)
 			s.run(t, "neighbours", neighbourCases, true)
 			s.run(t, "watermarks", watermarkCases, true)

@@ -135,6 +135,21 @@ var widerCollations = map[string]string{"utf8_general_ci": "utf8mb4_general_ci",
 
 func widerCollation(narrow string) string { return cmp.Or(widerCollations[narrow], "utf8mb4_bin") }
 
+func (d dialect) Recollate(source *fairfeedv1.Table, widenings replica.Widenings, computed string) string {
+	if len(widenings) == 0 {
+		return computed
+	}
+	return expression.WithSourceCollations(source, computed, func(c, to *fairfeedv1.Column) string {
+		switch {
+		case widenings[c.Id]&replica.AnyCharacter == 0:
+			return ""
+		case lacks[to.Charset] != nil:
+			return d.collation("", widerCollation(to.Collation))
+		}
+		return d.collation("", to.Collation)
+	})
+}
+
 func (dialect) Widen(source *fairfeedv1.Table, widenings replica.Widenings) *fairfeedv1.Table {
 	if len(widenings) == 0 {
 		return source

@@ -231,6 +231,10 @@ func (dialect) Inherited(*fairfeedv1.Table, replica.Widenings) replica.Widenings
 
 func (dialect) Widen(source *fairfeedv1.Table, _ replica.Widenings) *fairfeedv1.Table { return source }
 
+func (dialect) Recollate(_ *fairfeedv1.Table, _ replica.Widenings, computed string) string {
+	return computed
+}
+
 func (dialect) ReadsBareBytes(*fairfeedv1.Column) bool { return false }
 
 func (dialect) Rounding(*fairfeedv1.Column) (size, doubtful string) { return "", "" }

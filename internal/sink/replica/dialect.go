@@ -87,6 +87,8 @@ type Dialect interface {
 	Inherited(source *fairfeedv1.Table, has Widenings) Widenings
 	// Widen returns the definition to follow in the place of the source's.
 	Widen(source *fairfeedv1.Table, _ Widenings) *fairfeedv1.Table
+	// Recollate has an expression compare texts as the source does, whichever of them have been widened.
+	Recollate(source *fairfeedv1.Table, _ Widenings, computed string) string
 	// ReadsBareBytes reports whether a column's text is taken for a character in each byte if it is not UTF-8.
 	ReadsBareBytes(*fairfeedv1.Column) bool
 	// Respell has a generated column's functions of bytes see the source's. spelling names the column that says how another is spelled.

@@ -217,6 +217,7 @@ func design(d Dialect, narrow *fairfeedv1.Table, widened Widenings, serial strin
 		key.Primary = len(t.Indexes) == 0 || !t.Indexes[0].Primary
 		t.Indexes, t.Key = append(t.Indexes, key), key.Name
 	}
+	t.recollate(d, narrow)
 	t.addSpellings(d, narrow)
 	d.Narrow(t, slices.DeleteFunc(slices.Concat(t.withOwnColumns(source), source.VirtualColumns), func(c *fairfeedv1.Column) bool { return !t.has(c.Id) }))
 	return t

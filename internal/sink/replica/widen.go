@@ -89,6 +89,17 @@ func (w *writer) widened(source *fairfeedv1.Table, old *Table) Widenings {
 	return all
 }
 
+func (t *Table) recollate(d Dialect, source *fairfeedv1.Table) {
+	for i, c := range t.Columns {
+		t.Columns[i].Generated = d.Recollate(source, t.Widened, c.Generated)
+	}
+	for _, index := range t.Indexes {
+		for i, part := range index.Parts {
+			index.Parts[i].Expression = d.Recollate(source, t.Widened, part.Expression)
+		}
+	}
+}
+
 // wouldRound reports whether a stored float is to get a scale, where it had none.
 func (w *writer) wouldRound(old Column, source *fairfeedv1.Table, c *fairfeedv1.Column) bool {
 	if old.ID == 0 || old.Virtual() || c.Type != fairfeedv1.Column_FLOAT && c.Type != fairfeedv1.Column_DOUBLE {
