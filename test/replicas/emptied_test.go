@@ -1,11 +1,14 @@
 package replicas
 
 import (
+	"cmp"
 	"database/sql"
+	"fmt"
 	"strings"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -75,6 +78,44 @@ var emptiedCases = map[string]func(*replica){
 		r.deliver(at(20, updates...))
 		r.expect("SELECT DISTINCT n FROM @.t", "2")
 		r.expect(shownWatermark, "20")
+	},
+
+	"a delete that waits for the sink's of both samples, and misses its new rows": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(1, 1), t.put(2, 2), t.put(3, 3), t.put(4, 4))
+		r.emptyBehind(at(20, remove(t.put(1, 1)), remove(t.put(4, 4)), t.put(0, 0), t.put(5, 5)))
+		r.expectEmptied()
+	},
+
+	"the same with a part for each sample": func(r *replica) {
+		t := r.plain(1, "t")
+		r.params = "parts=3"
+		var rows []change.Change
+		for id := range 8 {
+			rows = append(rows, t.put(id<<8, 1))
+		}
+		r.load([]table{t}, rows...)
+		r.emptyBehind(at(20, remove(rows[0]), remove(rows[7]), t.put(-1, 0), t.put(8<<8, 0)))
+		r.expectEmptied()
+	},
+
+	"a slow delete during which the source replaces both ends": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("its delete begins with the first sample")
+		}
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(2, 2), t.put(1, 1), t.put(3, 3))
+		commit, deleted := r.hold("SELECT 1 FROM @.t WHERE id = 2 FOR UPDATE"), r.inBackground("DELETE FROM @.t")
+		r.awaitStatement("DELETE", deleted)
+		r.deliver(at(20, t.put(0, 0), t.put(4, 4)), at(21, remove(t.put(1, 1)), remove(t.put(3, 3))))
+		commit()
+		sinktest.Must(r, <-deleted)
+		r.deliver(at(22))
+		var wrong error
+		if rows := must(r.ask(r.db, allRows)); rows != "0:0 2:2 4:4" && must(r.ask(r.db, shownWatermark)) != "0" {
+			wrong = fmt.Errorf("it has %s under a watermark", rows)
+		}
+		testtool.KnownIssue(r.T, "slow-delete-outlasts-samples", wrong)
 	},
 
 	"a truncation that waits for another part than the lead": func(r *replica) {
@@ -149,6 +190,30 @@ func (r *replica) emptyBefore(b batch) {
 	commit()
 	sinktest.Must(r, <-done)
 	r.expectEmptied()
+}
+
+// emptyBehind deletes every row while the sink has written a batch, and has yet to commit.
+func (r *replica) emptyBehind(b batch) {
+	r.Helper()
+	w := r.running()
+	commit, done := r.hold("SELECT 1 FROM fairfeed.parts WHERE subscription_id = "+fmt.Sprint(r.part.ID)+" FOR UPDATE"), make(chan error, 1)
+	go func() { done <- r.goOn(w, b) }()
+	r.awaitStatement("UPDATE fairfeed.parts", done)
+	deleted := r.inBackground("DELETE FROM @.t")
+	r.awaitStatement("DELETE", deleted)
+	commit()
+	sinktest.Must(r, cmp.Or(<-done, <-deleted))
+	r.deliver(at(b.ts + 1))
+}
+
+// inBackground runs a statement that locks no gaps.
+func (r *replica) inBackground(statement string) chan error {
+	other, done := must(r.db.BeginTx(r.Context(), &sql.TxOptions{Isolation: sql.LevelReadCommitted})), make(chan error, 1)
+	go func() {
+		_, err := other.ExecContext(r.Context(), strings.ReplaceAll(statement, "@", r.database))
+		done <- cmp.Or(err, other.Commit())
+	}()
+	return done
 }
 
 // hold runs a statement in a transaction that stays open.

@@ -44,10 +44,15 @@ type part struct {
 	emptied []*Table
 	// spent has the samples that it has deleted, and an empty list if it has deleted rows from a table that has none.
 	spent map[int64][]string
+	// heirs has rows that could replace them.
+	heirs map[*Table][]string
 }
 
 func (w *writer) startPart(number int, conn Conn) *part {
-	p := &part{writer: w, number: number, conn: conn, jobs: make(chan func() error, queuedChunks), touched: map[*Table]bool{}, spent: map[int64][]string{}}
+	p := &part{
+		writer: w, number: number, conn: conn, jobs: make(chan func() error, queuedChunks),
+		touched: map[*Table]bool{}, spent: map[int64][]string{}, heirs: map[*Table][]string{},
+	}
 	w.running.Go(func() {
 		for job := range p.jobs {
 			if w.ctx.Err() == nil {

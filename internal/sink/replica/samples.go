@@ -222,10 +222,48 @@ func (p *part) shrink(t *Table, deletes func() error) error {
 			return err
 		}
 	}
-	if err := p.release(t, gone); err != nil {
+	err := p.release(t, gone)
+	if err == nil {
+		err = deletes()
+	}
+	if err != nil || len(gone) == 0 {
 		return err
 	}
-	return deletes()
+	// After the commit, the ends of the table may be rows that a DELETE which now waits for this part would miss.
+	p.heirs[t], err = pickSamples(p.conn, t, p.samplesOf(t))
+	return err
+}
+
+// samplesLeft returns those that no part has deleted. The parts must be idle.
+func (w *writer) samplesLeft(t *Table) []string {
+	left := w.progress.Samples[t.ID]
+	for _, p := range w.parts {
+		left = without(left, p.spent[t.ID])
+	}
+	return left
+}
+
+// replaceSamples comes before any part commits. It takes the heirs that are still there for every part.
+func (w *writer) replaceSamples() error {
+	for _, p := range w.parts {
+		for t, heirs := range p.heirs {
+			for _, heir := range without(heirs, w.progress.Samples[t.ID]) {
+				stays := len(w.samplesLeft(t)) < len(sampledEnds)
+				for _, other := range w.parts {
+					if stays && other.touched[t] {
+						var err error
+						if stays, err = hasRows(other.conn, t.Name, heir); err != nil {
+							return err
+						}
+					}
+				}
+				if stays {
+					w.progress.Samples[t.ID] = append(w.progress.Samples[t.ID], heir)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // releaseAll comes before the lead, by itself, deletes too many rows to do so twice, or changes a table's key.
@@ -259,13 +297,11 @@ func (w *writer) noteEmptied(t *Table) {
 // holdUnsampled comes before the other parts commit. The lead locks each table that may then be empty, until it has looked.
 func (w *writer) holdUnsampled() error {
 	for t := range w.mu.looks {
-		left, shrunk := w.progress.Samples[t.ID], false
-		for _, p := range w.parts {
-			if spent, deleted := p.spent[t.ID]; deleted {
-				left, shrunk = without(left, spent), true
-			}
-		}
-		if w.lead.touched[t] || len(left) > 0 || w.progress.Filled[t.ID] && !shrunk {
+		shrunk := slices.ContainsFunc(w.parts, func(p *part) bool {
+			_, deleted := p.spent[t.ID]
+			return deleted
+		})
+		if w.lead.touched[t] || len(w.samplesLeft(t)) > 0 || w.progress.Filled[t.ID] && !shrunk {
 			continue
 		}
 		if err := w.lead.begin(); err != nil {
@@ -287,6 +323,7 @@ func (w *writer) noteFilled() error {
 	defer clear(w.mu.looks)
 	for _, p := range w.parts {
 		clear(p.touched)
+		clear(p.heirs)
 	}
 	for t := range w.mu.looks {
 		if !w.progress.Filled[t.ID] {

@@ -223,6 +223,9 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 	// No part commits unless all have written their rows.
 	err := w.inEach(others, (*part).checkCascades)
 	if w.lead.unfinished.Wait(); err == nil {
+		err = w.replaceSamples()
+	}
+	if err == nil {
 		err = w.holdUnsampled()
 	}
 	if err == nil {
