@@ -115,10 +115,6 @@ Sinks:
 - Seen once: a file sink's late uploads stay unlisted.
 - The name of a partial index's condition was not checked against TiDB.
 
-Tables that are held back:
-
-- Seen twice, with seeks and `MODIFY COLUMN`: a PostgreSQL replica stopped, and asked for a table's rows again since a column was converted. That may be as intended.
-
 Stalls and tests:
 
 - A change of a `*.*` subscription across many wide DDLs took 15.1 s, beside a timeout of 15. It was not timed again after that work was trimmed.
@@ -140,7 +136,7 @@ Stalls and tests:
 Widening in MySQL and MariaDB:
 
 - A virtual `ascii` or `utf8` column over a `utf8mb4` one has a `?` for what it lacks. A TiDB whose checks are switched off may show the text. Neither its rows nor its definitions say which it does, so only a real TiDB can settle this.
-- Seen once: MySQL would not widen a column, with error 1267, since a virtual one compared it with another collation.
+- A widened column [gives way to other columns](bugs/widening-changes-which-collation-wins.md), but not to a `CAST(… AS CHAR)`, so a virtual column that compares the two may change its values. Seen: MySQL will not widen `a` in `concat(a, b) = cast(… as binary)` if `b` is `utf8mb4_general_ci`, and the row is refused.
 
 ## Never tested
 

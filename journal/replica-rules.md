@@ -120,3 +120,6 @@ Two more were about copies in PostgreSQL:
 - A parameter that was changed in another cluster cannot hide a sink's return. An import no longer compares databases' URIs, and a copy is known by the positions that it stores. That is by reading, and was not run.
 
 A dump that includes `fairfeed` does delay destructive DDLs. That is the price of the guard, and the manual says so.
+
+A PostgreSQL replica had twice stopped beside seeks and `MODIFY COLUMN`, and asked for a table's rows again. We played nine kinds of seek and rescan on a real puller, each with the sink past the conversion, paused before it, and racing it.
+Only a seek back with no snapshot, across a conversion that the replica had applied, stopped it. The manual says so, since the old values cannot be made from the new. The remedy gave the source's rows each time, and `TestRules` now carries it out.

@@ -58,8 +58,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
-- [A replica misses an emptying if the sink writes both sample rows meanwhile](emptying-slips-past-samples.md)
-- [A replica does not notice a backup that is as new as its last acknowledgement](restore-past-acknowledgement-goes-unseen.md)
+- [A replica misses a `DELETE` during which the source replaces both ends of the table](slow-delete-outlasts-samples.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -812,6 +811,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A busy MySQL or MariaDB hid that a table had been emptied](busy-replica-hides-emptied-table.md)
 - [The sink's own writes hid that a replica's table had been emptied](emptied-replica-hides-behind-sinks-writes.md)
 - [Restoring one replica made another swap its tables twice](restore-repeats-swap-of-names.md)
+- [A replica missed an emptying if the sink wrote both sample rows meanwhile](emptying-slips-past-samples.md)
+- [A replica did not notice a backup that was as new as its last acknowledgement](restore-past-acknowledgement-goes-unseen.md)
+- [A DDL on a key stalled a PostgreSQL replica for good](new-key-wedges-postgres-replica.md)
+- [A widening changed how a virtual column compared two texts](widening-changes-which-collation-wins.md)
 - [A full MariaDB stopped a replica, or had valid rows skipped](full-mariadb-counts-as-refusal.md)
 - [A DDL that copied a replica's table refused rows that the sink had taken](copying-ddl-refuses-taken-rows.md)
 - [A virtual `md5` or `length` of `latin1` text had other values than the source's](virtual-hash-of-latin1-differs.md)

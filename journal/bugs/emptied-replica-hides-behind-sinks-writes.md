@@ -17,7 +17,7 @@ If no sample is left, the lead locks the table before the other parts commit. `v
 
 Reasoned about, and not built: counting the rows that each delete matches, which raises false alarms in replays. Locking the samples in every commit would make parts wait for each other. Asking for any row below the highest key fails with random keys.
 
-It is still a sample. An emptying [is missed](emptying-slips-past-samples.md) if the sink writes both samples again just as it commits. So is a `DELETE` during which the sink must pick both anew, if it picks rows that are newer than that. `verify` finds those.
+It is still a sample, and [two races](emptying-slips-past-samples.md) needed another fix.
 
 **Cost.** Up to four queries when a table gets its samples, and three round trips for each chunk of deletes. A chunk that deletes a sample runs its deletes twice. Somebody's delete of just a sample row now withholds the watermark too, and its repair rescans the table.
 

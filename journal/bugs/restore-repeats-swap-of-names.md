@@ -11,7 +11,7 @@ Meanwhile it checks the columns of a table before it renames that or one of them
 
 Reasoned about, and not built: a mark in each table's comment, or a table of marks in each database, would show in readers' schemas. The server's own id of a table changes at any rebuild, and needs a privilege in MySQL. Dropping a leftover could destroy a table that a user has since made under its name.
 
-A backup that is newer than the last acknowledgement [is not recognised](restore-past-acknowledgement-goes-unseen.md). Nor can the sink help that a restored watermark shows beside unrestored tables until it next runs.
+A backup that is newer than the last acknowledgement took [another fix](restore-past-acknowledgement-goes-unseen.md). The sink cannot help that a restored watermark shows beside unrestored tables until it next runs.
 
 **Cost.** A replica that was restored whole also has no watermark until it has caught up, and also rescans the tables that were renamed since.
 

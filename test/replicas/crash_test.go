@@ -46,6 +46,14 @@ var crashCases = map[string]func(*replica) crashCase{
 		swapped := t.edit(func(t *fairfeedv1.Table) { t.Columns[1].Id, t.Columns[2].Id = 3, 2 })
 		return crashCase{[]batch{ddl(20, t, swapped)}, "SELECT n, m FROM @.t", map[uint64]string{15: "2:3", 20: "3:2"}}
 	},
+	"the key of a table with samples is renamed": func(r *replica) crashCase {
+		t := r.table(1, "t", 1, number("k"), number("n"), number("id"))
+		r.load([]table{t}, t.put(1, 2, 3))
+		next := t.edit(func(t *fairfeedv1.Table) {
+			t.Columns[0].Name, t.Indexes[0].Parts[0].Column, t.Columns[1].Name = "n", "n", "k"
+		})
+		return crashCase{[]batch{at(19, t.put(4, 5, 6)), ddl(20, t, next)}, "SELECT n, k FROM @.t", map[uint64]string{15: "2:1", 19: "2:1 5:4", 20: "1:2 4:5"}}
+	},
 	"tables swap names": func(r *replica) crashCase {
 		t, other := r.plain(1, "t"), r.plain(2, "other")
 		r.load([]table{t, other}, t.put(1, 1), other.put(2, 2))

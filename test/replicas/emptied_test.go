@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"fmt"
 	"strings"
+	"testing"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -143,6 +144,33 @@ var emptiedCases = map[string]func(*replica){
 		r.exec("TRUNCATE @.t")
 		r.deliver(ddl(20, t, t.edit(func(t *fairfeedv1.Table) { t.Partitioning.Partitions[0].Id = 50 })))
 		r.expectEmptied()
+	},
+
+	"no DDL raises an alarm, or hides an emptying that follows": func(r *replica) {
+		key := func(t *fairfeedv1.Table, name string) { t.Columns[0].Name, t.Indexes[0].Parts[0].Column = name, name }
+		for name, change := range map[string]func(*fairfeedv1.Table){
+			"a wider key":     func(t *fairfeedv1.Table) { t.Columns[0].Type = fairfeedv1.Column_BIGINT },
+			"a renamed key":   func(t *fairfeedv1.Table) { key(t, "oid") },
+			"swapped names":   func(t *fairfeedv1.Table) { key(t, "n"); t.Columns[1].Name = "id" },
+			"a key's default": func(t *fairfeedv1.Table) { t.Columns[0].DefaultValue = new("5") },
+			"one column less": func(t *fairfeedv1.Table) { t.Columns = t.Columns[:1] },
+			"a truncation":    func(t *fairfeedv1.Table) { t.Id += 100 },
+			"partitions": func(t *fairfeedv1.Table) {
+				t.Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: t.Id}}}
+			},
+		} {
+			r.Run(name, func(test *testing.T) {
+				r := r.newReplica(test)
+				t := r.table(1, "t", 1, typed("id", fairfeedv1.Column_INT), number("n"))
+				next := t.edit(change)
+				r.load([]table{t}, t.put(1, 1), t.put(3, 3))
+				r.deliver(at(20, t.put(2, 2)), ddl(21, t, next), at(22, next.put(4)), at(23, next.put(5)))
+				r.expect(shownWatermark, "23")
+				r.exec("DELETE FROM @.t")
+				r.deliver(at(24, next.put(6)))
+				r.expectEmptied()
+			})
+		}
 	},
 
 	"a comparison doubts the table before the sink has looked": func(r *replica) {

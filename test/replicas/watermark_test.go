@@ -26,6 +26,17 @@ var watermarkCases = map[string]func(*replica){
 		r.expectWhole("1:1")
 	},
 
+	"a snapshot gets past a conversion that a seek cannot undo": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(1, 1))
+		r.deliver(rewrite(20, t, t.converted(), t.converted().put(1, "a")))
+		r.seek(createdTS, t)
+		sinktest.Stops(r, r.try(at(16, t.put(2, 2))), "--to now --snapshot")
+		r.seek(30, t.converted())
+		r.deliver(scan(30, r.tables, t.converted().put(1, "a"), t.converted().put(2, "b")))
+		r.expectWhole("1:a 2:b")
+	},
+
 	"a seek that is taken back half way leaves none": func(r *replica) {
 		t, other := r.plain(1, "t"), r.plain(2, "other")
 		wide, otherWide := t.with(number("m")), other.with(number("m"))

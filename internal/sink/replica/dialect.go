@@ -28,7 +28,7 @@ type Conn interface {
 	Lock(name string, confirm func() error) error
 	// Fingerprint changes whenever a statement that commits by itself creates, alters or drops a table. It is empty if there is none.
 	Fingerprint(Name) (string, error)
-	// Glance reports whether a query has a row. It gives up after a moment, and the transaction can then go on.
+	// Glance reports whether a query has a row. It needs a transaction, which can go on if it gives up after a moment.
 	Glance(query string) (found, answered bool, _ error)
 	// RenewGuard keeps every snapshot that is now open from reading a watermark. It reports
 	// false if it has waited so long for the transactions that have read one. None of its own may be open.

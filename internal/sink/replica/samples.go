@@ -268,7 +268,7 @@ func (w *writer) replaceSamples() error {
 
 // releaseAll comes before the lead, by itself, deletes too many rows to do so twice, or changes a table's key.
 func (w *writer) releaseAll(t *Table) (err error) {
-	if w.progress.Filled[t.ID] {
+	if err = w.lead.begin(); err == nil && w.progress.Filled[t.ID] {
 		err = w.lead.expect(t, findAll(w.conn, t.Name))
 	}
 	if err == nil {
@@ -304,10 +304,7 @@ func (w *writer) holdUnsampled() error {
 		if w.lead.touched[t] || len(w.samplesLeft(t)) > 0 || w.progress.Filled[t.ID] && !shrunk {
 			continue
 		}
-		if err := w.lead.begin(); err != nil {
-			return err
-		}
-		if _, answered, err := w.conn.Glance("SELECT 1 FROM " + t.SQL(w.conn) + " LIMIT 0"); !answered {
+		if _, answered, err := w.lead.glanceAt("SELECT 1 FROM " + t.SQL(w.conn) + " LIMIT 0"); !answered {
 			return cmp.Or(err, fmt.Errorf("the sink gives way to another session, which waits to lock %s", t.Name))
 		}
 		if _, err := hasRows(w.conn, t.Name); err != nil {
@@ -347,9 +344,16 @@ func (w *writer) noteFilled() error {
 	return nil
 }
 
+func (p *part) glanceAt(query string) (found, answered bool, _ error) {
+	if err := p.begin(); err != nil {
+		return false, false, err
+	}
+	return p.conn.Glance(query)
+}
+
 // glance passes over a table that is locked. Its error only ends the attempt, and the next one finds out if the table is gone.
 func (w *writer) glance(t *Table) error {
-	filled, answered, err := w.conn.Glance(findAll(w.conn, t.Name, w.progress.Samples[t.ID]...))
+	filled, answered, err := w.lead.glanceAt(findAll(w.conn, t.Name, w.progress.Samples[t.ID]...))
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s cannot be read: %w", t.Name, err)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,7 +45,7 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 		err = w.guardSnapshots()
 	}
 	if err == nil && it.shrinks != nil {
-		err = cmp.Or(w.lead.begin(), w.releaseAll(it.shrinks))
+		err = w.releaseAll(it.shrinks)
 	}
 	if err != nil {
 		return err
