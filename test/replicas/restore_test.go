@@ -8,6 +8,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -65,6 +66,30 @@ var restoreCases = map[string]func(*replica){
 		r.part.AckedTS = createdTS
 		r.deliver(at(muchLater))
 		r.expectWhole("1:1")
+	},
+
+	"and if a seek goes past their creation": func(r *replica) {
+		t, other := r.plain(2, "t"), r.plain(1, "other")
+		r.load([]table{other})
+		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
+		r.seek(muchLater, other, t)
+		r.part.AckedTS = muchLater
+		r.deliver(scan(muchLater, r.tables, t.put(2, 2)))
+		r.expectWhole("2:2")
+	},
+
+	"one that the source has dropped by then goes too": func(r *replica) {
+		t, other := r.plain(2, "t"), r.plain(1, "other")
+		r.load([]table{other})
+		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
+		r.seek(muchLater, other)
+		r.part.AckedTS = muchLater
+		r.deliver(scan(muchLater, r.tables))
+		var wrong error
+		if rows, err := r.ask(r.db, allRows); err == nil && must(r.ask(r.db, shownWatermark)) != "0" {
+			wrong = fmt.Errorf("it has %s under a watermark", rows)
+		}
+		testtool.KnownIssue(r.T, "restore-and-seek-leave-dropped-table", wrong)
 	},
 
 	"a swap that was never acknowledged is not repeated under a watermark": func(r *replica) {

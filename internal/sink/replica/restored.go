@@ -23,7 +23,7 @@ func (w *writer) noteRestore(ts uint64) {
 	if max(ts, p.ResumeTS) < w.turn.AckedTS {
 		reached = w.turn.AckedTS
 	}
-	if p.Step < w.turn.Ceiling && ts <= w.turn.Ceiling {
+	if p.Step < w.turn.Ceiling {
 		reached = max(reached, w.turn.Ceiling)
 	}
 	if p.Step = max(p.Step, w.turn.Ceiling); p.Position != nil && reached != 0 {
@@ -72,11 +72,14 @@ func (w *writer) notRestored(name Name, why error) error {
 	return destination.Permanentf("the sink's progress was restored, and %s may not have been: %w; restore that too and `resume`, or drop it and %s", name, why, w.reloadRemedy())
 }
 
-// vacate is occupantOf for a name that the stream gives a table. The sink has had that name before if a restore has it repeat
-// this step. A table that nobody owns is then left over from that time. Nothing proves that, so it is only moved away.
-func (w *writer) vacate(name Name) (occupant, error) {
+// repeats reports whether a restore has the sink repeat the DDL that is due.
+func (w *writer) repeats() bool { return w.schemaTS <= w.progress.RestoredTS }
+
+// vacate is occupantOf for a name that the stream gives a table. If the sink may have had that name before a restore,
+// a table that nobody owns is left over from that time. Nothing proves that, so it is only moved away.
+func (w *writer) vacate(name Name, hadName bool) (occupant, error) {
 	o, err := w.occupantOf(name)
-	if err != nil || !o.exists || o.table != nil || w.schemaTS > w.progress.RestoredTS {
+	if err != nil || !o.exists || o.table != nil || !hadName {
 		return o, err
 	}
 	serial := newSerial()
