@@ -93,6 +93,18 @@ var valueCases = map[string]func(*replica){
 		r.expectWhole(",a:x:3 :x:0 a:x:2")
 	},
 
+	"an invalid value that is taken for the empty member comes under another key": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("it tells them apart")
+		}
+		t := r.table(1, "t", 2, choice(fairfeedv1.Column_ENUM, "", "a"), number("id"))
+		r.load([]table{t}, t.put(unsigned(1), 1))
+		sinktest.Stops(r, r.try(at(20, t.put(unsigned(0), 1))), "another key at the source")
+		sinktest.PassRefused(&r.part)
+		r.deliver(at(21, remove(t.put(unsigned(0), 1)), t.put(unsigned(2), 1)))
+		r.expectWhole(":1 a:1")
+	},
+
 	"members are found beside an invalid value": func(r *replica) {
 		t := r.table(1, "t", 2, choice(fairfeedv1.Column_ENUM, "2", "0"), number("id"), number("n"))
 		r.findEach(t, t.put(unsigned(0), 1, 0), t.put(unsigned(1), 1, 1), t.put(unsigned(2), 1, 2))
