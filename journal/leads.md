@@ -111,7 +111,7 @@ Sinks:
 
 - If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
 - A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed.
-- For [rows from before their topic](bugs/unsnapshotted-topic-keeps-truncated-rows.md), an export lacks the position that an unacknowledged seek has left, and a sink that has never run knows of no such rows.
+- For [rows from before their topic](bugs/skipped-changes-hide-inherited-rows.md), a sink that returns to topics which it has left does not list those that went meanwhile. Nor does it know of a table that was added with `--changes-only` and scanned before it ran.
 - Seen once: a file sink's late uploads stay unlisted.
 - The name of a partial index's condition was not checked against TiDB.
 

@@ -56,7 +56,8 @@ func (s sinkTables) FindOwed(ctx context.Context, request *peerv1.FindOwedReques
 type deliveredTables struct {
 	puller          *Puller
 	sub             *catalog.Subscription
-	rules           catalog.Rules
+	request         *peerv1.ReadDeliveredRequest
+	delivered       catalog.Delivery
 	former, present *view.Rules
 	followed        *filter.Filter
 	send            func(*peerv1.ReadDeliveredResponse) error
@@ -67,19 +68,27 @@ func (s sinkTables) ReadDelivered(request *peerv1.ReadDeliveredRequest, stream p
 	if err != nil {
 		return err
 	}
-	deliveredTS, rules, err := s.puller.catalog.Delivered(sub)
-	former, formerErr := rules.View()
+	var delivered catalog.Delivery
+	if request.WriterId == sub.ID {
+		delivered, err = s.puller.catalog.Delivered(sub)
+	} else {
+		delivered, err = s.puller.catalog.DeliveredBy(stream.Context(), sub, request.Writer, request.WriterId)
+	}
+	former, formerErr := delivered.Rules.View()
 	present, presentErr := sub.Rules().View()
 	followed, followedErr := filter.Parse(sub.Tables)
 	if err := cmp.Or(err, formerErr, presentErr, followedErr); err != nil {
 		return err
 	}
 	byTS := map[uint64][]int64{}
+	if request.NoRows {
+		byTS[delivered.TS] = nil
+	}
 	for id, since := range request.Since {
-		ts := max(since, deliveredTS)
+		ts := max(since, delivered.TS)
 		byTS[ts] = append(byTS[ts], id)
 	}
-	tables := deliveredTables{s.puller, sub, rules, former.Beside(present), present, followed, stream.Send}
+	tables := deliveredTables{s.puller, sub, request, delivered, former.Beside(present), present, followed, stream.Send}
 	for ts, ids := range byTS {
 		if err := tables.read(stream.Context(), ts, ids); err != nil {
 			return err
@@ -89,9 +98,12 @@ func (s sinkTables) ReadDelivered(request *peerv1.ReadDeliveredRequest, stream p
 }
 
 func (d deliveredTables) read(ctx context.Context, ts uint64, ids []int64) error {
-	all, err := d.puller.tables.Definitions(ctx, d.rules.Tables, ts)
+	if d.request.StreamTs != 0 && !d.skipsFrom(ts) && !d.narrows() {
+		return nil
+	}
+	all, err := d.puller.tables.Definitions(ctx, d.delivered.Rules.Tables, ts)
 	var comparesBytes bool
-	if err == nil && len(d.rules.Where)+len(d.sub.Rules().Where) > 0 {
+	if err == nil && len(d.delivered.Rules.Where)+len(d.sub.Rules().Where) > 0 {
 		comparesBytes, err = d.puller.tables.ComparesBytes(ctx, ts)
 	}
 	if err != nil {
@@ -99,20 +111,31 @@ func (d deliveredTables) read(ctx context.Context, ts uint64, ids []int64) error
 	}
 	asked, narrower := row.Ranges(ids), view.NewStream(d.former, comparesBytes)
 	keyless := keylessTables{map[int64]bool{}, view.NewStream(d.present, comparesBytes)}
+	unseen := unseenRows{deliveredTables: d, ts: ts, tables: map[int64]*unseenTable{}, was: narrower, is: view.NewStream(d.present, comparesBytes)}
 	for _, table := range all {
-		if !slices.ContainsFunc(schema.PhysicalIDs(table), func(id int64) bool { return asked.Overlaps(row.Range(id)) }) {
+		if !d.request.NoRows && !slices.ContainsFunc(schema.PhysicalIDs(table), func(id int64) bool { return asked.Overlaps(row.Range(id)) }) {
 			continue
 		}
 		visible, err := narrower.Alter(ts, []*fairfeedv1.TableChange{{After: table}})
-		if err == nil && len(visible) > 0 {
-			err = d.define(ts, table, visible[0].After, keyless)
-		}
 		if err != nil {
 			return err
 		}
+		if len(visible) == 0 {
+			continue
+		}
+		definition := d.define(ts, table, visible[0].After, keyless)
+		if d.request.StreamTs != 0 {
+			unseen.add(table, definition)
+		}
+		if err := d.send(definition); err != nil {
+			return err
+		}
 	}
-	if ids = slices.DeleteFunc(ids, func(id int64) bool { return !narrower.Shows(id) }); len(ids) == 0 {
+	switch ids = slices.DeleteFunc(ids, func(id int64) bool { return !narrower.Shows(id) }); {
+	case len(ids) == 0:
 		return nil
+	case d.request.StreamTs != 0:
+		return unseen.read(ctx, ids)
 	}
 	return d.puller.legs.Scan(ctx, d.sub.Priority, row.Ranges(ids), ts, func(encoded []byte) error {
 		rows, err := narrower.Narrow(encoded)
@@ -123,12 +146,12 @@ func (d deliveredTables) read(ctx context.Context, ts uint64, ids []int64) error
 	})
 }
 
-// define sends a table, and adds it to keyless if it belongs there.
-func (d deliveredTables) define(ts uint64, whole, narrowed *fairfeedv1.Table, keyless keylessTables) error {
+// define describes a table, and adds it to keyless if it belongs there.
+func (d deliveredTables) define(ts uint64, whole, narrowed *fairfeedv1.Table, keyless keylessTables) *peerv1.ReadDeliveredResponse {
 	present := d.present.At(ts)
 	isSent := d.followed.Matches(whole.Database, whole.Name) && present.Sends(whole)
 	if isSent && present.Agree(d.former.At(ts), whole) {
-		return d.send(&peerv1.ReadDeliveredResponse{Table: narrowed})
+		return &peerv1.ReadDeliveredResponse{Table: narrowed}
 	}
 	if schema.KeyColumns(narrowed) == nil {
 		for _, id := range schema.PhysicalIDs(whole) {
@@ -138,7 +161,7 @@ func (d deliveredTables) define(ts uint64, whole, narrowed *fairfeedv1.Table, ke
 			_, _ = keyless.present.Alter(ts, []*fairfeedv1.TableChange{{After: whole}}) // It fails if no column stays, and then all are withheld.
 		}
 	}
-	return d.send(&peerv1.ReadDeliveredResponse{Table: narrowed, Withheld: d.withheld(ts, whole, narrowed)})
+	return &peerv1.ReadDeliveredResponse{Table: narrowed, Withheld: d.withheld(ts, whole, narrowed), Narrowed: schema.KeyColumns(narrowed) == nil}
 }
 
 // withheld returns columns of narrowed. Its readers may never have had these rows, so once the rules for a table have changed,

@@ -51,12 +51,13 @@ func (a asker) findOwed(ctx context.Context) (owed keys.Set, err error) {
 	return owed, err
 }
 
-func (a asker) readDelivered(ctx context.Context, since map[int64]uint64, take func(*peerv1.ReadDeliveredResponse) error) error {
+func (a asker) readDelivered(ctx context.Context, request *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	request.Leader = a.leader
 	var refusal error // It is no reason to try another puller.
 	err := a.ask(ctx, func(puller peerv1.SinkTablesClient) error {
-		stream, err := puller.ReadDelivered(ctx, &peerv1.ReadDeliveredRequest{Leader: a.leader, Since: since})
+		stream, err := puller.ReadDelivered(ctx, request)
 		for err == nil && refusal == nil {
 			var message *peerv1.ReadDeliveredResponse
 			if message, err = stream.Recv(); err == nil {

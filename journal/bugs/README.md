@@ -535,6 +535,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A topic that had no snapshot got no deletes of the rows from before it](unsnapshotted-topic-keeps-truncated-rows.md)
 - [The deletes of a topic's inherited rows had withheld values](inherited-deletes-send-withheld-values.md)
 - [An inherited row with a zero date in its key stopped a topic](inherited-bad-key-stops-topic.md)
+- [Skipped changes hid the rows that a topic's readers had before it](skipped-changes-hide-inherited-rows.md)
+- [A sink's own rescan made a seek or a change fail](own-rescan-aborts-seek.md)
 - [An inherited row whose change of key was skipped outlived its table](stranded-inherited-row-stays.md)
 - [A skipped change of key left the former key in copies for good](skipped-change-of-key-leaves-former-key.md)
 - [A sink that was given the mode `long` wrapped its keys once it was moved](moved-long-sink-wraps-keys.md)

@@ -6,6 +6,6 @@
 
 **Cause.** Such a key is written as another date's, so its delete was refused like any other change of it.
 
-**Fix.** Where the whole table goes, the delete can take no row that stays, so it is written. Where some partitions stay, it is passed over, or refused as before if the topic has another program's records.
+**Fix.** Where the whole table goes, the delete can take no row that stays, so it is written. Where some partitions stay, it is [written unless one of them has that key](skipped-changes-hide-inherited-rows.md).
 
 **Test.** `tables.TestWhatTheDeleteOfAnInheritedRowCarries`.

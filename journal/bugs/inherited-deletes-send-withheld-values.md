@@ -6,7 +6,7 @@
 
 **Cause.** The rows were read under the former rules. The present ones were applied only to the columns of a keyless table that was still followed.
 
-**Fix.** The present rules for columns hold for every table, and for its key. A keyless table's row has values only if the present rules send it. Without its key a row gets no delete, and a topic with another program's records stops.
+**Fix.** The present rules for columns hold for every table, and for its key. A keyless table's row has values only if the present rules send it. Without its key a row gets no delete, and the sink stops.
 A keyless delete that lacks values is marked, so that the purge still deletes the topic's own rows as readers have them.
 
 A removed table's keys, and those of rows that a narrower `--where` leaves out, are still sent, since no copy could lose those rows otherwise.

@@ -21,7 +21,7 @@ Webhooks and files lack the mistake: they name the keys and tables that are empt
 
 A first design forgot that a condition cannot be tested once its column is dropped. So with `--where`, a table that loses a column's name has its inherited rows deleted at that DDL.
 
-**What stays unknown** is [an open bug](topics-readers-keep-unknown-rows.md). The store cannot show an inherited row whose delete a seek has skipped, or that went in history which is gone. Rows that a `--where` with `--changes-only` left out are not read, since their deletes would let them out.
+**What stays unknown** is [an open bug](topics-readers-keep-unknown-rows.md). The store cannot show an inherited row that went in history which is gone. Those that a seek or a `--where` hides got [a fix of their own](skipped-changes-hide-inherited-rows.md).
 With the history gone, the sink stops if the topic has another program's records. Otherwise it goes on, since its readers may have begun with it, and for them the manual's seek gives a right copy.
 
 **Cost.** One scan of each such table, during which no part delivers, and which begins again after a failure. Readers who began empty get deletes of rows that they never had. A process with `--sinks=only` needs one upgraded puller before it writes tables to Kafka.

@@ -163,49 +163,90 @@ func TestACopyFromBeforeItsTopicLosesTheRowsThatGo(t *testing.T) {
 
 func TestATruncationDeletesInheritedRowsThatTheStoreNoLongerShows(t *testing.T) {
 	t.Parallel()
+	const hiding = `DELETE FROM b WHERE n > 9; UPDATE c SET id = id + 100 WHERE n > 9; DELETE FROM p WHERE n > 4;
+		UPDATE keyless SET n = n + 100 WHERE id > 1; DELETE FROM keyless WHERE id > 19; INSERT b VALUES (77, 77); DELETE FROM b WHERE id = 77`
 	k := startTopics(t)
-	for name, hide := range map[string]func(takeover){
-		"skipped": func(c takeover) {
-			c.ask("pause", "")
-			c.run("DELETE FROM b WHERE n > 9")
-			c.ask("seek", "--force --to now")
-			c.ask("resume", "")
-		},
-		"imported": func(c takeover) {
-			c.ask("pause", "")
-			c.run("DELETE FROM b WHERE n > 9")
-			c.ask("seek", "--force --to now --snapshot")
+	skip := func(c takeover, flags string) {
+		c.ask("pause", "")
+		c.run(hiding)
+		c.ask("seek", "--force --to now "+flags)
+	}
+	imported := func(flags string) func(takeover) {
+		return func(c takeover) {
+			skip(c, flags)
 			export := must(exportOf(c.t.Context(), c.api, c.database))
 			c.ask("delete", "--force")
 			must(c.api.ImportSubscriptions(c.t.Context(), export))
 			c.ask("resume", "")
-		},
-		"succeeded": func(c takeover) {
+		}
+	}
+	succeeded := func(flags string) func(takeover) {
+		return func(c takeover) {
 			c.ask("delete", "--force")
-			c.run("DELETE FROM b WHERE n > 9")
+			c.run(hiding + "; DROP TABLE a")
 			c.landed()
-			c.create(c.session, c.database, "{table}")
-			c.awaitSink(c.t, c.database, must(c.store.GetTimestamp(c.t.Context())))
-		},
-		"narrowed": func(c takeover) { c.ask("change", "--force --changes-only --where 'n <= 9'") },
+			c.create(c.session, c.database, "{table}", flags)
+		}
+	}
+	for name, test := range map[string]struct {
+		rest, flags string
+		hide        func(takeover)
+	}{
+		"skipped":   {"{table}", "", func(c takeover) { skip(c, ""); c.ask("resume", "") }},
+		"thirds":    {"all?protocol=debezium", "--parts 3", func(c takeover) { skip(c, ""); c.ask("resume", "") }},
+		"imported":  {"{table}", "", imported("--snapshot")},
+		"carried":   {"{table}", "", imported("")},
+		"succeeded": {"{table}", "", succeeded("")},
+		"relieved":  {"{table}", "", succeeded("--snapshot=no")},
+		"narrowed": {"{table}", "", func(c takeover) {
+			c.ask("change", "--force --changes-only --where '*.b: n <= 9' --where '*.*: TRUE'")
+			c.acknowledgesNow()
+			c.run("DELETE FROM b WHERE n > 19")
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := k.takeOver(t, name, "{table}", "")
-			hide(c)
-			hidden := must(c.store.GetTimestamp(t.Context()))
-			await(t, "the sink acknowledges that", func() bool {
-				return must(c.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})).CheckpointTs >= hidden
-			})
-			c.run("TRUNCATE b")
-			c.awaitSink(t, name, c.landed())
-			var wrong error
-			if got, want := canalCopy(t, slices.Concat(c.earlier, c.records(t, name+"."))), c.canalRows(); len(got) != len(want) {
-				wrong = fmt.Errorf("the copy has %d rows, and the source %d", len(got), len(want))
+			c := k.takeOver(t, name, test.rest, test.flags)
+			before := len(c.records(t, name+"."))
+			test.hide(c)
+			c.acknowledgesNow()
+			if sent := len(c.records(t, name+".")) - before; sent > 0 && slices.Contains([]string{"skipped", "thirds", "carried", "narrowed"}, name) {
+				t.Errorf("what was to be skipped has brought %d records", sent)
 			}
-			testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", wrong)
+			c.run("TRUNCATE b; DROP TABLE c; TRUNCATE keyless; ALTER TABLE p TRUNCATE PARTITION p0, p1; ALTER TABLE p DROP PARTITION p2")
+			for _, record := range c.has("the copy", c.canalRows()) {
+				if strings.Contains(record.Key, "77") && strings.HasSuffix(record.Topic, ".b") {
+					t.Errorf("a row that no reader had was sent: %s", record.Key)
+				}
+			}
 		})
 	}
+}
+
+func (c refillCase) acknowledgesNow() {
+	now := must(c.store.GetTimestamp(c.t.Context()))
+	await(c.t, "the sink acknowledges that", func() bool {
+		return must(c.api.DescribeSubscription(c.t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: c.database})).CheckpointTs >= now
+	})
+}
+
+func TestASnapshotMendsReadersOfASinkThatHasYetToRun(t *testing.T) {
+	t.Parallel()
+	k := startTopics(t)
+	c := k.takeOver(t, "shop", "{table}", "--parts 2")
+	c.earlier = slices.Concat(c.earlier, c.records(t, "shop."))
+	c.ask("pause", "")
+	c.ask("update", "--changes-only --sink "+k.uri("moved.{table}"))
+	c.run("DELETE FROM b WHERE n > 9; DELETE FROM keyless WHERE n > 9; DROP TABLE c; RENAME TABLE a TO d")
+	c.ask("seek", "--force --to now --snapshot")
+	c.ask("resume", "")
+	c.landed()
+	c.awaitSink(t, "shop", must(c.store.GetTimestamp(t.Context())))
+	records := c.records(t, "moved.")
+	for i := range records {
+		records[i].Topic = "shop" + strings.TrimPrefix(records[i].Topic, "moved")
+	}
+	compareLines(t, "the copy", canalCopy(t, slices.Concat(c.earlier, records)), c.canalRows())
 }
 
 func TestInheritedRowsGoThroughFailuresAndACrash(t *testing.T) {

@@ -3426,6 +3426,8 @@ type ExportedSubscription struct {
 	Lineage []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The secret that hides the keys of withheld rows in its positions.
 	PositionKey []byte `protobuf:"bytes,121,opt,name=position_key,json=positionKey,proto3" json:"position_key,omitempty"`
+	// Where a seek has left the readers of its Kafka sink, if that has not run since. It is opaque.
+	Departure []byte `protobuf:"bytes,130,opt,name=departure,proto3" json:"departure,omitempty"`
 	// Set for a sink of files or PostgreSQL, once it has acknowledged.
 	SinkReceipts  *SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3710,6 +3712,13 @@ func (x *ExportedSubscription) GetLineage() []byte {
 func (x *ExportedSubscription) GetPositionKey() []byte {
 	if x != nil {
 		return x.PositionKey
+	}
+	return nil
+}
+
+func (x *ExportedSubscription) GetDeparture() []byte {
+	if x != nil {
+		return x.Departure
 	}
 	return nil
 }
@@ -7710,7 +7719,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xc0\f\n" +
+	"\x11_old_cluster_gone\"\xdf\f\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -7756,7 +7765,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"split_keys\x18i \x03(\v2\x15.fairfeed.v1.KeyRangeR\tsplitKeys\x12\x18\n" +
 	"\alineage\x18x \x01(\fR\alineage\x12!\n" +
-	"\fposition_key\x18y \x01(\fR\vpositionKey\x12>\n" +
+	"\fposition_key\x18y \x01(\fR\vpositionKey\x12\x1d\n" +
+	"\tdeparture\x18\x82\x01 \x01(\fR\tdeparture\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
 	"\x11_created_priority\"o\n" +

@@ -126,7 +126,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		return nil, err
 	}
 	fits := func(current entry) error {
-		if !current.sub.sameAcceptance(e.sub) || current.sub.Failure != "" {
+		if !current.sub.isAsAsked(e.sub) || current.sub.Failure != "" {
 			return aborted("subscription %q was changed, repositioned or failed meanwhile; look at it and try again", change.Name)
 		}
 		return nil

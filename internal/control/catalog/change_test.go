@@ -299,3 +299,19 @@ func TestASlowCreateCannotLowerTheEpoch(t *testing.T) {
 		t.Errorf("a subscription of epoch %d follows a later one", sub.Epoch)
 	}
 }
+
+func TestNoRequestFailsForASinksOwnRescan(t *testing.T) {
+	w := newWorld(t)
+	checked := w.consume("orders")
+	rescan := func() { must(w.Change(w.ctx, Change{Name: "orders", Rescan: checked.Ranges}, noCensus)) }
+	rescan()
+	checked = must(w.Seek(w.ctx, checked, 0, true, admission.Census{}))
+
+	racing := sync.OnceFunc(rescan)
+	must(w.deaf().Change(w.ctx, Change{Name: "orders", Add: keys.Set{span("0", "9")}}, func(context.Context, keys.Set) (admission.Census, error) {
+		racing()
+		return admission.Census{}, nil
+	}))
+	_, err := w.Seek(w.ctx, checked, 0, true, admission.Census{})
+	wantError(t, err, codes.Aborted, "changed during the seek")
+}

@@ -135,7 +135,7 @@ func (s seek) fits(e entry, checked *Subscription) error {
 	switch current := e.sub; {
 	case current.ID != checked.ID:
 		return status.Errorf(codes.NotFound, "subscription %q was deleted during the seek", checked.Name)
-	case !current.sameAcceptance(checked) && (s.move != nil || current.Generation == checked.Generation || !slices.Equal(current.Ranges, checked.Ranges)):
+	case !current.isAsAsked(checked) && (s.move != nil || current.Generation == checked.Generation || !slices.Equal(current.Ranges, checked.Ranges)):
 		return aborted("subscription %q was changed during the seek; try again", checked.Name)
 	case current.Lost && s.move != nil && !s.snapshot:
 		return refused("subscription %q has failed: %s", checked.Name, current.Failure)
@@ -206,6 +206,9 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 	if s.move != nil {
 		if err := s.move(head); err != nil {
 			return err
+		}
+		if head.Departure != nil { // That was said of the last destination's readers.
+			head.Departure.Skipped = false
 		}
 	}
 	head.NoEmptyValues = s.snapshot && head.Spec.Sink != ""

@@ -122,6 +122,12 @@ func (s *Subscription) FirstConsumerWait() time.Duration {
 	return max(time.UnixMilli(s.head.GetOpenUnixMs()).Sub(s.StartTime), 0)
 }
 
+// isAsAsked reports whether s is other, but for rescans. A sink asks for those by itself, so no request may fail for one.
+func (s *Subscription) isAsAsked(other *Subscription) bool {
+	return s.sameAcceptance(other) || s.ID == other.ID && s.placedTS() == other.placedTS() && s.Division == other.Division &&
+		len(s.Parts) == len(other.Parts) && slices.Equal(s.Ranges, other.Ranges) && s.Rules().equal(other.Rules())
+}
+
 // sameAcceptance reports whether s and other share their positions and GC hold.
 func (s *Subscription) sameAcceptance(other *Subscription) bool {
 	return s.head.AcceptTs == other.head.AcceptTs

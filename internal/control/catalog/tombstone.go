@@ -19,6 +19,7 @@ import (
 //   - Its epoch must be later than the deleted one's, however long the create takes.
 //   - It may write to the deleted one's copy, and so owes the clears that that was owed.
 //   - Its markers must not take numbers that the deleted one has used (receipt.go).
+//   - Its sink may have to delete rows that the deleted one's readers had (departure.go).
 
 const (
 	// tombstoneTTL is far longer than a create takes, or a consumer needs for the rows in its buffer.
@@ -35,6 +36,14 @@ func tombstoneOf(e entry) *catalogv1.Tombstone {
 	}
 	if keyBytes(sub.Ranges)+2*keyBytes(uncleared) <= maxTombstoneBytes {
 		tombstone.Delivered = sub.Ranges.Union(uncleared).Proto()
+	}
+	if left := e.depart(); left != nil {
+		if rules := e.sub.Rules(); len(left.Tables) == 0 {
+			left.Tables, left.Columns, left.Where = rules.Tables, rules.Columns, rules.Where
+		}
+		if proto.Size(left) <= maxTombstoneBytes {
+			tombstone.Departure = left
+		}
 	}
 	return tombstone
 }

@@ -59,6 +59,9 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 		out.RestoredEpoch = sub.stateEpoch()
 	}
 	out.Takeovers = marshal(&catalogv1.Tombstone{Ended: sub.ended()})
+	if left := e.departure(); left != nil {
+		out.Departure = marshal(left)
+	}
 	if created := sub.head.Spec.ScanRowsPerSecond; created != sub.ScanRowsPerSecond {
 		out.CreatedScanRowsPerSecond = &created
 	}
@@ -314,6 +317,9 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	}
 	in.head.Lineage, in.head.PositionKey = exported.Lineage, exported.PositionKey
 	if _, err := rulesIn(in.head).View(); err != nil {
+		return nil, err
+	}
+	if in.head.Departure, err = parseDeparture(exported); err != nil {
 		return nil, err
 	}
 	in.head.ReplayedStamp, in.head.ReplayedFromTs = exported.ReplayedStamp, exported.ReplayedFromTs

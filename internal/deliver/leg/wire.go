@@ -19,8 +19,11 @@ func NeededPrevious(sub *catalog.Subscription) change.Previous {
 	if !sub.PreviousValues {
 		return change.NoPrevious
 	}
+	if len(sub.Tables) == 0 {
+		return change.AllPrevious
+	}
 	sink, _ := sub.Sink() // A replica must know which unique values an update gives up.
-	if len(sub.Tables) == 0 || sub.AsksPreviousValues() || sink != "" || len(sub.Rules().Where) > 0 {
+	if sub.AsksPreviousValues() || sink != "" || len(sub.Rules().Where) > 0 {
 		return change.AllPrevious
 	}
 	return change.DeletedRows

@@ -64,6 +64,9 @@ func (w *tableWriter) matchList(ids []int64) error {
 	if err := w.markInherited(); err != nil {
 		return err
 	}
+	if err := w.enterLeftTables(); err != nil {
+		return err
+	}
 	vacated := w.findUnlisted()
 	vacated = append(vacated, w.findDisplaced(ids)...)
 	if err := w.owe(w.findRefills(vacated)); err != nil {
@@ -85,6 +88,9 @@ func (w *tableWriter) matchList(ids []int64) error {
 	w.unscanned = keys.Set{keys.Everything}.Subtract(owed)
 	// Each part clears those tables, but finds only what the topic has.
 	if err := w.disinherit(slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return w.unscanned.Overlaps(row.Range(id)) })); err != nil {
+		return err
+	}
+	if err := w.keepUnseen(ids); err != nil {
 		return err
 	}
 	if len(w.lost) == 0 {

@@ -1,7 +1,7 @@
 package kafka
 
 import (
-	"math"
+	"maps"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -10,10 +10,8 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
-	"github.com/fairfeed/fairfeed/internal/sink/encoding"
-	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -44,45 +42,162 @@ func (w *tableWriter) markInherited() error {
 	return w.commit()
 }
 
-// disinherit deletes the inherited rows of some ids, each of which is gone or is about to be scanned. No other part may be writing.
-func (w *tableWriter) disinherit(ids []int64) error {
-	since, names := map[int64]uint64{}, []string{}
-	for _, id := range ids {
-		if entry := w.register.tables[id]; entry.Inherited != nil && *entry.Inherited && !w.eventsOnly {
-			since[id], names = entry.TS, append(names, entry.Topic)
+// enterLeftTables does what the sink would have done, had it run before a seek: it enters the tables whose readers had rows already.
+func (w *tableWriter) enterLeftTables() error {
+	scope, err := w.part.Scope()
+	if err != nil || scope.LeftUnscannedTS == 0 || w.eventsOnly {
+		return err
+	}
+	names := map[tableName]bool{}
+	for _, entry := range w.register.tables {
+		if names[entry.tableName] = true; entry.SubscriptionID == w.part.ID && entry.TS != scope.LeftUnscannedTS {
+			return nil
 		}
 	}
-	if len(since) == 0 {
+	left, byTopic := map[int64]*table{}, map[string][]int64{}
+	err = w.readDelivered(&peerv1.ReadDeliveredRequest{WriterId: w.part.ID, NoRows: true}, func(message *peerv1.ReadDeliveredResponse) error {
+		t, refusal := w.newTable(message.Table)
+		// New topics are the remedy for a withheld key, so it must not stop them too.
+		if refusal != nil || slices.ContainsFunc(t.keyColumns, (&formerTable{table: t, withheld: message.Withheld}).withholds) {
+			return nil
+		}
+		for _, id := range schema.PhysicalIDs(message.Table) {
+			if _, known := w.register.tables[id]; !known && !names[t.name()] {
+				left[id], byTopic[t.topic] = t, append(byTopic[t.topic], id)
+			}
+		}
 		return nil
+	})
+	if err != nil && !isUnreadable(err) {
+		return err
+	}
+	topics := w.topicsNamed(slices.Collect(maps.Keys(byTopic)))
+	if err := w.lookFor(topics); err != nil {
+		return err
+	}
+	listed, listedTS := w.tables, w.definedTS
+	defer func() { w.tables, w.definedTS = listed, listedTS }()
+	w.tables, w.definedTS, w.unscanned = left, scope.LeftUnscannedTS, keys.Set{keys.Everything}
+	// The seek may be meant to pass a table that the sink cannot take. One that is still there is refused later.
+	for _, topic := range topics {
+		if !topic.exists() && !w.createTopic {
+			continue
+		}
+		if err := w.enter(byTopic[topic.name]); err != nil && !destination.IsPermanent(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// findInherited returns a request for each subscription that has last written some of ids, with those that have inherited rows.
+func (w *tableWriter) findInherited(ids []int64) (requests []*peerv1.ReadDeliveredRequest, _ error) {
+	var names []string
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id int64) bool {
+		entry := w.register.tables[id]
+		if entry.Inherited == nil || !*entry.Inherited || w.eventsOnly {
+			return true
+		}
+		names = append(names, entry.Topic)
+		return false
+	})
+	if len(ids) == 0 {
+		return nil, nil
 	}
 	if err := w.follow(w.topicsNamed(names)); err != nil {
-		return err
+		return nil, err
 	}
-	var takenOver bool
-	for id := range since {
-		if name := w.register.tables[id].Topic; !w.isIntact(w.topics[name]) {
-			delete(since, id)
-		} else if w.register.topics[name].TakenOver {
-			takenOver = true
+	for _, id := range ids {
+		entry := w.register.tables[id]
+		if !w.isIntact(w.topics[entry.Topic]) {
+			continue
+		}
+		at := slices.IndexFunc(requests, func(r *peerv1.ReadDeliveredRequest) bool { return r.WriterId == entry.SubscriptionID })
+		if at < 0 {
+			at, requests = len(requests), append(requests, &peerv1.ReadDeliveredRequest{Writer: entry.Subscription, WriterId: entry.SubscriptionID, Since: map[int64]uint64{}})
+		}
+		requests[at].Since[id] = entry.TS
+	}
+	return requests, nil
+}
+
+// disinherit deletes the inherited rows of some ids, each of which is gone or is about to be scanned. No other part may be writing.
+func (w *tableWriter) disinherit(ids []int64) error {
+	requests, err := w.findInherited(ids)
+	for _, request := range requests {
+		if err == nil {
+			err = w.disinheritOne(request)
 		}
 	}
-	switch err := w.deleteStored(since); {
-	case status.Code(err) == codes.OutOfRange && !takenOver: // Its readers may as well have begun with it.
-	case status.Code(err) == codes.OutOfRange, status.Code(err) == codes.FailedPrecondition:
-		return destination.Permanentf("the sink cannot delete the rows that its readers had before it began, so they would keep them. "+
-			"Give it new topics, and build their copies from those. Or add readers=events to the URI if no reader keeps a copy. "+
-			"Reading those rows from the store failed: %s", status.Convert(err).Message())
-	case err != nil:
+	return err
+}
+
+func errCannotDelete(reason string) error {
+	return destination.Permanentf("the sink cannot delete the rows that its readers had before it began, so they would keep them. "+
+		"Give it new topics, seek with a snapshot, and build their copies from those. Or add readers=events to the URI if no reader keeps a copy. "+
+		"Reading those rows from the store failed: %s", reason)
+}
+
+func (w *tableWriter) disinheritOne(request *peerv1.ReadDeliveredRequest) error {
+	var takenOver bool // Otherwise its readers may as well have begun with it.
+	for id := range request.Since {
+		if entry := w.register.tables[id]; w.register.topics[entry.Topic].TakenOver {
+			if takenOver = true; entry.Unseen.Unknown {
+				return errCannotDelete("some went in changes that were skipped, and could not be read")
+			}
+		}
+	}
+	d := &deletion{tableWriter: w, going: request.Since, tables: map[int64]*formerTable{}, doubtful: map[string]doubtfulRow{}}
+	err := w.readDelivered(request, d.take)
+	if status.Code(err) == codes.OutOfRange && !takenOver && request.WriterId != w.part.ID { // Most are still there.
+		request.WriterId = w.part.ID
+		err = w.readDelivered(request, d.take)
+	}
+	if status.Code(err) == codes.OutOfRange && !takenOver {
+		err = nil
+	}
+	if err == nil {
+		err = d.deleteUnseen()
+	}
+	if err == nil {
+		err = d.deleteDoubtful(request)
+	}
+	if code := status.Code(err); code == codes.OutOfRange || code == codes.FailedPrecondition {
+		return errCannotDelete(status.Convert(err).Message())
+	} else if err != nil {
 		return err
 	}
-	for id := range since {
+	for id := range request.Since {
 		entry := w.register.tables[id]
-		entry.Inherited = new(false)
+		entry.Inherited, entry.Unseen = new(false), unseen{}
 		if err := w.putTable(id, entry); err != nil {
 			return err
 		}
 	}
+	for _, key := range d.lists {
+		if err := w.addEntry(key, nil); err != nil {
+			return err
+		}
+	}
 	return w.commit()
+}
+
+// readDelivered leaves no transaction open and no deadline running while it waits for the store.
+func (w *tableWriter) readDelivered(request *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
+	if err := w.commit(); err != nil {
+		return err
+	}
+	w.deadline.Stop()
+	defer w.deadline.Reset(w.timeout)
+	return w.part.ReadDelivered(w.ctx, request, func(message *peerv1.ReadDeliveredResponse) error {
+		w.deadline.Reset(w.timeout)
+		defer w.deadline.Stop()
+		w.setTime()
+		if err := take(message); err != nil {
+			return err
+		}
+		return w.commit()
+	})
 }
 
 // disinheritUntestable takes the tables that lose a column's name, and are only overwritten. A condition that has it cannot pick their rows later.
@@ -100,108 +215,4 @@ func (w *tableWriter) disinheritUntestable(changes []*fairfeedv1.TableChange) er
 		}
 	}
 	return w.disinherit(ids)
-}
-
-// formerTable is a table as its readers have it.
-type formerTable struct {
-	*table
-	// withheld has the ids of the columns that its deletes leave out.
-	withheld []int64
-	// partlyStays says that some of its partitions keep their rows.
-	partlyStays     bool
-	strict, lenient encoding.Table
-}
-
-func (t *formerTable) withholds(place int) bool {
-	return slices.Contains(t.withheld, t.Columns[place].Id)
-}
-
-// deleteStored leaves no transaction open and no deadline running while it waits for the store.
-func (w *tableWriter) deleteStored(since map[int64]uint64) error {
-	if err := w.commit(); err != nil {
-		return err
-	}
-	w.deadline.Stop()
-	defer w.deadline.Reset(w.timeout)
-	tables := map[int64]*formerTable{}
-	return w.part.ReadDelivered(w.ctx, since, func(message *peerv1.ReadDeliveredResponse) error {
-		w.deadline.Reset(w.timeout)
-		defer w.deadline.Stop()
-		w.setTime()
-		if definition := message.Table; definition != nil {
-			t := &formerTable{table: describeTable(definition), withheld: message.Withheld}
-			for _, id := range schema.PhysicalIDs(definition) {
-				if _, goes := since[id]; !goes {
-					t.partlyStays = true
-				}
-				if entry := w.register.tables[id]; entry.Address == t.address {
-					t.topic, tables[id] = entry.Topic, t
-				}
-			}
-		}
-		for c := range change.All(message.Rows) {
-			id, _, _ := row.SplitKey(c.Key)
-			if t, known := tables[id]; known {
-				if err := w.deleteInherited(t, id, c); err != nil {
-					return err
-				}
-			}
-		}
-		return w.commit()
-	})
-}
-
-// deleteInherited passes over a row whose key cannot be sent, unless the topic shows that readers had rows before the sink.
-func (w *tableWriter) deleteInherited(t *formerTable, id int64, stored change.Change) error {
-	takenOver := w.register.topics[t.topic].TakenOver
-	if slices.ContainsFunc(t.keyColumns, t.withholds) {
-		if !takenOver {
-			return nil
-		}
-		return status.Errorf(codes.FailedPrecondition, "--columns now withholds the key of table %q.%q", t.Database, t.Name)
-	}
-	if t.decoder == nil {
-		if err := w.markUsed(w.register.tables[id]); err != nil {
-			return err
-		}
-		if err := w.compile(t.table); err != nil {
-			return err
-		}
-		t.strict, t.lenient = t.encoder, w.lenientEncoder(t.table)
-	}
-	c := &change.Change{Key: stored.Key, Op: fairfeedv1.Change_DELETE, CommitTS: w.definedTS}
-	values, err := w.inheritedValues(t, c, stored.Value)
-	if err != nil {
-		return destination.Permanentf("%w", err)
-	}
-	if reason := t.encoder.CheckKey(values); reason != nil && t.partlyStays { // The delete could take another partition's row.
-		if !takenOver {
-			return nil
-		}
-		return w.refuse(c, reason)
-	}
-	t.redacted = t.keyColumns == nil && (len(t.withheld) > 0 || len(stored.Value) == 0)
-	if t.encoder = t.strict; t.redacted || len(t.withheld) > 0 {
-		t.encoder = t.lenient
-	}
-	return w.refuseIfLarge(c, w.deleteAndInsert(t.table, c, values, nil))
-}
-
-// inheritedValues returns as much of the row that c deletes as may be sent. A row that is withheld comes with no value.
-func (w *tableWriter) inheritedValues(t *formerTable, c *change.Change, stored []byte) ([]row.Value, error) {
-	if len(stored) == 0 {
-		return make([]row.Value, len(t.Columns)), nil
-	}
-	w.buffer.Reset()
-	values, err := t.decoder.Decode(&w.buffer, c.Key, stored)
-	if err != nil {
-		return nil, err
-	}
-	for place := range t.Columns {
-		if t.withholds(place) {
-			values[place] = row.Value{}
-		}
-	}
-	// It follows all that readers have got, even after a seek to an earlier time.
-	return w.asReadersHaveIt(t.table, &change.Change{Key: c.Key, CommitTS: math.MaxUint64}, values, nil)
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
-func readLostHistory(context.Context, map[int64]uint64, func(*peerv1.ReadDeliveredResponse) error) error {
+func readLostHistory(context.Context, *peerv1.ReadDeliveredRequest, func(*peerv1.ReadDeliveredResponse) error) error {
 	return status.Error(codes.OutOfRange, "history is gone")
 }
 
@@ -55,7 +55,12 @@ func TestInheritedRowsWhoseHistoryIsGoneStopATakeover(t *testing.T) {
 	f := newFixture(t)
 	open := func(rest string) *tableWriter {
 		w := f.openAt(1, rest)
-		w.part.ReadDelivered = readLostHistory
+		w.part.ReadDelivered = func(ctx context.Context, request *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
+			if request.StreamTs != 0 { // No stream skips anything.
+				return nil
+			}
+			return readLostHistory(ctx, request, take)
+		}
 		return w
 	}
 	ofTiCDC := `{"id":0,"database":"shop","table":"a","pkNames":["id"],"isDdl":false,"type":"INSERT","data":[{"id":"1"}]}`
@@ -69,8 +74,8 @@ func TestInheritedRowsWhoseHistoryIsGoneStopATakeover(t *testing.T) {
 }
 
 // readOneRow answers with a table that has the row which c leaves.
-func readOneRow(name string, c change.Change, withheld ...int64) func(context.Context, map[int64]uint64, func(*peerv1.ReadDeliveredResponse) error) error {
-	return func(_ context.Context, _ map[int64]uint64, take func(*peerv1.ReadDeliveredResponse) error) error {
+func readOneRow(name string, c change.Change, withheld ...int64) func(context.Context, *peerv1.ReadDeliveredRequest, func(*peerv1.ReadDeliveredResponse) error) error {
+	return func(_ context.Context, _ *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
 		return take(&peerv1.ReadDeliveredResponse{Table: newDefinition(5, name), Withheld: withheld, Rows: change.Append(nil, &c)})
 	}
 }
@@ -84,12 +89,41 @@ func TestAStrandedInheritedRowIsDeletedUnderItsFormerKey(t *testing.T) {
 	f.expectMessages("all", "DELETE t 1=")
 }
 
+func TestAKeylessRowThatRulesWithholdDoesNotStayInSilence(t *testing.T) {
+	f := newFixture(t)
+	keyless := newDefinition(5, "orders")
+	keyless.Indexes = nil
+	must(t, f.openAt(1, "{table}?").list(keyless))
+	w := f.openAt(1, "{table}?")
+	w.part.ReadDelivered = func(_ context.Context, _ *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
+		return take(&peerv1.ReadDeliveredResponse{Table: keyless, Narrowed: true, Rows: change.Append(nil, &change.Change{Key: edit(5, 1, "", "1=a").Key})})
+	}
+	stop := w.list()
+	if destination.IsPermanent(stop) {
+		stop = nil
+	} else if must(t, stop); !slices.ContainsFunc(f.records(), func(r *kgo.Record) bool { return !isRedacted(r) }) {
+		stop = errors.New("readers who find rows by their values keep this one")
+	}
+	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", stop)
+}
+
 func TestInheritedRowsWhoseKeyIsWithheldDoNotStayInSilence(t *testing.T) {
 	f := newFixture(t)
 	must(t, f.CreateTopic("orders", 1, nil), f.openAt(1, "{table}?").list(newDefinition(5, "orders")))
 	w := f.openAt(1, "{table}?")
 	w.part.ReadDelivered = readOneRow("orders", edit(5, 1, "", "1=a"), newDefinition(5, "orders").Columns[0].Id)
-	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", f.silence(w.list()))
+	sinktest.Stops(t, w.list(), "withholds the key")
+}
+
+func TestSkippedChangesThatCannotBeReadStopATakeoverOnlyWhenRowsMustGo(t *testing.T) {
+	f := newFixture(t)
+	ofTiCDC := `{"id":0,"database":"shop","table":"a","pkNames":["id"],"isDdl":false,"type":"INSERT","data":[{"id":"1"}]}`
+	must(t, f.CreateTopic("a", 1, nil), f.client().ProduceSync(t.Context(), &kgo.Record{Topic: "a", Value: []byte(ofTiCDC)}).FirstErr())
+	must(t, f.openAt(1, "{table}?").list(newDefinition(5, "a")))
+	sought := f.openAt(1, "{table}?")
+	sought.part.ReadDelivered = readLostHistory
+	must(t, sought.list(newDefinition(5, "a")))
+	sinktest.Stops(t, f.openAt(1, "{table}?").list(), "were skipped")
 }
 
 func TestAnEarlierReleasesTablesInheritRowsIfSomeWereSkipped(t *testing.T) {
@@ -100,8 +134,8 @@ func TestAnEarlierReleasesTablesInheritRowsIfSomeWereSkipped(t *testing.T) {
 			f.writeFirstRegister("protocol=canal-json", 5, "a", "VARCHAR", w.part.ID)
 			w.part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: skipped}, nil }
 			var read []int64
-			w.part.ReadDelivered = func(_ context.Context, since map[int64]uint64, _ func(*peerv1.ReadDeliveredResponse) error) error {
-				read = slices.AppendSeq(read, maps.Keys(since))
+			w.part.ReadDelivered = func(_ context.Context, request *peerv1.ReadDeliveredRequest, _ func(*peerv1.ReadDeliveredResponse) error) error {
+				read = slices.AppendSeq(read, maps.Keys(request.Since))
 				return nil
 			}
 			if must(t, w.list()); !slices.Equal(read, want) {

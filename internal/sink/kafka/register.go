@@ -16,8 +16,8 @@ const (
 	registerFormat = 2
 	registerOp     = "register"
 
-	// The keys are topic/NAME, table/STORE/ID and spread/STORE/NAMES. Format 1 has topic/NAME and table/ID.
-	topicKind, tableKind, spreadKind = "topic", "table", "spread"
+	// The keys are topic/NAME, table/STORE/ID, spread/STORE/NAMES and rows/STORE/ID/HASH. Format 1 has topic/NAME and table/ID.
+	topicKind, tableKind, spreadKind, rowsKind = "topic", "table", "spread", "rows"
 )
 
 // register says which topics may hold rows of which ids, so that a purge reads no others. It lies in a compacted
@@ -75,6 +75,7 @@ type tableEntry struct {
 	From []int64 `json:"from,omitempty"`
 	// Inherited says that readers may have rows of it from before TS, which the topic lacks. An earlier release leaves it nil.
 	Inherited *bool      `json:"inherited,omitempty"`
+	Unseen    unseen     `json:"unseen,omitzero"`
 	Stranded  []stranded `json:"stranded,omitempty"`
 }
 
@@ -128,7 +129,7 @@ func (r *register) apply(key string, value []byte) (understood bool) {
 		var name tableName
 		return json.Unmarshal([]byte(subject), &name) == nil && applyTo(r.spreads, name, value)
 	}
-	return kind == spreadKind
+	return kind == spreadKind || kind == rowsKind
 }
 
 func applyTo[K comparable, V any](entries map[K]V, key K, value []byte) (understood bool) {
@@ -225,12 +226,18 @@ func (r *register) keyOf(kind string, subject any) string {
 	return kind + "/" + r.store + "/" + string(text)
 }
 
-func (w *tableWriter) addEntry(key string, entry any) (err error) {
-	record := w.records.newRecord([]byte(key), nil, registerOp, 0)
-	if record.Partition = 0; entry != nil {
-		if record.Value, err = json.Marshal(entry); err != nil {
-			return err
-		}
+func (w *tableWriter) addEntry(key string, entry any) error {
+	record, err := w.newEntry(key, entry)
+	if err != nil {
+		return err
 	}
 	return w.add(record)
+}
+
+func (w *tableWriter) newEntry(key string, entry any) (record *kgo.Record, err error) {
+	record = w.records.newRecord([]byte(key), nil, registerOp, 0)
+	if record.Partition = 0; entry != nil {
+		record.Value, err = json.Marshal(entry)
+	}
+	return record, err
 }

@@ -249,11 +249,15 @@ func (w *tableWriter) deleteAndInsert(t *table, c *change.Change, previous, valu
 
 // lenientEncoder takes NULL in any column outside the key.
 func (w *tableWriter) lenientEncoder(t *table) encoding.Table {
+	return w.protocolOf(w.register.topics[t.topic]).Table(t.withOptionalColumns())
+}
+
+func (t *table) withOptionalColumns() *fairfeedv1.Table {
 	lenient := proto.CloneOf(t.Table)
 	for i, column := range lenient.Columns {
 		column.Nullable = column.Nullable || !slices.Contains(t.keyColumns, i)
 	}
-	return w.protocolOf(w.register.topics[t.topic]).Table(lenient)
+	return lenient
 }
 
 // withTombstones appends one for each delete, if the URI asks for them.

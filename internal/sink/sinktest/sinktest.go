@@ -37,10 +37,12 @@ func Part(session uint64) destination.Part {
 			},
 			TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
 			Owed:           func(context.Context) (keys.Set, error) { return nil, nil },
-			ReadDelivered:  func(context.Context, map[int64]uint64, func(*peerv1.ReadDeliveredResponse) error) error { return nil },
-			Rescan:         func(context.Context, keys.Set) error { return nil },
-			Knows:          func(context.Context, string, uint64) (bool, error) { return false, nil },
-			Vouch:          func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
+			ReadDelivered: func(context.Context, *peerv1.ReadDeliveredRequest, func(*peerv1.ReadDeliveredResponse) error) error {
+				return nil
+			},
+			Rescan: func(context.Context, keys.Set) error { return nil },
+			Knows:  func(context.Context, string, uint64) (bool, error) { return false, nil },
+			Vouch:  func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
 		},
 		Numbers: destination.Numbers{Reserve: func(context.Context, uint64) (func(context.Context, uint64), error) {
 			return func(context.Context, uint64) {}, nil

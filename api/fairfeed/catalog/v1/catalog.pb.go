@@ -1365,16 +1365,18 @@ func (x *Head) GetWastedShards() uint64 {
 	return 0
 }
 
-// Where a seek has left a sink's copy. It is void once the first part has acknowledged anything.
+// Where a seek or an import has left a sink's copy. It is void once the first part has acknowledged anything.
 type Departure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
 	// Whether the history at ts is held.
 	Held bool `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
 	// The rules of then, if later ones had not been acknowledged.
-	Tables        []string `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
-	Columns       []string `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
-	Where         []string `protobuf:"bytes,5,rep,name=where,proto3" json:"where,omitempty"`
+	Tables  []string `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
+	Columns []string `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
+	Where   []string `protobuf:"bytes,5,rep,name=where,proto3" json:"where,omitempty"`
+	// Whether readers may have had rows at ts that were never sent to this destination.
+	Skipped       bool `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1442,6 +1444,13 @@ func (x *Departure) GetWhere() []string {
 		return x.Where
 	}
 	return nil
+}
+
+func (x *Departure) GetSkipped() bool {
+	if x != nil {
+		return x.Skipped
+	}
+	return false
 }
 
 // Why a subscription's columns or where let a part's stream go no further than ts.
@@ -1833,7 +1842,9 @@ type Tombstone struct {
 	// The highest number that a file sink had given a marker at sink_place, by part number.
 	MarkerNumbers []uint64 `protobuf:"varint,12,rep,packed,name=marker_numbers,json=markerNumbers,proto3" json:"marker_numbers,omitempty"`
 	// As in a Fence, with the sessions that the delete ended.
-	Ended         []*v11.EndedSessions `protobuf:"bytes,41,rep,name=ended,proto3" json:"ended,omitempty"`
+	Ended []*v11.EndedSessions `protobuf:"bytes,41,rep,name=ended,proto3" json:"ended,omitempty"`
+	// Where it left its sink's copy, and with which rules, unless they are too many to list.
+	Departure     *Departure `protobuf:"bytes,140,opt,name=departure,proto3" json:"departure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1906,6 +1917,13 @@ func (x *Tombstone) GetMarkerNumbers() []uint64 {
 func (x *Tombstone) GetEnded() []*v11.EndedSessions {
 	if x != nil {
 		return x.Ended
+	}
+	return nil
+}
+
+func (x *Tombstone) GetDeparture() *Departure {
+	if x != nil {
+		return x.Departure
 	}
 	return nil
 }
@@ -2324,13 +2342,14 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
-	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"w\n" +
+	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\x91\x01\n" +
 	"\tDeparture\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x16\n" +
 	"\x06tables\x18\x03 \x03(\tR\x06tables\x12\x18\n" +
 	"\acolumns\x18\x04 \x03(\tR\acolumns\x12\x14\n" +
-	"\x05where\x18\x05 \x03(\tR\x05where\"_\n" +
+	"\x05where\x18\x05 \x03(\tR\x05where\x12\x18\n" +
+	"\askipped\x18\x06 \x01(\bR\askipped\"_\n" +
 	"\x04Stop\x12\x1b\n" +
 	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x0e\n" +
@@ -2375,7 +2394,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x12\"\n" +
 	"\rscan_began_ts\x18\t \x01(\x04R\vscanBeganTs\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xae\x02\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xed\x02\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\tdelivered\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tdelivered\x123\n" +
@@ -2383,7 +2402,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"sink_place\x18\a \x01(\tR\tsinkPlace\x12%\n" +
 	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\x127\n" +
-	"\x05ended\x18) \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05endedJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\b\x10\fJ\x04\b\x14\x10\x17J\x04\b\x1e\x10\x1fJ\x04\b(\x10)\"\xb9\x01\n" +
+	"\x05ended\x18) \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12=\n" +
+	"\tdeparture\x18\x8c\x01 \x01(\v2\x1e.fairfeed.catalog.v1.DepartureR\tdepartureJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\b\x10\fJ\x04\b\x14\x10\x17J\x04\b\x1e\x10\x1fJ\x04\b(\x10)\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
@@ -2478,13 +2498,14 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	24, // 34: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
 	24, // 35: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
 	27, // 36: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	1,  // 37: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
-	24, // 38: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	10, // 37: fairfeed.catalog.v1.Tombstone.departure:type_name -> fairfeed.catalog.v1.Departure
+	1,  // 38: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
+	24, // 39: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }

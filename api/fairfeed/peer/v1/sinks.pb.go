@@ -177,7 +177,15 @@ type ReadDeliveredRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Leader *Leader                `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The physical ids, each with the time at which the sink took it up. None is read as of before that.
-	Since         map[int64]uint64 `protobuf:"bytes,2,rep,name=since,proto3" json:"since,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Since map[int64]uint64 `protobuf:"bytes,2,rep,name=since,proto3" json:"since,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The subscription that last wrote them. If it is another, they are read as that one left them, or else as of since.
+	Writer   string `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	WriterId uint64 `protobuf:"varint,4,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	// If set, asks only for the rows that a stream from this time on will never delete, since it skips their changes or leaves them out.
+	// Each has just the values that find it.
+	StreamTs uint64 `protobuf:"varint,5,opt,name=stream_ts,json=streamTs,proto3" json:"stream_ts,omitempty"`
+	// Asks for every table, in place of since, and for no rows.
+	NoRows        bool `protobuf:"varint,6,opt,name=no_rows,json=noRows,proto3" json:"no_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,13 +234,43 @@ func (x *ReadDeliveredRequest) GetSince() map[int64]uint64 {
 	return nil
 }
 
+func (x *ReadDeliveredRequest) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *ReadDeliveredRequest) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *ReadDeliveredRequest) GetStreamTs() uint64 {
+	if x != nil {
+		return x.StreamTs
+	}
+	return 0
+}
+
+func (x *ReadDeliveredRequest) GetNoRows() bool {
+	if x != nil {
+		return x.NoRows
+	}
+	return false
+}
+
 // It has a table, or else rows of the tables before it.
 type ReadDeliveredResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *v1.Table              `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The ids of its columns whose values later rules keep from the destination.
-	Withheld      []int64 `protobuf:"varint,2,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
-	Rows          []byte  `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Withheld []int64 `protobuf:"varint,2,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
+	Rows     []byte  `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The table has no key, and later rules may withhold any of its rows.
+	Narrowed      bool `protobuf:"varint,4,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +324,13 @@ func (x *ReadDeliveredResponse) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *ReadDeliveredResponse) GetNarrowed() bool {
+	if x != nil {
+		return x.Narrowed
+	}
+	return false
 }
 
 type CompareCopyRequest struct {
@@ -636,18 +681,23 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x0fFindOwedRequest\x120\n" +
 	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\"=\n" +
 	"\x10FindOwedResponse\x12)\n" +
-	"\x04owed\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\"\xcb\x01\n" +
+	"\x04owed\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\"\xb6\x02\n" +
 	"\x14ReadDeliveredRequest\x120\n" +
 	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\x12G\n" +
-	"\x05since\x18\x02 \x03(\v21.fairfeed.peer.v1.ReadDeliveredRequest.SinceEntryR\x05since\x1a8\n" +
+	"\x05since\x18\x02 \x03(\v21.fairfeed.peer.v1.ReadDeliveredRequest.SinceEntryR\x05since\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\tR\x06writer\x12\x1b\n" +
+	"\twriter_id\x18\x04 \x01(\x04R\bwriterId\x12\x1b\n" +
+	"\tstream_ts\x18\x05 \x01(\x04R\bstreamTs\x12\x17\n" +
+	"\ano_rows\x18\x06 \x01(\bR\x06noRows\x1a8\n" +
 	"\n" +
 	"SinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8d\x01\n" +
 	"\x15ReadDeliveredResponse\x12(\n" +
 	"\x05table\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x05table\x12\x1a\n" +
 	"\bwithheld\x18\x02 \x03(\x03R\bwithheld\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\"\x97\x01\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12\x1a\n" +
+	"\bnarrowed\x18\x04 \x01(\bR\bnarrowed\"\x97\x01\n" +
 	"\x12CompareCopyRequest\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\tR\fsubscription\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
