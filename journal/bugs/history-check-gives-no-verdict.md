@@ -13,3 +13,11 @@ Waiting for the table before each move was rejected, since it would take the qui
 **A third, in one run of seed 9101.** A peek was said never to have been cut off. A seek had ended its stream, and 0.3 s later a delete and an import brought its generation back, so that it reconnected rightly. The check allowed that only with no seek in between. It now asks that the peek opened again after the delete, whichever generation that ended.
 
 **Tests.** The two seeds; see [the runs](../history-runs.md).
+
+## The verdict was still false
+
+Both seeds then failed with "the subscriptions were not recovered in time". In a run of 10002 that we traced, etcd had not even been lost by then. The check was still waiting for a batched consumer's first batch, so its 30 s of faults lasted 270.
+Etcd was lost at 377 s, and every subscription was recovered 6 s later. No promise says that a snapshot ends while a fault begins every second.
+
+A batched consumer has its session, and so its generation, once `Subscribe` has returned. The check now waits only for that, as it waits only for `Opened` with the others. Seeks, takeovers and the loss of etcd can therefore strike such a consumer before its first batch, which they never did.
+No limit or deadline was changed. The faults of seed 10002 now last about 100 s, and its failure of `delivered` was then [a bug of the pullers](waiting-streams-keep-each-other-out.md).

@@ -59,8 +59,8 @@ type consumer struct {
 	habit      habit
 	random     *rand.Rand
 
-	// opening is held from a Subscribe that names no session until its first
-	// event, so that the generation which it reads is certain.
+	// opening is held from a Subscribe that names no session until it has
+	// one, so that the generation which it reads is certain.
 	opening sync.Mutex
 	retired atomic.Bool
 	exited  atomic.Bool
@@ -160,6 +160,9 @@ func (c *consumer) read(run context.Context) (_ codes.Code, more bool) {
 	isOpen := err == nil
 	if isOpen {
 		defer f.close()
+		if c.via == record.Batched { // It has its session, and shows no event until its first batch, which faults can put off for as long as they last.
+			opened()
+		}
 		err = c.consume(ctx, f, stream, index, func() { c.crash.Store(&crash); opened() })
 	}
 	stream.Ended, stream.Lingered = record.Now(), run.Err() != nil && !errors.Is(context.Cause(run), errRestarted) && c.retired.Load()
