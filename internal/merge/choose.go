@@ -63,7 +63,7 @@ func (a answer) hearsAsMuch(other answer) bool {
 func (a answer) outscans(other answer) bool { return a.GetScanRoom() > roomToMove*other.GetScanRoom() }
 
 // pick is the whole rule for choosing a puller. A move may make a puller register a whole slice, so a piece stays
-// where it is however busy that is. It leaves a puller that is gone or cut off from the store, and
+// where it is however busy that is. It leaves a puller that is gone, cut off from the store or too full to let its leg in, and
 // it returns to one that is listed earlier once that is ready. It reports whether the reason for the move must last a while.
 // A move to a puller that is ready costs little, so a first sign is enough for that.
 //
@@ -78,6 +78,9 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 		cheap := other.ready() && !at.wary
 		switch {
 		case i == current || other.ProbeResponse == nil || here.frees(other):
+		case other.Full && here.ProbeResponse != nil:
+		case here.GetFull() && at.unserved:
+			return i, false
 		case i < current && other.Abreast && (other.Covers || here.lacks()) && other.hearsAsMuch(here) && (!at.scanning || !at.movedForRoom):
 			return i, false
 		case here.ProbeResponse == nil: // it may be too busy sending to answer, so its leg must be silent as well

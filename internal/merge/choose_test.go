@@ -52,6 +52,21 @@ func TestALegLeavesACutOffPullerSoonerForOneThatHearsItsNode(t *testing.T) {
 	}
 }
 
+func TestALegThatAFullPullerDoesNotLetInGoesToAnotherUntilThereIsRoom(t *testing.T) {
+	for _, fullWait := range []time.Duration{0, time.Minute} {
+		script(t, plenty, 3*writeFor, func(t *testing.T, c *fakeCluster) {
+			c.wantLegsSoon(t, map[string]int{"a": 1})
+			c.set("a", condition{full: true, fullWait: fullWait})
+			c.wantLegsSoon(t, map[string]int{"a": 1})
+			c.locked(func() { c.lost = c.reads })
+			time.Sleep(deadAfter)
+			c.wantLegsSoon(t, map[string]int{"b": 1})
+			c.set("a", condition{})
+			c.wantLegsSoon(t, map[string]int{"a": 1})
+		})
+	}
+}
+
 func TestBriefCutOffsDoNotAddUpToAMove(t *testing.T) {
 	script(t, plenty, writeFor, func(t *testing.T, c *fakeCluster) {
 		c.set("b", condition{cold: true})

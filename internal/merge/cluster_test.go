@@ -47,6 +47,9 @@ type condition struct {
 	cold    bool
 	lag     time.Duration
 	refusal error
+	// full has it refuse new legs, once they have waited for fullWait.
+	full     bool
+	fullWait time.Duration
 }
 
 // fakeCluster serves legs, as package leg promises to, from a store whose
@@ -193,10 +196,15 @@ func (c *fakeCluster) Probe(ctx context.Context, puller string, leg *pullerv1.Le
 		return nil, err
 	}
 	abreast := !v.state.cold && tso.Add(v.resolved, time.Second) >= leg.ProgressTs
-	return &pullerv1.ProbeResponse{Abreast: abreast, Covers: true, Unheard: v.unheard, HeldBy: v.state.heldBy, LayoutVersion: v.layoutVersion}, nil
+	return &pullerv1.ProbeResponse{Abreast: abreast, Covers: true, Unheard: v.unheard, HeldBy: v.state.heldBy, LayoutVersion: v.layoutVersion, Full: v.state.full}, nil
 }
 
 func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
+	var state condition
+	if c.locked(func() { state = c.pullers[puller] }); state.full {
+		wait.Sleep(ctx, state.fullWait)
+		return status.Error(codes.Unavailable, "no memory")
+	}
 	c.locked(func() { c.open[puller]++ })
 	defer c.locked(func() { c.open[puller]-- })
 	l := &fakeLeg{fakeCluster: c, ctx: ctx, puller: puller, deliver: deliver, span: keys.FromProto(request.Leg.Span), own: c.ranges.OfLeg(request.Leg)}

@@ -44,6 +44,8 @@ type place struct {
 	lostNodes          uint32
 	// suspected says that its puller has left a ping unanswered, and wary that the piece has moved too often to act on so little.
 	stalled, suspected, wary bool
+	// unserved says that its leg has brought no message, and has ended or is overdue with one.
+	unserved bool
 	// silent is how long nothing has arrived for its leg, which is lost after lostAfter.
 	silent, lostAfter time.Duration
 	lastProgress      time.Time
@@ -92,6 +94,9 @@ func (p *piece) monitor(ctx context.Context, end context.CancelCauseFunc) (healt
 		<-idle
 		defer idle.Raise()
 		health.alarm.Stop()
+		health.mu.Lock()
+		defer health.mu.Unlock()
+		health.ended = true
 	}
 }
 
@@ -105,6 +110,7 @@ type legHealth struct {
 	place place
 	// blocked says that the alarm is off until the message that is being delivered has gone.
 	delivering, blocked bool
+	ended               bool
 	// warned says that there is news against the puller, which no probe has followed up yet.
 	warned                                  bool
 	opened, lastHeard, lastProgress, probed time.Time
@@ -188,6 +194,7 @@ func (h *legHealth) read() place {
 	at := h.place
 	at.lastProgress, at.stalled = h.lastProgress, time.Since(h.lastProgress) >= h.patienceLocked()
 	if !h.delivering {
+		at.unserved = h.lastHeard.Equal(h.opened) && (h.ended || time.Since(h.opened) > goneAfter+at.probeRest)
 		at.silent, at.suspected = h.watch.Silence(h.lastHeard, at.lostAfter), h.watch.Suspected()
 	}
 	return at

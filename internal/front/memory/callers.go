@@ -34,6 +34,21 @@ type line struct {
 	first chan struct{}
 }
 
+// population is all callers' streams of one kind.
+type population struct {
+	// count includes those that wait to be let in, and served does not. If the waiting took the assured places, enough of them would keep each other out for ever.
+	count, served atomic.Int64
+}
+
+// takeAssuredPlace serves one more if that needs no room in the heap.
+func (p *population) takeAssuredPlace() bool {
+	if p.served.Add(1) <= assuredStreams {
+		return true
+	}
+	p.served.Add(-1)
+	return false
+}
+
 // enter returns the caller who sent that Authorization header, and marks its connection as busy until leave is called.
 func (g *Guard) enter(authorization string, on *conn) (_ *caller, leave func()) {
 	var name string
@@ -69,11 +84,19 @@ func (g *Guard) admitCall(from *caller) (done func(), err error) {
 	return func() { from.calls.Add(-1) }, err
 }
 
-// admitStream waits for room for the last of so many streams, of which own are this caller's.
-func (g *Guard) admitStream(ctx context.Context, from *caller, in *line, streams, own int64) error {
-	if streams <= assuredStreams {
-		return nil
+// admitStream waits for room for one more among all, of which own are this caller's. Call leave once it ends, unless there is an error.
+func (g *Guard) admitStream(ctx context.Context, from *caller, in *line, all *population, own int64) (leave func(), err error) {
+	all.count.Add(1)
+	if !all.takeAssuredPlace() {
+		if err := g.awaitPlace(ctx, from, in, all, own); err != nil {
+			all.count.Add(-1)
+			return nil, err
+		}
 	}
+	return func() { all.served.Add(-1); all.count.Add(-1) }, nil
+}
+
+func (g *Guard) awaitPlace(ctx context.Context, from *caller, in *line, all *population, own int64) error {
 	done, err := g.admitCall(from)
 	defer done()
 	if err != nil {
@@ -89,16 +112,29 @@ func (g *Guard) admitStream(ctx context.Context, from *caller, in *line, streams
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()
 	}
-	// Idle streams may not fill the heap: there must be room for the moment when all have something to send.
-	begun, err := g.promise(ctx, streamBytes, min(streams*streamBytes/2, g.transitBytes)+min(max(own, 0)*streamBytes/2, g.transitBytes))
+	if all.takeAssuredPlace() {
+		return nil
+	}
+	begun, err := g.promise(ctx, streamBytes, g.spare(all, own))
 	if status.Code(err) == codes.ResourceExhausted { // nothing is wrong with the call, and consumers take this code to another puller
 		return status.Error(codes.Unavailable, status.Convert(err).Message())
 	}
 	if err == nil {
 		// By then its goroutines have started, so that the next collection will count them.
 		time.AfterFunc(maxPatience, begun)
+		all.served.Add(1)
 	}
 	return err
+}
+
+// spare is what one more stream must leave free. Idle streams may not fill the heap: there must be room for the moment when all have something to send.
+func (g *Guard) spare(all *population, own int64) int64 {
+	return min(all.served.Load()*streamBytes/2, g.transitBytes) + min(max(own, 0)*streamBytes/2, g.transitBytes)
+}
+
+// isFull reports whether one more of a caller's streams would be refused, however long it waited.
+func (g *Guard) isFull(from *caller) bool {
+	return g.streams.served.Load() >= assuredStreams && g.heap.unused() < streamBytes+g.spare(&g.streams, from.streams.count.Load()+1)
 }
 
 // closeUnused keeps connections with no call from taking the place of those that have one. Their owners reconnect when they need to.

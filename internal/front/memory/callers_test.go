@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,6 +25,10 @@ type legs struct {
 
 func (legs) Open(context.Context, *fairfeedv1.SubscribeRequest) (*pullerv1.Plan, error) {
 	return new(pullerv1.Plan), nil
+}
+
+func (legs) Probe(context.Context, *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
+	return new(pullerv1.ProbeResponse), nil
 }
 
 func (legs) Read(stream pullerv1.Puller_ReadServer) error {
@@ -50,16 +55,58 @@ func readLeg(ctx context.Context, client pullerv1.PullerClient) error {
 func TestLegsAreRationedLikeOtherStreams(t *testing.T) {
 	_, dial := startPort(t, 1<<20)
 	client := pullerv1.NewPullerClient(dial())
+	wantFull := func(want bool) {
+		if answer, err := client.Probe(t.Context(), new(pullerv1.Leg)); err != nil || answer.Full != want {
+			t.Fatalf("a probe got %v, %v", answer, err)
+		}
+	}
 	for range assuredStreams {
+		wantFull(false)
 		if err := readLeg(t.Context(), client); err != nil {
 			t.Fatal(err)
 		}
 	}
+	wantFull(true)
 	if err := readLeg(t.Context(), client); status.Code(err) != codes.Unavailable {
 		t.Errorf("one leg more got: %v", err)
 	}
 	if _, err := client.Open(t.Context(), new(fairfeedv1.SubscribeRequest)); status.Code(err) != codes.Unavailable {
 		t.Errorf("one consumer more got: %v", err)
+	}
+}
+
+func TestStreamsThatWaitTakeNoAssuredPlace(t *testing.T) {
+	guard, dial := startPort(t, 1<<20)
+	client := pullerv1.NewPullerClient(dial())
+	served, leave := context.WithCancel(t.Context())
+	defer leave()
+	for range assuredStreams {
+		if err := readLeg(served, client); err != nil {
+			t.Fatal(err)
+		}
+	}
+	guard.mu.Lock()
+	line := &guard.callers[""].streams
+	guard.mu.Unlock()
+	line.first <- struct{}{} // as if one were waiting for a collection
+	var gaveUp atomic.Int64
+	for range assuredStreams {
+		go func() {
+			if readLeg(t.Context(), client) != nil {
+				gaveUp.Add(1)
+			}
+		}()
+	}
+	awaitStreams := func(count int64) {
+		for line.count.Load()+gaveUp.Load() != count {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	awaitStreams(2 * assuredStreams)
+	leave()
+	awaitStreams(assuredStreams)
+	if err := readLeg(t.Context(), client); err != nil {
+		t.Errorf("with no stream being served, a leg got: %v", err)
 	}
 }
 
@@ -71,7 +118,7 @@ func TestATokenWithFewStreamsIsLetInAfterOneWithManyIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	guard.mu.Lock()
-	guard.streams.Add(10_000)
+	guard.streams.served.Add(10_000)
 	guard.callers["a"].streams.count.Add(10_000)
 	guard.callers["a"].calls.Add(10_000)
 	guard.mu.Unlock()

@@ -36,21 +36,21 @@ func (g *Guard) rationStream(server any, stream grpc.ServerStream, info *grpc.St
 		return err
 	}
 	defer leave()
+	ended := func() {}
 	switch from := c.caller; info.FullMethod {
 	case peerv1.Slots_Borrow_FullMethodName: // Each other puller has one, and no scan ends without it.
 	case pullerv1.Leases_Hold_FullMethodName: // These are counted apart, since the streams that have been let in cannot go on without them.
-		defer g.leases.Add(-1)
 		defer from.leases.count.Add(-1)
 		surplus := from.leases.count.Add(1) - from.streams.count.Load()
-		err = g.admitStream(c.ctx, from, &from.leases, g.leases.Add(1), surplus)
+		ended, err = g.admitStream(c.ctx, from, &from.leases, &g.leases, surplus)
 	default:
-		defer g.streams.Add(-1)
 		defer from.streams.count.Add(-1)
-		err = g.admitStream(c.ctx, from, &from.streams, g.streams.Add(1), from.streams.count.Add(1))
+		ended, err = g.admitStream(c.ctx, from, &from.streams, &g.streams, from.streams.count.Add(1))
 	}
 	if err != nil {
 		return err
 	}
+	defer ended()
 	defer c.releaseIfReset(stream.Context())
 	if info.FullMethod == pullerv1.Puller_Read_FullMethodName {
 		c.room = g.legs
@@ -90,7 +90,10 @@ func (r registrar) RegisterService(plain *grpc.ServiceDesc, implementation any) 
 			done, err := g.admitCall(c.caller)
 			defer done()
 			if err == nil && opensLegs { // A consumer that has no room should hear so before it displaces another.
-				err = g.admitStream(ctx, c.caller, &c.caller.streams, g.streams.Load()+1, c.caller.streams.count.Load()+1)
+				var ended func()
+				if ended, err = g.admitStream(ctx, c.caller, &c.caller.streams, &g.streams, c.caller.streams.count.Load()+1); err == nil {
+					ended()
+				}
 			}
 			if err != nil {
 				return nil, err
@@ -98,6 +101,9 @@ func (r registrar) RegisterService(plain *grpc.ServiceDesc, implementation any) 
 			reply, err := method.Handler(server, ctx, c.receiveOnly, intercept)
 			if err != nil {
 				return nil, err
+			}
+			if probed, is := reply.(*pullerv1.ProbeResponse); is {
+				probed.Full = g.isFull(c.caller)
 			}
 			return c.prepare(reply)
 		}

@@ -64,7 +64,7 @@ type Guard struct {
 	// uploads is for requests that are arriving.
 	uploads         *budget.Bytes
 	uploadsWaiting  atomic.Int64
-	streams, leases atomic.Int64
+	streams, leases population
 
 	refusals *prometheus.CounterVec
 
@@ -131,7 +131,7 @@ func (g *Guard) reviewRooms() {
 // patience returns how long any connection may stall, if the heap is short. It falls with the shortage.
 func (g *Guard) patience() (_ time.Duration, short bool) {
 	share := (1 - g.heap.fullness()) / (1 - crowdedShare)
-	return max(time.Duration(share*float64(maxPatience)), minPatience), share < 1 && g.streams.Load() > assuredStreams
+	return max(time.Duration(share*float64(maxPatience)), minPatience), share < 1 && g.streams.count.Load() > assuredStreams
 }
 
 func (g *Guard) closeStalled(patience time.Duration) {

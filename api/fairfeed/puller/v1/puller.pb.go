@@ -1291,7 +1291,9 @@ type ProbeResponse struct {
 	// It is reading no snapshot and no history.
 	Idle bool `protobuf:"varint,11,opt,name=idle,proto3" json:"idle,omitempty"`
 	// Its log lacks only a moment of a few shards, as after a gap, and the store would soon bring that.
-	NearlyCovers  bool `protobuf:"varint,14,opt,name=nearly_covers,json=nearlyCovers,proto3" json:"nearly_covers,omitempty"`
+	NearlyCovers bool `protobuf:"varint,14,opt,name=nearly_covers,json=nearlyCovers,proto3" json:"nearly_covers,omitempty"`
+	// It has no memory for another stream of this caller's.
+	Full          bool `protobuf:"varint,15,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,6 +1387,13 @@ func (x *ProbeResponse) GetIdle() bool {
 func (x *ProbeResponse) GetNearlyCovers() bool {
 	if x != nil {
 		return x.NearlyCovers
+	}
+	return false
+}
+
+func (x *ProbeResponse) GetFull() bool {
+	if x != nil {
+		return x.Full
 	}
 	return false
 }
@@ -1506,7 +1515,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\ain_step\x18\f \x01(\bR\x06inStep\x12\"\n" +
 	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMs\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x1e \x01(\rR\tlostNodesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\xa8\x02\n" +
+	"lost_nodes\x18\x1e \x01(\rR\tlostNodesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\xbc\x02\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +
@@ -1517,7 +1526,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tscan_room\x18\n" +
 	" \x01(\x01R\bscanRoom\x12\x12\n" +
 	"\x04idle\x18\v \x01(\bR\x04idle\x12#\n" +
-	"\rnearly_covers\x18\x0e \x01(\bR\fnearlyCoversJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xac\x02\n" +
+	"\rnearly_covers\x18\x0e \x01(\bR\fnearlyCovers\x12\x12\n" +
+	"\x04full\x18\x0f \x01(\bR\x04fullJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xac\x02\n" +
 	"\x06Puller\x12?\n" +
 	"\x04Open\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x18.fairfeed.puller.v1.Plan\x12M\n" +
 	"\tGetLayout\x12$.fairfeed.puller.v1.GetLayoutRequest\x1a\x1a.fairfeed.puller.v1.Layout\x12M\n" +
