@@ -77,7 +77,7 @@ func (s Source) Run(ctx context.Context, request *fairfeedv1.SubscribeRequest, p
 		if err != nil {
 			return err
 		}
-		if plan.ReplanTs == 0 && config.Plan.Reader.Edition == plan.Reader.Edition && (config.Plan.TableKeys == nil) == (plan.TableKeys == nil) {
+		if plan.ReplanTs == 0 && config.Plan.ResumeTs <= plan.ResumeTs && config.Plan.Reader.Edition == plan.Reader.Edition && (config.Plan.TableKeys == nil) == (plan.TableKeys == nil) {
 			return status.Error(codes.Unavailable, "the subscription's keys have changed, and this puller has not heard how; try another")
 		}
 	}

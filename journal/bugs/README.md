@@ -153,6 +153,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Streams that hold up others
 
+- [Streams that waited for a full puller kept each other out for ever](waiting-streams-keep-each-other-out.md)
 - [One subscription's expired position gave healthy streams `UNAVAILABLE`](expired-position-fails-other-streams.md)
 - [A slow peek never got past a large row while memory was short](slow-peek-never-passes-large-row.md)
 - [Under API v2, a consumer that owed far more of one key than the disk holds never caught up](hot-key-outgrows-the-disk.md)
@@ -212,6 +213,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### GC holds
 
+- [A stream of tables got `OUT_OF_RANGE` though its position was held](selection-outlives-its-history.md)
 - [History above the safepoint was refused as gone](hold-below-the-lowest.md)
 - [A new subscription's history was held for 10 minutes, where `create` said 24 hours](hold-lapses-after-quick-stop.md)
 - [One puller's partition from placement ended everyone's hold](keeper-cut-from-placement.md)

@@ -11,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -29,6 +30,9 @@ func (s *Service) Select(ctx context.Context, sub *catalog.Subscription, leg *pu
 		err = s.when(ctx, asked.FromTs, max(asked.FromTs, asked.ToTs, 1), func(k *known) {
 			set = set.Union(k.selection(sub.Tables).during(k.from, min(k.to, asked.ToTs), within.Span()))
 		})
+		if status.Code(err) == codes.OutOfRange && leg.ProgressTs > asked.FromTs {
+			return nil, position.Changed() // A selection outlasts the positions on the way to its end, and so may begin before the GC hold.
+		}
 		// There are none if the stream has heard of a table from a puller that differs on a restore's ingested definitions.
 		return row.Selected(set.Intersect(within), sub.Parts[leg.Reader.Part].Ranges), err
 	}
