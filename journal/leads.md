@@ -101,7 +101,6 @@ These come from the fixes' authors and from independent model-run tests. Each is
 
 Restores, imports and holds:
 
-- **Seen once, and not yet tried again:** on `a1560507`, the HTTP consumer of a subscription that was 18 s old got `OUT_OF_RANGE`, as if no hold stood. The cluster was new, the store kept 15 s of history, and its two pullers had been paused five times, with overlaps. An acknowledgement ahead of the consumer's stored position was not ruled out.
 - An ingested table may be missed where one follower of the definitions succeeds another, in a long history of DDLs.
 - A collection while no puller runs is forgotten if PD is then restored. It harms a subscription only if its GC hold had lapsed too, and nothing that is left records it.
 - Seen: an unacknowledged change of rules counts as a clear of every table. So a seek or a change of parts then scans them all, or is refused if the subscription began with no snapshot and has had a rescan.
@@ -118,7 +117,6 @@ Sinks:
 Stalls and tests:
 
 - A change of a `*.*` subscription across many wide DDLs took 15.1 s, beside a timeout of 15. It was not timed again after that work was trimmed.
-- `LastImportEnd` sees only the history that is in memory, so `create --wait` may return early after a restart.
 - Seen once, among 1,560 DDLs of a table of 900 columns: a puller of 128 MiB reached 133.
 - A convoy's leader waits for a follower with no deadline, in `isFollowed`. No stall could be made of it.
 - Sorters share memory and disk with no fairness.

@@ -10,3 +10,14 @@
 Waiting for a watermark would not do: there is none while no stream is open.
 
 **Test.** `TestACreateWaitsForTheRowsOfARunningImport` in `test/tables`.
+
+## After a restart
+
+**Found by** another such test, and listed as a lead before. If the puller that the command asked was restarted during the import, it exited 0 with no rows, five times of five.
+
+**Cause.** A puller that had yet to read the definitions, or had read them only from after the position, answered that there was no import.
+
+**Fix.** `describe` waits up to a second for the definitions as of the acknowledged position, and has them read if need be. Until then a running subscription has `awaits_import` and no watermark, and its status says why.
+`list` and the metrics do not wait, since each would have every puller read back to the oldest position. For a moment after a start they can still miss an import.
+
+**Test.** `TestAPullerThatHasJustStartedDoesNotDenyAnImport`.

@@ -72,6 +72,23 @@ func TestARestoresEndKeepsATableOfWhichItConcernsOnlyAPart(t *testing.T) {
 	}
 }
 
+func TestAPullerThatHasJustStartedDoesNotDenyAnImport(t *testing.T) {
+	im := startTiDB(t)
+	began := im.define(target, "target", `,"mode":2`)
+	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "target", Tables: []string{"shop.target"}})
+	f.isHeld(began, "mode")
+	im.awaitStatus("target", "run", func(sub *fairfeedv1.Subscription) bool { return sub.State == fairfeedv1.Subscription_RUNNING })
+	f.stop()
+	im.killPullers(0, 1)
+	im.startPullers(0, 1)
+	im.awaitStatus("target", "name the import", func(sub *fairfeedv1.Subscription) bool {
+		if !sub.AwaitsImport {
+			t.Errorf("it is %s, and awaits no import", sub.State)
+		}
+		return strings.Contains(sub.StateReason, "mode")
+	})
+}
+
 func TestACreateWaitsForTheRowsOfARunningImport(t *testing.T) {
 	im := startTiDB(t)
 	began := im.define(target, "target", `,"mode":2`)

@@ -1289,6 +1289,7 @@ type Subscription struct {
 	// The last 50 keys that its sink was told to pass.
 	PassedKeys []*PassedKey `protobuf:"bytes,40,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
 	// An import or a restore is filling one of its tables, or some part has yet to acknowledge the end of one. A scan follows.
+	// DescribeSubscription also sets it while the puller cannot tell, as just after its start.
 	AwaitsImport bool `protobuf:"varint,60,opt,name=awaits_import,json=awaitsImport,proto3" json:"awaits_import,omitempty"`
 	// The pullers that own some of its keys and did not answer. Their shards and streams are missing from
 	// the counts. In resolved_ts and watermark_ts, their keys count as far as they are acknowledged.

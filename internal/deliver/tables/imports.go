@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -139,12 +140,50 @@ func (s *Service) Imports(sub *catalog.Subscription) (awaited string, tasks []st
 	return awaited, tasks
 }
 
-// LastImportEnd returns the last timestamp above after before which an import held sub's watermark, or 0.
+// AwaitImports returns once Imports and LastImportEnd can tell of those since ts. A puller that has just started knows of none.
+func (s *Service) AwaitImports(ctx context.Context, ts uint64) error {
+	if k := s.reaching(ts); k != nil && (!s.hasTiDB() || k.history.To >= lately(ts)) {
+		return nil
+	}
+	if err := ctx.Err(); err != nil { // It would begin a follower for nobody.
+		return err
+	}
+	_, err := s.step(ctx, ts, max(lately(ts), 1))
+	return err
+}
+
+// lately allows for a position that rests on another puller's definitions, which may be a moment ahead.
+func lately(ts uint64) uint64 { return tso.Add(ts, -upcomingWithin) }
+
+// reaching returns the furthest of the loaded histories that begin by ts, or nil.
+func (s *Service) reaching(ts uint64) (best *known) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.followers {
+		if f.loaded && f.history.From <= ts && (best == nil || f.history.To > best.history.To) {
+			best = f.knownLocked()
+		}
+	}
+	return best
+}
+
+// LastImportEnd returns the last timestamp above after before which an import is known to have held sub's watermark, or 0.
 func (s *Service) LastImportEnd(sub *catalog.Subscription, after uint64) uint64 {
-	k := s.furthest()
-	if k == nil {
+	back, latest := s.reaching(after), s.furthest()
+	if latest == nil {
 		return 0
 	}
+	end := latest.lastImportEnd(sub, after)
+	switch {
+	case end != 0 || back == nil || back.follower == latest.follower:
+		return end
+	case back.history.To >= lately(after) && back.importing.awaited(back.audience(sub, sub.Ranges)) != "":
+		return max(back.history.To, after) + 1
+	}
+	return back.lastImportEnd(sub, after)
+}
+
+func (k *known) lastImportEnd(sub *catalog.Subscription, after uint64) uint64 {
 	for _, commit := range slices.Backward(k.history.After(after)) {
 		for _, change := range commit.Changes {
 			if held := change.Before; held.Importing() && (importing{held.Id: held}).awaited(k.audience(sub, sub.Ranges)) != "" {

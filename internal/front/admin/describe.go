@@ -36,7 +36,12 @@ func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.Desc
 	if req.WithoutKeys {
 		describe = s.describeWithoutKeys
 	}
+	knowsImports := s.knowsImports(ctx, sub)
 	out := describe(ctx, sub, cmp.Or(req.Slowest, defaultSlowest))
+	if !knowsImports && out.State == fairfeedv1.Subscription_RUNNING {
+		out.AwaitsImport, out.WatermarkTs = true, 0
+		out.StateReason = join(out.StateReason, "this puller has yet to read TiDB's definitions, which tell whether an import is running")
+	}
 	if cached {
 		out.EtcdError = cmp.Or(out.EtcdError, "etcd did not answer in time") + "; this answer is from the puller's cache, and may be old"
 	}

@@ -25,6 +25,7 @@ type Tables interface {
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
+	AwaitImports(ctx context.Context, ts uint64) error
 	LastImportEnd(sub *catalog.Subscription, after uint64) uint64
 	ImportTrouble() error
 	CheckRoom(rules []string, ts uint64) error
@@ -78,6 +79,21 @@ func (s *Service) tableCount(sub *catalog.Subscription) *uint32 {
 		return new(uint32(count))
 	}
 	return nil
+}
+
+// knowsImports reports whether this puller can tell if an import holds sub. It waits briefly for that, unless a scan is owed anyway.
+func (s *Service) knowsImports(ctx context.Context, sub *catalog.Subscription) bool {
+	if !sub.Ranges.Overlaps(schema.TableKeys) || s.cfg.Tables == nil || sub.Failure != "" {
+		return true
+	}
+	progress := s.cfg.Catalog.Progress(sub)
+	patience := statusTimeout
+	if len(progress.Snapshot().Unscanned) > 0 {
+		patience = 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return s.cfg.Tables.AwaitImports(ctx, progress.Slowest().TS) == nil
 }
 
 // addImports says which import withholds the watermark, and which others may yet turn out to concern sub.
