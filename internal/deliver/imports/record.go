@@ -47,18 +47,16 @@ type Record struct {
 	LastID   int64 `json:"last_id,omitempty"`
 	Surveyed bool  `json:"surveyed,omitempty"`
 	// Occupied has the ids that are proved to have had rows when a task began. Once it has ended, Filled has those that it may have filled.
-	// Settled has those of them that a later run cannot go on with unseen: it would label them, or an earlier record answers for them.
 	Occupied idSet `json:"occupied,omitempty"`
 	Filled   idSet `json:"filled,omitempty"`
-	Settled  idSet `json:"settled,omitempty"`
 	// Labelled is the keys of the labels whose own scans follow the task's end.
 	Labelled ranges `json:"labelled,omitempty"`
 
 	// Until is when its keys are scanned. It is chosen only after Ended has been stored.
 	Ended bool   `json:"ended,omitempty"`
 	Until uint64 `json:"until,string,omitempty"`
-	// NextUntil is that of the tool's next run after resumedWithin, if that may have gone on with its tables.
-	NextUntil uint64 `json:"next_until,string,omitempty"`
+	// NextRuns has, by tool, the Until of its next run after resumedWithin, if that may have gone on with its tables.
+	NextRuns map[string]uint64 `json:"next_runs,omitempty"`
 }
 
 // Name is unique.
@@ -109,35 +107,47 @@ func (r *Record) addOccupied(ids []int64) bool {
 	return len(r.Occupied) > before
 }
 
-// resumable returns the ids that it may have left half filled.
-func (r *Record) resumable() map[int64]bool {
-	ids, settled := make(map[int64]bool), r.Settled.ids()
-	for _, id := range r.Filled.ids() {
-		if !has(settled, id) {
-			ids[id] = true
-		}
+// tools returns the prefixes of those whose run it may have been.
+func (r *Record) tools() []string {
+	switch {
+	case r.Source == gapSource:
+		return []string{restorePrefix, lightningPrefix}
+	case r.IsTask():
+		return []string{path.Dir(r.Source) + "/"}
 	}
-	return ids
+	return nil
 }
 
-// awaitsNextRun reports whether it has ended, and its tool may yet come back to its tables.
+// resumable returns the ids that it may have left half filled. A label spares none, since the next try need not label them.
+// An earlier record answers for those that had rows already. A gap counts as any tool's next run, so it answers for those too.
+func (r *Record) resumable() []int64 {
+	occupied := r.Occupied.ids()
+	return slices.DeleteFunc(r.Filled.ids(), func(id int64) bool { return has(occupied, id) && r.Source != gapSource })
+}
+
+// mayResume reports whether r may have gone on with the tables of other.
+func (r *Record) mayResume(other *Record) bool {
+	return slices.ContainsFunc(other.tools(), func(tool string) bool {
+		next := other.NextRuns[tool]
+		return slices.Contains(r.tools(), tool) && (next == 0 || r.From <= tso.Add(next, resumedWithin))
+	})
+}
+
+// awaitsNextRun reports whether it has ended, and a tool may yet come back to its tables.
 func (r *Record) awaitsNextRun() bool {
-	return r.Until != 0 && r.NextUntil == 0 && len(r.Filled) > len(r.Settled)
-}
-
-func (r *Record) hasToolOf(task *Record) bool {
-	return r.IsTask() && path.Dir(r.Source) == path.Dir(task.Source)
+	return r.Until != 0 && len(r.NextRuns) < len(r.tools()) && len(r.resumable()) > 0
 }
 
 // expiry is the GC safepoint above which a record that has its end is of no use.
 func (r *Record) expiry() uint64 {
-	switch {
-	case r.awaitsNextRun():
+	if r.awaitsNextRun() {
 		return math.MaxUint64
-	case r.NextUntil != 0:
-		return max(r.Until, tso.Add(r.NextUntil, resumedWithin))
 	}
-	return r.Until
+	last := r.Until
+	for _, next := range r.NextRuns {
+		last = max(last, tso.Add(next, resumedWithin))
+	}
+	return last
 }
 
 // ranges has each as a start and an end.

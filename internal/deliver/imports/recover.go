@@ -62,7 +62,7 @@ func (w *Watcher) keepCopy(ctx context.Context) {
 }
 
 // recoverLost has the known records stored again that etcd lacks, unless they may have expired.
-// Each gets a new end, since a stream may have passed the old one at a puller that never knew of it.
+// Each that a stream may need gets a new end, since one may have passed the old at a puller that never knew of it.
 func (s *session) recoverLost(ctx context.Context) error {
 	var lost []*Record
 	for name, r := range s.known {
@@ -80,12 +80,15 @@ func (s *session) recoverLost(ctx context.Context) error {
 		return err
 	}
 	for _, r := range lost {
-		if max(r.From, r.Until) < safepoint && (r.Until != 0 || r.From < s.stored.TS) {
+		switch {
+		case max(r.From, r.Until) >= safepoint || r.Until == 0 && r.From >= s.stored.TS:
+			s.config.Logger.Warn("PD's etcd has lost the record of an import, so its tables are scanned again", "record", r.Name())
+			s.storeAgain(*r)
+		case r.Until != 0 && r.expiry() >= safepoint: // No stream needs its end, but a tool may yet resume its tables.
+			s.unsaved[r.Name()] = r
+		default:
 			delete(s.known, r.Name())
-			continue
 		}
-		s.config.Logger.Warn("PD's etcd has lost the record of an import, so its tables are scanned again", "record", r.Name())
-		s.storeAgain(*r)
 	}
 	return nil
 }

@@ -116,7 +116,7 @@ func (s *session) dueRecords(life, call context.Context) (due []*Record, whole b
 	}
 	whole = len(due) == len(s.unsaved)
 	for _, r := range s.records {
-		next, gone := new(*r), s.live[r.Source] != r.Revision
+		next, gone := new(*r), s.isGone(r)
 		switch {
 		case r.awaitsNextRun():
 			next = s.succeeded(r)

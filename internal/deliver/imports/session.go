@@ -18,7 +18,7 @@ const (
 	// ownPrefix sorts between the labels and the tasks' keys, so that one watch has all three in order.
 	ownPrefix = "/tidb-imports-seen-by-fairfeed/"
 	cursorKey = ownPrefix + "cursor"
-	// gapSource stands for whatever came and went in history that etcd has dropped. A restore does the most.
+	// gapSource stands for whatever came and went in history that etcd has dropped. It is scanned like a restore, which does the most.
 	gapSource = restorePrefix + "unseen"
 
 	formatVersion = 1
@@ -220,6 +220,8 @@ func (s *session) takeCursor(kv *mvccpb.KeyValue) error {
 	}
 	return nil
 }
+
+func (s *session) isGone(r *Record) bool { return s.live[r.Source] != r.Revision }
 
 func (s *session) sight(kv *mvccpb.KeyValue) {
 	r := &Record{Source: strings.ToValidUTF8(string(kv.Key), "?"), Revision: kv.CreateRevision}

@@ -66,6 +66,12 @@ func (s *session) surveyed(life, call context.Context, r *Record, gone bool) (*R
 // ended returns the version of r that says so, or nil while that is being worked out.
 func (s *session) ended(life context.Context, r *Record, goneTS uint64) *Record {
 	others := slices.Collect(maps.Values(s.records))
+	// An earlier try that has gone must first say which tables it left. One that is still there has them scanned later.
+	if slices.ContainsFunc(others, func(other *Record) bool {
+		return other.Revision < r.Revision && r.mayResume(other) && !other.Ended && s.isGone(other)
+	}) {
+		return nil
+	}
 	found := s.survey(life, r, func(ctx context.Context) (Record, error) { return s.config.findFilled(ctx, *r, others) })
 	if found == nil {
 		return nil
@@ -79,16 +85,22 @@ func (s *session) ended(life context.Context, r *Record, goneTS uint64) *Record 
 	return &next
 }
 
-// succeeded returns the version of r that names its tool's next run, or nil if none has ended.
-func (s *session) succeeded(r *Record) (next *Record) {
+// succeeded returns the version of r that names a tool's next run, or nil if none has ended.
+func (s *session) succeeded(r *Record) *Record {
+	runs := make(map[string]uint64)
 	for _, other := range s.records {
-		isLater := other.hasToolOf(r) && other.From > tso.Add(r.Until, resumedWithin)
-		if isLater && other.Until != 0 && (next == nil || other.Until > next.NextUntil) {
-			next = new(*r)
-			next.NextUntil = other.Until
+		for _, tool := range other.tools() {
+			if slices.Contains(r.tools(), tool) && other.Until != 0 && other.From > tso.Add(r.Until, resumedWithin) {
+				runs[tool] = max(runs[tool], other.Until)
+			}
 		}
 	}
-	return next
+	if maps.Copy(runs, r.NextRuns); len(runs) == len(r.NextRuns) {
+		return nil
+	}
+	next := *r
+	next.NextRuns = runs
+	return &next
 }
 
 // survey returns what work has made of r, or nil while that runs.
@@ -126,12 +138,11 @@ func (c *Config) findFilled(ctx context.Context, r Record, others []*Record) (Re
 	}
 	// A tool that failed goes on from its checkpoint under a new key, and nothing tells a failure from a success.
 	resumable := make(map[int64]bool)
-	var labelled ranges
 	for _, other := range others {
-		if other.hasToolOf(&r) {
-			maps.Copy(resumable, other.resumable())
-		} else if other.Revision > r.Revision && !r.isRestore() {
-			labelled = append(labelled, other.Ranges...)
+		if r.mayResume(other) {
+			for _, id := range other.resumable() {
+				resumable[id] = true
+			}
 		}
 	}
 	occupied := r.Occupied.ids()
@@ -148,9 +159,7 @@ func (c *Config) findFilled(ctx context.Context, r Record, others []*Record) (Re
 			}
 		}
 	}
-	byLabels := labelled.keys()
-	settled := slices.DeleteFunc(slices.Clone(filled), func(id int64) bool { return !has(occupied, id) && !byLabels.Overlaps(row.Range(id)) })
-	r.Surveyed, r.Ended, r.Filled, r.Settled = true, true, newIDSet(filled), newIDSet(settled)
+	r.Surveyed, r.Ended, r.Filled = true, true, newIDSet(filled)
 	return r, nil
 }
 
