@@ -70,6 +70,12 @@ func (h *Host) Check(ctx context.Context, sink Sink) (*peerv1.CheckSinkResponse,
 	return agree(runners, replies)
 }
 
+// Answers reports whether a runner is there. One of any release refuses an empty URI at once.
+func (h *Host) Answers(ctx context.Context, runner string) bool {
+	_, err := peerv1.NewSinksClient(h.Peer(runner)).CheckSink(ctx, new(peerv1.CheckSinkRequest))
+	return err == nil
+}
+
 // ask has a runner try the destination. A failure stands unless a second try works,
 // since the runner may only have been frozen for so long that the destination hung up.
 func ask(ctx context.Context, runner peerv1.SinksClient, request *peerv1.CheckSinkRequest) (*peerv1.CheckSinkResponse, error) {

@@ -101,6 +101,8 @@ func TestKeysWithNoLegCountInTheWatermarkAsFarAsTheyAreAcknowledged(t *testing.T
 // patientSinks has every sink deliver, and flush every ten minutes.
 type patientSinks struct{ Sinks }
 
+func (patientSinks) Answers(context.Context, string) bool { return true }
+
 func (patientSinks) OwnParts(string) int { return 0 }
 
 func (patientSinks) FlushInterval(string) time.Duration { return 10 * time.Minute }
@@ -186,15 +188,15 @@ func TestAClusterIsNotSettledWhileNoProcessRunsASink(t *testing.T) {
 	w.cfg.Sinks = patientSinks{}
 	must(w.create(snapshotOf("orders", 10)))
 	must(w.cfg.Catalog.SetSink(w.ctx, w.cfg.Catalog.Cached("orders"), "file:///orders"))
-	if reason := w.unplacedSink(); reason != "" {
+	if reason := w.unplacedSink(w.ctx); reason != "" {
 		t.Fatalf("at first it waits for %s", reason)
 	}
 	w.cfg.Sinks = unplacedSinks{}
-	if reason := w.unplacedSink(); !strings.Contains(reason, "the sink of orders") {
+	if reason := w.unplacedSink(w.ctx); !strings.Contains(reason, "the sink of orders") {
 		t.Errorf("it waits for %q", reason)
 	}
 	must(w.UpdateSubscription(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(true)}))
-	if reason := w.unplacedSink(); reason != "" {
+	if reason := w.unplacedSink(w.ctx); reason != "" {
 		t.Errorf("after a pause it waits for %s", reason)
 	}
 }

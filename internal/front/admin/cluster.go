@@ -32,8 +32,9 @@ func (s *Service) GetClusterStatus(ctx context.Context, req *fairfeedv1.GetClust
 	asking, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var (
-		group sync.WaitGroup
-		nodes []tikv.Node
+		group    sync.WaitGroup
+		nodes    []tikv.Node
+		unplaced string
 	)
 	group.Go(func() {
 		if safepoint, err := s.cfg.Store.Safepoint(asking); err == nil {
@@ -42,6 +43,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, req *fairfeedv1.GetClust
 		}
 	})
 	group.Go(func() { nodes, _ = s.cfg.Store.Nodes(asking) })
+	group.Go(func() { unplaced = s.unplacedSink(asking) })
 	in := s.inspect(ctx, &peerv1.InspectRequest{Nodes: !req.GetWithoutNodeLoad()})
 	group.Wait()
 
@@ -58,7 +60,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, req *fairfeedv1.GetClust
 		out.Pullers = append(out.Pullers, puller)
 	}
 	out.GcHolder, out.GcHoldTs = s.gcHolder(in.now)
-	out.UnsettledReason = cmp.Or(in.unsettled(), s.unplacedSink())
+	out.UnsettledReason = cmp.Or(in.unsettled(), unplaced)
 	out.Settled = out.UnsettledReason == ""
 	out.LossForecast = forecastLoss(out.Pullers, in.view.Inheritance())
 	return out, nil

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -33,6 +35,8 @@ type Sinks interface {
 	CheckRoom(ctx context.Context, sub *catalog.Subscription) error
 	// WhyWaiting says why no process is running a part.
 	WhyWaiting(sub *catalog.Subscription, part int) string
+	// Answers reports whether a process that runs sinks does.
+	Answers(ctx context.Context, runner string) bool
 	// FlushInterval returns how long the sink at uri may keep rows before it acknowledges them.
 	FlushInterval(uri string) time.Duration
 	// OwnParts is 0 unless the sink at uri divides the rows among parts itself. WithOwnParts sets their number.
@@ -240,7 +244,8 @@ func (s *Service) addSinkStatus(out *fairfeedv1.Subscription, sub *catalog.Subsc
 }
 
 // unplacedSink says which sink the cluster waits for, as after a restart of a process that runs only sinks, or returns "".
-func (s *Service) unplacedSink() string {
+func (s *Service) unplacedSink(ctx context.Context) string {
+	var runners []string
 	for _, sub := range s.cfg.Catalog.All() {
 		if uri, _ := sub.Sink(); uri == "" || !s.mayRun(sub) {
 			continue
@@ -249,9 +254,23 @@ func (s *Service) unplacedSink() string {
 			if sink.State == fairfeedv1.SinkStatus_WAITING {
 				return fmt.Sprintf("the sink of %s to run, or to be paused (%s)", sub.Name, s.cfg.Sinks.WhyWaiting(sub, part))
 			}
+			runners = append(runners, sink.Runner)
 		}
 	}
-	return ""
+	// A process that has died stays listed with its parts for some seconds.
+	slices.Sort(runners)
+	runners = slices.Compact(runners)
+	reasons := make([]string, len(runners))
+	var asking sync.WaitGroup
+	for i, runner := range runners {
+		asking.Go(func() {
+			if !s.cfg.Sinks.Answers(ctx, runner) {
+				reasons[i] = fmt.Sprintf("%s to answer, or its sinks to run elsewhere", runner)
+			}
+		})
+	}
+	asking.Wait()
+	return cmp.Or(reasons...)
 }
 
 func (s *Service) mayRun(sub *catalog.Subscription) bool {
