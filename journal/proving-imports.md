@@ -18,7 +18,7 @@ BR and Lightning fill only empty tables. But a restored row has the backup's tim
 Such a *witness* counts for a task whose key has a later revision, so no clock is involved. The row must also be there from just before the key until after it, which is checked at each second of that span. A `DELETE` and an import of the same key within one second would escape, and so would a table that is emptied after the tool has begun.
 Every puller adds what it can prove to the record, so one that has just started costs nothing while another was running.
 
-A failed run leaves no sign of having failed, and the next goes on with its half-filled tables. So the tables that a task may have filled are not spared by the same tool for 24 hours, [nor at its first run after that](bugs/late-resumed-import-is-missed.md). Those that are scanned only for that reason do not renew it, or a daily import would scan them for ever. Nor do those count that Lightning labelled, since it would label them again.
+A failed run leaves no sign of having failed, and the next goes on with its half-filled tables. So the tables that a task may have filled are not spared by the same tool for 24 hours, [nor at its first run after that](bugs/late-resumed-import-is-missed.md). Those that are scanned only for that reason do not renew it, or a daily import would scan them for ever. Those that Lightning labelled were at first left out, but [it need not label them again](bugs/retry-without-label-loses-rows.md).
 
 ## Agreeing on what is scanned
 
@@ -30,14 +30,14 @@ Ingested definitions cannot be agreed on, since a puller that loads late sees th
 
 Putting a record back with its old end would cost no scan. But a puller with an empty disk may have served streams past that end in between, so it gets a new one.
 
-The format stays 1. A record is stored as surveyed from the start, so that a puller of the release before does not survey it. Unread tables are listed by id, and dropped history is named as a restore, since such a puller obeys both. The two new fields only spare scans, so it does no harm if it drops them.
+The format stays 1. A record is stored as surveyed from the start, so that a puller of the release before does not survey it. Unread tables are listed by id, and dropped history is named as a restore, since such a puller obeys both. The new fields only spare scans, so it does no harm if it drops them.
 
 ## What it costs
 
 | Case | Extra scan |
 |---|---|
 | Lightning ends over 5 s after a table's label | That table, a second time |
-| BR, or Lightning with no labels, runs again, until a day after its first run beyond 24 hours | The tables that the earlier run filled |
+| BR or Lightning runs again, until a day after its first run beyond 24 hours | The tables that the earlier run filled |
 | A table got its first row, or lost it, since the last look | That table. Queues and tables with a TTL are the likely ones |
 | A task begins while no puller runs, or all are down for longer than etcd keeps history | Every table with rows |
 | A shard does not answer for 15 s at a task's end | The tables from there on that are not proved occupied |

@@ -657,6 +657,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Statuses and alerts
 
 - [`cluster wait` returned while no process ran a sink](cluster-wait-ignores-sinks.md)
+- [`cluster wait` returned just after the process of a sink was killed](cluster-wait-trusts-dead-sink-process.md)
 - [A heartbeat that etcd refused left no trace](failed-heartbeat-is-not-logged.md)
 - [A polled shard did not name its hung node](hung-poll-says-context-canceled.md)
 - [A replica that lacked rows said that it was delivering](emptied-replica-fires-no-alert.md)
@@ -841,6 +842,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A restore that began while the pullers restarted was never scanned](restore-during-restart-is-missed.md)
 - [A second try at a restore was never scanned](retried-restore-loses-rows.md)
 - [An import that resumed after more than a day was never scanned](late-resumed-import-is-missed.md)
+- [A second try of Lightning was never scanned if only the first had a label](retry-without-label-loses-rows.md)
+- [A second try of Lightning was never scanned if etcd had dropped the history of the first](retry-after-gap-loses-rows.md)
 - [A read that failed let watermarks pass a restore](slow-node-lets-watermarks-pass-a-restore.md)
 - [A job of IMPORT INTO that could not be read counted as ended](unreadable-job-counts-as-ended.md)
 - [The end of a restore took live tables and partitions out of a stream](restores-end-drops-live-tables.md)

@@ -10,6 +10,6 @@
 
 No bound covers every case, since nothing tells a failure from a success. With none, each run would scan every table that the tool had ever filled. What is left belongs to [the writes that no feed carries](writes-that-no-feed-carries.md).
 
-**Cost.** A tool's run scans the tables of its last run however long ago that was, and one that runs often scans each table for two days in place of one. Lightning's labelled tables are still spared.
+**Cost.** A tool's run scans the tables of its last run however long ago that was, and one that runs often scans each table for two days in place of one. Lightning's labelled tables were spared, [which lost rows too](retry-without-label-loses-rows.md).
 
 **Test.** `imports.TestAToolMayResumeTheTablesOfItsLastRunAtAnyTime`.
