@@ -12,6 +12,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -26,7 +27,7 @@ type sinkTables struct {
 
 func (s sinkTables) ledBy(ctx context.Context, leader *peerv1.Leader) (*catalog.Subscription, error) {
 	sub, err := s.puller.catalog.Refresh(ctx, leader.GetSubscription())
-	if err == nil && (sub.ID != leader.SubscriptionId || sub.Parts[0].Session != leader.Session || len(sub.Tables) == 0) {
+	if err == nil && (sub.ID != leader.SubscriptionId || int(leader.Part) >= len(sub.Parts) || sub.Parts[leader.Part].Session != leader.Session) {
 		err = errOtherOwner
 	}
 	return sub, err
@@ -68,6 +69,9 @@ func (s sinkTables) ReadDelivered(request *peerv1.ReadDeliveredRequest, stream p
 	if err != nil {
 		return err
 	}
+	if len(sub.Tables) == 0 {
+		return s.readDeliveredKeys(sub, keys.SetFromProto(request.Keys), stream)
+	}
 	var delivered catalog.Delivery
 	if request.WriterId == sub.ID {
 		delivered, err = s.puller.catalog.Delivered(sub)
@@ -95,6 +99,16 @@ func (s sinkTables) ReadDelivered(request *peerv1.ReadDeliveredRequest, stream p
 		}
 	}
 	return nil
+}
+
+func (s sinkTables) readDeliveredKeys(sub *catalog.Subscription, set keys.Set, stream peerv1.SinkTables_ReadDeliveredServer) error {
+	delivered, err := s.puller.catalog.Delivered(sub)
+	if err != nil || len(set) == 0 {
+		return err
+	}
+	return s.puller.legs.Scan(stream.Context(), sub.Priority, set, delivered.TS, func(encoded []byte) error {
+		return stream.Send(&peerv1.ReadDeliveredResponse{Rows: change.WithoutValues(encoded)})
+	})
 }
 
 func (d deliveredTables) read(ctx context.Context, ts uint64, ids []int64) error {

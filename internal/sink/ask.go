@@ -21,7 +21,7 @@ type asker struct {
 }
 
 func (d *delivery) newAsker(turn Turn) asker {
-	return asker{d.host, &peerv1.Leader{Subscription: d.Name, SubscriptionId: d.ID, Session: turn.Session}}
+	return asker{d.host, &peerv1.Leader{Subscription: d.Name, SubscriptionId: d.ID, Session: turn.Session, Part: uint32(d.part)}}
 }
 
 // ask tries each puller until one is there, beginning with this process if it is one.

@@ -538,6 +538,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [The deletes of a topic's inherited rows had withheld values](inherited-deletes-send-withheld-values.md)
 - [An inherited row with a zero date in its key stopped a topic](inherited-bad-key-stops-topic.md)
 - [Skipped changes hid the rows that a topic's readers had before it](skipped-changes-hide-inherited-rows.md)
+- [Raw keys from before a Debezium topic outlasted a clear](inherited-raw-keys-outlast-a-clear.md)
 - [A sink's own rescan made a seek or a change fail](own-rescan-aborts-seek.md)
 - [An inherited row whose change of key was skipped outlived its table](stranded-inherited-row-stays.md)
 - [A skipped change of key left the former key in copies for good](skipped-change-of-key-leaves-former-key.md)

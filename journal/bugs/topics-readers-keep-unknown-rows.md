@@ -17,6 +17,7 @@ A delete of the subscription holds no history, so a successor that comes after t
 Readers who go by the record's key, as the manual says to, are right, and the sink cannot tell them apart. A stop would hit them at every `--remove-table`.
 The same holds for a withheld key if the sink is sought before it has first run. New topics are the remedy for that stop, and look just the same.
 
-**Raw keys in Debezium without `watermarks=true`.** They are not read from the store, and a clear has no notice. No fix was built.
+**Raw keys in Debezium without `watermarks=true`, whose deletes an earlier seek or a successor skipped.** A clear [now reads the store](inherited-raw-keys-outlast-a-clear.md), which no longer has these.
+Tables list such rows in their register. A topic of raw keys has none, and its readers fail on any record but a change. A second topic would need rights that released sinks have not been given. That was not built.
 
-**Expected failures.** `kafka.TestInheritedRowsWhoseHistoryIsGoneDoNotStayInSilence`, `TestAKeylessRowThatRulesWithholdDoesNotStayInSilence` and `TestAClearReachesDebeziumsKeysFromBeforeTheTopic`.
+**Expected failures.** `kafka.TestInheritedRowsWhoseHistoryIsGoneDoNotStayInSilence`, `TestAKeylessRowThatRulesWithholdDoesNotStayInSilence` and `TestDebeziumsKeysWhoseDeletesWereSkippedDoNotStayInSilence`.

@@ -130,8 +130,9 @@ func (b *brokers) compacted(topic string) table {
 }
 
 // upserted reads envelopes as Flink does, which skips tombstones, and fails on any other op and on a missing before.
-func (b *brokers) upserted(topic string) table {
-	rows := table{}
+func (b *brokers) upserted(topic string) table { return b.upsertInto(table{}, topic) }
+
+func (b *brokers) upsertInto(rows table, topic string) table {
 	for partition := range partitions {
 		b.consume(topic, partition, func(m message) {
 			if m.value == nil {

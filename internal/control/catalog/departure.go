@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,7 +69,11 @@ func (e entry) delivered() *catalogv1.Departure {
 
 // departure returns the last seek's, unless that is void. A change of parts forgets who has acknowledged, but not how far.
 func (e entry) departure() *catalogv1.Departure {
-	if e.sub.head.Departure == nil || e.progress[0].Acknowledged() || e.progress[0].TS != e.sub.StartTS {
+	looking := e.progress
+	if len(e.sub.Tables) > 0 { // The first part looks for all.
+		looking = looking[:1]
+	}
+	if e.sub.head.Departure == nil || !slices.ContainsFunc(looking, func(p PartProgress) bool { return !p.Acknowledged() && p.TS == e.sub.StartTS }) {
 		return nil
 	}
 	return e.sub.head.Departure
@@ -76,7 +81,7 @@ func (e entry) departure() *catalogv1.Departure {
 
 // depart returns the departure for a seek of e.
 func (e entry) depart() *catalogv1.Departure {
-	if !e.sub.SinkKind().ByAddress {
+	if kind := e.sub.SinkKind(); !kind.ByAddress && !kind.SilentClears {
 		return nil
 	}
 	return e.delivered()

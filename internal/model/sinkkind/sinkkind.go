@@ -2,6 +2,7 @@
 package sinkkind
 
 import (
+	"cmp"
 	"net/url"
 	"strings"
 )
@@ -14,6 +15,8 @@ type Kind struct {
 	Mirrors bool
 	// ByAddress says that its readers know no ids and no renames, and find a table's rows by its name and its key.
 	ByAddress bool
+	// SilentClears says that its readers of keys keep copies and take no notices, so that a clear must name each key.
+	SilentClears bool
 	// GetsLists says that its readers match a list of the tables to their copy, as a consumer does.
 	GetsLists bool
 	// Nameless says that it cannot say who it is, so any two URIs may lead to it.
@@ -38,6 +41,8 @@ func Of(uri string) Kind {
 	scheme, _, _ := strings.Cut(uri, ":")
 	kind := byScheme[strings.ToLower(scheme)]
 	kind.ByAddress = kind.ByAddress && !strings.EqualFold(Param(uri, "readers"), "events")
+	watermarks := strings.EqualFold(cmp.Or(Param(uri, "watermarks"), Param(uri, "enable-tidb-extension")), "true")
+	kind.SilentClears = kind.ByAddress && strings.EqualFold(Param(uri, "protocol"), "debezium") && !watermarks
 	return kind
 }
 

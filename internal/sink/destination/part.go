@@ -61,7 +61,7 @@ type Catalog struct {
 	// Owed asks a puller for the keys whose rows are all still to come. It is for the leading part of shared tables,
 	// and has none unless the others are waiting for that one.
 	Owed func(context.Context) (keys.Set, error)
-	// ReadDelivered is for that part too, and is peerv1.SinkTablesServer's. It fills in the leader. It may give take rows again, and empty messages while it waits.
+	// ReadDelivered is for that part too, or for keys any, and is peerv1.SinkTablesServer's. It fills in the leader. It may give take rows again, and empty messages while it waits.
 	ReadDelivered func(ctx context.Context, request *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error
 	// Rescan begins an epoch in which some keys are cleared, and their rows come again.
 	Rescan func(context.Context, keys.Set) error
@@ -91,7 +91,7 @@ type Scope struct {
 	Followed  keys.Set
 	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
 	Skipped bool
-	// LeftUnscannedTS, unless 0, is where a seek has left such a subscription's tables. The first part has acknowledged nothing since.
+	// LeftUnscannedTS, unless 0, is where a seek has left such a subscription's copy, which the sink has yet to look at.
 	LeftUnscannedTS uint64
 	// Conditional says that it has conditions on rows.
 	Conditional bool

@@ -55,6 +55,7 @@ func (t *formerTable) withholds(place int) bool {
 }
 
 func (d *deletion) take(message *peerv1.ReadDeliveredResponse) error {
+	d.setTime()
 	if definition := message.Table; definition != nil {
 		t := &formerTable{table: describeTable(definition), withheld: message.Withheld, narrowed: message.Narrowed}
 		for _, id := range schema.PhysicalIDs(definition) {
@@ -143,6 +144,7 @@ func (d *deletion) deleteDoubtful(of *peerv1.ReadDeliveredRequest) error {
 		}
 		return nil
 	})
+	d.setTime()
 	for _, r := range d.doubtful {
 		if err == nil {
 			err = d.deleteRow(r.table, r.stored, false)

@@ -183,7 +183,7 @@ func (w *tableWriter) disinheritOne(request *peerv1.ReadDeliveredRequest) error 
 }
 
 // readDelivered leaves no transaction open and no deadline running while it waits for the store.
-func (w *tableWriter) readDelivered(request *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
+func (w *writer) readDelivered(request *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
 	if err := w.commit(); err != nil {
 		return err
 	}
@@ -192,7 +192,6 @@ func (w *tableWriter) readDelivered(request *peerv1.ReadDeliveredRequest, take f
 	return w.part.ReadDelivered(w.ctx, request, func(message *peerv1.ReadDeliveredResponse) error {
 		w.deadline.Reset(w.timeout)
 		defer w.deadline.Stop()
-		w.setTime()
 		if err := take(message); err != nil {
 			return err
 		}

@@ -43,12 +43,34 @@ func TestInheritedRowsWhoseHistoryIsGoneDoNotStayInSilence(t *testing.T) {
 	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", f.silence(w.list()))
 }
 
+// skipping gives a part a store that has some keys.
+func skipping(stored ...string) func(*destination.Part) {
+	return func(part *destination.Part) {
+		part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
+		part.ReadDelivered = func(_ context.Context, _ *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
+			var rows []byte
+			for _, key := range stored {
+				rows = change.Append(rows, &change.Change{Key: []byte(key)})
+			}
+			return take(&peerv1.ReadDeliveredResponse{Rows: rows})
+		}
+	}
+}
+
 func TestAClearReachesDebeziumsKeysFromBeforeTheTopic(t *testing.T) {
 	f := newFixture(t)
-	w := f.begin(debezium, 8, func(part *destination.Part) {
-		part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
-	})
-	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", f.silence(w.Clear(prefix("k"), 0)))
+	for range 2 {
+		must(t, f.begin(debezium, 8, skipping("k1", "k2", "other")).Clear(prefix("k"), 0))
+		if records := f.records(); len(records) != 4 {
+			t.Fatalf("2 keys have got %d records, want a delete and a tombstone each", len(records))
+		}
+	}
+}
+
+func TestDebeziumsKeysWhoseDeletesWereSkippedDoNotStayInSilence(t *testing.T) {
+	f := newFixture(t)
+	must(t, f.begin(debezium, 8, skipping("k1")).Flush(destination.Checkpoint{}))
+	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", f.silence(f.begin(debezium, 9, skipping()).Clear(prefix("k"), 0)))
 }
 
 func TestInheritedRowsWhoseHistoryIsGoneStopATakeover(t *testing.T) {

@@ -79,6 +79,7 @@ func (w *tableWriter) noteUnseen(id int64, note func(*unseen)) error {
 }
 
 func (w *tableWriter) listUnseen(message *peerv1.ReadDeliveredResponse) (err error) {
+	w.setTime()
 	for _, id := range schema.PhysicalIDs(message.Table) {
 		err = cmp.Or(err, w.noteUnseen(id, func(u *unseen) { u.Withheld = u.Withheld || u.Listed && message.Narrowed }))
 	}

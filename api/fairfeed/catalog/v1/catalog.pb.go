@@ -927,7 +927,7 @@ type Head struct {
 	// Seals positions. It is set for tables, unless an earlier release created the subscription and no stream has needed one.
 	PositionKey []byte `protobuf:"bytes,129,opt,name=position_key,json=positionKey,proto3" json:"position_key,omitempty"`
 	Stop        *Stop  `protobuf:"bytes,121,opt,name=stop,proto3" json:"stop,omitempty"`
-	// Set if this generation's sink finds tables' rows by their names and keys.
+	// Set if this generation's sink finds tables' rows by their names and keys, or must name each key of a clear.
 	Departure *Departure `protobuf:"bytes,140,opt,name=departure,proto3" json:"departure,omitempty"`
 	// When its snapshots last went to the back of the line, or 0. Since then, seeks have thrown away so many shards of unfinished ones.
 	RequeuedTs    uint64 `protobuf:"varint,170,opt,name=requeued_ts,json=requeuedTs,proto3" json:"requeued_ts,omitempty"`
@@ -1365,7 +1365,7 @@ func (x *Head) GetWastedShards() uint64 {
 	return 0
 }
 
-// Where a seek or an import has left a sink's copy. It is void once the first part has acknowledged anything.
+// Where a seek or an import has left a sink's copy. It is void once the first part, or for keys every part, has acknowledged anything.
 type Departure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`

@@ -24,12 +24,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The owner of a sink's first part.
+// The owner of a sink's first part, or for keys of any.
 type Leader struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Subscription   string                 `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	SubscriptionId uint64                 `protobuf:"varint,2,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
 	Session        uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
+	Part           uint32                 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -81,6 +82,13 @@ func (x *Leader) GetSubscriptionId() uint64 {
 func (x *Leader) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *Leader) GetPart() uint32 {
+	if x != nil {
+		return x.Part
 	}
 	return 0
 }
@@ -185,7 +193,9 @@ type ReadDeliveredRequest struct {
 	// Each has just the values that find it.
 	StreamTs uint64 `protobuf:"varint,5,opt,name=stream_ts,json=streamTs,proto3" json:"stream_ts,omitempty"`
 	// Asks for every table, in place of since, and for no rows.
-	NoRows        bool `protobuf:"varint,6,opt,name=no_rows,json=noRows,proto3" json:"no_rows,omitempty"`
+	NoRows bool `protobuf:"varint,6,opt,name=no_rows,json=noRows,proto3" json:"no_rows,omitempty"`
+	// For a subscription to keys, in place of all that. They come with no values.
+	Keys          []*v1.KeyRange `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +270,13 @@ func (x *ReadDeliveredRequest) GetNoRows() bool {
 		return x.NoRows
 	}
 	return false
+}
+
+func (x *ReadDeliveredRequest) GetKeys() []*v1.KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 // It has a table, or else rows of the tables before it.
@@ -673,22 +690,24 @@ var File_fairfeed_peer_v1_sinks_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"o\n" +
+	"\x1cfairfeed/peer/v1/sinks.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x83\x01\n" +
 	"\x06Leader\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\tR\fsubscription\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x18\n" +
-	"\asession\x18\x03 \x01(\x04R\asession\"C\n" +
+	"\asession\x18\x03 \x01(\x04R\asession\x12\x12\n" +
+	"\x04part\x18\x04 \x01(\rR\x04part\"C\n" +
 	"\x0fFindOwedRequest\x120\n" +
 	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\"=\n" +
 	"\x10FindOwedResponse\x12)\n" +
-	"\x04owed\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\"\xb6\x02\n" +
+	"\x04owed\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\"\xe1\x02\n" +
 	"\x14ReadDeliveredRequest\x120\n" +
 	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\x12G\n" +
 	"\x05since\x18\x02 \x03(\v21.fairfeed.peer.v1.ReadDeliveredRequest.SinceEntryR\x05since\x12\x16\n" +
 	"\x06writer\x18\x03 \x01(\tR\x06writer\x12\x1b\n" +
 	"\twriter_id\x18\x04 \x01(\x04R\bwriterId\x12\x1b\n" +
 	"\tstream_ts\x18\x05 \x01(\x04R\bstreamTs\x12\x17\n" +
-	"\ano_rows\x18\x06 \x01(\bR\x06noRows\x1a8\n" +
+	"\ano_rows\x18\x06 \x01(\bR\x06noRows\x12)\n" +
+	"\x04keys\x18\a \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04keys\x1a8\n" +
 	"\n" +
 	"SinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
@@ -766,22 +785,23 @@ var file_fairfeed_peer_v1_sinks_proto_depIdxs = []int32{
 	11, // 1: fairfeed.peer.v1.FindOwedResponse.owed:type_name -> fairfeed.v1.KeyRange
 	0,  // 2: fairfeed.peer.v1.ReadDeliveredRequest.leader:type_name -> fairfeed.peer.v1.Leader
 	10, // 3: fairfeed.peer.v1.ReadDeliveredRequest.since:type_name -> fairfeed.peer.v1.ReadDeliveredRequest.SinceEntry
-	12, // 4: fairfeed.peer.v1.ReadDeliveredResponse.table:type_name -> fairfeed.v1.Table
-	8,  // 5: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
-	6,  // 6: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
-	5,  // 7: fairfeed.peer.v1.Sinks.CompareCopy:input_type -> fairfeed.peer.v1.CompareCopyRequest
-	1,  // 8: fairfeed.peer.v1.SinkTables.FindOwed:input_type -> fairfeed.peer.v1.FindOwedRequest
-	3,  // 9: fairfeed.peer.v1.SinkTables.ReadDelivered:input_type -> fairfeed.peer.v1.ReadDeliveredRequest
-	9,  // 10: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
-	7,  // 11: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
-	13, // 12: fairfeed.peer.v1.Sinks.CompareCopy:output_type -> fairfeed.v1.Verification
-	2,  // 13: fairfeed.peer.v1.SinkTables.FindOwed:output_type -> fairfeed.peer.v1.FindOwedResponse
-	4,  // 14: fairfeed.peer.v1.SinkTables.ReadDelivered:output_type -> fairfeed.peer.v1.ReadDeliveredResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 4: fairfeed.peer.v1.ReadDeliveredRequest.keys:type_name -> fairfeed.v1.KeyRange
+	12, // 5: fairfeed.peer.v1.ReadDeliveredResponse.table:type_name -> fairfeed.v1.Table
+	8,  // 6: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
+	6,  // 7: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
+	5,  // 8: fairfeed.peer.v1.Sinks.CompareCopy:input_type -> fairfeed.peer.v1.CompareCopyRequest
+	1,  // 9: fairfeed.peer.v1.SinkTables.FindOwed:input_type -> fairfeed.peer.v1.FindOwedRequest
+	3,  // 10: fairfeed.peer.v1.SinkTables.ReadDelivered:input_type -> fairfeed.peer.v1.ReadDeliveredRequest
+	9,  // 11: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
+	7,  // 12: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
+	13, // 13: fairfeed.peer.v1.Sinks.CompareCopy:output_type -> fairfeed.v1.Verification
+	2,  // 14: fairfeed.peer.v1.SinkTables.FindOwed:output_type -> fairfeed.peer.v1.FindOwedResponse
+	4,  // 15: fairfeed.peer.v1.SinkTables.ReadDelivered:output_type -> fairfeed.peer.v1.ReadDeliveredResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_sinks_proto_init() }
