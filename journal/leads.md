@@ -109,7 +109,7 @@ Restores, imports and holds:
 Sinks:
 
 - If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
-- A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed.
+- A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed. The manual promises that check only when a sink begins, and no stop would keep the brokers from dropping the tombstones that are there.
 - For [rows from before their topic](bugs/skipped-changes-hide-inherited-rows.md), a sink that returns to topics which it has left does not list those that went meanwhile. Nor does it know of a table that was added with `--changes-only` and scanned before it ran.
 - Seen once: a file sink's late uploads stay unlisted.
 - The name of a partial index's condition was not checked against TiDB.

@@ -14,7 +14,10 @@
 - The place may hold what the store no longer has, which is why the export is too old: a folder's past changes, or the rows of keys that the new subscription does not follow. A chain that simply went on would also hide its gap from readers who keep every change.
 - `9d9df55` refused too, and its manual promised that: "The table belongs to another subscription, even a deleted one of the same name", with `TRUNCATE` as the remedy, and "A place takes one subscription's files".
 
-Letting a folder take a subscription of its owner's name was built, and dropped. In a trial with the owner still alive, the namesake put its rows into the owner's chain, and the owner went on after them. It was not built for tables, to which the same reasons apply.
+Letting a folder take a subscription of its owner's name was built, and dropped. In a trial with the owner still alive, the namesake put its rows into the owner's chain, and the owner went on after them.
+
+Letting a PostgreSQL table take a later namesake, as `adopt=true` does, was built too. The table's half of the test below then passed. But in a trial with two clusters, a staging one created `orders` with the live one's URI, and got no error.
+Its snapshot deleted all three of the live rows, and the live sink stopped. So it was dropped.
 
 A Kafka sink now takes [a tombstone as proof](twin-store-inherits-old-topic.md) that a predecessor was of the same store. That was weighed here too, and not built. It does not show that the owner is gone, and the manual's step leaves none.
 
