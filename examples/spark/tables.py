@@ -25,8 +25,15 @@ Json = dict[str, Any]
 Layout = tuple[tuple[int, str], ...]
 
 SPARK_TYPES = {"UBIGINT": "decimal(20,0)", "VARCHAR": "string", "BLOB": "binary", "TIMESTAMP": "timestamp_ntz", "TIMESTAMPTZ": "timestamp_ltz"}
-OP, COMMIT_TS, KEY = "c2000000001", "c2000000002", "c2000000004"
 OWN_COLUMNS = ((2000000001, "VARCHAR"), (2000000002, "BIGINT"), (2000000004, "BLOB"))
+
+
+def by_id(number: int) -> str:
+    """Names a column as no file does. Spark finds a column by its id, but takes the type of any field that has the file's name for it."""
+    return f"_fairfeed_{number}"
+
+
+OP, COMMIT_TS, KEY = (by_id(number) for number, _ in OWN_COLUMNS)
 
 
 class RowsMayBeMissing(Exception):
@@ -80,7 +87,7 @@ class Place:
         left_out = self._left_out(table)
         if left_out:
             changes.append(self.spark.createDataFrame(left_out, f"{KEY} binary, epoch long, {COMMIT_TS} long, {OP} string"))
-        nothing = self.spark.range(0).select(*(F.lit(None).cast(spark_type(c["type"])).alias(f"c{c['id']}") for c in columns))
+        nothing = self.spark.range(0).select(*(F.lit(None).cast(spark_type(c["type"])).alias(by_id(c["id"])) for c in columns))
         newest = reduce(lambda a, b: a.unionByName(b, allowMissingColumns=True), changes, nothing)
         if changes:
             by_version = Window.partitionBy(KEY).orderBy(F.desc("epoch"), F.desc(COMMIT_TS), F.col(OP) == "left out")
@@ -89,17 +96,17 @@ class Place:
             if left_out and not newest.where(F.col(OP) == "left out").isEmpty():
                 raise RowsMayBeMissing(f"a row of {database}.{name} was refused; write or delete it")
             newest = newest.where(F.col(OP) != "delete")
-        return newest.select(*(F.col(f"c{c['id']}").alias(c["name"]) for c in columns))
+        return newest.select(*(F.col(by_id(c["id"])).alias(c["name"]) for c in columns))
 
     def _changes(self, columns: list[Json], epoch: int, layout: Layout, paths: list[str]) -> DataFrame:
         """Reads files of one layout by their columns' ids, and gives their rows the present columns."""
         self.spark.conf.set("spark.sql.parquet.fieldId.read.enabled", "true")
         stored = layout + OWN_COLUMNS
         typed = self.spark.range(0).select(*(F.lit(None).cast(spark_type(kind)) for _, kind in stored)).schema
-        schema = StructType([StructField(f"c{number}", field.dataType, metadata={"parquet.field.id": number}) for (number, _), field in zip(stored, typed)])
+        schema = StructType([StructField(by_id(number), field.dataType, metadata={"parquet.field.id": number}) for (number, _), field in zip(stored, typed)])
         files = self.spark.read.schema(schema).option("datetimeRebaseMode", "CORRECTED").parquet(*paths)
         present = dict(layout)
-        values = ((F.col(f"c{c['id']}") if c["id"] in present else default(c)).cast(spark_type(c["type"])).alias(f"c{c['id']}") for c in columns)
+        values = ((F.col(by_id(c["id"])) if c["id"] in present else default(c)).cast(spark_type(c["type"])).alias(by_id(c["id"])) for c in columns)
         return files.select(*values, OP, COMMIT_TS, KEY, F.lit(epoch).cast("long").alias("epoch"))
 
     def _left_out(self, table: Json) -> list[tuple[bytes, int, int, str]]:

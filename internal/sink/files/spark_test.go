@@ -23,15 +23,21 @@ func TestNoFilterHidesARefusedRowFromSpark(t *testing.T) {
 
 // expectErrorFromSpark reads shop.t.
 func (f fixture) expectErrorFromSpark(want string) {
+	f.Helper()
+	if output, err := f.spark("filter_rows.py"); err == nil || !strings.Contains(output, "RowsMayBeMissing: "+want) {
+		f.Errorf("Spark ended with %v, and printed:\n%s", err, output[max(0, len(output)-3000):])
+	}
+}
+
+// spark runs a script of testdata on the place.
+func (f fixture) spark(script string) (string, error) {
 	t := f.T
-	t.Helper()
 	here, err := os.Getwd()
 	must(t, err)
 	spark := exec.CommandContext(t.Context(), testtool.Find(t, "spark-submit"), "--master", "local[1]", "--conf", "spark.ui.enabled=false",
 		"--conf", "spark.sql.shuffle.partitions=1", "--py-files", filepath.Join(here, "../../../examples/spark/tables.py"),
-		filepath.Join(here, "testdata/filter_rows.py"), f.path(""))
+		filepath.Join(here, "testdata", script), f.path(""))
 	spark.Dir, spark.Env = t.TempDir(), append(os.Environ(), "SPARK_LOCAL_IP=127.0.0.1", "PYTHONDONTWRITEBYTECODE=1")
-	if output, err := spark.CombinedOutput(); err == nil || !strings.Contains(string(output), "RowsMayBeMissing: "+want) {
-		t.Errorf("Spark ended with %v, and printed:\n%s", err, output[max(0, len(output)-3000):])
-	}
+	output, err := spark.CombinedOutput()
+	return string(output), err
 }
