@@ -104,6 +104,15 @@ It was the same when measured again, with widening and the other later fixes:
 | PostgreSQL, snapshot | 56, 61, 68 | 67, 57, 62 |
 | PostgreSQL, changes | 44, 32, 33 | 33, 43, 35 |
 
+[Locking them before an update](bugs/emptying-slips-past-samples.md) may cost PostgreSQL's changes a tenth or two. The bare writer was slower in the same two runs, though: the sink had 91, 78 and 95% of its rate before, and 86, 88 and 85% after. What DDLs now cost was not measured.
+
+| | Before | With the locks |
+|---|---|---|
+| MySQL, snapshot | 40, 42, 39 | 38, 45, 44 |
+| MySQL, changes | 25, 25, 23 | 23, 25, 22 |
+| PostgreSQL, snapshot | 64, 69, 64 | 68, 83, 62 |
+| PostgreSQL, changes | 40, 32, 40 | 31, 37, 31 |
+
 An index over an expression, in a table with no primary key, crashes [the SQL front's own replica](sql-front.md). A sink's replica is not affected, and `TestReplicas` has the case.
 
 ## Suspicions that were ruled out
