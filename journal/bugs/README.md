@@ -71,7 +71,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### What a copy is owed
 
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
-- [After two seeks, a copy that goes by names keeps a dropped table's rows](two-seeks-keep-dropped-rows.md)
 
 ### Security
 
@@ -279,6 +278,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A seek past a reorganization emptied the table](seek-past-reorganization-empties-table.md)
 - [A stream that waited for the definitions was said to have no consumer](held-stream-has-no-consumer.md)
 - [A consumer's copy that went by tables' names was wrong after a seek](copy-by-name-is-wrong-after-seek.md)
+- [After two seeks, a copy that went by names kept a dropped table's rows](two-seeks-keep-dropped-rows.md)
 
 ### Exports, imports and etcd
 

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,46 +10,98 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // placements has the table in which a copy keeps each row.
 type placements map[string]*fairfeedv1.Table
 
-// apply is for a stream with no deletes. same says how the copy finds its tables.
-func (p placements) apply(batch *client.Batch, same func(a, b *fairfeedv1.Table) bool) {
-	for key, kept := range p {
-		i := slices.IndexFunc(batch.Tables, func(listed *fairfeedv1.Table) bool { return same(listed, kept) })
-		cleared := slices.ContainsFunc(batch.Clear, func(keys client.Keys) bool { return keys.Contains([]byte(key)) })
-		if cleared || batch.Tables != nil && i < 0 {
-			delete(p, key)
-		} else if i >= 0 {
-			p[key] = batch.Tables[i]
-		}
+func sameID(a, b *fairfeedv1.Table) bool { return a.Id == b.Id }
+
+func sameName(a, b *fairfeedv1.Table) bool { return a.Database == b.Database && a.Name == b.Name }
+
+// matching says how a copy finds its tables, and whether it clears rows by their keys or by the tables that it keeps them in.
+type matching struct {
+	same   func(a, b *fairfeedv1.Table) bool
+	byKeys bool
+}
+
+var matchings = map[string]matching{"id": {sameID, true}, "name and key": {sameName, true}, "name alone": {sameName, false}}
+
+// placer keeps a copy of each matching.
+type placer map[string]placements
+
+func newPlacer() placer {
+	p := placer{}
+	for by := range matchings {
+		p[by] = placements{}
 	}
-	for key, kept := range p {
-		for _, change := range batch.TableChanges {
-			if change.Before != nil && same(change.Before, kept) {
-				if p[key] = change.After; change.Emptied {
-					delete(p, key)
-				}
-			}
-		}
-	}
-	for row, err := range batch.Rows() {
-		p[string(must(row, err).Key)] = row.Table
+	return p
+}
+
+func (p placer) apply(batch *client.Batch) {
+	for by, rows := range p {
+		rows.apply(batch, matchings[by])
 	}
 }
 
-func (p placements) compare(s *source) error {
-	want := make(map[string]string)
-	for _, t := range s.tables {
-		for at := range t.rows {
-			want[rowKey(at)] = t.name
+func (p placer) compare(s *source, rules chosenRules) (err error) {
+	for by, rows := range p {
+		if wrong := rows.compare(s, rules); wrong != nil {
+			err = errors.Join(err, fmt.Errorf("by %s: %w", by, wrong))
 		}
 	}
-	if !maps.EqualFunc(p, want, func(kept *fairfeedv1.Table, name string) bool { return kept.Name == name }) {
-		return fmt.Errorf("not all of the copy's %d rows are in their tables, which have %d", len(p), len(want))
+	return err
+}
+
+func (p placements) apply(batch *client.Batch, m matching) {
+	for key, kept := range p {
+		if batch.Keys != nil && !batch.Keys.Contains([]byte(key)) {
+			continue
+		}
+		i := slices.IndexFunc(batch.Tables, func(listed *fairfeedv1.Table) bool { return m.same(listed, kept) })
+		if i >= 0 {
+			kept = batch.Tables[i]
+		}
+		_, id := schema.PrefixOf([]byte(key))
+		clears := func(keys client.Keys) bool {
+			if !m.byKeys && kept.Partitioning == nil { // Any copy must know its rows' partitions, to empty one.
+				return keys.Contains([]byte(rowKey([2]int64{kept.Id, 0})))
+			}
+			return keys.Contains([]byte(key))
+		}
+		goes := batch.Tables != nil && i < 0 || slices.ContainsFunc(batch.Clear, clears)
+		if j := slices.IndexFunc(batch.TableChanges, func(c *fairfeedv1.TableChange) bool { return c.Before != nil && m.same(c.Before, kept) }); j >= 0 {
+			change := batch.TableChanges[j]
+			kept, goes = change.After, goes || change.Emptied || slices.Contains(change.EmptiedPartitions, id)
+		}
+		if p[key] = kept; goes {
+			delete(p, key)
+		}
+	}
+	for row, err := range batch.Rows() {
+		if p[string(must(row, err).Key)] = row.Table; row.Op == fairfeedv1.Row_DELETE {
+			delete(p, string(row.Key))
+		}
+	}
+}
+
+func (p placements) compare(s *source, rules chosenRules) error {
+	want, got := make(map[string]string), make(map[string]string)
+	for _, t := range s.tables {
+		for at := range t.rows {
+			if rules.follows[t.database] && at[1] >= rules.lowestKey && slices.Contains(t.physical(), at[0]) {
+				want[rowKey(at)] = t.name
+			}
+		}
+	}
+	for key, kept := range p {
+		got[key] = kept.Name
+	}
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(want)), maps.Keys(got)) {
+		if _, id := schema.PrefixOf([]byte(key)); got[key] != want[key] {
+			return fmt.Errorf("a row of id %d is in the table %q, and belongs in %q", id, got[key], want[key])
+		}
 	}
 	return nil
 }
@@ -57,7 +110,7 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 	im := startImporter(t)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	source, byID, byName := newSource(t, im.store, *seed), placements{}, placements{}
+	source, copies := newSource(t, im.store, *seed), newPlacer()
 	first, second := source.createFilled(), source.createFilled()
 	must(im.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "shop", Tables: []string{"shop.*"}}}))
 	read := func() {
@@ -68,18 +121,15 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 		defer batches.Close()
 		for batch := new(client.Batch); batch.Watermark < now; {
 			batch = must(batches.Next(ctx))
-			byID.apply(batch, func(a, b *fairfeedv1.Table) bool { return a.Id == b.Id })
-			byName.apply(batch, func(a, b *fairfeedv1.Table) bool { return a.Name == b.Name })
+			copies.apply(batch)
 			stream.Ack(batch.Position)
 		}
 		check(t, stream.Flush(ctx))
 	}
 	catchUp := func(after string) {
 		read()
-		for by, rows := range map[string]placements{"id": byID, "name": byName} {
-			if err := rows.compare(source); err != nil {
-				t.Fatalf("after %s, by %s: %v", after, by, err)
-			}
+		if err := copies.compare(source, chosenRules{follows: [3]bool{shop: true}}); err != nil {
+			t.Fatalf("after %s: %v", after, err)
 		}
 	}
 	seek := func(ts uint64) {
@@ -121,15 +171,32 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 	must(im.api.SeekSubscription(ctx, &fairfeedv1.SeekSubscriptionRequest{Name: "shop", Rolling: true}))
 	catchUp("a seek with a snapshot past a swap")
 
-	source.tables = slices.DeleteFunc(source.tables, func(t *table) bool { return t == first })
-	source.commit()
+	succeed := func(name string) {
+		source.create()
+		first = source.tables[len(source.tables)-1]
+		first.name = name
+		source.commit()
+	}
+	drop := func() {
+		source.tables = slices.DeleteFunc(source.tables, func(t *table) bool { return t == first })
+		source.commit()
+	}
+	drop()
 	between := source.now()
-	source.create()
-	source.tables[len(source.tables)-1].name = first.name
-	source.commit()
+	succeed(first.name)
 	seek(between)
 	seek(0)
-	read()
-	check(t, byID.compare(source))
-	testtool.KnownIssue(t, "two-seeks-keep-dropped-rows", byName.compare(source))
+	catchUp("two seeks past a drop and a create")
+
+	for what, vacate := range map[string]func(){"drop": drop, "rename": func() { first.name = "former"; source.commit() }} {
+		source.fill(first)
+		catchUp("new rows")
+		name := first.name
+		vacate()
+		seek(0)
+		seek(0)
+		succeed(name)
+		seek(0)
+		catchUp("seeks past a " + what + ", and a later one past a create")
+	}
 }

@@ -25,6 +25,15 @@ var operators = flag.Int("operators", 16, "that each run random operations on a 
 
 // In each round the source runs DDLs alone, and then DDLs among rows. Each operator then finds its parts at different places among those.
 func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
+	operateBehindDDLs(t, false)
+}
+
+// A copy by name must resume exactly where it was, so it has one part, and stores or acknowledges all that it applies.
+func TestCopiesByNameAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
+	operateBehindDDLs(t, true)
+}
+
+func operateBehindDDLs(t *testing.T, byName bool) {
 	t.Parallel()
 	const rounds, operationsInARound = 5, 3
 	lab := startLab(t)
@@ -36,7 +45,12 @@ func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 	defer cancel()
 	var all crew
 	for number := range *operators {
-		all = append(all, newOperator(ctx, lab, source, number, uint32(1+number%3), number%2 == 0))
+		parts, copies := uint32(1+number%3), placer(nil)
+		if byName {
+			parts, copies = 1, newPlacer()
+		}
+		all = append(all, newOperator(ctx, lab, source, number, parts, number%2 == 0))
+		all[number].placer = copies
 	}
 	all.each(t, func(o *operator) error {
 		if o.random.IntN(4) == 0 { // Its first snapshot is unfinished.
@@ -116,6 +130,8 @@ type operator struct {
 	stored  map[uint32][]byte
 	byEpoch map[[2]uint64][]byte
 	copy    keyedCopy
+	// placer, unless nil, keeps more copies.
+	placer placer
 	// rescanned has the physical ids whose rows must be read from the store after some time.
 	rescanned map[int64]uint64
 	// changes counts those that it has applied.
@@ -157,6 +173,12 @@ func (o *operator) play(count int) error {
 // operate waits for no watermark.
 func (o *operator) operate(count int) error {
 	operations := []func() error{o.changeTables, o.changeTables, o.changeView, o.changeParts, o.changeParts, o.rescan, o.seekBack, o.skipDDLs, o.exportOrImport}
+	if o.placer != nil {
+		operations = []func() error{o.changeTables, o.changeView, o.rescan, o.seekBack, o.seekBack, o.skipDDLs}
+	}
+	if o.placer != nil && o.stored != nil { // An import takes the acknowledgement back.
+		operations = append(operations, o.exportOrImport, o.exportOrImport)
+	}
 	if o.random.IntN(3) == 0 {
 		if err := o.skipDDLs(); err != nil {
 			return err
@@ -185,7 +207,7 @@ func (o *operator) catchUp() error {
 			return err
 		}
 	}
-	return o.copy.compare(o.source, o.rules, o.rescanned)
+	return cmp.Or(o.copy.compare(o.source, o.rules, o.rescanned), o.placer.compare(o.source, o.rules))
 }
 
 // timeSince returns that of one of the source's commits.
@@ -216,6 +238,7 @@ func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
 		if err != nil {
 			return fmt.Errorf("part %d: %w", part, err)
 		}
+		o.placer.apply(batch)
 		for row, err := range batch.Rows() {
 			if err == nil && row.Op != fairfeedv1.Row_SNAPSHOT {
 				o.changes++
@@ -224,7 +247,7 @@ func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
 		if o.stored != nil {
 			o.stored[part], o.byEpoch[[2]uint64{uint64(part), batch.Epoch}] = batch.Position, batch.Position
 		}
-		if acknowledge {
+		if acknowledge = acknowledge || o.placer != nil && o.stored == nil; acknowledge {
 			stream.Ack(batch.Position)
 		}
 		if batch.TS >= ts && (!whole || batch.Watermark != 0) {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -29,7 +30,8 @@ type Definitions interface {
 	// Skipped returns the keys that a stream of sub would clear or scan for the DDLs and imports above from, and up to to.
 	Skipped(ctx context.Context, sub *Subscription, from, to uint64) (keys.Set, error)
 	// Renamed returns the keys whose rows a copy of some time from from to to misplaces, if it matches the tables at ts by their names.
-	Renamed(ctx context.Context, sub *Subscription, from, ts, to uint64) (keys.Set, error)
+	// With missedList, the copy may also have tables under any name that was free at from.
+	Renamed(ctx context.Context, sub *Subscription, from, ts, to uint64, missedList bool) (keys.Set, error)
 	// Compare returns how sub's rules differ from former ones, at any time from ts until now.
 	Compare(ctx context.Context, sub *Subscription, former Rules, ts uint64) (Difference, error)
 }
@@ -101,6 +103,11 @@ func (s *Subscription) mayGoByNames() bool {
 	return len(s.Tables) > 0 && s.WantsRows() && (!s.IsSink() || s.SinkKind().GetsLists)
 }
 
+// mayHaveMissedList reports whether a copy may have tables that an earlier seek's list lacked. That seek has left their ids owed.
+func (e entry) mayHaveMissedList() bool {
+	return slices.ContainsFunc(e.progress, func(p PartProgress) bool { return !p.Acknowledged() && len(p.Owed) > 0 })
+}
+
 // owedByDefinitions returns the rows that a seek's generation owes, although e's positions do not say so yet.
 func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, request seek, safepoint, now uint64) (keys.Set, error) {
 	ts, from, edition := request.ts, e.progress.Slowest().TS, e.progress.oldestEdition()
@@ -123,7 +130,7 @@ func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, request seek, 
 	}
 	if !isGone && err == nil && byNames {
 		var renamed keys.Set // The copy may be anywhere beyond its position.
-		renamed, err = c.config.Definitions().Renamed(ctx, e.sub, min(from, ts), ts, now)
+		renamed, err = c.config.Definitions().Renamed(ctx, e.sub, min(from, ts), ts, now, e.mayHaveMissedList())
 		owed = owed.Union(renamed.Subtract(e.sub.ChangesOnlyKeys()))
 	}
 	if isGone || status.Code(err) == codes.OutOfRange {

@@ -43,7 +43,7 @@ func (d *fakeDefinitions) Skipped(context.Context, *Subscription, uint64, uint64
 	return keys.Set{row.Range(skippedID)}, d.err
 }
 
-func (d *fakeDefinitions) Renamed(context.Context, *Subscription, uint64, uint64, uint64) (keys.Set, error) {
+func (d *fakeDefinitions) Renamed(context.Context, *Subscription, uint64, uint64, uint64, bool) (keys.Set, error) {
 	return d.renamed, d.err
 }
 

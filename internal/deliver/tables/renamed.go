@@ -10,17 +10,22 @@ import (
 )
 
 // Renamed implements catalog.Definitions.
-func (s *Service) Renamed(ctx context.Context, sub *catalog.Subscription, from, ts, to uint64) (keys.Set, error) {
-	trail, err := s.Trail(ctx, sub.Tables, from, to)
+func (s *Service) Renamed(ctx context.Context, sub *catalog.Subscription, from, ts, to uint64, missedList bool) (keys.Set, error) {
+	e, err := s.excerpt(ctx, sub.Tables, nil, from, to)
 	if err != nil {
 		return nil, err
 	}
 	listed, err := s.Definitions(ctx, sub.Tables, ts)
-	names := schema.NewNames(listed)
-	for step := range trail.Steps() {
-		for _, change := range step.Changes {
-			names.Compare(change.After, step.TS > ts)
+	names, first := schema.NewNames(listed), e.history.List(from, e.wanted)
+	for _, commit := range append([]schema.Commit{first}, e.commits(to)...) {
+		for _, change := range commit.Changes {
+			if e.wanted.Has(change.After) {
+				names.Compare(change.After.Unpacked().Table, commit.TS > ts)
+			}
 		}
+	}
+	if missedList {
+		names.CompareUnknown(e.history.At(from, e.wanted))
 	}
 	return row.Ranges(names.Misplaced()), err
 }

@@ -42,25 +42,31 @@ func foldedName(table *fairfeedv1.Table) [2]string {
 
 // Compare takes a definition that the copy may have. isLater says that it was made after the list.
 func (n *Names) Compare(had *fairfeedv1.Table, isLater bool) {
-	if had == nil {
-		return
-	}
 	if same := n.byID[had.Id]; same != nil && same != had && !namedAlike(had, same) {
 		n.renamed[same] = true
 	}
 	namesake := n.byName[foldedName(had)]
-	if namesake == nil {
-		return
-	}
 	switch others := without(had, namesake); {
+	case isLater && namesake == nil:
 	case isLater:
 		for _, id := range others {
 			n.heirs[heir{namesake, id}] = true
 		}
-	case len(others) > 0:
+	case len(others) > 0: // A list with no namesake drops the table, but another list may come in its place.
 		for _, id := range append(others, without(namesake, had)...) {
 			n.ids[id] = true
 		}
+	}
+}
+
+// CompareUnknown is for a copy that may have any rows under the names that are not among known.
+func (n *Names) CompareUnknown(known []*Definition) {
+	others := maps.Clone(n.byName)
+	for _, table := range known {
+		delete(others, foldedName(table.Table))
+	}
+	for _, table := range others {
+		n.renamed[table] = true
 	}
 }
 

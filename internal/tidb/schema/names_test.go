@@ -21,7 +21,8 @@ func TestRowsAreMisplacedOnlyWhereNamesAndIDsDisagree(t *testing.T) {
 		want    []int64
 	}{
 		"the same":              {table(1, "users", "a"), false, nil},
-		"a dropped table":       {table(9, "carts", "a"), false, nil},
+		"a dropped table":       {table(9, "carts", "a"), false, []int64{9}},
+		"a later table":         {table(9, "carts", "a"), true, nil},
 		"a rename":              {table(1, "staff", "a"), false, []int64{1}},
 		"a column's rename":     {table(1, "users", "b"), true, []int64{1}},
 		"a skipped truncation":  {table(9, "Users", "a"), false, []int64{1, 9}},
