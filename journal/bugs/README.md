@@ -279,6 +279,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A stream that waited for the definitions was said to have no consumer](held-stream-has-no-consumer.md)
 - [A consumer's copy that went by tables' names was wrong after a seek](copy-by-name-is-wrong-after-seek.md)
 - [After two seeks, a copy that went by names kept a dropped table's rows](two-seeks-keep-dropped-rows.md)
+- [A table that a restore renamed into the rules came without its rows](ingested-rename-brings-no-rows.md)
 
 ### Exports, imports and etcd
 

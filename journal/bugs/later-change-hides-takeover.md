@@ -19,5 +19,6 @@ A consumer that has come so far no longer asks about its old session, so whoever
 
 **Open** for such a consumer that wakes before its successor has acknowledged anything since the import. It is told to subscribe again, and so displaces its successor. Nothing is lost.
 Nothing that is left tells that from a history with no takeover, where that answer is right. The ledger could, if every takeover wrote to it, but then no consumer could start while PD is away.
+A write that follows the takeover in the background would narrow the gap without that price. It has not been tried.
 
 **Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt`, `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged` and `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, whose case with a loss of etcd is expected to fail.

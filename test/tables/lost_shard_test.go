@@ -42,15 +42,30 @@ func TestAShardThatIsLostBetweenADeleteAndAnImportFailsTheSubscription(t *testin
 // loseUnseen has an unsafe recovery replace some of the tables' shards at a time, until that of one of ids is among them.
 func (im *importer) loseUnseen(shards int, ids ...int64) {
 	im.killPullers(0, 1)
-	im.await("an empty shard", func() bool {
+	rebuilt := func() (shards []uint64) {
+		for _, id := range append([]int64{1, jobs, busy, target, target + 1}, ids...) {
+			shards = append(shards, im.rebuiltShard(rowsOf(id)))
+		}
+		return shards
+	}
+	for !slices.ContainsFunc(ids, func(id int64) bool { return im.rebuiltShard(rowsOf(id)) != 0 }) {
+		before := rebuilt()
 		must(im.control.Change(im.Context(), control.Change{Do: scenario.LoseShards, OfTables: true, Shards: shards}, 0))
-		return slices.ContainsFunc(ids, func(id int64) bool { return im.isRebuilt(rowsOf(id)) })
-	})
+		im.await("an empty shard", func() bool { return !slices.Equal(rebuilt(), before) })
+	}
 	im.startPullers(0, 1)
 }
 
-func (im *importer) isRebuilt(key string) bool {
-	return must(im.store.GetPDClient().GetRegion(im.Context(), []byte(key))).Meta.GetRegionEpoch().GetVersion() == 1
+// rebuiltShard returns the id of key's shard if that is at version 1, and otherwise 0.
+func (im *importer) rebuiltShard(key string) (id uint64) {
+	im.await("a route", func() bool {
+		region := must(im.store.GetPDClient().GetRegion(im.Context(), []byte(key)))
+		if region != nil && region.Meta.GetRegionEpoch().GetVersion() == 1 {
+			id = region.Meta.Id
+		}
+		return region != nil && region.Meta != nil
+	})
+	return id
 }
 
 func TestAnImportFailsForTheLostShardOfATableThatCameAfterTheExport(t *testing.T) {
@@ -68,7 +83,7 @@ func TestAnImportFailsForTheLostShardOfATableThatCameAfterTheExport(t *testing.T
 	im.operate(t, "busy", "delete --force")
 	im.operate(t, "newer", "delete --force")
 	im.loseUnseen(1, newer...)
-	fails := map[string]bool{"newer": true, "busy": im.isRebuilt(rowsOf(busy)) || im.isRebuilt(metaKey("DBs", ""))}
+	fails := map[string]bool{"newer": true, "busy": im.rebuiltShard(rowsOf(busy)) != 0 || im.rebuiltShard(metaKey("DBs", "")) != 0}
 	for _, sub := range must(im.api.ImportSubscriptions(ctx, export)).Subscriptions {
 		if failed := sub.State == fairfeedv1.Subscription_FAILED; failed != fails[sub.Spec.Name] {
 			t.Errorf("%s is %s: %s", sub.Spec.Name, sub.State, sub.StateReason)

@@ -2,15 +2,18 @@ package tables
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tikv/client-go/v2/txnkv/transaction"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -40,6 +43,37 @@ func TestARestoreIsFollowedThoughEveryPullerRestartsUnderItsStreams(t *testing.T
 		created[i].gets(logged, "logged", 2)
 		dropped[i].gets(busy, "")
 	}
+}
+
+// The table has had its rows all along, and a puller that loads the definitions afterwards sees no DDL.
+func TestATableThatARestoreRenamesIntoTheRulesComesWithItsRows(t *testing.T) {
+	im := startTiDB(t)
+	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "renamed", Tables: []string{"shop.renamed"}}).passes(im.now())
+	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "idle", Tables: []string{"shop.idle"}}).passes(im.now())
+	im.awaitWitnesses()
+	end := must(im.control.RegisterTask(t.Context(), "restore"))
+	im.awaitReason("idle", "/tidb/brie/import/restore/")
+	im.awaitOccupied()
+	rewrittenTS := im.now()
+	f.passes(im.now()).stop()
+	key, definition := definitionOf(busy, "renamed", "")
+	check(t, im.control.Ingest(t.Context(), rewrittenTS, map[string]string{key: definition}))
+	im.killPullers(0, 1)
+	im.startPullers(0, 1)
+	check(t, end())
+	f.start()
+	f.gets(busy, "renamed", 1)
+}
+
+// awaitOccupied returns once a running task's record has the proof that it leaves some table's rows alone.
+func (im *importer) awaitOccupied() {
+	etcd := must(clientv3.NewFromURL(im.pd))
+	defer etcd.Close()
+	im.await("a proof", func() bool {
+		return slices.ContainsFunc(must(etcd.Get(im.Context(), "/", clientv3.WithPrefix())).Kvs, func(kv *mvccpb.KeyValue) bool {
+			return bytes.Contains(kv.Value, []byte(`"occupied"`))
+		})
+	})
 }
 
 // At the restore's end only the index is scanned, since a label still holds the rows.

@@ -96,6 +96,9 @@ func (r *Record) FilledKeys() schema.Filled {
 	return schema.Filled{Keys: keys.NewSet(filled...), Labelled: r.Labelled.keys()}
 }
 
+// Spared returns the ids that had rows as a task began, which need no scan for its rows' sake.
+func (r *Record) Spared() []int64 { return r.Occupied.ids() }
+
 // WithRows returns the ids that may have had rows during a task that has ended.
 func (r *Record) WithRows() []int64 { return append(r.Occupied.ids(), r.Filled.ids()...) }
 
