@@ -625,6 +625,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [The Go examples accept tables, and ignore their schema changes](replica-example-keeps-truncated-rows.md)
 - [A sink of tables deleted files that a restore had brought](sink-eats-restored-table-files.md)
 - [Spark read a column named `c2` with another column's type](spark-takes-c2-for-another-column.md)
+- [A column named like one of the sink's own stopped a replica](own-column-names-stop-replica.md)
 - [A filter in Spark hides a row that the sink left out](spark-filter-hides-refused-row.md)
 - [Files kept rows that a new condition left out, after a seek back](where-after-seek-keeps-rows-in-files.md)
 - [`verify` of idle files found their history gone](verify-idle-files-history-gone.md)

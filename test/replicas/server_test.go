@@ -43,6 +43,7 @@ func TestRules(t *testing.T) {
 			s.run(t, "widening", wideningCases, true)
 			s.run(t, "outgrowing", outgrowingCases, true)
 			s.run(t, "collations", collationCases, true)
+			s.run(t, "own names", ownNameCases, true)
 			s.run(t, "adoption", adoptionCases, true)
 			s.run(t, "neighbours", neighbourCases, true)
 			s.run(t, "watermarks", watermarkCases, true)

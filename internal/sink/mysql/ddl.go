@@ -115,7 +115,7 @@ func (d dialect) Unpartition(t *replica.Table, partitions []*fairfeedv1.Partitio
 		}
 	}
 	for _, p := range partitions {
-		statements = append(statements, fmt.Sprintf("UPDATE %s PARTITION (%s) SET %s = %d%s", t.SQL(d), d.Quote(p.Name), replica.PartitionColumn, p.Id, unchanged))
+		statements = append(statements, fmt.Sprintf("UPDATE %s PARTITION (%s) SET %s = %d%s", t.SQL(d), d.Quote(p.Name), t.PartitionColumn(), p.Id, unchanged))
 	}
 	return append(statements, "ALTER TABLE "+t.SQL(d)+" REMOVE PARTITIONING")
 }

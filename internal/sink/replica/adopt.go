@@ -172,7 +172,7 @@ func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
 		return err
 	}
 	for _, c := range source.Columns { // It may have been a replica before.
-		if spelling := spellingColumn(c); found.column(spelling.Name).name != "" {
+		if spelling := spellingColumn(source, c); found.column(spelling.Name).name != "" {
 			t.addColumn(w.conn, source, spelling, false)
 		}
 	}
@@ -191,7 +191,7 @@ func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
 		t.PhysicalIDs = nil
 	}
 	if err == nil {
-		err = w.dropFormerIDs(t, found)
+		err = w.dropFormerIDs(t, found, source)
 	}
 	if err != nil {
 		return err
@@ -201,8 +201,8 @@ func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
 }
 
 // dropFormerIDs takes a former replica's ids of rows and partitions away, with their index. Nothing says that they are still the source's.
-func (w *writer) dropFormerIDs(t *Table, found description) error {
-	former := slices.DeleteFunc([]string{RowIDColumn, PartitionColumn}, func(name string) bool {
+func (w *writer) dropFormerIDs(t *Table, found description, source *fairfeedv1.Table) error {
+	former := slices.DeleteFunc([]string{ownName(source, rowIDColumn), ownName(source, partitionColumn)}, func(name string) bool {
 		return found.column(name).name == "" || slices.ContainsFunc(t.Columns, func(c Column) bool { return strings.EqualFold(c.Name, name) })
 	})
 	if len(former) == 0 {

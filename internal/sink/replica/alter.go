@@ -88,7 +88,7 @@ func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
 func (w *writer) prepareRows(old *Table, a alteration) (*Table, error) {
 	var deletes []string
 	if len(a.lost) > 0 {
-		deletes = append(deletes, fmt.Sprintf("DELETE FROM %s WHERE %s IN %s", old.SQL(w.conn), PartitionColumn, listIDs(a.lost)))
+		deletes = append(deletes, fmt.Sprintf("DELETE FROM %s WHERE %s IN %s", old.SQL(w.conn), old.PartitionColumn(), listIDs(a.lost)))
 	}
 	if w.progress.Stale[old.Serial] && (a.reshaped || a.unmarks) {
 		deletes = append(deletes, w.deleteStale(old, "TRUE"), w.unmarkAll(old))
@@ -160,7 +160,7 @@ func (w *writer) withAddedValues(old, next *Table, source *fairfeedv1.Table, emp
 	if empty {
 		return &filled, nil
 	}
-	for _, from := range append(slices.Clip(source.Columns), ownColumn(partitionColumnID, old.PhysicalIDs[0])) {
+	for _, from := range append(slices.Clip(source.Columns), ownColumn(source, partitionColumnID, old.PhysicalIDs[0])) {
 		i := slices.IndexFunc(filled.Columns, func(c Column) bool { return c.ID == from.Id && c.Generated == "" })
 		if i < 0 || old.has(from.Id) {
 			continue

@@ -32,7 +32,7 @@ func newDigester(conn Conn, source *fairfeedv1.Table, t *Table) *digester {
 	d := &digester{conn: conn, source: source, table: t, columns: slices.Clip(source.Columns), decimals: map[int]int{}, text: []byte{}, name: []byte{}}
 	for _, id := range []int64{rowIDColumnID, partitionColumnID} {
 		if t.has(id) {
-			d.columns = append(d.columns, ownColumn(id, 0))
+			d.columns = append(d.columns, ownColumn(source, id, 0))
 		}
 	}
 	for place, c := range d.columns {

@@ -24,11 +24,13 @@ type encoder struct {
 	// constrained says that rows with different keys in the store can collide at the server. All then go through one part.
 	constrained bool
 	part        int
+	// byRowID says that its key is the sink's own.
+	byRowID bool
 }
 
 func newEncoder(d Dialect, source *fairfeedv1.Table, t *Table) (*encoder, error) {
 	decoder, err := row.NewDecoder(source)
-	e := &encoder{Table: t, dialect: d, decoder: decoder}
+	e := &encoder{Table: t, dialect: d, decoder: decoder, byRowID: t.KeyIndex().isOwn()}
 	e.columns = t.withOwnColumns(source)
 	for place, c := range d.Widen(source, t.Widened).Columns {
 		if t.Widened[c.Id]&Unrounded != 0 {
@@ -46,7 +48,7 @@ func newEncoder(d Dialect, source *fairfeedv1.Table, t *Table) (*encoder, error)
 		e.writtenColumns = append(e.writtenColumns, e.columns[place])
 	}
 	for _, index := range t.Indexes {
-		if !index.Unique || index.Name == RowIDColumn || index.Primary && source.Handle == fairfeedv1.Table_INTEGER {
+		if !index.Unique || index.isOwn() || index.Primary && source.Handle == fairfeedv1.Table_INTEGER {
 			continue
 		}
 		// A clustered key can change too, to one that its collation finds equal.
@@ -86,7 +88,7 @@ func (e *encoder) decode(d *decoded, key, value []byte) error {
 		return err
 	}
 	var rowID int64
-	if e.Key == RowIDColumn {
+	if e.byRowID {
 		rowID = row.ID(key)
 	}
 	physicalID, _, _ := row.SplitKey(key)

@@ -88,7 +88,7 @@ func (p *part) nameRival(w *work, refused put, reason error) error {
 		reason = fmt.Errorf("%w; if a change that was skipped has left the other row behind, %s", reason, p.reloadRemedy())
 	}
 	source := p.wanted[w.ID]
-	if source.Handle == fairfeedv1.Table_ROW_ID && w.Key != RowIDColumn {
+	if source.Handle == fairfeedv1.Table_ROW_ID && !w.byRowID {
 		return reason
 	}
 	d := newDigester(p.conn, source, w.Table)

@@ -16,8 +16,8 @@ import (
 
 func spellingID(columnID int64) int64 { return partitionColumnID - columnID }
 
-func spellingColumn(of *fairfeedv1.Column) *fairfeedv1.Column {
-	return &fairfeedv1.Column{Id: spellingID(of.Id), Name: fmt.Sprint("_fairfeed_utf8_", of.Id), Type: fairfeedv1.Column_TINYINT, Nullable: true}
+func spellingColumn(source *fairfeedv1.Table, of *fairfeedv1.Column) *fairfeedv1.Column {
+	return &fairfeedv1.Column{Id: spellingID(of.Id), Name: ownName(source, fmt.Sprint("_fairfeed_utf8_", of.Id)), Type: fairfeedv1.Column_TINYINT, Nullable: true}
 }
 
 // addSpellings also gives one to each column whose bytes a virtual one reads.
@@ -26,12 +26,12 @@ func (t *Table) addSpellings(d Dialect, source *fairfeedv1.Table) {
 	for i, c := range t.Columns {
 		t.Columns[i].Generated = d.Respell(source, c.Generated, func(of *fairfeedv1.Column) string {
 			read[of.Id] = true
-			return spellingColumn(of).Name
+			return spellingColumn(source, of).Name
 		})
 	}
 	for _, c := range source.Columns {
 		if read[c.Id] || d.ReadsBareBytes(c) && slices.Contains(t.KeyColumns(), t.Column(c.Id)) {
-			t.addColumn(d, source, spellingColumn(c), false)
+			t.addColumn(d, source, spellingColumn(source, c), false)
 		}
 	}
 }
@@ -39,7 +39,7 @@ func (t *Table) addSpellings(d Dialect, source *fairfeedv1.Table) {
 // doubtUnspelled comes before a virtual column first goes by spellings. Rows that need one and have none must come again.
 func (w *writer) doubtUnspelled(old, next *Table, source *fairfeedv1.Table) error {
 	for _, c := range source.Columns {
-		spelling := w.conn.Quote(spellingColumn(c).Name)
+		spelling := w.conn.Quote(spellingColumn(source, c).Name)
 		reads := func(c Column) bool { return strings.Contains(c.Generated, spelling) }
 		if !old.has(c.Id) || slices.ContainsFunc(old.Columns, reads) || !slices.ContainsFunc(next.Columns, reads) {
 			continue

@@ -73,7 +73,7 @@ func (w *writer) marking(t *Table, ids []int64) (statements []string) {
 	}
 	query := fmt.Sprintf("SELECT %s, %s FROM %s", w.conn.Text(t.Serial), w.conn.Digest(t), t.SQL(w.conn))
 	if len(ids) < len(t.PhysicalIDs) {
-		query += " WHERE " + PartitionColumn + " IN " + listIDs(ids)
+		query += " WHERE " + t.PartitionColumn() + " IN " + listIDs(ids)
 	}
 	return append(statements, w.conn.InsertNew("fairfeed.stale_rows", query))
 }

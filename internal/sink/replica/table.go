@@ -13,8 +13,8 @@ import (
 
 // The sink adds two columns where a table's own cannot tell which row a change is about, or which partition a row is in.
 const (
-	RowIDColumn     = "_fairfeed_rowid"
-	PartitionColumn = "_fairfeed_partition"
+	rowIDColumn     = "_fairfeed_rowid"
+	partitionColumn = "_fairfeed_partition"
 
 	rowIDColumnID     = -1
 	partitionColumnID = -2
@@ -71,6 +71,11 @@ type Index struct {
 	Parts           []IndexPart
 	// Method is empty for a B-tree.
 	Method string `json:",omitempty"`
+}
+
+// isOwn reports whether it is the sink's index of the rows' ids.
+func (index Index) isOwn() bool {
+	return slices.Contains(index.Parts, IndexPart{Column: rowIDColumnID})
 }
 
 // IndexPart has a column's ID, or else an expression.
@@ -182,20 +187,33 @@ func (t *Table) addColumn(d Dialect, source *fairfeedv1.Table, from *fairfeedv1.
 	return true
 }
 
-func ownColumn(id, added int64) *fairfeedv1.Column {
-	name := RowIDColumn
-	if id == partitionColumnID {
-		name = PartitionColumn
+// ownName keeps the name of the sink's own column or index apart from the source's.
+func ownName(source *fairfeedv1.Table, name string) string {
+	takes := func(c *fairfeedv1.Column) bool { return strings.EqualFold(c.Name, name) }
+	indexTakes := func(index *fairfeedv1.Index) bool { return strings.EqualFold(index.Name, name) }
+	for slices.ContainsFunc(source.Columns, takes) || slices.ContainsFunc(source.VirtualColumns, takes) || slices.ContainsFunc(source.Indexes, indexTakes) {
+		name += "_"
 	}
-	return &fairfeedv1.Column{Id: id, Name: name, Type: fairfeedv1.Column_BIGINT, DefaultValue: new("0"), OriginalDefault: new(strconv.FormatInt(added, 10))}
+	return name
+}
+
+// PartitionColumn returns the name of the sink's own column for that, which needs no quotes.
+func (t *Table) PartitionColumn() string { return t.Column(partitionColumnID).Name }
+
+func ownColumn(source *fairfeedv1.Table, id, added int64) *fairfeedv1.Column {
+	name := rowIDColumn
+	if id == partitionColumnID {
+		name = partitionColumn
+	}
+	return &fairfeedv1.Column{Id: id, Name: ownName(source, name), Type: fairfeedv1.Column_BIGINT, DefaultValue: new("0"), OriginalDefault: new(strconv.FormatInt(added, 10))}
 }
 
 // withOwnColumns returns the columns that a row has values for, then the sink's own two, and then the table's Spellings.
 func (t *Table) withOwnColumns(source *fairfeedv1.Table) []*fairfeedv1.Column {
-	all := append(slices.Clip(source.Columns), ownColumn(rowIDColumnID, 0), ownColumn(partitionColumnID, 0))
+	all := append(slices.Clip(source.Columns), ownColumn(source, rowIDColumnID, 0), ownColumn(source, partitionColumnID, 0))
 	for _, c := range source.Columns {
 		if t.has(spellingID(c.Id)) {
-			all = append(all, spellingColumn(c))
+			all = append(all, spellingColumn(source, c))
 		}
 	}
 	return all
@@ -207,13 +225,13 @@ func design(d Dialect, narrow *fairfeedv1.Table, widened Widenings, serial strin
 	source := d.Widen(narrow, widened)
 	t := translate(d, source, serial)
 	t.Widened = widened
-	key := Index{Name: RowIDColumn, Unique: true, Parts: []IndexPart{{Column: rowIDColumnID}}}
+	key := Index{Name: ownName(source, rowIDColumn), Unique: true, Parts: []IndexPart{{Column: rowIDColumnID}}}
 	if source.Partitioning != nil {
-		t.addColumn(d, source, ownColumn(partitionColumnID, 0), false)
+		t.addColumn(d, source, ownColumn(source, partitionColumnID, 0), false)
 		key.Parts = append(key.Parts, IndexPart{Column: partitionColumnID})
 	}
 	if source.Handle == fairfeedv1.Table_ROW_ID && (!ownKey || t.Key == "") {
-		t.addColumn(d, source, ownColumn(rowIDColumnID, 0), false)
+		t.addColumn(d, source, ownColumn(source, rowIDColumnID, 0), false)
 		key.Primary = len(t.Indexes) == 0 || !t.Indexes[0].Primary
 		t.Indexes, t.Key = append(t.Indexes, key), key.Name
 	}
