@@ -4,15 +4,11 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/pipeline"
-	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // noteStopTimeout is how long a consumer's error waits for etcd.
@@ -68,24 +64,15 @@ func (p *Puller) dateLineages(ctx context.Context) {
 	}
 }
 
-// traceUnacknowledged follows the DDLs up to a consumer's own position. After an import or a restore, the stored lineage may lack them.
+// traceUnacknowledged follows the DDLs up to a consumer's own position, which the stored lineage may lack.
 func (p *Puller) traceUnacknowledged(ctx context.Context, sub *catalog.Subscription, plan *pullerv1.Plan, n *pipeline.Narrowing) error {
 	acked := p.catalog.Progress(sub)
-	if !n.Rules.Traced() || int(plan.Reader.Part) >= len(acked) || acked[plan.Reader.Part].TS >= plan.ResumeTs {
+	part := int(plan.Reader.Part)
+	if part >= len(acked) {
 		return nil
 	}
-	trail, err := p.tables.Trail(ctx, sub.Tables, acked[plan.Reader.Part].TS, plan.ResumeTs)
-	if status.Code(err) == codes.OutOfRange { // The stream's first list of tables must do.
-		return nil
-	} else if err != nil {
+	if learned, err := p.tables.TraceUpTo(ctx, sub, n.Rules, acked[part:part+1], plan.ResumeTs); !learned {
 		return err
 	}
-	tracer, learned := view.NewTracer(n.Rules, trail[0]().TS), false
-	for step := range trail.Steps() {
-		learned = tracer.Take(step) || learned
-	}
-	if learned {
-		return n.KeepLineage(ctx)
-	}
-	return nil
+	return n.KeepLineage(ctx)
 }

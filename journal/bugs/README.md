@@ -741,6 +741,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A shadow table that is older than a condition or an exclusion is sent whole](earlier-shadow-table-is-sent-whole.md)
 - [An excluded table is sent if it takes the name of a look-alike that was sent](excluded-table-takes-twins-name.md)
 - [A withheld table that is repartitioned outside the rules comes back whole](repartitioned-table-returns-whole.md)
+- [Withheld rows get out through an exchange with a table that is not followed](exchange-through-unfollowed-table-leaks.md)
+- [A swap of two tables during a change of rules empties one for good](swap-during-change-empties-table.md)
 - [A position has the primary key of a withheld row](position-has-withheld-key.md)
 - [A replay from before an exclusion sent the table's copies](replay-forgets-exclusion.md)
 - [A column that was renamed in an unfollowed shadow table got out of a narrow table](only-column-renamed-in-shadow.md)

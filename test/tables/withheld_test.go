@@ -183,6 +183,21 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.commit("DROP TABLE users; CREATE TABLE users (id INT PRIMARY KEY, a INT, b INT, c INT); INSERT INTO users VALUES (1, 2, 3, 4)")
 			n.expect(`sub seek --force --snapshot --to now; consume`, `{"id":1,"a":2,"b":3,"c":4}`)
 		},
+		"staged": func(n narrowed) {
+			const partitioned = " PARTITION BY RANGE (id) (PARTITION p VALUES LESS THAN MAXVALUE)"
+			for _, table := range []string{"stage", "second", "archive", "loose"} {
+				n.run("CREATE TABLE " + table + " LIKE users")
+			}
+			n.commit("ALTER TABLE stage" + partitioned + "; ALTER TABLE second" + partitioned + "; ALTER TABLE archive" + partitioned)
+			n.expect(`sub create --table $n.users --table $n.history --table $n.archive --columns "$n.users: !ssn" --where "$n.users: tenant = 1" --columns "$n.archive: *"; consume`)
+			const row = `{"id":1,"tenant":1,"name":"ann"}`
+			n.commit("ALTER TABLE stage EXCHANGE PARTITION p WITH TABLE users; ALTER TABLE stage EXCHANGE PARTITION p WITH TABLE loose")
+			n.expect(`consume`)
+			n.commit("ALTER TABLE loose RENAME COLUMN ssn TO tax; ALTER TABLE second RENAME COLUMN ssn TO tax; ALTER TABLE second EXCHANGE PARTITION p WITH TABLE loose; RENAME TABLE second TO history")
+			n.expect(`sub seek --force --snapshot --to now; consume`, row)
+			n.commit("RENAME TABLE history TO second; ALTER TABLE second EXCHANGE PARTITION p WITH TABLE loose; ALTER TABLE loose RENAME COLUMN tax TO ssn; ALTER TABLE archive EXCHANGE PARTITION p WITH TABLE loose")
+			n.expect(`consume`, row)
+		},
 		"repartitioned": func(n narrowed) {
 			n.expect(`sub create --table $n.users --columns "$n.users: !ssn, !name"`)
 			n.commit("RENAME TABLE users TO people; ALTER TABLE people PARTITION BY HASH (id) PARTITIONS 2")

@@ -16,6 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // maxDivisionBytes bounds the spans that added keys bring, which an export must have room for beside the keys.
@@ -131,9 +132,13 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		}
 		return nil
 	}
-	if changed, err := c.publishOver(ctx, a, e, fits, func(e entry) error {
+	if changed, err := c.publishOver(ctx, a, e, fits, func(e entry) (err error) {
 		a.head, a.positions = change.head(e, staged, shape, edit), e.carryPositions(shape, edit.divided)
-		shape.noteScansIn(a.head, a.positions)
+		if shape.noteScansIn(a.head, a.positions); change.OfRules() {
+			if a.head.Lineage, err = view.InheritLineage(change.Lineage, e.sub.head.Lineage); err != nil {
+				return refused("subscription %q: %v", change.Name, err)
+			}
+		}
 		return nil
 	}); changed != nil || err != nil {
 		return changed, err
@@ -326,7 +331,6 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 	}
 	rules := change.RulesFor(e.sub)
 	head.Spec.Tables, head.Spec.Columns, head.Spec.Where = rules.Tables, rules.Columns, rules.Where
-	head.Lineage = rules.Lineage
 	if edit.divided {
 		head.Spec.Parts = uint32(len(shape.parts))
 		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.sub.ID)}, len(shape.parts))

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,6 +37,19 @@ func (c *Catalog) TracedSince(ctx context.Context) (uint64, error) {
 	}
 	since, _ := strconv.ParseUint(string(found.Responses[0].GetResponseRange().Kvs[0].Value), 10, 64) // A damaged one holds back more.
 	return min(since, now), nil
+}
+
+// TraceStarts returns, in order, the times from which s's rules may have yet to follow the DDLs. After an import or a restore, those are
+// the acknowledged ones. But if a request or the former rules took a part there, no stream has traced the way from where the lineage ends.
+func (s *Subscription) TraceStarts(rules *view.Rules, acked Progress) (starts []uint64) {
+	for _, part := range acked {
+		_, unheard := s.shape.editions.splitTables(part.edition)
+		if starts = append(starts, part.TS); rules.Traced() && (part.TS <= s.StartTS || len(unheard) > 0) {
+			starts = append(starts, min(part.TS, cmp.Or(rules.TracedTS(), part.TS)))
+		}
+	}
+	slices.Sort(starts)
+	return slices.Compact(starts)
 }
 
 // KeepLineage adds what was traced under sub's rules to their lineage.

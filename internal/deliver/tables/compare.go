@@ -21,6 +21,9 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 		c.present, c.former.wanted = audienceOf(sub, e.wanted, sub.Ranges), e.former
 		c.present.view, err = sub.Rules().View()
 	}
+	if err == nil { // It must agree with the stream on which tables that begins with.
+		_, err = s.TraceUpTo(ctx, sub, c.present.view, s.config.Catalog.Progress(sub), ts)
+	}
 	if former.KeysOnly = sub.KeysOnly; err == nil {
 		c.former.view, err = former.View()
 	}

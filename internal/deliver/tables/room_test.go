@@ -231,3 +231,5 @@ func TestAnExpiredPositionFailsNobodyElse(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func (*commenter) Progress(*catalog.Subscription) catalog.Progress { return nil }

@@ -5,8 +5,12 @@ import (
 	"context"
 	"encoding/binary"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
@@ -19,6 +23,25 @@ func (s *Service) Trail(ctx context.Context, rules []string, from, to uint64) (v
 		return nil, err
 	}
 	return append(e.trail(to), func() view.Step { return view.Step{TS: to} }), nil
+}
+
+// TraceUpTo has sub's rules follow the DDLs before a position at ts that their stored lineage may lack. acked has the parts that it may be of.
+func (s *Service) TraceUpTo(ctx context.Context, sub *catalog.Subscription, rules *view.Rules, acked catalog.Progress, ts uint64) (learned bool, _ error) {
+	if !rules.Traced() {
+		return false, nil
+	}
+	for _, from := range sub.TraceStarts(rules, acked) {
+		if from >= ts {
+			break
+		}
+		switch trail, err := s.Trail(ctx, sub.Tables, from, ts); {
+		case err == nil:
+			return rules.Follow(trail), nil
+		case status.Code(err) != codes.OutOfRange:
+			return false, err
+		}
+	}
+	return false, nil // If their history is gone, the list of tables at ts must do.
 }
 
 // Databases returns the names of those that there are at ts.
@@ -42,7 +65,7 @@ func trailOf(wanted schema.Wanted, commits ...schema.Commit) (trail []view.Step)
 				step.Changes = append(step.Changes, &fairfeedv1.TableChange{
 					Before: before, After: after, Snapshot: before == nil && !commit.Creates(after), Replaced: before != nil && after != nil && change.GoesBack(),
 				})
-			} else if change.Before != nil && change.After != nil && change.Before.Id != change.After.Id {
+			} else if change.Renumbers() {
 				step.Renumbered = append(step.Renumbered, &fairfeedv1.TableChange{Before: change.Before.Table, After: change.After.Table})
 			}
 		}

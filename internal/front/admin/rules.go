@@ -17,8 +17,8 @@ import (
 )
 
 // acceptRules refuses rules that do not suit the tables, or that would leave out less than was meant. It returns
-// their lineage, for streams that begin at ts, or now if that is 0.
-func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, ts uint64) (lineage []byte, _ error) {
+// their lineage, for streams that begin at ts, or now if that is 0. The former rules may have yet to follow the DDLs from untraced.
+func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, ts uint64, untraced ...uint64) (lineage []byte, _ error) {
 	parsed, err := rules.View()
 	if err == nil {
 		err = invalidIf(cmp.Or(filter.CheckMarks(rules.Tables, former.Tables), filter.CheckMarks(rules.Columns, former.Columns)))
@@ -33,9 +33,10 @@ func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, 
 	if err != nil {
 		return nil, err
 	}
-	trail, err := s.trail(ctx, rules.Tables, ts)
+	untraced = append(untraced, ts)
+	trail, err := s.trail(ctx, rules.Tables, untraced...)
 	if starts := parsed.LastSeen(trail); len(starts) > 0 {
-		trail, err = s.trail(ctx, rules.Tables, append(starts, ts)...)
+		trail, err = s.trail(ctx, rules.Tables, append(starts, untraced...)...)
 	}
 	if err != nil {
 		return nil, err
@@ -149,6 +150,14 @@ func (s *Service) resumeTS(sub *catalog.Subscription) uint64 {
 	return s.cfg.Catalog.Progress(sub).Slowest().TS
 }
 
+// traceStarts is catalog.Subscription.TraceStarts for all of sub's streams that can begin.
+func (s *Service) traceStarts(sub *catalog.Subscription, rules *view.Rules) []uint64 {
+	if sub.Failure != "" {
+		return nil
+	}
+	return sub.TraceStarts(rules, s.cfg.Catalog.Progress(sub))
+}
+
 // BeginLineage gives one to sub's rules, which were stored with none. It begins at the upgrade, however late or often that is found.
 func (s *Service) BeginLineage(ctx context.Context, sub *catalog.Subscription, rules *view.Rules) error {
 	since, err := s.cfg.Catalog.TracedSince(ctx)
@@ -173,7 +182,7 @@ func (s *Service) acceptChange(ctx context.Context, sub *catalog.Subscription, r
 	if err != nil {
 		return nil, err
 	}
-	return s.acceptRules(ctx, rules, sub.Rules(), s.resumeTS(sub))
+	return s.acceptRules(ctx, rules, sub.Rules(), s.resumeTS(sub), s.traceStarts(sub, former)...)
 }
 
 // retrace has sub's rules follow the renames that a seek to ts skips or undoes.
@@ -183,7 +192,7 @@ func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uin
 	if err != nil || !parsed.Traced() {
 		return err
 	}
-	trail, err := s.trail(ctx, rules.Tables, ts, s.resumeTS(sub))
+	trail, err := s.trail(ctx, rules.Tables, append(s.traceStarts(sub, parsed), ts)...)
 	if err != nil {
 		return err
 	}

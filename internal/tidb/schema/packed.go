@@ -34,8 +34,7 @@ func (c Commit) Pack(wanted Wanted) (packed Commit, bytes int64) {
 	packed.Changes, packed.Tables = nil, nil
 	for _, change := range c.Changes {
 		// A table may be renumbered while it is not wanted, and come back.
-		renumbered := change.Before != nil && change.After != nil && change.Before.Id != change.After.Id
-		if renumbered || wanted.Has(change.Before) || wanted.Has(change.After) {
+		if change.Renumbers() || wanted.Has(change.Before) || wanted.Has(change.After) {
 			packed.Changes = append(packed.Changes, Change{pack(change.Before), pack(change.After)})
 		}
 	}

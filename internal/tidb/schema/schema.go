@@ -49,6 +49,15 @@ func (d *Definition) sameKeys(other *Definition) bool {
 // Change is what a commit did to one table. One of the two may be nil.
 type Change struct{ Before, After *Definition }
 
+// Renumbers reports whether the table gets another id, or a partition in the place of one, as both sides of an exchange do.
+func (c Change) Renumbers() bool {
+	if c.Before == nil || c.After == nil {
+		return false
+	}
+	before, after := PhysicalIDs(c.Before.Table), PhysicalIDs(c.After.Table)
+	return c.Before.Id != c.After.Id || len(before) == len(after) && !slices.Equal(before, after)
+}
+
 // Update is all that happens at one timestamp.
 type Update struct {
 	TS     uint64

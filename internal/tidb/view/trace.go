@@ -18,7 +18,7 @@ import (
 type Step struct {
 	TS      uint64
 	Changes []*fairfeedv1.TableChange
-	// Renumbered has the other tables that get a new id. Any of them may have been withheld, and may come back.
+	// Renumbered has the other tables that get a new id, or another partition. Any of them may have been withheld, and may come back.
 	Renumbered []*fairfeedv1.TableChange
 }
 
@@ -61,10 +61,7 @@ func (t *Tracer) Take(step Step) (learned bool) {
 	if t.ts, t.begun = step.TS, true; step.TS == t.start {
 		t.begin(step.Changes)
 	} else {
-		t.follow(step.Changes)
-	}
-	for _, c := range step.Renumbered {
-		t.renumber(c)
+		t.follow(step)
 	}
 	for _, c := range step.Changes {
 		if len(t.originals.families)+len(t.departed.families) > 0 && c.After.GetId() > l.HighestId {
@@ -139,12 +136,12 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 	}
 }
 
-func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
-	owners, holders := make(map[int64]*fairfeedv1.Table), formerHolders(changes)
+func (t *Tracer) follow(step Step) {
+	changes, owners, holders := step.Changes, t.owners(step), formerHolders(step.Changes)
+	for _, c := range step.Renumbered {
+		t.renumber(c)
+	}
 	for _, c := range changes {
-		for _, id := range schema.PhysicalIDs(c.Before) {
-			owners[id] = c.Before
-		}
 		if c.Before != nil && (c.After == nil || namesOf(c.After) != namesOf(c.Before)) {
 			t.noteRename(c.Before)
 		}
@@ -170,6 +167,9 @@ func (t *Tracer) follow(changes []*fairfeedv1.TableChange) {
 				t.exchange(owner, c.After)
 			}
 		}
+	}
+	for _, c := range step.Renumbered {
+		t.noteOutside(c, owners)
 	}
 	for _, c := range changes {
 		if c.Before != nil && c.Before.Id != c.After.GetId() {
@@ -214,16 +214,6 @@ func (t *Tracer) renameReused(c *fairfeedv1.TableChange) {
 		if since := reused[origin.Id]; since != 0 && origin.Id == column.Id && before.leftOutAs(origin) == "" {
 			t.add(c.After, &catalogv1.Alias{ColumnId: column.Id, Name: strings.ToLower(column.Name), SinceTs: since, Reused: true})
 		}
-	}
-}
-
-// renumber follows a table that has left the rules.
-func (t *Tracer) renumber(c *fairfeedv1.TableChange) {
-	if last := t.rules.lineage.Tables[c.Before.Id]; last.GetOutline() != nil && t.rules.lineage.Tables[c.After.Id].GetOutline() == nil {
-		t.carry(last.Outline, c.Before, last.HighestColumnId)
-		t.carry(c.Before, c.After, 0)
-		t.noteOutline(c.After)
-		t.noteGone(c.After.Id)
 	}
 }
 

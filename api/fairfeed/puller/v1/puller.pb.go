@@ -957,7 +957,7 @@ type SchemaStep_Excluded struct {
 }
 
 type SchemaStep_Renumbered struct {
-	// Likewise for a table outside the rules that gets another id.
+	// Likewise for a table outside the rules that gets another id or partition.
 	Renumbered *v1.TableChange `protobuf:"bytes,10,opt,name=renumbered,proto3,oneof"`
 }
 
