@@ -8,8 +8,8 @@
 
 **Fix.** A trail also has the tables outside that get one partition for another. Rules and holds go with the rows in every direction: out, in, and between two tables outside. A table outside that has no lineage gives none.
 
-An exchange in history that the store has collected is still not seen. That is [a lead](../leads.md).
+Where the store has collected that history, a table that has become a partition is known by its id. A partition that has become a table is not, since a lineage keeps no ids of partitions. That is [a lead](../leads.md#tables).
 
 **Cost.** A staging table keeps the rules of the rows that it has had, and passes them on at its next exchange, as a followed one does. `describe` names the table that gets them.
 
-**Test.** `tables.TestWhatIsWithheldStaysSo` (`staged`).
+**Test.** `tables.TestWhatIsWithheldStaysSo` (`staged`) and `view.TestATableThatBecameAPartitionInLostHistoryKeepsItsRules`.

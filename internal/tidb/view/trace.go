@@ -78,6 +78,11 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 	t.vacated = l.vacated()
 	byID, unknown := make(map[int64]*fairfeedv1.Table), make(map[[2]string]*fairfeedv1.Table)
 	for _, c := range created {
+		for _, partition := range c.After.GetPartitioning().GetPartitions() {
+			if last := l.Tables[partition.Id]; t.ts > l.TracedTs && last.GetOutline() != nil && !last.Gone { // That table was exchanged.
+				t.exchange(last.Outline, c.After)
+			}
+		}
 		if byID[c.After.Id] = c.After; len(l.Tables[c.After.Id].GetAliases()) == 0 && t.ts > l.TracedTs {
 			unknown[namesOf(c.After)] = c.After
 		}

@@ -58,6 +58,16 @@ func shown(rules *Rules, table *fairfeedv1.Table) string {
 
 const tracedRules = "!ssn|shop.users: age > 1"
 
+func TestATableThatBecameAPartitionInLostHistoryKeepsItsRules(t *testing.T) {
+	const text = "shop.users: !ssn|shop.users: age > 1|!shop.*;shop.users;shop.history"
+	rules, now := acceptedAt(t, text, trailOf("> 1 users id ssn age")), stepOf(9, "> 3 users id ssn age, > 2 history id ssn age")
+	history := now.Changes[1].After
+	history.Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: 1}}}
+	if rules.Follow(TrailOf([]Step{now})); shown(rules, history) != "id age where" {
+		t.Errorf("it shows %s", shown(rules, history))
+	}
+}
+
 func TestRulesOutlastDDLsWhoseHistoryIsGone(t *testing.T) {
 	for after, want := range map[string]string{
 		"7 people id tax age":                          "id age where",
