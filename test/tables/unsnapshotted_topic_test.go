@@ -198,6 +198,7 @@ func TestATruncationDeletesInheritedRowsThatTheStoreNoLongerShows(t *testing.T) 
 		"carried":   {"{table}", "", imported("")},
 		"succeeded": {"{table}", "", succeeded("")},
 		"relieved":  {"{table}", "", succeeded("--snapshot=no")},
+		"confined":  {"{table}", "", func(c takeover) { c.ask("change", "--force --changes-only --where 'n <= 9'") }},
 		"narrowed": {"{table}", "", func(c takeover) {
 			c.ask("change", "--force --changes-only --where '*.b: n <= 9' --where '*.*: TRUE'")
 			c.acknowledgesNow()
@@ -210,7 +211,7 @@ func TestATruncationDeletesInheritedRowsThatTheStoreNoLongerShows(t *testing.T) 
 			before := len(c.records(t, name+"."))
 			test.hide(c)
 			c.acknowledgesNow()
-			if sent := len(c.records(t, name+".")) - before; sent > 0 && slices.Contains([]string{"skipped", "thirds", "carried", "narrowed"}, name) {
+			if sent := len(c.records(t, name+".")) - before; sent > 0 && slices.Contains([]string{"skipped", "thirds", "carried", "confined", "narrowed"}, name) {
 				t.Errorf("what was to be skipped has brought %d records", sent)
 			}
 			c.run("TRUNCATE b; DROP TABLE c; TRUNCATE keyless; ALTER TABLE p TRUNCATE PARTITION p0, p1; ALTER TABLE p DROP PARTITION p2")
