@@ -16,5 +16,5 @@ An independent model listed the promises of `f4bab5e9`, and found 14 pairs that 
 | A refused import changes nothing | Large files go in steps | The summary was corrected |
 | Lag is the watermark's age | Statuses show the acknowledged position's | The summary was corrected |
 | A withheld column never gets out | It did after a seek past its rename | Fixed |
-| A Kafka copy is right through every DDL | With no snapshot, a change of columns sent no rows again | [Fixed](bugs/unsnapshotted-topic-keeps-old-columns.md). [Deletes of the rows from before such a subscription](bugs/unsnapshotted-topic-keeps-truncated-rows.md) are still open |
+| A Kafka copy is right through every DDL | With no snapshot, a change of columns sent no rows again | [Fixed](bugs/unsnapshotted-topic-keeps-old-columns.md). So are [deletes of the rows from before such a subscription](bugs/unsnapshotted-topic-keeps-truncated-rows.md), but for [some that stay open](bugs/topics-readers-keep-unknown-rows.md) |
 | At 75% of etcd's quota only deletes are written | File sinks wrote until 100% | [Fixed](bugs/file-sinks-fill-etcd.md) |

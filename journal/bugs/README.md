@@ -54,11 +54,13 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Kafka and webhooks
 
 - [A topic's readers keep earlier rows that neither it nor the store shows](topics-readers-keep-unknown-rows.md)
+- [After a table's key is replaced, each partition has every row](replaced-key-repeats-rows-in-partitions.md)
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
 
 ### PostgreSQL, files and their readers
 
 - [A replica misses a `DELETE` during which the source replaces both ends of the table](slow-delete-outlasts-samples.md)
+- [A MariaDB replica lacks some virtual columns](mariadb-lacks-virtual-columns.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)

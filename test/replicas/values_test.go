@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -167,6 +168,14 @@ var valueCases = map[string]func(*replica){
 	},
 
 	"a virtual column has the source's values, or is left out": func(r *replica) { r.compareJSON("") },
+	"MariaDB has every virtual column": func(r *replica) {
+		if r.kind != mariaDB {
+			r.Skip("MySQL gets all, and PostgreSQL none")
+		}
+		r.compareJSON("")
+		_, missing := r.ask(r.db, "SELECT n FROM @.t")
+		testtool.KnownIssue(r.T, "mariadb-lacks-virtual-columns", missing)
+	},
 	"an adopted virtual column has the source's values, or is dropped": func(r *replica) {
 		r.compareJSON(`CREATE TABLE @.t (id bigint PRIMARY KEY, s varchar(20), n bigint AS (json_extract(s, '$.a') = 10), m bigint AS (n + 1),
 			twice bigint AS (id * 2), UNIQUE u (n, twice))`)

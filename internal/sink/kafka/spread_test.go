@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -80,6 +81,20 @@ func TestEveryPartitionEndsWithARowsLastValuesWhateverItsKeys(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARowLivesInOnePartitionAfterItsKeyIsReplaced(t *testing.T) {
+	f, before, after := newFixture(t), keyedBy(5, "id"), keyedBy(5, "v")
+	must(t, f.CreateTopic("orders", 3, nil))
+	w := f.openTables("orders?protocol=debezium")
+	must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")), w.replace(before, after), w.list(after))
+	earlier := len(f.records())
+	must(t, w.deliver(edit(5, 2, "", "2=b")))
+	var wrong error
+	if copies := len(f.records()) - earlier; copies != 1 {
+		wrong = fmt.Errorf("a reader with a state for each partition has a new row %d times", copies)
+	}
+	testtool.KnownIssue(t, "replaced-key-repeats-rows-in-partitions", wrong)
 }
 
 func TestAnUpdateThatOnlyTheBrokersRefuseDeletesNothing(t *testing.T) {
