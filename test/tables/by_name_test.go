@@ -174,7 +174,7 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 	succeed := func(name string) {
 		source.create()
 		first = source.tables[len(source.tables)-1]
-		first.name = name
+		first.name, first.partitions = name, nil
 		source.commit()
 	}
 	drop := func() {
