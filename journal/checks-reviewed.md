@@ -365,7 +365,7 @@ Tests on the shared lab of `test` cannot be repeated with `-count`, since their 
 
 ## The checks that were restored
 
-Nobody else has read these changes yet. One showed a fault of the product.
+One showed a fault of the product. [A later review](#since-f3b870c3) read them.
 
 | Check | Now | What is still not as it was |
 |---|---|---|
@@ -408,3 +408,41 @@ A model that had written none of them read the changes up to `f3b870c3`.
 | Row groups of 1 MiB; of 16 MiB; bounds of 8 MiB | The restored test alone; the test of groups; that of the footer |
 
 The new tests of processes and timing were read for ways to fail by chance. One committed a transaction at a timestamp from before its lock, which a watermark may have passed. It now takes one afterwards.
+
+## Since `f3b870c3`
+
+A model that had written none of them read each change to an existing test and to the lab. The stand-in, the scenarios and the history check's judges were unchanged. It planted no faults.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The test of inherited rows narrows one table, and no longer all | Narrower, though it now compares rows and not their number | Both are played |
+| Expected failures of emptied and restored replicas, inherited rows, lost shards and two seeks became tests | Stricter. What is left of each has an expected failure of its own | |
+| The replicas' suite keeps what its sink reserves | Stricter: a crash must not pass for a restore | |
+| The deletes of rows whose key is withheld became a stop | The promise changed, since such a delete would send the key. The test follows the remedy, and still finds no withheld value | |
+| A stub of lost history answers the request for skipped changes with none | Right. That request has its own test | |
+| A dropped table's id is owed at a seek | Right: the old expectation was the bug | |
+| The random operators of copies by name neither change parts nor import without a position | A new test, beside the old one's unchanged workload. [Both leave such a copy wrong](bugs/two-seeks-keep-dropped-rows.md), but the manual has always said to match by id | |
+| The history check retires a batched consumer once it has its session | As strict. No judge or deadline changed, and seeks and takeovers now also strike before the first batch. Faults no longer last longer while that batch is late | |
+| A lost topic's look-alike is added first; the loss of shards, a home's end and the operators moved into helpers; stubs and signatures | They change no demand | |
+
+It also read what nobody else had:
+
+| What | Verdict |
+|---|---|
+| [The checks that were restored](#the-checks-that-were-restored) | Each is as the table says, and none is kinder than what it replaced. The history check's repeated create excuses only `INVALID_ARGUMENT`, with a `!` rule, before the databases exist |
+| The excuse for seed 14 | **It stands, and is narrow.** It excused no column in the default seed, one in seed 14 and three in seed 5. The model works out the doubt by itself, and judges such a column's values if it comes. It demands neither that the column stays out nor that `describe` names it. The first is left to `view`'s tests. The promise is narrower than at `f4bab5e9`: a column that is no secret can stay out until it is listed |
+| An independent checker of upgrades, outside this repository, counts a Kafka row once if several partitions have it with the same key and values | **Needed, but kinder than it need be.** The old rule failed what the manual allows after a key is replaced. The new one applies to every table, so it misses a key that moves to another partition and leaves its row behind, until that row changes. It should allow one partition, or all of them after a change of key. `kafka.TestEveryPartitionEndsWithARowsLastValuesWhateverItsKeys` demands just that |
+
+The new tests were read for ways to fail by chance, and none was found. Those of processes and servers were repeated 4 to 9 times, and most others 10 to 40 times, on busy cores. None failed.
+
+### Promises
+
+The manual was compared with that of `f4bab5e9`. [Each contradiction](contradictions.md) is settled or listed.
+Three promises had become weaker with no known issue, and now have one: [a replaced key's partitions](bugs/replaced-key-repeats-rows-in-partitions.md), [skipped rows in tables' topics](bugs/table-topics-hide-skipped-rows.md) and [MariaDB's virtual columns](bugs/mariadb-lacks-virtual-columns.md).
+These are narrower too, as the price of a fix, and the manual states each:
+
+- A table that looks like a withheld one is held back, and a table that comes back may have its new columns left out.
+- TiDB's definitions must fit half of a puller's memory.
+- A Kafka key that could merge two rows is refused, and so is a replica's.
+- A replica's index that could be too long is cut short and not unique, and its DDLs wait for readers of the watermark.
+- A running sink's folder must be backed up with its markers first.

@@ -55,6 +55,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 - [A topic's readers keep earlier rows that neither it nor the store shows](topics-readers-keep-unknown-rows.md)
 - [After a table's key is replaced, each partition has every row](replaced-key-repeats-rows-in-partitions.md)
+- [A table's topic does not tell of a skipped row](table-topics-hide-skipped-rows.md)
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
 
 ### PostgreSQL, files and their readers
