@@ -61,6 +61,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### PostgreSQL, files and their readers
 
 - [A replica misses a `DELETE` during which the source replaces both ends of the table](slow-delete-outlasts-samples.md)
+- [After a restore and a seek, a replica keeps a table that the source has dropped](restore-and-seek-leave-dropped-table.md)
 - [A MariaDB replica lacks some virtual columns](mariadb-lacks-virtual-columns.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)

@@ -86,8 +86,8 @@ func (w *writer) mayStayAhead(checkpoint destination.Checkpoint) bool {
 
 // settle makes the server's tables those that are wanted.
 func (w *writer) settle() error {
-	if err := w.vacateStrays(); err != nil || len(w.due)+len(w.cleared) == 0 {
-		return err
+	if len(w.due)+len(w.cleared) == 0 {
+		return nil
 	}
 	if w.progress.RestoredTS != 0 { // The watermark that came back with it may not be the tables'.
 		if err := w.lead.commit(w.progress, 0); err != nil {

@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -72,62 +70,6 @@ func (w *writer) doubtNames(t, next *Table, source *fairfeedv1.Table) error {
 
 func (w *writer) notRestored(name Name, why error) error {
 	return destination.Permanentf("the sink's progress was restored, and %s may not have been: %w; restore that too and `resume`, or drop it and %s", name, why, w.reloadRemedy())
-}
-
-// A dump that is loaded over a replica takes its younger tables out of fairfeed.owned_tables, and a seek may then go past all
-// that the stream says of them. So each name that a table gets has an empty view as its trace, which such a dump leaves too.
-
-func (w *writer) traceOf(name Name) Name {
-	sum := sha256.Sum256([]byte(name.SQL(w.conn)))
-	return Name{ownDatabase, fmt.Sprintf("trace_%d_%x", w.turn.ID, sum[:12])}
-}
-
-// tracing returns the statements that follow a step. They may be repeated, and may commit by themselves.
-func (w *writer) tracing(it intent) (statements []string) {
-	if it.Witness == (Name{}) || w.progress.Position == nil {
-		return nil
-	}
-	for _, name := range it.Removed {
-		if !slices.ContainsFunc(it.Added, func(t *Table) bool { return t.Name == name }) {
-			statements = append(statements, w.untracing(name))
-		}
-	}
-	for _, t := range it.Added {
-		if !slices.Contains(it.Removed, t.Name) {
-			statements = append(statements, "CREATE OR REPLACE VIEW "+w.traceOf(t.Name).SQL(w.conn)+" AS SELECT 1 AS one")
-		}
-	}
-	return statements
-}
-
-func (w *writer) untracing(name Name) string {
-	return "DROP VIEW IF EXISTS " + w.traceOf(name).SQL(w.conn)
-}
-
-// findStrays takes all the server's tables.
-func (w *writer) findStrays(present map[Name]bool) {
-	others := maps.Clone(present)
-	for _, t := range w.owned {
-		delete(others, t.Name)
-	}
-	for name := range others {
-		if present[w.traceOf(name)] {
-			w.strays = append(w.strays, name)
-		}
-	}
-}
-
-// vacateStrays needs a restore, since the user may also have taken a table out of fairfeed.owned_tables.
-func (w *writer) vacateStrays() error {
-	for ; w.progress.RestoredTS != 0 && len(w.strays) > 0; w.strays = w.strays[1:] {
-		if _, err := w.vacate(w.strays[0], true); err != nil {
-			return w.explainDDL(w.strays[0], err)
-		}
-		if err := w.lead.exec(w.untracing(w.strays[0])); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // repeats reports whether a restore has the sink repeat the DDL that is due.

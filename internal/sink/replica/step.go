@@ -91,7 +91,7 @@ func (w *writer) guardSnapshots() (err error) {
 
 // record ends a step. Sessions have autocommit off in MySQL, so this is one transaction there too.
 func (w *writer) record(it intent) error {
-	statements := w.tracing(it)
+	var statements []string
 	for _, name := range it.Removed {
 		statements = append(statements, "DELETE FROM fairfeed.owned_tables WHERE "+name.Condition(w.conn))
 	}
@@ -197,6 +197,5 @@ func (w *writer) loadTables(present map[Name]bool) error {
 		}
 		w.missing[t.Serial] = err != nil
 	}
-	w.findStrays(present)
 	return err
 }

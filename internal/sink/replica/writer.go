@@ -57,8 +57,6 @@ type writer struct {
 	// owned has the server's by the same ids. missing has the serials of those that somebody has dropped.
 	owned   map[int64]*Table
 	missing map[string]bool
-	// strays has the tables that the sink has made and no longer owns.
-	strays []Name
 	// Until the next settle, due has the ids at which those two may differ, and listed the ones that are older than the stream.
 	// unlisted has those that the stream has never had, and cleared the physical ids whose rows all come again.
 	due, listed, unlisted, cleared map[int64]bool

@@ -1,0 +1,16 @@
+# After a restore and a seek, a replica keeps a table that the source has dropped
+
+**Found by** an independent model-run test of the sinks. It is what [the fix for younger tables](restore-and-seek-leave-younger-table.md) has left.
+
+**How it shows.** The source makes a table after a replica's backup, and drops it again. The dump is loaded over the replica, and the subscription is sought past both. The table stays, under a watermark. Every table that the source has is right.
+
+**Cause.** The restore takes the table out of `fairfeed.owned_tables`, and the seek goes past all that the stream says of it. Nothing then tells it from a user's own.
+
+**What was tried.** Each name that the sink gave a table got an empty view in `fairfeed` as its trace, which a dump leaves as it leaves the table. That fixed this case at all three servers. An independent model-run test of it then found two worse faults, so it was undone:
+
+- `pg_restore --clean --single-transaction` restored nothing once the source had dropped and created a table, since a view that the dump lacked kept it from dropping the schema.
+- A MySQL sink with the manual's account stalled for good at a `DROP TABLE`, if root had become the view's definer.
+
+**Left to try.** A comment on the table itself would have neither fault, but would show in readers' schemas. A list of names in the catalog would grow with the tables.
+
+**Test.** `TestRules`, "one that the source has dropped by then goes too", is expected to fail.
