@@ -266,7 +266,7 @@ func (r *run) load(ctx context.Context) error {
 	defer stopTiming()
 	r.disturb(recovery, faults, fleet)
 	if err := <-lossErr; ctx.Err() == nil && err != nil {
-		return fmt.Errorf("the loss of etcd: %w", err)
+		r.history.Mishaps = append(r.history.Mishaps, fmt.Sprint("the loss of etcd: ", err)) // That fails the run, whose record is still judged.
 	}
 	r.history.Outages, r.history.LedgerKept = r.rig.Outages(), r.rig.LedgerKept()
 	await(recovery, func() bool { return fleet.Progress().Calm })

@@ -50,9 +50,14 @@ func (f *Fleet) BackUp(ctx context.Context, backUpEtcd func()) {
 }
 
 // Survive exports each subscription once more, calls loseEtcd, and then recovers each by the manual.
-func (f *Fleet) Survive(ctx, faults context.Context, loseEtcd func() (rig.Loss, error)) error {
+func (f *Fleet) Survive(ctx, faults context.Context, loseEtcd func() (rig.Loss, error)) (err error) {
 	f.operators.Lock()
 	defer f.operators.Unlock()
+	defer func() {
+		if err != nil { // Their consumers have been abandoned, so no operator can go on.
+			f.forEach(func(*subscription, *sink) error { return err })
+		}
+	}()
 	f.forEach(func(s *subscription, sink *sink) (err error) {
 		if s.lastSaved, err = s.save(ctx, sink); sink == nil {
 			s.abandonConsumers(ctx)
