@@ -36,7 +36,7 @@ func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.Desc
 	if req.WithoutKeys {
 		describe = s.describeWithoutKeys
 	}
-	knowsImports := s.knowsImports(ctx, sub)
+	knowsImports := s.knowsImports(reading, sub)
 	out := describe(ctx, sub, cmp.Or(req.Slowest, defaultSlowest))
 	if !knowsImports && out.State == fairfeedv1.Subscription_RUNNING {
 		out.AwaitsImport, out.WatermarkTs = true, 0

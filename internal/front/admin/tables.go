@@ -81,18 +81,17 @@ func (s *Service) tableCount(sub *catalog.Subscription) *uint32 {
 	return nil
 }
 
-// knowsImports reports whether this puller can tell if an import holds sub. It waits briefly for that, unless a scan is owed anyway.
+// knowsImports reports whether this puller can tell if an import holds sub. It waits for that while ctx lasts, unless a scan is owed anyway.
 func (s *Service) knowsImports(ctx context.Context, sub *catalog.Subscription) bool {
 	if !sub.Ranges.Overlaps(schema.TableKeys) || s.cfg.Tables == nil || sub.Failure != "" {
 		return true
 	}
 	progress := s.cfg.Catalog.Progress(sub)
-	patience := statusTimeout
-	if len(progress.Snapshot().Unscanned) > 0 {
-		patience = 0
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if len(progress.Snapshot().Unscanned) > 0 {
+		cancel()
+	}
 	return s.cfg.Tables.AwaitImports(ctx, progress.Slowest().TS) == nil
 }
 
