@@ -258,3 +258,17 @@ For `f4bab5e9`, copy `lab/history` and `lab/proc` into its tree and build the ch
 | `ba908fa5`, reading new ids 20 ms late, with only `--extras tables` | 31 | Broke `complete` and `replica`, [as it should](history-of-tables.md#that-it-can-fail) |
 
 In 120013, 121056 and 121095 a seek skipped the `ADD COLUMN` of a column with no default. The manual gives it NULL where `Tables` has no `added_value`, and the check's copy gave it nothing. The three records pass with that mended.
+
+## Seeds 10002 and 98008, traced
+
+These had `--extras all` and four cores, some of the time beside builds and tests. Each is one run. The first three builds after `1ed88b17` also logged every read.
+
+| Seed | Build | Result |
+|---|---|---|
+| 10002 | `1ed88b17` | Stopped by us at 470 s. [The check had waited for a batch](bugs/history-check-gives-no-verdict.md#the-verdict-was-still-false), and lost etcd only at 377 s |
+| The same | With the check mended | **Broke `delivered`** for 78 streams, behind [a puller that let none in](bugs/waiting-streams-keep-each-other-out.md) |
+| The same | With that bug's first fix | **Broke `delivered`** for 8 |
+| The same | With both | **Broke `delivered`** for one, [a consumer that keeps crashing](bugs/restarting-consumer-outgrows-the-disk.md). It got its first checkpoint once the others' snapshots were ending, made up 200 s in 85, and was still reading its snapshot at the deadline |
+| 98008 | `5a5e5ebd` | Passed, but was fresh only once the writers had stopped |
+
+No verdict had a wrong row. Seeds 41072 to 41104 had the same small pullers and a loss of etcd, but fewer streams, and were not played again.

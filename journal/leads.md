@@ -117,12 +117,12 @@ Sinks:
 
 Stalls and tests:
 
-- A change of a `*.*` subscription across many wide DDLs took 15.1 s, beside a timeout of 15. It was not timed again after that work was trimmed.
 - Seen once, among 1,560 DDLs of a table of 900 columns: a puller of 128 MiB reached 133.
+- Seen in history seed 10002: a status blamed a subscription's rate limit while its stream waited for a full puller. For legs that are refused it says only that the stream has yet to reach some pullers, though heartbeats name the memory.
+- `list` and the metrics can [miss an import](bugs/wait-returns-during-restore.md#after-a-restart) for a moment after a puller's start.
 - A convoy's leader waits for a follower with no deadline, in `isFollowed`. No stall could be made of it.
 - Sorters share memory and disk with no fairness.
 - Seen once: in `scan-stalls-quiet-shards.yaml` the plain stream [fell 14 s behind](bugs/pullers-fail-in-scan.md#a-run-that-failed-beside-the-fix), beginning before the scan.
-- A piece still waits for its consumer with a message in hand.
 - **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.
 - Seen: after etcd was wiped under running pullers, none had exited in 75 s, though rows stopped at 58.
 - Seen: each DDL that needs a scan cost about 1 s of a catch-up, so 40 took 46 s and not 6. With rows of 3 MB and a disk of 64 MiB, one stream was still catching up 100 s after the faults.
@@ -138,12 +138,16 @@ Widening in MySQL and MariaDB:
 - A virtual `ascii` or `utf8` column over a `utf8mb4` one has a `?` for what it lacks. A TiDB whose checks are switched off may show the text. Neither its rows nor its definitions say which it does, so only a real TiDB can settle this.
 - A widened column [gives way to other columns](bugs/widening-changes-which-collation-wins.md), but not to a `CAST(… AS CHAR)`, so a virtual column that compares the two may change its values. Seen: MySQL will not widen `a` in `concat(a, b) = cast(… as binary)` if `b` is `utf8mb4_general_ci`, and the row is refused.
 
+## Ruled out
+
+- A change of a `*.*` subscription across many wide DDLs once took 15.1 s, which was thought to be near its timeout. The command gives a change two minutes more than the usual 15 s. Across 678 DDLs of a table of 900 columns, two changes took 0.6 and 1.2 s, and one after a restart 4.9 s.
+- A piece waits for its consumer with a message in hand. By reading, that holds only its own stream's turn to send pages, and the message's memory. The port ends a call that sits on memory which another wants, as `memory.TestACallThatSitsOnItsClaimIsEndedOnlyWhenAnotherWaits` and `TestSlowReadersHoldUpNoQuickOne` show.
+
 ## Never tested
 
 - Real TiKV, real Kafka, and Kafka Connect.
 - A live backup that spans two folders of markers, and a bucket that is restored or replicated out of order.
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
 - The unit under systemd itself.
-- The history check fails if a sink leaves a table before it has made it, as in seed 98008.
 - The history check lets a peek open in any later import's edition, without asking that the import was outdated or had begun.
 - In the history check, a former owner of a sink that wakes after its destination was restored.

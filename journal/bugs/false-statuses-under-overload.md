@@ -18,7 +18,18 @@ One fix was built and dropped. It ignored an echo's delay if a late wake-up of t
 - A link is called over capacity only when changes pile up, so the false claim of seed 82001 would have stayed.
 - It changed the rates as well as the words. On a machine where one wake-up a second is 15 ms late, a full link's queue of 30 ms would have gone unseen, and bulk work would have grown until live changes were 300 ms late.
 
-Both follow from reading it; it was not played on limited links. Left to try: leave the rates alone, and name the link only if the kernel's own round trips show the queue too, since those do not wait for the puller's processor.
+Both follow from reading it; it was not played on limited links.
+
+**The kernel's round trips** do not wait for the puller's processor. So a second fix left the rates alone, and named a link only if the least smoothed round trip to the store's servers had shown half the target's queue in most steps. It was built and played on four busy cores:
+
+| Run | Steps in which the old rule names a link | In which the new one does |
+|---|---|---|
+| `links-shrink.yaml` at a quarter of its load | 215 | 215 |
+| Seeds 82001 to 82012, all at once | 44 | 43 |
+
+It hides no true overload, but the lab found no false claim in those runs, or in six more. So nothing shows that it helps, and it was left out. It would not mend the count of pullers either.
+
+The silent stall does come back when the seeds are that starved: `no_silent_stall` failed in one of six at once, and in five of twelve. Most had no reason in their last status, as when the lab's `describe` gets no answer in 2 s. In seed 82001 the lab also did not bear out "spare capacity on the inbound link". Neither was traced.
 
 **Test.** No test asserts a speed. These depend on a want of CPU: the first showed it on 14 cores of a full machine.
 

@@ -21,3 +21,6 @@ Etcd was lost at 377 s, and every subscription was recovered 6 s later. No promi
 
 A batched consumer has its session, and so its generation, once `Subscribe` has returned. The check now waits only for that, as it waits only for `Opened` with the others. Seeks, takeovers and the loss of etcd can therefore strike such a consumer before its first batch, which they never did.
 No limit or deadline was changed. The faults of seed 10002 now last about 100 s, and its failure of `delivered` was then [a bug of the pullers](waiting-streams-keep-each-other-out.md).
+
+Seed 98008 had once ended with no verdict, since placement did not answer. One way to that was an error within the loss of etcd. That now fails the run and ends its operators, and the record is still judged. With such an error planted, a short run gave its verdict.
+Our first try let the operators go on, and one of them panicked. There is still no verdict if the stand-in cannot tell the outcome of the writes at the end.

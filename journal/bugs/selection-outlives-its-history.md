@@ -24,3 +24,6 @@ We found no order of events in which the holds themselves lapse there:
 | Before it releases provisional holds or earlier terms | It has recorded a hold that covers them, and a successor first catches up to that record |
 | Before it places its term's hold | That hold has a name of its own, and the record is refused if the term has ended |
 | With a write to its hold on the way | A lower position then begins a new term |
+
+We also played it: five new clusters of two pullers, with 5 s of history, for 30 s each. Each had 11 to 14 overlapping pauses of up to 8 s, and an HTTP consumer of keys and one of tables that kept reconnecting. None got `OUT_OF_RANGE`.
+In a sixth the consumers acknowledged further than they had stored, and both got it, while their subscriptions were running. That fits what was seen, and is as the manual says.

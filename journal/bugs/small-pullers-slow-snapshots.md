@@ -21,10 +21,10 @@ The slots were not idle: in seed 76102's samples 1.8 tasks ran on average, and o
 Seed 70024 keeps 12 s of history, and splits had made 473 shards. Polls were waiting in nearly every sample, which leaves pages one slot of the two. Such a snapshot then needs about 10 s with the node to itself, and other lanes take turns with it.
 The first in line got to about two thirds, was outlived, was sought again and was first again. Three others of its size did not pass 7% in the last two minutes. The pages of each node were not counted, so that share of the slots is inferred.
 
-**Seed 10002 with `--extras all` is not only short of slots.** It broke `delivered` in both of two runs on eight cores, for 77 and 64 streams. The second shared them with other work, and we sampled it every 10 s.
-For about 50 s after the last fault, 140 to 380 pages were queued, and 25 to 85 were read a second. Then the queues emptied, with 29 of 56 subscriptions still scanning.
-Eleven waited for "memory for its messages" at one puller of 128 MiB, which used 1.55 of its two cores. Fifteen waited for their streams to reach a puller, and one puller had refused 1,583 requests for want of memory.
-No other order of snapshots would mend that, so none was tried. Left to trace: why those pullers sent 2.4 GB in about two minutes.
+**Seed 10002 with `--extras all` was not only short of slots.** It broke `delivered` in both of two runs on eight cores, for 77 and 64 streams. Its queues emptied with 29 of 56 subscriptions still scanning, which was [another bug](waiting-streams-keep-each-other-out.md).
+
+It is still slow on four cores. In the minute after the last fault, over 90% of them were busy, and about 11 more threads waited. A read of history took a median of 0.1 s, where the stand-in asks for 5 ms, and reads waited 1 to 5 s for a slot.
+The pullers' 11 MB for pages was held mostly by those waiting reads. With that bug fixed, the snapshots ended about 150 s after the last fault, and 120 s in seed 98008.
 
 **What the status says.** Nearly all said "waiting for scan slots". [Three kinds of wait were misnamed](late-snapshot-names-wrong-cause.md), which is fixed.
 The time that is left is still far too low, often 2 s for a wait of 30. The forecast spreads shards over the nodes that led them at acceptance, and gives pages every slot. The manual says so.
