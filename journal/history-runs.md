@@ -270,5 +270,7 @@ These had `--extras all` and four cores, some of the time beside builds and test
 | The same | With that bug's first fix | **Broke `delivered`** for 8 |
 | The same | With both | **Broke `delivered`** for one, [a consumer that keeps crashing](bugs/restarting-consumer-outgrows-the-disk.md). It got its first checkpoint once the others' snapshots were ending, made up 200 s in 85, and was still reading its snapshot at the deadline |
 | 98008 | `5a5e5ebd` | Passed, but was fresh only once the writers had stopped |
+| 10002 | Near `ec55cb94` | The same |
+| 3 and 9101, with the flags of `make test-faults` | The same | Both passed |
 
 No verdict had a wrong row. Seeds 41072 to 41104 had the same small pullers and a loss of etcd, but fewer streams, and were not played again.

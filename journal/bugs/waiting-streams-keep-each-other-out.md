@@ -18,7 +18,7 @@ We had blamed scan slots, and then CPU. Both are short in the first minute after
 |---|---|
 | Before | 78 |
 | With the first | 8 |
-| With both | 1, a consumer that keeps crashing. It had made up its debt, and was still reading its snapshot |
+| With both | 1, a consumer that keeps crashing. It had made up its debt, and was still reading its snapshot. A second run passed |
 
 **Cost.** The other puller then follows that slice too. When one place comes free, several legs may return for it, and those that do not get it lose about 2 s.
 If both of a slice's pullers are full, its legs still wait, and their heartbeats name the limit.
