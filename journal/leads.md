@@ -102,8 +102,6 @@ These come from the fixes' authors and from independent model-run tests. Each is
 
 Restores, imports and holds:
 
-- A collection while no puller runs is forgotten if PD is then restored. It harms a subscription only if its GC hold had lapsed too. TiDB also keeps its safepoint in `mysql.tidb`, as `tikv_gc_safe_point`, which would outlast PD. Reading that has not been tried, and the stand-in cannot play the fault.
-- A table that a restore renames by ingesting its definition [can still be missed](bugs/ingested-rename-brings-no-rows.md), if that is dated before the restore began, or the store has collected that time.
 - Seen: an unacknowledged change of rules counts as a clear of every table. So a seek or a change of parts then scans them all, or is refused if the subscription began with no snapshot and has had a rescan.
 - A PD that elects more often than every 75 s keeps a dead cluster listed, since each election renews etcd's leases. That only delays a claim.
 

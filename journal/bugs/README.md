@@ -43,6 +43,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
+- [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md) (partly fixed)
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 
 ### Consumers, takeovers and gateways
@@ -74,6 +75,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
+- [A table that a restore renamed into the rules came without its rows](ingested-rename-brings-no-rows.md) (partly fixed)
+- [A copy that goes by names is wrong if it resumes before a rename that it has applied](copy-by-name-resumes-behind-itself.md)
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 
 ### Security
@@ -224,7 +227,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A run of changes held history for ever](change-holds-history-for-ever.md)
 - [`resume` did not renew the hold of a subscription that was not paused](resume-does-not-renew-hold.md)
 - [A held subscription lost its history while its cluster was stopped](stopped-cluster-loses-held-history.md)
-- [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md)
 - [An update can slow an exact snapshot until it outlasts its hold](lowered-rate-outlasts-hold.md)
 
 ### What a copy is owed
@@ -283,7 +285,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A stream that waited for the definitions was said to have no consumer](held-stream-has-no-consumer.md)
 - [A consumer's copy that went by tables' names was wrong after a seek](copy-by-name-is-wrong-after-seek.md)
 - [After two seeks, a copy that went by names kept a dropped table's rows](two-seeks-keep-dropped-rows.md)
-- [A table that a restore renamed into the rules came without its rows](ingested-rename-brings-no-rows.md)
 
 ### Exports, imports and etcd
 

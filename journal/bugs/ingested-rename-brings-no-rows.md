@@ -9,8 +9,8 @@ A new table is not missed so, by reading: its rows count as filled, and that put
 
 **Fix.** At a restore's end, a follower reads the definitions as of its start and as of its end. Rows that were spared a scan get one if they have come under another name.
 
-**What it does not see.** A rename that is dated before the restore began, or any if the store has collected that time. Scanning every table in the second case would do so after each long restore. Names that are noted beside the witnesses would close both, and were not tried.
+**Open** for a rename that is dated before the restore began, or any if the store has collected that time. Scanning every table in the second case would do so after each long restore. Names that are noted beside the witnesses would close both, and were not tried.
 
 **Cost.** Two more reads of the definitions by each puller, for each restore. A table that an ordinary DDL renames or exchanges during a restore is scanned again at its end.
 
-**Test.** `tables.TestATableThatARestoreRenamesIntoTheRulesComesWithItsRows`.
+**Test.** `tables.TestATableThatARestoreRenamesIntoTheRulesComesWithItsRows`. The two `TestARestoresRenameIsSeenThough…` are expected to fail.

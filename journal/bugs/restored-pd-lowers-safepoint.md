@@ -8,6 +8,9 @@
 
 **Fix.** A catalog's heartbeat has the highest safepoint that it has seen, so [the witnesses](../witnesses.md) put that back with the rest of the ledger. Every process takes the higher of that and PD's, for its reads as well.
 
-**Cost.** None in calls. A collection that no puller saw, since none was running, is still forgotten.
+**Cost.** None in calls.
 
-**Test.** `catalog.TestARestoreOfPDBringsNoCollectedHistoryBack` and `tikv.TestSafepointIsNoLowerThanItWasRaisedTo`. The stand-in keeps its safepoint outside its etcd, so no test plays this with whole processes.
+**Open** for a collection that no puller saw, since none was running. It harms a subscription whose GC hold had lapsed too, or that is sought into that time.
+TiDB also keeps its safepoint in `mysql.tidb`, as `tikv_gc_safe_point`, which outlasts PD.
+
+**Test.** `catalog.TestARestoreOfPDBringsNoCollectedHistoryBack` and `tikv.TestSafepointIsNoLowerThanItWasRaisedTo`. The stand-in keeps its safepoint outside its etcd, so no test plays this with whole processes. `tables.TestACollectionWhileNoPullerRanOutlastsARestoreOfPD` sets up what the open case leaves, and is expected to fail.

@@ -12,14 +12,6 @@ Storing the position that the first seek had left was rejected: nothing holds it
 
 **Cost.** After a seek past a drop or a rename, a whole copy has no watermark until its stream has passed the time of the request. A second seek may scan the tables that were created in between.
 
-**Where a copy by name is still wrong.** It must resume exactly where it was. If it is ahead of that position, the list has the former names, and a swap is applied twice. The manual says to match by id, and copies that do are right in all these runs.
-
-| It is ahead after | Traced |
-|---|---|
-| A read whose position was neither stored nor acknowledged | By reading. No puller can know how far it came |
-| An import of a current export, for a consumer that stores no position | Seed 3, before the test left that out. The import takes the acknowledgement back |
-| A change of parts, where the parts share the copy | Seed 1, before the test left that out, failed just after one. It was not traced further |
-
-An import or a change of parts could rescan the renamed tables, as a seek does. That was not built. Every copy by id would get those rows too, and a current import promises to send none.
+A copy by name is [still wrong if it is ahead of its position](copy-by-name-resumes-behind-itself.md).
 
 **Tests.** The last steps of `tables.TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames`, and `TestCopiesByNameAreRightAfterRandomOperationsBehindDDLs`.

@@ -10,6 +10,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -198,5 +199,44 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 		succeed(name)
 		seek(0)
 		catchUp("seeks past a " + what + ", and a later one past a create")
+	}
+}
+
+func TestCopiesThatAreAheadOfTheirPositionAreRightAfterASwap(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	source := newSource(t, lab.store, *seed)
+	first, second := source.createFilled(), source.createFilled()
+	// Each has the copy apply the swap, and then resume from before it.
+	for number, way := range []struct {
+		name    string
+		parts   uint32
+		overrun func(o *operator) error
+	}{
+		{"an unacknowledged read", 1, func(o *operator) error {
+			o.stored, o.byEpoch = map[uint32][]byte{}, map[[2]uint64][]byte{} // It acknowledges nothing, and then loses these.
+			defer func() { o.stored, o.byEpoch = nil, nil }()
+			return o.read(0, source.now(), true, false)
+		}},
+		{"an import", 1, func(o *operator) error { return errors.Join(o.catchUp(), o.exportOrImport()) }},
+		{"a change of parts", 2, func(o *operator) error { return errors.Join(o.read(0, source.now(), true, true), o.divide(3, true)) }},
+	} {
+		t.Run(way.name, func(t *testing.T) {
+			o := newOperator(ctx, lab, source, number, way.parts, false)
+			o.placer = newPlacer()
+			check(t, o.catchUp())
+			check(t, o.exportOrImport())
+			first.name, second.name = second.name, first.name
+			source.commit()
+			check(t, way.overrun(o))
+			for part := range o.parts {
+				check(t, o.read(part, source.now(), true, true))
+			}
+			check(t, o.copy.compare(source, o.rules, nil))
+			check(t, o.placer["id"].compare(source, o.rules))
+			testtool.KnownIssue(t, "copy-by-name-resumes-behind-itself", o.placer.compare(source, o.rules))
+		})
 	}
 }

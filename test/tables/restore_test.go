@@ -2,7 +2,7 @@ package tables
 
 import (
 	"bufio"
-	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -20,6 +20,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/deliver/imports"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -47,14 +48,37 @@ func TestARestoreIsFollowedThoughEveryPullerRestartsUnderItsStreams(t *testing.T
 
 // The table has had its rows all along, and a puller that loads the definitions afterwards sees no DDL.
 func TestATableThatARestoreRenamesIntoTheRulesComesWithItsRows(t *testing.T) {
+	check(t, renameByRestore(t, func(im *importer, _ uint64) uint64 { return im.now() }))
+}
+
+func TestARestoresRenameIsSeenThoughItIsDatedEarlier(t *testing.T) {
+	testtool.KnownIssue(t, "ingested-rename-brings-no-rows", renameByRestore(t, func(_ *importer, earlyTS uint64) uint64 { return earlyTS }))
+}
+
+func TestARestoresRenameIsSeenThoughItsStartIsCollected(t *testing.T) {
+	testtool.KnownIssue(t, "ingested-rename-brings-no-rows", renameByRestore(t, func(im *importer, _ uint64) uint64 {
+		ts := im.now()
+		for _, name := range []string{"renamed", "idle"} {
+			im.awaitStatus(name, "be acknowledged", func(sub *fairfeedv1.Subscription) bool { return sub.CheckpointTs > ts })
+		}
+		must(im.store.GetPDClient().UpdateGCSafePoint(t.Context(), ts))
+		return ts
+	}))
+}
+
+// renameByRestore returns what is wrong with a copy after that. date is called during the restore, and chooses the new definition's timestamp.
+func renameByRestore(t *testing.T, date func(im *importer, earlyTS uint64) uint64) error {
 	im := startTiDB(t)
+	earlyTS := im.now()
+	im.killPullers(0, 1) // Their first look at the tables then finds busy.
+	im.startPullers(0, 1)
 	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "renamed", Tables: []string{"shop.renamed"}}).passes(im.now())
 	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "idle", Tables: []string{"shop.idle"}}).passes(im.now())
 	im.awaitWitnesses()
 	end := must(im.control.RegisterTask(t.Context(), "restore"))
 	im.awaitReason("idle", "/tidb/brie/import/restore/")
-	im.awaitOccupied()
-	rewrittenTS := im.now()
+	im.awaitRecord("a proof", func(r imports.Record) bool { return len(r.Occupied) > 0 })
+	rewrittenTS := date(im, earlyTS)
 	f.passes(im.now()).stop()
 	key, definition := definitionOf(busy, "renamed", "")
 	check(t, im.control.Ingest(t.Context(), rewrittenTS, map[string]string{key: definition}))
@@ -62,18 +86,24 @@ func TestATableThatARestoreRenamesIntoTheRulesComesWithItsRows(t *testing.T) {
 	im.startPullers(0, 1)
 	check(t, end())
 	f.start()
-	f.gets(busy, "renamed", 1)
+	f.passes(im.awaitRecord("the restore's end", func(r imports.Record) bool { return r.Until != 0 }).Until).stop()
+	if got := f.latest().text; got != "renamed\nrenamedmap[id:1]" {
+		return fmt.Errorf("the copy holds %q", got)
+	}
+	return nil
 }
 
-// awaitOccupied returns once a running task's record has the proof that it leaves some table's rows alone.
-func (im *importer) awaitOccupied() {
+// awaitRecord returns a task's record once that is in some state.
+func (im *importer) awaitRecord(what string, is func(imports.Record) bool) (r imports.Record) {
 	etcd := must(clientv3.NewFromURL(im.pd))
 	defer etcd.Close()
-	im.await("a proof", func() bool {
+	im.await(what, func() bool {
 		return slices.ContainsFunc(must(etcd.Get(im.Context(), "/", clientv3.WithPrefix())).Kvs, func(kv *mvccpb.KeyValue) bool {
-			return bytes.Contains(kv.Value, []byte(`"occupied"`))
+			r = imports.Record{}
+			return json.Unmarshal(kv.Value, &r) == nil && r.IsTask() && is(r)
 		})
 	})
+	return r
 }
 
 // At the restore's end only the index is scanned, since a label still holds the rows.
