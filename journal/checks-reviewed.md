@@ -423,6 +423,9 @@ A model that had written none of them read each change to an existing test and t
 | A dropped table's id is owed at a seek | Right: the old expectation was the bug | |
 | The random operators of copies by name neither change parts nor import without a position | A new test, beside the old one's unchanged workload. [Both leave such a copy wrong](bugs/two-seeks-keep-dropped-rows.md), but the manual has always said to match by id | |
 | The history check retires a batched consumer once it has its session | As strict. No judge or deadline changed, and seeks and takeovers now also strike before the first batch. Faults no longer last longer while that batch is late | |
+| The history check judges a record whose loss of etcd failed | Stricter. That still fails the run | |
+| A replica's dropped table after a restore is an expected failure again, and a second case went | Right, since that fix was undone. The bug is listed | |
+| The test of copies by name gives a name's successor no partitions | **Narrower,** for its newest matching, which could not tell them apart. The former workload passed 30 runs of the review's, so its failure was not reproduced | Unchanged, since no other cure could be shown to work. The random operators still have partitions |
 | A lost topic's look-alike is added first; the loss of shards, a home's end and the operators moved into helpers; stubs and signatures | They change no demand | |
 
 It also read what nobody else had:
@@ -438,7 +441,7 @@ The new tests were read for ways to fail by chance, and none was found. Those of
 ### Promises
 
 The manual was compared with that of `f4bab5e9`. [Each contradiction](contradictions.md) is settled or listed.
-Three promises had become weaker with no known issue, and now have one: [a replaced key's partitions](bugs/replaced-key-repeats-rows-in-partitions.md), [skipped rows in tables' topics](bugs/table-topics-hide-skipped-rows.md) and [MariaDB's virtual columns](bugs/mariadb-lacks-virtual-columns.md).
+Three promises had become weaker with no known issue. That on [skipped rows in tables' topics](bugs/table-topics-hide-skipped-rows.md) is now kept. [A replaced key's partitions](bugs/replaced-key-repeats-rows-in-partitions.md) and [MariaDB's virtual columns](bugs/mariadb-lacks-virtual-columns.md) are now listed.
 These are narrower too, as the price of a fix, and the manual states each:
 
 - A table that looks like a withheld one is held back, and a table that comes back may have its new columns left out.

@@ -56,7 +56,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 - [A topic's readers keep earlier rows that neither it nor the store shows](topics-readers-keep-unknown-rows.md)
 - [After a table's key is replaced, each partition has every row](replaced-key-repeats-rows-in-partitions.md)
-- [A table's topic does not tell of a skipped row](table-topics-hide-skipped-rows.md)
 - [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
 
 ### PostgreSQL, files and their readers
@@ -463,6 +462,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A table's topic did not tell of a skipped row](table-topics-hide-skipped-rows.md)
 - [Two webhooks own the same keys at one receiver, if its URL is written in two ways](one-receiver-has-two-urls.md)
 - [A webhook that had yet to acknowledge kept every new unnamed one out](new-webhook-blocks-all-keys.md)
 - [Two sinks that both found a topic empty wrote it in two encodings](two-encodings-in-an-empty-topic.md)

@@ -227,7 +227,9 @@ func (w *tableWriter) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64
 		ids := slices.DeleteFunc(slices.Sorted(maps.Keys(w.tables)), func(id int64) bool {
 			return w.register.tables[id].Topic == "" || !bounds.Overlaps(row.Range(id))
 		})
-		_, err := w.purge(ids, clearing{cleared: cleared, beforeTS: beforeTS})
-		return err
+		if _, err := w.purge(ids, clearing{cleared: cleared, beforeTS: beforeTS}); err != nil {
+			return err
+		}
+		return w.clearLeftOut(ids, cleared, beforeTS)
 	})
 }

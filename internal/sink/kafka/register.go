@@ -77,6 +77,7 @@ type tableEntry struct {
 	Inherited *bool      `json:"inherited,omitempty"`
 	Unseen    unseen     `json:"unseen,omitzero"`
 	Stranded  []stranded `json:"stranded,omitempty"`
+	LeftOut   leftOut    `json:"left_out,omitzero"`
 }
 
 func (w *tableWriter) readRegister() (failure error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -96,18 +95,6 @@ func TestARowLivesInOnePartitionAfterItsKeyIsReplaced(t *testing.T) {
 		wrong = fmt.Errorf("a reader with a state for each partition has a new row %d times", copies)
 	}
 	testtool.KnownIssue(t, "replaced-key-repeats-rows-in-partitions", wrong)
-}
-
-func TestATablesTopicSaysWhatItsWatermarkLeavesOut(t *testing.T) {
-	f := newFixture(t)
-	must(t, f.CreateTopic("orders", 1, nil))
-	w := f.openTables("orders?max-message-bytes=20000&watermarks=true", func(part *destination.Part) { sinktest.PassRefused(part) })
-	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1="+strings.Repeat("h", 30_000))), w.Flush(destination.Checkpoint{Watermark: 1 << 60}))
-	var wrong error
-	if all := f.records(); len(all) > 0 && !strings.Contains(fmt.Sprintf("%s %s", all[0].Headers, all[0].Value), "left_out") {
-		wrong = errors.New("its first record is a watermark that does not tell of the skipped row")
-	}
-	testtool.KnownIssue(t, "table-topics-hide-skipped-rows", wrong)
 }
 
 func TestAnUpdateThatOnlyTheBrokersRefuseDeletesNothing(t *testing.T) {

@@ -33,7 +33,7 @@ func (w *tableWriter) entryOf(c *change.Change) (int64, tableEntry) {
 
 // refuseRow remembers the former key of a row that is skipped. Where it cannot, it deletes that key, or readers would keep it for good.
 func (w *tableWriter) refuseRow(t *table, c *change.Change, previous, values []row.Value, reason error) (err error) {
-	if err := w.refuse(c, reason); err != nil || previous == nil || values == nil || w.eventsOnly {
+	if err := w.skip(c, reason); err != nil || previous == nil || values == nil || w.eventsOnly {
 		return err
 	}
 	s := stranded{StoreKey: bytes.Clone(c.Key), CommitTS: c.CommitTS, RecordKey: t.encoder.AppendKey(nil, c.Key, previous)}

@@ -155,7 +155,7 @@ func (w *tableWriter) write(c *change.Change) error {
 	}
 	if reason := t.encoder.CheckKey(previous); reason != nil {
 		// The delete would take another row. The key that mends it must still come.
-		if err := w.refuse(c, reason); err != nil || c.Op == fairfeedv1.Change_DELETE {
+		if err := w.skip(c, reason); err != nil || c.Op == fairfeedv1.Change_DELETE {
 			return err
 		}
 		previous = nil
@@ -176,7 +176,14 @@ func (w *tableWriter) write(c *change.Change) error {
 	case err != nil:
 		return err
 	}
-	return w.forgetStranded(t, c, values)
+	return w.noteWritten(t, c, values)
+}
+
+func (w *tableWriter) noteWritten(t *table, c *change.Change, values []row.Value) error {
+	if err := w.forgetStranded(t, c, values); err != nil {
+		return err
+	}
+	return w.forgetLeftOut(c)
 }
 
 // update writes a delete and an insert if the key has changed, or if the two rows do not fit in one record.
@@ -225,10 +232,12 @@ func (w *tableWriter) insert(c *change.Change) error {
 	if err != nil {
 		return err
 	}
-	if err := w.addWhole(w.appendInsert(w.group[:0], t, c, values)...); err != nil {
-		return w.refuseIfLarge(c, err)
+	if err := w.addWhole(w.appendInsert(w.group[:0], t, c, values)...); isTooLarge(err) {
+		return w.skip(c, err)
+	} else if err != nil {
+		return err
 	}
-	return w.forgetStranded(t, c, values) // Its transaction may have stranded a row since it was postponed.
+	return w.noteWritten(t, c, values) // Its transaction may have stranded a row since it was postponed.
 }
 
 // deleteAndInsert inserts nothing if values is nil. The delete makes do with the key's columns
@@ -327,6 +336,7 @@ func (w *tableWriter) Flush(checkpoint destination.Checkpoint) error {
 // addWatermarks includes the topics whose tables are gone, since a reader may hold their last rows back until one comes.
 func (w *tableWriter) addWatermarks() error {
 	key, value := w.protocol.Watermark(w.watermark, w.nowMillis)
+	leftOut := w.leftOutByTopic()
 	for name, topic := range w.topics {
 		if w.register.tablesIn[name] == 0 && w.register.vacated[name] == 0 {
 			continue
@@ -335,7 +345,11 @@ func (w *tableWriter) addWatermarks() error {
 			delete(w.register.vacated, name)
 		}
 		for partition := range int32(topic.allPartitions) {
-			if err := w.add(w.address(w.records.newRecord(key, value, watermarkOp, w.watermark), nil, name, partition)); err != nil {
+			record := w.address(w.records.newRecord(key, value, watermarkOp, w.watermark), nil, name, partition)
+			if leftOut[name] != nil {
+				record.Headers = append(slices.Clip(record.Headers), kgo.RecordHeader{Key: leftOutHeader, Value: leftOut[name]})
+			}
+			if err := w.add(record); err != nil {
 				return err
 			}
 		}
