@@ -16,7 +16,7 @@ A table's or a column's *aliases* are the names under which the rules have narro
 
 - Each alias has the timestamp of its DDL, and counts only from then. Otherwise a part that reconnected before a rename would see no difference at it, and not scan the table again.
 - The exception is the names that it had when the rules were set, which hold for all its past. Whoever wrote `!tax_id` meant that column. A copy that is behind such a rename is scanned again, since nothing says what the former rules knew.
-- Tracing a DDL twice gives the same aliases, and two lineages merge by union. So parts, peeks and seeks store theirs in any order. A stream stores what it has learned before it passes the DDL on. One that opens past the acknowledged position traces the gap first, since an import or a restore may have brought an older lineage. After a change, a create or a seek, that gap [begins where the lineage ends](bugs/swap-during-change-empties-table.md).
+- Tracing a DDL twice gives the same aliases, since each step goes only by [what was known by its time](bugs/reconnect-narrows-whole-table.md). And two lineages merge by union. So parts, peeks and seeks store theirs in any order. A stream stores what it has learned before it passes the DDL on. One that opens past the acknowledged position traces the gap first, since an import or a restore may have brought an older lineage. After a change, a create or a seek, that gap [begins where the lineage ends](bugs/swap-during-change-empties-table.md).
 - A list or a condition that a change writes for one table replaces what that table has inherited. It is remembered by the rule's hash. A timestamp would not do: a position can pass it before the change is heard, and the copy would miss its scan.
 
 ## Copies

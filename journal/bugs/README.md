@@ -734,6 +734,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [An earlier release's narrowed consumer read on after the upgrade](old-narrowed-consumer-is-not-refused.md)
 - [With tokens, no narrowed sink ever delivered](narrowed-sink-never-starts-with-tokens.md)
 - [A seek back narrowed a table that had come whole](seek-back-narrows-older-table.md)
+- [A reconnect put a table under another's condition](reconnect-narrows-whole-table.md)
+- [A change of rules stopped a stream that was behind a swap](change-stops-stream-behind-swap.md)
 - [A held table came without its rows once it was added](added-held-table-comes-without-rows.md)
 - [An excluded table came, without its rows, once a twin took a name that it had had](later-twin-releases-without-rows.md)
 - [`--add-table` also sent a held table that had once had that name](add-table-releases-former-namesake.md)

@@ -24,7 +24,7 @@ func (r *Rules) Accept(trail Trail, tables []string, former *Rules) error {
 	for _, table := range now {
 		v := r.of(table)
 		_, err := v.narrowed()
-		wasSent := formerTwins[twinKey(namesOf(table))] != 0 || r.lineage.hasHolds(table)
+		wasSent := formerTwins[twinKey(namesOf(table))] != 0 || r.lineage.hasHolds(table, r.ts)
 		if err := cmp.Or(err, r.suits(v), r.checkTwin(v, originals, former, wasSent)); err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ func InheritLineage(accepted, former []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.TracedTs, l.HighestId = 0, 0 // The new rules have yet to see those DDLs.
+	l.TracedTs, l.RetracedTs, l.HighestId = 0, 0, 0 // The new rules have yet to see those DDLs.
 	if former, err = l.encode(); err != nil {
 		return nil, err
 	}

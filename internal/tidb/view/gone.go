@@ -57,7 +57,7 @@ func (t *Tracer) depart(id int64) {
 	if last.GetShape() == "" {
 		return
 	}
-	t.departed.put(t.rules.ofLocked(sketch(last), t.ts))
+	t.departed.put(t.rules.ofLocked(sketch(last), min(last.SeenTs, t.ts))) // As it went, so that a stream which opens later has the same.
 	if f := t.departed.families[t.departed.keys[id]]; f != nil {
 		for other := range f.tables {
 			if other != id {

@@ -13,6 +13,9 @@ import (
 // isHold reports whether a table has the alias for being, or looking like, one that withholds something.
 func isHold(alias *catalogv1.Alias) bool { return len(alias.CopyOf) > 0 }
 
+// hasBy reports whether an alias counts at ts.
+func hasBy(alias *catalogv1.Alias, ts uint64) bool { return max(alias.SinceTs, alias.CarriedTs) <= ts }
+
 func namesIn(alias *catalogv1.Alias) [2]string { return [2]string{alias.Database, alias.Name} }
 
 // excludes reports whether a rule for tables leaves out the one of these very names.
@@ -41,9 +44,9 @@ func (r *Rules) hasEnded(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint
 			return false
 		}
 		isOfName := func(alias *catalogv1.Alias) bool {
-			return alias.SinceTs > excludedTS && alias.SinceTs <= ts && slices.Equal(alias.CopyOf, names[:])
+			return alias.SinceTs > excludedTS && hasBy(alias, ts) && slices.Equal(alias.CopyOf, names[:])
 		}
-		isTwins := excludedTS == 0 && hold.SinceTs < l.Twins[twinKey(names)]
+		isTwins := excludedTS == 0 && hold.SinceTs < l.twinUntil(names, ts)
 		return r.speaksFor(names) || !hold.Exchanged && (isTwins || slices.ContainsFunc(l.Tables[table.Id].Aliases, isOfName))
 	})
 }
@@ -51,7 +54,7 @@ func (r *Rules) hasEnded(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint
 // excludedSince returns when a table first had the excluded name for which it is held back, or 0 if it has only looked like that one by ts.
 func (r *Rules) excludedSince(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint64) uint64 {
 	for _, alias := range r.lineage.Tables[table.Id].Aliases {
-		if alias.ColumnId == 0 && !isHold(alias) && alias.SinceTs <= ts && namesIn(alias) == namesIn(hold) && r.excludes(namesIn(hold)) {
+		if alias.ColumnId == 0 && !isHold(alias) && hasBy(alias, ts) && namesIn(alias) == namesIn(hold) && r.excludes(namesIn(hold)) {
 			return alias.SinceTs
 		}
 	}
@@ -61,8 +64,8 @@ func (r *Rules) excludedSince(table *fairfeedv1.Table, hold *catalogv1.Alias, ts
 // hasSucceeded reports whether a table has taken the place of a hold's original by ts.
 func (r *Rules) hasSucceeded(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint64) bool {
 	isOriginals := func(names [2]string) bool { return slices.Equal(hold.CopyOf, names[:]) && !r.excludes(names) }
-	return hold.SinceTs <= ts && (isOriginals(namesOf(table)) || slices.ContainsFunc(r.lineage.Tables[table.Id].Aliases, func(alias *catalogv1.Alias) bool {
-		return alias.ColumnId == 0 && !isHold(alias) && alias.SinceTs <= ts && isOriginals(namesIn(alias))
+	return hasBy(hold, ts) && (isOriginals(namesOf(table)) || slices.ContainsFunc(r.lineage.Tables[table.Id].Aliases, func(alias *catalogv1.Alias) bool {
+		return alias.ColumnId == 0 && !isHold(alias) && hasBy(alias, ts) && isOriginals(namesIn(alias))
 	}))
 }
 
@@ -106,8 +109,11 @@ func (t *Tracer) suspect(table *fairfeedv1.Table) {
 	if t.ts <= t.settledTS && !t.transient[table.Id] { // Whoever set the rules could see it.
 		return
 	}
-	isEarlier := func(alias *catalogv1.Alias) bool { return alias.ColumnId == 0 && alias.SinceTs < t.ts }
-	if slices.ContainsFunc(t.rules.lineage.Tables[table.Id].GetAliases(), isEarlier) { // It is back, with its own rules and holds.
+	// It may be back, with its own rules and holds. Or this step has been traced before, and its first record stands.
+	isEarlier := func(alias *catalogv1.Alias) bool {
+		return alias.ColumnId == 0 && alias.CarriedTs <= t.ts && (alias.SinceTs < t.ts || alias.SinceTs == t.ts && t.settledTS < t.ts && t.ts <= t.rules.lineage.TracedTs)
+	}
+	if slices.ContainsFunc(t.rules.lineage.Tables[table.Id].GetAliases(), isEarlier) {
 		return
 	}
 	v := t.rules.ofLocked(table, 0)
@@ -120,7 +126,7 @@ func (t *Tracer) suspect(table *fairfeedv1.Table) {
 		if names := namesOf(original.table); original.isHeld() {
 			t.carryColumns(original.table, table, noneConverted)
 		} else {
-			t.borrow(original.table, table, names[:])
+			t.borrow(t.rules.ofLocked(original.table, t.ts), table, names[:])
 		}
 	}
 	if t.rules.ofLocked(table, t.ts).isHeld() {
@@ -134,7 +140,7 @@ func (t *Tracer) noteSentOriginals(table *fairfeedv1.Table) {
 		if other.Database != table.Database || !shapeOf(other).resembles(table) {
 			continue
 		}
-		if names := namesOf(other); t.rules.lineage.Twins[twinKey(names)] == 0 && !t.rules.speaksFor(names) && !t.rules.ofLocked(other, t.ts).isHeld() {
+		if names := namesOf(other); t.rules.lineage.twinUntil(names, t.ts) == 0 && !t.rules.speaksFor(names) && !t.rules.ofLocked(other, t.ts).isHeld() {
 			t.holdAs(table, other)
 		}
 	}
@@ -149,8 +155,8 @@ func (t *Tracer) shareHolds(holds []*catalogv1.Alias, to *fairfeedv1.Table, exch
 // exchange takes a table to which EXCHANGE PARTITION has brought rows of owner.
 // A whole table that becomes a partition is swapped in, as by a rename, unless it was a withheld partition itself.
 func (t *Tracer) exchange(owner, table *fairfeedv1.Table) {
-	t.borrow(owner, table, nil)
-	t.shareHolds(slices.DeleteFunc(t.rules.ofLocked(owner, t.ts-1).holds, func(hold *catalogv1.Alias) bool {
+	t.borrow(t.before(owner), table, nil)
+	t.shareHolds(slices.DeleteFunc(t.before(owner).holds, func(hold *catalogv1.Alias) bool {
 		return owner.Partitioning == nil && !hold.Exchanged
 	}), table, true)
 }
@@ -170,15 +176,17 @@ func (t *Tracer) succeed(c *fairfeedv1.TableChange, holder *fairfeedv1.Table) {
 	if wasOutside { // A column may have been renamed while it was not followed.
 		t.carryColumns(holder, c.After, 0)
 	}
-	wasSent := !t.rules.lineage.wasHeldUntil(holder, t.ts) && !t.rules.ofLocked(holder, t.ts-1).isHeld()
-	if t.rules.lineage.hasHolds(c.After) && wasSent && (wasOutside || shapeOf(holder).resembles(c.After)) {
-		t.borrow(holder, c.After, names[:])
+	wasSent := !t.rules.lineage.wasHeldUntil(holder, t.ts) && !t.before(holder).isHeld()
+	hadHolds := c.Before != nil && t.rules.lineage.hasHolds(c.Before, t.ts-1) || c.Before == nil && t.rules.lineage.hasHolds(c.After, t.ts)
+	if hadHolds && wasSent && (wasOutside || shapeOf(holder).resembles(c.After)) {
+		t.borrow(t.before(holder), c.After, names[:])
 		t.holdAsItself(c.After)
 	}
 }
 
-func (l *lineage) hasHolds(table *fairfeedv1.Table) bool {
-	return slices.ContainsFunc(l.Tables[table.Id].GetAliases(), isHold)
+// hasHolds reports whether a table has had any by ts, ended or not.
+func (l *lineage) hasHolds(table *fairfeedv1.Table, ts uint64) bool {
+	return slices.ContainsFunc(l.Tables[table.Id].GetAliases(), func(alias *catalogv1.Alias) bool { return isHold(alias) && hasBy(alias, ts) })
 }
 
 // transientBy returns the ids of a trail's tables that had come and gone by ts, and left no successor. It also returns the names in use at ts.

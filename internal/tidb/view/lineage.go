@@ -31,7 +31,7 @@ type lineage struct {
 }
 
 func decodeLineage(encoded []byte) (*lineage, error) {
-	l := &lineage{Lineage: &catalogv1.Lineage{Tables: make(map[int64]*catalogv1.TableLineage), Twins: make(map[string]uint64)}}
+	l := &lineage{Lineage: &catalogv1.Lineage{Tables: make(map[int64]*catalogv1.TableLineage), Twins: make(map[string]uint64), TwinsSince: make(map[string]uint64)}}
 	if len(encoded) == 0 {
 		return l, nil
 	}
@@ -45,7 +45,7 @@ func decodeLineage(encoded []byte) (*lineage, error) {
 func (l *lineage) encode() ([]byte, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	kept := &catalogv1.Lineage{RulesTs: l.RulesTs, BegunTs: l.BegunTs, TracedTs: l.TracedTs, HighestId: l.HighestId, Tables: maps.Clone(l.Tables), Awaited: l.Awaited, Twins: l.Twins}
+	kept := &catalogv1.Lineage{RulesTs: l.RulesTs, BegunTs: l.BegunTs, TracedTs: l.TracedTs, HighestId: l.HighestId, Tables: maps.Clone(l.Tables), Awaited: l.Awaited, Twins: l.Twins, TwinsSince: l.TwinsSince, RetracedTs: l.RetracedTs}
 	gone := l.gone()
 	for _, id := range gone[:max(len(gone)-keptGone, 0)] {
 		delete(kept.Tables, id)
@@ -76,6 +76,7 @@ func (l *lineage) add(id int64, alias *catalogv1.Alias) bool {
 	table := l.table(id)
 	for _, known := range table.Aliases {
 		same := known.ColumnId == alias.ColumnId && known.Database == alias.Database && known.Name == alias.Name && slices.Equal(known.CopyOf, alias.CopyOf)
+		same = same && (known.CarriedTs == alias.CarriedTs || known.SinceTs <= alias.SinceTs && hasBy(known, max(alias.SinceTs, alias.CarriedTs)))
 		if same && known.Exchanged == alias.Exchanged && known.Reused == alias.Reused && (len(known.ReplacedBy) == 0 || alias.SinceTs <= l.RulesTs || slices.Equal(known.ReplacedBy, alias.ReplacedBy)) {
 			older := alias.SinceTs < known.SinceTs
 			known.SinceTs = min(known.SinceTs, alias.SinceTs)
@@ -120,12 +121,20 @@ func MergeLineages(stored, traced []byte) ([]byte, error) {
 	if err := cmp.Or(storedErr, err); err != nil {
 		return nil, err
 	}
+	l.merge(other)
+	return l.encode()
+}
+
+func (l *lineage) merge(other *lineage) {
 	l.RulesTs, l.TracedTs, l.HighestId = cmp.Or(l.RulesTs, other.RulesTs), max(l.TracedTs, other.TracedTs), max(l.HighestId, other.HighestId)
-	l.BegunTs = cmp.Or(l.BegunTs, other.BegunTs)
+	l.BegunTs, l.RetracedTs = cmp.Or(l.BegunTs, other.BegunTs), min(cmp.Or(l.RetracedTs, other.RetracedTs), cmp.Or(other.RetracedTs, l.RetracedTs))
 	for name := range l.Awaited {
 		l.Awaited[name] = l.Awaited[name] || other.Awaited[name]
 	}
 	for name, until := range other.Twins {
+		if since := other.TwinsSince[name]; since != l.TwinsSince[name] && (l.Twins[name] == 0 || since < l.TwinsSince[name]) {
+			l.TwinsSince[name] = since
+		}
 		l.Twins[name] = min(cmp.Or(l.Twins[name], until), until)
 	}
 	for id, theirs := range other.Tables {
@@ -141,7 +150,6 @@ func MergeLineages(stored, traced []byte) ([]byte, error) {
 			ours.Shape = cmp.Or(ours.Shape, theirs.Shape)
 		}
 	}
-	return l.encode()
 }
 
 // Inherited names the tables and columns that are narrowed only because of another name than their own, and the tables that are held back.

@@ -33,25 +33,28 @@ func (l *lineage) addRename(id int64, rename *catalogv1.Rename) bool {
 // noteRename takes a table that gives up its name at this step.
 func (t *Tracer) noteRename(table *fairfeedv1.Table) {
 	l, names := t.rules.lineage, namesOf(table)
-	if withheldBefore(l.Tables[table.Id], t.ts) || t.vacated[names] {
+	if withheldBefore(l.Tables[table.Id], t.ts, t.ts) || t.vacated[names] {
 		t.vacated[names] = true
-		rename := &catalogv1.Rename{Ts: t.ts, Database: names[0], Name: names[1], Held: t.rules.ofLocked(table, t.ts-1).isHeld(), Excluded: t.rules.excludes(names)}
+		rename := &catalogv1.Rename{Ts: t.ts, Database: names[0], Name: names[1], Held: t.before(table).isHeld(), Excluded: t.rules.excludes(names)}
 		t.learned = l.addRename(table.Id, rename) || t.learned
 	}
 }
 
-func withheldBefore(table *catalogv1.TableLineage, ts uint64) bool {
+// withheldBefore asks of the table that has that id at now.
+func withheldBefore(table *catalogv1.TableLineage, ts, now uint64) bool {
 	return slices.ContainsFunc(table.GetAliases(), func(alias *catalogv1.Alias) bool {
-		return (isHold(alias) || alias.ColumnId != 0) && alias.SinceTs < ts
+		return (isHold(alias) || alias.ColumnId != 0) && alias.SinceTs < ts && hasBy(alias, now)
 	})
 }
 
-// vacated returns the names that tables are recorded to have given up.
-func (l *lineage) vacated() map[[2]string]bool {
+// vacated returns the names that tables are recorded to have given up by ts.
+func (l *lineage) vacated(ts uint64) map[[2]string]bool {
 	names := make(map[[2]string]bool)
 	for _, table := range l.Tables {
 		for _, rename := range table.Renames {
-			names[[2]string{rename.Database, rename.Name}] = true
+			if rename.Ts <= ts {
+				names[[2]string{rename.Database, rename.Name}] = true
+			}
 		}
 	}
 	return names
@@ -73,7 +76,7 @@ func (l *lineage) predecessor(table *fairfeedv1.Table, ts uint64) (last *catalog
 				continue
 			}
 			isLater := cmp.Or(cmp.Compare(rename.Ts, lastTS), cmp.Compare(other.Outline.GetId(), last.GetOutline().GetId())) > 0
-			if isLater && other.Outline != nil && withheldBefore(other, rename.Ts) && !isNamesake(table, other, before-i) {
+			if isLater && other.Outline != nil && withheldBefore(other, rename.Ts, ts) && !isNamesake(table, other, before-i) {
 				last, lastTS = other, rename.Ts
 			}
 		}
@@ -102,7 +105,11 @@ func (l *lineage) wasHeldUntil(table *fairfeedv1.Table, ts uint64) bool {
 func (l *lineage) staysHeldUntil(table *fairfeedv1.Table, ts uint64) uint64 {
 	renames := l.Tables[table.Id].GetRenames()
 	if i, _ := findRename(renames, max(ts, ts+1)); i < len(renames) {
-		if next := renames[i]; next.Held && !next.Excluded && namesOf(table) == [2]string{next.Database, next.Name} {
+		next := renames[i]
+		comesBetween := func(alias *catalogv1.Alias) bool {
+			return alias.Exchanged && !hasBy(alias, ts) && hasBy(alias, next.Ts-1)
+		}
+		if next.Held && !next.Excluded && namesOf(table) == [2]string{next.Database, next.Name} && !slices.ContainsFunc(l.Tables[table.Id].Aliases, comesBetween) {
 			return next.Ts
 		}
 	}
@@ -113,7 +120,7 @@ func (l *lineage) staysHeldUntil(table *fairfeedv1.Table, ts uint64) uint64 {
 func (l *lineage) sentNames(table *fairfeedv1.Table, hold *catalogv1.Alias, ts uint64) (all [][2]string) {
 	for _, rename := range l.Tables[table.Id].GetRenames() {
 		switch {
-		case rename.Ts <= hold.SinceTs || rename.Ts > ts:
+		case rename.Ts <= hold.SinceTs || max(rename.Ts, rename.CarriedTs) > ts:
 		case rename.Held:
 			all = nil
 		default:

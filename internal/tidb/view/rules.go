@@ -237,7 +237,7 @@ func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
 	reused := r.lineage.reusedIDs(table, min(ts, r.ts))
 	for _, alias := range r.lineage.Tables[table.Id].GetAliases() {
 		switch {
-		case alias.SinceTs > ts, alias.Reused, alias.SinceTs < reused[alias.ColumnId]:
+		case !hasBy(alias, ts), alias.Reused, alias.SinceTs < reused[alias.ColumnId]:
 		case alias.ColumnId != 0:
 			if v.columnAliases == nil {
 				v.columnAliases = make(map[int64][]string)

@@ -74,8 +74,9 @@ func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange, holders map[[2]stri
 	for _, id := range schema.PhysicalIDs(c.After) {
 		s.tables[id] = table
 	}
-	if !wasSent && c.Before != nil { // Its columns may have been renamed while it was held back.
-		before, wasSent = s.sentAt(ts-1, holders[namesOf(c.After)])
+	if holder := holders[namesOf(c.After)]; !wasSent && c.Before != nil && holder != nil { // Its columns may have been renamed while it was held back.
+		_, wasSent = s.sentAt(ts-1, holder)
+		before = s.rules.At(ts-1).asOf(holder, ts-1) // The holder's later names are not passed on.
 	}
 	if narrowed.After, err = after.narrowed(); wasSent {
 		err = cmp.Or(checkCrossings(before, after), err)

@@ -34,6 +34,8 @@ type Tracer struct {
 	// ts is that of the last step, and learned says that the lineage has gained by it.
 	start, ts      uint64
 	begun, learned bool
+	// carriedTS is ts while it follows a DDL, and 0 where nothing says when a table got its id.
+	carriedTS uint64
 	// Of the tables from before settledTS, only the transient are taken for copies.
 	settledTS uint64
 	transient map[int64]bool
@@ -61,6 +63,7 @@ func (t *Tracer) Take(step Step) (learned bool) {
 	if t.ts, t.begun = step.TS, true; step.TS == t.start {
 		t.begin(step.Changes)
 	} else {
+		t.carriedTS = step.TS
 		t.follow(step)
 	}
 	for _, c := range step.Changes {
@@ -75,7 +78,7 @@ func (t *Tracer) Take(step Step) (learned bool) {
 // begin makes up for the DDLs that no trail has had, as when their history is gone: it compares the tables with those last seen.
 func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 	l := t.rules.lineage
-	t.vacated = l.vacated()
+	t.vacated = l.vacated(t.ts)
 	byID, unknown := make(map[int64]*fairfeedv1.Table), make(map[[2]string]*fairfeedv1.Table)
 	for _, c := range created {
 		for _, partition := range c.After.GetPartitioning().GetPartitions() {
@@ -137,7 +140,7 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 		t.note(table)
 	}
 	if l.RulesTs <= t.ts && t.ts < l.BegunTs && t.rules.watched != nil { // Nothing says which were twins by then.
-		t.noteTwins()
+		t.noteTwins(0)
 	}
 }
 
@@ -188,7 +191,7 @@ func (t *Tracer) follow(step Step) {
 	}
 	// An excluded table may be made in order to replace one that is sent.
 	if t.ts > t.rules.lineage.RulesTs && slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool { return c.Before == nil && t.rules.excludes(namesOf(c.After)) }) {
-		t.noteTwins()
+		t.noteTwins(t.ts)
 	}
 }
 
@@ -237,41 +240,61 @@ func formerHolders(changes []*fairfeedv1.TableChange) map[[2]string]*fairfeedv1.
 func (t *Tracer) carry(from, to *fairfeedv1.Table, highestColumnID int64) {
 	l := t.rules.lineage
 	fresh := l.Tables[to.Id] == nil
-	for _, alias := range l.Tables[from.Id].GetAliases() {
+	for _, alias := range t.carried(from, to) {
 		if alias.ColumnId == 0 && fresh {
 			table := l.table(to.Id)
-			table.Aliases, t.learned = append(table.Aliases, proto.CloneOf(alias)), true
+			table.Aliases, t.learned = append(table.Aliases, alias), true
 		} else if alias.ColumnId == 0 {
 			t.add(to, alias)
 		}
 	}
 	for _, rename := range l.Tables[from.Id].GetRenames() {
-		t.learned = l.addRename(to.Id, rename) || t.learned
+		if from.Id != to.Id && max(rename.Ts, rename.CarriedTs) <= t.ts {
+			rename = proto.CloneOf(rename)
+			rename.CarriedTs = t.carriedTS
+			t.learned = l.addRename(to.Id, rename) || t.learned
+		}
 	}
 	t.carryColumns(from, to, highestColumnID)
 }
 
+// carried returns copies of the aliases that a table has by now, as another is to have them.
+func (t *Tracer) carried(from, to *fairfeedv1.Table) (aliases []*catalogv1.Alias) {
+	for _, alias := range t.rules.lineage.Tables[from.Id].GetAliases() {
+		if hasBy(alias, max(t.ts, t.rules.lineage.RulesTs)) {
+			if alias = proto.CloneOf(alias); from.Id != to.Id {
+				alias.CarriedTs = t.carriedTS
+			}
+			aliases = append(aliases, alias)
+		}
+	}
+	return aliases
+}
+
 func (t *Tracer) carryColumns(from, to *fairfeedv1.Table, highestColumnID int64) {
-	aliases := t.rules.lineage.Tables[from.Id].GetAliases()
+	aliases := t.carried(from, to)
 	for origin, column := range origins(from, to, highestColumnID) {
 		for _, alias := range aliases {
 			if alias.ColumnId == origin.Id {
-				t.add(to, &catalogv1.Alias{ColumnId: column.Id, Name: alias.Name, SinceTs: alias.SinceTs, Reused: alias.Reused})
+				t.add(to, &catalogv1.Alias{ColumnId: column.Id, Name: alias.Name, SinceTs: alias.SinceTs, CarriedTs: alias.CarriedTs, Reused: alias.Reused})
 			}
 		}
 	}
 }
 
 // borrow puts a table under the rules of another, from now on. With copyOf, it is held back until it has those names.
-func (t *Tracer) borrow(from, to *fairfeedv1.Table, copyOf []string) {
+func (t *Tracer) borrow(from view, to *fairfeedv1.Table, copyOf []string) {
 	own := t.rules.named(namesOf(to))
-	for _, alias := range append(t.rules.ofLocked(from, t.ts).aliases, t.aliasOf(from)) {
+	for _, alias := range append(from.aliases, t.aliasOf(from.table)) {
 		if !within(t.rules.named(namesIn(alias)), own) {
 			t.add(to, &catalogv1.Alias{Database: alias.Database, Name: alias.Name, SinceTs: t.ts, CopyOf: copyOf, ReplacedBy: alias.ReplacedBy})
 		}
 	}
-	t.carryColumns(from, to, noneConverted)
+	t.carryColumns(from.table, to, noneConverted)
 }
+
+// before returns a table as this step finds it. A step that is traced again must not build on what it taught the first time.
+func (t *Tracer) before(table *fairfeedv1.Table) view { return t.rules.ofLocked(table, t.ts-1) }
 
 func (t *Tracer) aliasOf(table *fairfeedv1.Table) *catalogv1.Alias {
 	names := namesOf(table)
@@ -296,7 +319,7 @@ func (t *Tracer) note(table *fairfeedv1.Table) {
 	if t.originals.put(v); !v.isHeld() {
 		t.noteAwaited(v)
 	}
-	if t.rules.lineage.hasHolds(table) || slices.ContainsFunc(t.rules.named(namesOf(table)), (*rule).picksTables) {
+	if t.rules.lineage.hasHolds(table, ts) || slices.ContainsFunc(t.rules.named(namesOf(table)), (*rule).picksTables) {
 		t.add(table, t.aliasOf(table))
 	}
 	leftOut, listed := v.leftOut(), v.keepsOnlyListed()
@@ -310,11 +333,24 @@ func (t *Tracer) note(table *fairfeedv1.Table) {
 
 // Retrace learns all that a trail says, in both directions, for the streams that will begin anywhere on it.
 func (r *Rules) Retrace(trail Trail) {
-	t := NewTracer(r, trail[0]().TS)
-	t.transient, t.lasting = transientBy(trail, t.settledTS)
-	for step := range trail.Steps() {
-		t.Take(step)
+	var transient map[int64]bool
+	var lasting map[[2]string]bool
+	if l, start := r.lineage, trail[0]().TS; l.RetracedTs == 0 || start < l.RetracedTs { // From a later start they would meet other originals.
+		transient, lasting = transientBy(trail, l.settledTS())
+		l.RetracedTs = start
 	}
+	for more := true; more; more = r.carryBack(trail) { // Or else the next to trace it would learn more than its streams know.
+		t := NewTracer(r, trail[0]().TS)
+		t.transient, t.lasting = transient, lasting
+		for step := range trail.Steps() {
+			t.Take(step)
+		}
+	}
+}
+
+// carryBack gives the earlier versions of tables the aliases that those have as the rules are set.
+func (r *Rules) carryBack(trail Trail) (learned bool) {
+	t := &Tracer{rules: r, ts: r.lineage.RulesTs}
 	r.lineage.mu.Lock()
 	defer r.lineage.mu.Unlock()
 	// displaced has, by the id of a table, the one whose name it took. An online schema change may have renamed a column on the way.
@@ -336,6 +372,7 @@ func (r *Rules) Retrace(trail Trail) {
 			}
 		}
 	}
+	return t.learned
 }
 
 // replace takes r to be set in the place of former, at the end of a trail. A new list or condition
@@ -345,7 +382,7 @@ func (r *Rules) replace(former *Rules, trail Trail) {
 	if former.Traced() && l.settledTS() != 0 { // What holds must not depend on how far its streams have come.
 		former.Retrace(trail)
 	}
-	l.RulesTs, l.HighestId = trail[len(trail)-1]().TS, 0 // The tables that are added now are not new.
+	l.RulesTs, l.RetracedTs, l.HighestId = trail[len(trail)-1]().TS, 0, 0 // The tables that are added now are not new.
 	r.holdExcluded(now, l.RulesTs)
 	r.Retrace(trail)
 	for _, table := range now {

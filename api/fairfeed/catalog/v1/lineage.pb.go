@@ -37,7 +37,11 @@ type Lineage struct {
 	// If the rules were stored with no lineage, when it began. A copy may have any earlier table whole.
 	BegunTs uint64 `protobuf:"varint,6,opt,name=begun_ts,json=begunTs,proto3" json:"begun_ts,omitempty"`
 	// The names of tables that were sent although they looked like copies. Each ends a look-alike's hold from before its timestamp.
-	Twins         map[string]uint64 `protobuf:"bytes,7,rep,name=twins,proto3" json:"twins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Twins map[string]uint64 `protobuf:"bytes,7,rep,name=twins,proto3" json:"twins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Of those names, the ones that a later table made twins' names, and when. They end no hold before then.
+	TwinsSince map[string]uint64 `protobuf:"bytes,8,rep,name=twins_since,json=twinsSince,proto3" json:"twins_since,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// From when on the tables that had gone before the rules were set have been judged, or 0.
+	RetracedTs    uint64 `protobuf:"varint,9,opt,name=retraced_ts,json=retracedTs,proto3" json:"retraced_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +123,20 @@ func (x *Lineage) GetTwins() map[string]uint64 {
 		return x.Twins
 	}
 	return nil
+}
+
+func (x *Lineage) GetTwinsSince() map[string]uint64 {
+	if x != nil {
+		return x.TwinsSince
+	}
+	return nil
+}
+
+func (x *Lineage) GetRetracedTs() uint64 {
+	if x != nil {
+		return x.RetracedTs
+	}
+	return 0
 }
 
 type TableLineage struct {
@@ -228,7 +246,9 @@ type Rename struct {
 	// The rules of that time did not send the table.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// They left out that very name.
-	Excluded      bool `protobuf:"varint,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	Excluded bool `protobuf:"varint,5,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	// As in Alias.
+	CarriedTs     uint64 `protobuf:"varint,7,opt,name=carried_ts,json=carriedTs,proto3" json:"carried_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +318,13 @@ func (x *Rename) GetExcluded() bool {
 	return false
 }
 
+func (x *Rename) GetCarriedTs() uint64 {
+	if x != nil {
+		return x.CarriedTs
+	}
+	return 0
+}
+
 // A name that a table or column has or had, or that of one which it may be a copy of.
 type Alias struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -313,7 +340,9 @@ type Alias struct {
 	// It is held back for having got a partition of that table.
 	Exchanged bool `protobuf:"varint,7,opt,name=exchanged,proto3" json:"exchanged,omitempty"`
 	// A new column of this name has the id of one that a flashback undid. That one's aliases do not count for it.
-	Reused        bool `protobuf:"varint,8,opt,name=reused,proto3" json:"reused,omitempty"`
+	Reused bool `protobuf:"varint,8,opt,name=reused,proto3" json:"reused,omitempty"`
+	// If a DDL brought it from another id, when. It does not count before then, for an exchange may give a table another's former id.
+	CarriedTs     uint64 `protobuf:"varint,9,opt,name=carried_ts,json=carriedTs,proto3" json:"carried_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,11 +433,18 @@ func (x *Alias) GetReused() bool {
 	return false
 }
 
+func (x *Alias) GetCarriedTs() uint64 {
+	if x != nil {
+		return x.CarriedTs
+	}
+	return 0
+}
+
 var File_fairfeed_catalog_v1_lineage_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/lineage.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x95\x04\n" +
+	"!fairfeed/catalog/v1/lineage.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xc4\x05\n" +
 	"\aLineage\x12\x19\n" +
 	"\brules_ts\x18\x01 \x01(\x04R\arulesTs\x12\x1b\n" +
 	"\ttraced_ts\x18\x02 \x01(\x04R\btracedTs\x12\x1d\n" +
@@ -417,7 +453,11 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\x06tables\x18\x04 \x03(\v2(.fairfeed.catalog.v1.Lineage.TablesEntryR\x06tables\x12C\n" +
 	"\aawaited\x18\x05 \x03(\v2).fairfeed.catalog.v1.Lineage.AwaitedEntryR\aawaited\x12\x19\n" +
 	"\bbegun_ts\x18\x06 \x01(\x04R\abegunTs\x12=\n" +
-	"\x05twins\x18\a \x03(\v2'.fairfeed.catalog.v1.Lineage.TwinsEntryR\x05twins\x1a\\\n" +
+	"\x05twins\x18\a \x03(\v2'.fairfeed.catalog.v1.Lineage.TwinsEntryR\x05twins\x12M\n" +
+	"\vtwins_since\x18\b \x03(\v2,.fairfeed.catalog.v1.Lineage.TwinsSinceEntryR\n" +
+	"twinsSince\x12\x1f\n" +
+	"\vretraced_ts\x18\t \x01(\x04R\n" +
+	"retracedTs\x1a\\\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x127\n" +
 	"\x05value\x18\x02 \x01(\v2!.fairfeed.catalog.v1.TableLineageR\x05value:\x028\x01\x1a:\n" +
@@ -427,6 +467,9 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\n" +
 	"TwinsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
+	"\x0fTwinsSinceEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x02\n" +
 	"\fTableLineage\x124\n" +
 	"\aaliases\x18\x01 \x03(\v2\x1a.fairfeed.catalog.v1.AliasR\aaliases\x12\x17\n" +
@@ -435,13 +478,15 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\x11highest_column_id\x18\x04 \x01(\x03R\x0fhighestColumnId\x12\x12\n" +
 	"\x04gone\x18\x05 \x01(\bR\x04gone\x125\n" +
 	"\arenames\x18\x06 \x03(\v2\x1b.fairfeed.catalog.v1.RenameR\arenames\x12\x14\n" +
-	"\x05shape\x18\a \x01(\tR\x05shape\"~\n" +
+	"\x05shape\x18\a \x01(\tR\x05shape\"\x9d\x01\n" +
 	"\x06Rename\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1a\n" +
-	"\bexcluded\x18\x05 \x01(\bR\bexcludedJ\x04\b\x06\x10\a\"\xdf\x01\n" +
+	"\bexcluded\x18\x05 \x01(\bR\bexcluded\x12\x1d\n" +
+	"\n" +
+	"carried_ts\x18\a \x01(\x04R\tcarriedTsJ\x04\b\x06\x10\a\"\xfe\x01\n" +
 	"\x05Alias\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\x03R\bcolumnId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -451,7 +496,9 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"replacedBy\x12\x17\n" +
 	"\acopy_of\x18\x06 \x03(\tR\x06copyOf\x12\x1c\n" +
 	"\texchanged\x18\a \x01(\bR\texchanged\x12\x16\n" +
-	"\x06reused\x18\b \x01(\bR\x06reusedB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
+	"\x06reused\x18\b \x01(\bR\x06reused\x12\x1d\n" +
+	"\n" +
+	"carried_ts\x18\t \x01(\x04R\tcarriedTsB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
 
 var (
 	file_fairfeed_catalog_v1_lineage_proto_rawDescOnce sync.Once
@@ -465,7 +512,7 @@ func file_fairfeed_catalog_v1_lineage_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_lineage_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fairfeed_catalog_v1_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fairfeed_catalog_v1_lineage_proto_goTypes = []any{
 	(*Lineage)(nil),      // 0: fairfeed.catalog.v1.Lineage
 	(*TableLineage)(nil), // 1: fairfeed.catalog.v1.TableLineage
@@ -474,21 +521,23 @@ var file_fairfeed_catalog_v1_lineage_proto_goTypes = []any{
 	nil,                  // 4: fairfeed.catalog.v1.Lineage.TablesEntry
 	nil,                  // 5: fairfeed.catalog.v1.Lineage.AwaitedEntry
 	nil,                  // 6: fairfeed.catalog.v1.Lineage.TwinsEntry
-	(*v1.Table)(nil),     // 7: fairfeed.v1.Table
+	nil,                  // 7: fairfeed.catalog.v1.Lineage.TwinsSinceEntry
+	(*v1.Table)(nil),     // 8: fairfeed.v1.Table
 }
 var file_fairfeed_catalog_v1_lineage_proto_depIdxs = []int32{
 	4, // 0: fairfeed.catalog.v1.Lineage.tables:type_name -> fairfeed.catalog.v1.Lineage.TablesEntry
 	5, // 1: fairfeed.catalog.v1.Lineage.awaited:type_name -> fairfeed.catalog.v1.Lineage.AwaitedEntry
 	6, // 2: fairfeed.catalog.v1.Lineage.twins:type_name -> fairfeed.catalog.v1.Lineage.TwinsEntry
-	3, // 3: fairfeed.catalog.v1.TableLineage.aliases:type_name -> fairfeed.catalog.v1.Alias
-	7, // 4: fairfeed.catalog.v1.TableLineage.outline:type_name -> fairfeed.v1.Table
-	2, // 5: fairfeed.catalog.v1.TableLineage.renames:type_name -> fairfeed.catalog.v1.Rename
-	1, // 6: fairfeed.catalog.v1.Lineage.TablesEntry.value:type_name -> fairfeed.catalog.v1.TableLineage
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 3: fairfeed.catalog.v1.Lineage.twins_since:type_name -> fairfeed.catalog.v1.Lineage.TwinsSinceEntry
+	3, // 4: fairfeed.catalog.v1.TableLineage.aliases:type_name -> fairfeed.catalog.v1.Alias
+	8, // 5: fairfeed.catalog.v1.TableLineage.outline:type_name -> fairfeed.v1.Table
+	2, // 6: fairfeed.catalog.v1.TableLineage.renames:type_name -> fairfeed.catalog.v1.Rename
+	1, // 7: fairfeed.catalog.v1.Lineage.TablesEntry.value:type_name -> fairfeed.catalog.v1.TableLineage
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_lineage_proto_init() }
@@ -502,7 +551,7 @@ func file_fairfeed_catalog_v1_lineage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_lineage_proto_rawDesc), len(file_fairfeed_catalog_v1_lineage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
