@@ -19,8 +19,17 @@ A seeded test then compared streams that open anywhere, and found these:
 | 6 | A departed original's rules as of the stream's opening | Parts judged a new table differently | As of its departure, and the first judgement stands |
 | 7 | For a table dropped before the rules were set, the originals at the start of whichever trail was traced | The comparison of rules could take it for held back while the stream listed it | It is judged once, with all that the trail says |
 
-A third wrong copy, after a seek and a `change`, left no record of its table. It may have been any of these.
+A third wrong copy, after a seek and a `change`, left no record of its table. A fourth came with those seven fixed: after a `change --add-table` of another table, one that had come whole was under a condition.
+The former rules share the lineage. So whatever a change learned of the past seemed to have held under them too, and it owed no rows. The test now checks that as well.
 
-**Fix.** As in the last column. The lineage has four more fields, and one that lacks them opens as before. Setting rules or seeking may pass over the trail once more.
+| | What a change learned | Now |
+|---|---|---|
+| 8 | The earlier names of a table that got a hold later. One of them then passed for its taking an original's place. By reading, this was the fourth | Names are recorded from the hold on |
+| 9 | An earlier id got the aliases of the table's present one, with their old times | They count from the time of the rules |
+| 10 | A new rule held a table back in the past, so that a swap gave it an old rule too | Such aliases are marked, and the former rules are also tried without them |
+
+For 10, a first attempt let the former rules' judgement of a look-alike stand. It mended none of the four seeds, since their holds came from the new rules.
+
+**Fix.** As in the last column. The lineage has five more fields, and one that lacks them opens as before. Setting rules or seeking may pass over the trail once more.
 
 **Tests.** `tables.TestAReconnectPutsNoTableUnderAnothersCondition` and `view.TestStreamsAgreeWhereverTheyOpen`.

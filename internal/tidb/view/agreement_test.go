@@ -19,6 +19,8 @@ type past struct {
 	tables []map[string]*fairfeedv1.Table
 	steps  []Step
 	lastID int64
+	// outside is a name that no rules follow, or empty.
+	outside string
 }
 
 var pastNames = strings.Fields("a b c d e f")
@@ -27,6 +29,9 @@ func newPast(seed uint64, length int) *past {
 	p, first := &past{Rand: rand.New(rand.NewPCG(seed, 0))}, make(map[string]*fairfeedv1.Table)
 	for _, name := range pastNames[:4] {
 		first[name] = p.create(name)
+	}
+	if seed%2 == 1 {
+		p.outside = pastNames[3]
 	}
 	p.tables, p.steps = append(p.tables, first), append(p.steps, Step{TS: 1})
 	for len(p.steps) < length {
@@ -100,7 +105,8 @@ func (p *past) inAnyOrder(changes ...*fairfeedv1.TableChange) []*fairfeedv1.Tabl
 // rules returns a text for parse. They spell the names that are in use at ts.
 func (p *past) rules(ts uint64) string {
 	var columns, where, tables []string
-	for _, name := range slices.Sorted(maps.Keys(p.tables[ts-1])) {
+	for _, table := range p.at(ts) {
+		name := table.Name
 		switch tables = append(tables, "shop."+name); p.IntN(6) {
 		case 0:
 			columns = append(columns, "shop."+name+": !s")
@@ -114,11 +120,29 @@ func (p *past) rules(ts uint64) string {
 }
 
 func (p *past) at(ts uint64) []*fairfeedv1.Table {
-	return slices.SortedFunc(maps.Values(p.tables[ts-1]), byID)
+	return slices.DeleteFunc(slices.SortedFunc(maps.Values(p.tables[ts-1]), byID), func(table *fairfeedv1.Table) bool { return table.Name == p.outside })
 }
 
 func (p *past) trail(from, to uint64) []Step {
-	return append([]Step{{TS: from, Changes: listing(p.at(from)...).Changes}}, p.steps[from:to]...)
+	trail := []Step{{TS: from, Changes: listing(p.at(from)...).Changes}}
+	ifFollowed := func(table *fairfeedv1.Table) *fairfeedv1.Table {
+		if table.GetName() == p.outside {
+			return nil
+		}
+		return table
+	}
+	for _, whole := range p.steps[from:to] {
+		step := Step{TS: whole.TS}
+		for _, c := range whole.Changes {
+			if before, after := ifFollowed(c.Before), ifFollowed(c.After); before != nil || after != nil {
+				step.Changes = append(step.Changes, &fairfeedv1.TableChange{Before: before, After: after, Snapshot: before != c.Before})
+			} else if c.Before != nil && c.After != nil && (c.Before.Id != c.After.Id || len(whole.Changes) > 1) {
+				step.Renumbered = append(step.Renumbered, c)
+			}
+		}
+		trail = append(trail, step)
+	}
+	return trail
 }
 
 func (p *past) String() (text string) {
@@ -165,6 +189,12 @@ func loaded(stored *Rules) *Rules {
 	return &rules
 }
 
+// seemsUnchanged judges as tables.Service.Compare does.
+func seemsUnchanged(former, present *Rules, table *fairfeedv1.Table) bool {
+	surely, _ := former.Sent(table)
+	return surely && !former.excludes(namesOf(table)) && present.Agree(former, table)
+}
+
 // A copy is made by many streams. If two of them differ on a table at some time, it gets rows by one view and changes by another.
 func TestStreamsAgreeWhereverTheyOpen(t *testing.T) {
 	const end = 16
@@ -173,7 +203,7 @@ func TestStreamsAgreeWhereverTheyOpen(t *testing.T) {
 		seeds[i] = i
 	}
 	// Each of the later seeds shows a cause that is rare.
-	for _, seed := range append(seeds, 940, 1112, 4191, 5479, 5623, 7585) {
+	for _, seed := range append(seeds, 940, 1112, 1209, 1435, 4191, 4907, 5612, 5623) {
 		p := newPast(uint64(seed), end)
 		start := p.between(1, end/3)
 		text := p.rules(start)
@@ -198,8 +228,16 @@ func TestStreamsAgreeWhereverTheyOpen(t *testing.T) {
 				if next.lineage = rules.lineage; !next.Traced() || next.Accept(TrailOf(p.trail(from, now)), nil, stored) != nil {
 					continue
 				}
+				former, had := stored.Beside(next), want
 				rules, stored, start, reached, want = next, loaded(next), from, now, p.follow(loaded(next), from, end)
 				log += fmt.Sprintf("; change to %s at %d, from %d", changed, now, from)
+				for ts := from; ts <= now; ts++ { // Compare begins at a part's position.
+					for _, table := range p.at(ts) {
+						if shows := want[ts][table.Id]; shows != "" && shows != had[ts][table.Id] && seemsUnchanged(former.At(ts), next.At(ts), table) {
+							t.Fatalf("seed %d: %s\nat %d no rows of %d are owed, although it shows %v, and showed %v%v", seed, log, ts, table.Id, want[ts], had[ts], p)
+						}
+					}
+				}
 			}
 			to := p.between(from, end)
 			got := p.follow(rules, from, to)

@@ -80,7 +80,7 @@ func (r *Rules) WithholdsRows(table *fairfeedv1.Table) bool {
 
 // Sent is Sends for former rules, which may or may not have known of the table's later names.
 func (r *Rules) Sent(table *fairfeedv1.Table) (surely, possibly bool) {
-	knowing, unknowing := r.Sends(table), !r.asOf(table, r.ts).isHeld()
+	knowing, unknowing := r.Sends(table), !r.unknowing(table).isHeld()
 	return knowing && unknowing, knowing || unknowing
 }
 

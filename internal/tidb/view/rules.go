@@ -17,6 +17,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/condition"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -288,10 +289,25 @@ func (l *lineage) reusedIDs(table *fairfeedv1.Table, ts uint64) (since map[int64
 	return since
 }
 
+// unknowing returns a table as former rules had it, if they knew neither its later names nor what a change has since learned of its past.
+func (r *Rules) unknowing(table *fairfeedv1.Table) view {
+	l, then := r.lineage, *r
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	known := &catalogv1.TableLineage{Renames: l.Tables[table.Id].GetRenames()}
+	for _, alias := range l.Tables[table.Id].GetAliases() {
+		if alias.ChangeTs == 0 || alias.ChangeTs < min(r.ts, l.RulesTs) {
+			known.Aliases = append(known.Aliases, alias)
+		}
+	}
+	then.lineage = &lineage{Lineage: &catalogv1.Lineage{RulesTs: l.RulesTs, Twins: l.Twins, TwinsSince: l.TwinsSince, Tables: map[int64]*catalogv1.TableLineage{table.Id: known}}}
+	return then.ofLocked(table, r.ts)
+}
+
 // Agree reports whether former rules gave table the same columns and rows. They may or may not have known of its later names.
 func (r *Rules) Agree(former *Rules, table *fairfeedv1.Table) bool {
 	ours := r.of(table)
-	return !slices.ContainsFunc([]view{former.of(table), former.asOf(table, r.ts)}, func(theirs view) bool {
+	return !slices.ContainsFunc([]view{former.of(table), former.At(r.ts).unknowing(table)}, func(theirs view) bool {
 		return !maps.EqualFunc(ours.leftOut(), theirs.leftOut(), func(_, _ string) bool { return true }) || !slices.Equal(ours.conditions(), theirs.conditions())
 	})
 }

@@ -34,13 +34,15 @@ type Tracer struct {
 	// ts is that of the last step, and learned says that the lineage has gained by it.
 	start, ts      uint64
 	begun, learned bool
-	// carriedTS is ts while it follows a DDL, and 0 where nothing says when a table got its id.
+	// carriedTS is ts, or 0 where nothing says when a table got its id.
 	carriedTS uint64
 	// Of the tables from before settledTS, only the transient are taken for copies.
 	settledTS uint64
 	transient map[int64]bool
 	// lasting has the names that tables have at settledTS.
 	lasting map[[2]string]bool
+	// changeTS is set while new rules go over what the former ones have followed.
+	changeTS uint64
 }
 
 // NewTracer returns one that awaits a trail that begins at start.
@@ -263,7 +265,7 @@ func (t *Tracer) carried(from, to *fairfeedv1.Table) (aliases []*catalogv1.Alias
 	for _, alias := range t.rules.lineage.Tables[from.Id].GetAliases() {
 		if hasBy(alias, max(t.ts, t.rules.lineage.RulesTs)) {
 			if alias = proto.CloneOf(alias); from.Id != to.Id {
-				alias.CarriedTs = t.carriedTS
+				alias.CarriedTs, alias.ChangeTs = t.carriedTS, max(alias.ChangeTs, t.changeTS)
 			}
 			aliases = append(aliases, alias)
 		}
@@ -276,7 +278,7 @@ func (t *Tracer) carryColumns(from, to *fairfeedv1.Table, highestColumnID int64)
 	for origin, column := range origins(from, to, highestColumnID) {
 		for _, alias := range aliases {
 			if alias.ColumnId == origin.Id {
-				t.add(to, &catalogv1.Alias{ColumnId: column.Id, Name: alias.Name, SinceTs: alias.SinceTs, CarriedTs: alias.CarriedTs, Reused: alias.Reused})
+				t.add(to, &catalogv1.Alias{ColumnId: column.Id, Name: alias.Name, SinceTs: alias.SinceTs, CarriedTs: alias.CarriedTs, ChangeTs: alias.ChangeTs, Reused: alias.Reused})
 			}
 		}
 	}
@@ -302,6 +304,7 @@ func (t *Tracer) aliasOf(table *fairfeedv1.Table) *catalogv1.Alias {
 }
 
 func (t *Tracer) add(table *fairfeedv1.Table, alias *catalogv1.Alias) {
+	alias.ChangeTs = max(alias.ChangeTs, t.changeTS)
 	t.learned = t.rules.lineage.add(table.Id, alias) || t.learned
 }
 
@@ -332,16 +335,18 @@ func (t *Tracer) note(table *fairfeedv1.Table) {
 }
 
 // Retrace learns all that a trail says, in both directions, for the streams that will begin anywhere on it.
-func (r *Rules) Retrace(trail Trail) {
+func (r *Rules) Retrace(trail Trail) { r.retrace(trail, 0) }
+
+func (r *Rules) retrace(trail Trail, changeTS uint64) {
 	var transient map[int64]bool
 	var lasting map[[2]string]bool
 	if l, start := r.lineage, trail[0]().TS; l.RetracedTs == 0 || start < l.RetracedTs { // From a later start they would meet other originals.
 		transient, lasting = transientBy(trail, l.settledTS())
 		l.RetracedTs = start
 	}
-	for more := true; more; more = r.carryBack(trail) { // Or else the next to trace it would learn more than its streams know.
+	for more := true; more; more = r.carryBack(trail, changeTS) { // Or else the next to trace it would learn more than its streams know.
 		t := NewTracer(r, trail[0]().TS)
-		t.transient, t.lasting = transient, lasting
+		t.transient, t.lasting, t.changeTS = transient, lasting, changeTS
 		for step := range trail.Steps() {
 			t.Take(step)
 		}
@@ -349,8 +354,8 @@ func (r *Rules) Retrace(trail Trail) {
 }
 
 // carryBack gives the earlier versions of tables the aliases that those have as the rules are set.
-func (r *Rules) carryBack(trail Trail) (learned bool) {
-	t := &Tracer{rules: r, ts: r.lineage.RulesTs}
+func (r *Rules) carryBack(trail Trail, changeTS uint64) (learned bool) {
+	t := &Tracer{rules: r, ts: r.lineage.RulesTs, carriedTS: r.lineage.RulesTs, changeTS: changeTS}
 	r.lineage.mu.Lock()
 	defer r.lineage.mu.Unlock()
 	// displaced has, by the id of a table, the one whose name it took. An online schema change may have renamed a column on the way.
@@ -379,12 +384,14 @@ func (r *Rules) carryBack(trail Trail) (learned bool) {
 // that names one table says what holds for it, so that it no longer inherits one.
 func (r *Rules) replace(former *Rules, trail Trail) {
 	l, now := r.lineage, present(trail)
+	var changeTS uint64
 	if former.Traced() && l.settledTS() != 0 { // What holds must not depend on how far its streams have come.
 		former.Retrace(trail)
+		changeTS = trail[len(trail)-1]().TS
 	}
 	l.RulesTs, l.RetracedTs, l.HighestId = trail[len(trail)-1]().TS, 0, 0 // The tables that are added now are not new.
 	r.holdExcluded(now, l.RulesTs)
-	r.Retrace(trail)
+	r.retrace(trail, changeTS)
 	for _, table := range now {
 		names := namesOf(table)
 		for _, own := range r.plain[names] {
