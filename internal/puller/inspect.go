@@ -76,16 +76,29 @@ func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) 
 	owned := view.Owned(p.config.Advertise)
 	listed := slices.DeleteFunc(slices.Clone(view.Layout.Slices), func(s *fairfeedv1.Slice) bool { return !slices.Contains(s.Pullers, p.config.Advertise) })
 	response.Slices = p.resolvedSlices(listed)
-	for _, name := range request.Subscriptions {
+	var err error
+	response.Subscriptions, err = reportEach(ctx, request.Subscriptions, func(name string) *peerv1.SubscriptionReport {
 		sub, err := p.catalog.Get(ctx, name)
 		if err != nil {
-			continue
+			return nil
 		}
-		if report := p.report(p.tables.Narrow(sub), owned, listed, int(request.Slowest)); len(report.Resolved)+len(report.Legs)+len(report.Relays) > 0 {
-			response.Subscriptions = append(response.Subscriptions, report)
+		return p.report(p.tables.Narrow(sub), owned, listed, int(request.Slowest))
+	})
+	return response, err
+}
+
+// reportEach leaves out the reports that say nothing. It stops once its caller has gone:
+// each report queues for the feed's mutex many times, and on a busy puller they would pile up there.
+func reportEach(ctx context.Context, names []string, report func(name string) *peerv1.SubscriptionReport) (reports []*peerv1.SubscriptionReport, _ error) {
+	for _, name := range names {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if r := report(name); len(r.GetResolved())+len(r.GetLegs())+len(r.GetRelays()) > 0 {
+			reports = append(reports, r)
 		}
 	}
-	return response, nil
+	return reports, nil
 }
 
 // resolvedSlices tells the coordinator whether this puller is ready to own each of them.

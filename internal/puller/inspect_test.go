@@ -1,6 +1,8 @@
 package puller
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -31,5 +33,20 @@ func TestASampleCountsTheSubscriptionsThatWantItsFirstKey(t *testing.T) {
 	}
 	if want := []uint32{1, 2, 3, 1, 2}; !slices.Equal(got, want) {
 		t.Errorf("readers are %v, want %v", got, want)
+	}
+}
+
+func TestAnInspectionStopsWhenItsCallerHasGone(t *testing.T) {
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	var asked []string
+	_, err := reportEach(ctx, []string{"a", "b", "c"}, func(name string) *peerv1.SubscriptionReport {
+		if asked = append(asked, name); name == "b" {
+			leave()
+		}
+		return nil
+	})
+	if !errors.Is(err, context.Canceled) || len(asked) != 2 {
+		t.Errorf("it reported on %v, and ended with %v", asked, err)
 	}
 }
