@@ -48,6 +48,14 @@ On 32 cores that ran nothing else. The host's wait is how long it kept the proce
 | `larkspur` | 53202 | `f4bab5e9` | 6 s | 0.57 s | None |
 | `larkspur` | 53202 | `27a604b1` | 445 s | 0.69 s | Excess lag, and rows' latency |
 
+A build with [a limit on probes](bugs/threefold-never-starts.md), which was then dropped, kept every promise of these on an idle machine:
+
+| Scenario | Seed | Host's wait | Lag p99 | Goals missed |
+|---|---|---|---|---|
+| `pullers-fail` | 53401 | 38 s | 3.6 s | None |
+| `larkspur` | 53402 | 2 s | 0.49 s | None |
+| `larkspur-tables` | 53403 | 5 s | 1.74 s | Lag, and go-live |
+
 ## What we guessed wrong
 
 - **That slowing the scan would be enough.** The scan's own goroutines took only about a tenth of the processors.

@@ -4,6 +4,30 @@
 
 **How it shows.** With 1.5 million shards, the subscriptions do not become live.
 
-**Open.** It is not traced, and may share its cause with [scans on pullers that lack CPU](scan-stalls-quiet-shards.md). It needs the whole machine, so that scenario is its only test.
+**Cause.** The load is beyond three pullers on one machine of 32 cores. In the first half minute the stand-in took 11 to 17 cores, the consumers up to 8 and each puller about 3, with 4 idle.
+Live changes alone took 2.6 to 2.9 cores of each puller, 72 to 92% of what it could get, which leaves no room for the catch-ups of a start. At 40 to 50 s `cluster status` said "Too small", and in the one that we kept whole it asked for five pullers.
+Of two runs, one was 148 s behind when the lab's process was killed, probably for want of memory, and the other was cut short at 100 s.
+
+**A cluster of this size that has fallen behind did not recover.** In [a variant](../scenarios/threefold-for-a-minute.yaml) the writes start at a third, rise to the whole for 50 s (60 s in the first run), and fall back. A third takes 1.5 cores of each puller.
+
+| Build | Host's wait | Lag when the writes fall | 60 to 65 s later |
+|---|---|---|---|
+| `1ed88b17` | 93 s | Not recorded | **112 s, and rising.** The lab was killed |
+| The same | 183 s | About 45 s | **103 s, and rising.** The lab was killed |
+| One probe asks the feed at a time, and inspections stop with their callers | 587 s | About 41 s | **106 s, and rising.** Every row that came was right |
+| Two probes at a time, inspections stop, and heartbeats do not wait for the feed | 4 s | 1 s | 1 s. Its longest lag was 2.7 s |
+
+The last run never fell behind, so it says nothing of those changes. It does show that a quiet machine can just carry the whole load, once it has started. In the others the lab's own memory may have slowed everything.
+
+What we saw in the runs that stayed behind:
+
+- **Everything queues for the feed's mutex.** Probes held it for 85% of the time that others waited. Dozens of inspections, whose callers had left after a second, waited there too, and over a hundred of the nodes' readers.
+- **So the status goes wrong.** From about 80 s on it often called all three pullers unreachable, and gave no verdict on their size. With the probes limited, it said "Too small" each time, though one or two still did not answer.
+- **Pullers take on each other's keys.** They came to follow up to 850,000 shards in place of 500,000, with 400,000 registrations queued. Readers probably leave a puller whose heartbeats wait for that mutex.
+
+**Partly fixed.** An inspection stops once its caller has gone. `puller.TestAnInspectionStopsWhenItsCallerHasGone` holds that; what it gains alone was not measured.
+
+**Open.** The limit on probes was dropped. It brought no recovery, and the one run of [a lost zone](slow-recovery-from-lost-zone.md#whole-runs-on-an-idle-machine) that had it failed.
+Left to try: heartbeats that do not wait for the feed, in a run that does fall behind; and a status that gives a puller's headroom without asking its feed.
 
 **Scenario.** `scenarios/threefold.yaml`. No small test can show this, since it takes 1.5 million shards.

@@ -1,9 +1,10 @@
-# As ../cases/gateway-beside-many-subscriptions.yaml, but the small subscriptions are busy too, and fill the puller's two cores.
+# As ../cases/gateway-beside-many-subscriptions.yaml, but the small subscriptions are busy too, and fill the puller's one core.
+# Control: it passes with --set pullers.cores=2, if the machine really has them.
 name: merged-stream-starves-first
 seed: 71
 duration_s: 28
 drain_s: 1
-wall_limit_s: 88
+wall_limit_s: 150
 store:
   nodes: 56
   shards: 100000
@@ -14,7 +15,7 @@ store:
   scan_slots_per_node: 6
   initial_setup_ms: 10
   catchup_setup_ms: 4
-pullers: {count: 1, cores: 2, memory_gib: 3, disk_gib: 3}
+pullers: {count: 1, cores: 1, memory_gib: 3, disk_gib: 3}
 writes:
   - {id: orders, range: [0, 3000], changes_per_s: 2000, zipf_s: 0.7, txn_rows: 4, txn_ms: 20}
   - {id: shops, range: [3000, 100000], changes_per_s: 30000, zipf_s: 0}
