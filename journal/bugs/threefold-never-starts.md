@@ -12,7 +12,7 @@ Of two runs, one was 148 s behind when the lab's process was killed, probably fo
 
 | Build | Host's wait | Lag when the writes fall | 60 to 65 s later |
 |---|---|---|---|
-| `1ed88b17` | 93 s | Not recorded | **112 s, and rising.** The lab was killed |
+| `4972d7fa` | 93 s | Not recorded | **112 s, and rising.** The lab was killed |
 | The same | 183 s | About 45 s | **103 s, and rising.** The lab was killed |
 | One probe asks the feed at a time, and inspections stop with their callers | 587 s | About 41 s | **106 s, and rising.** Every row that came was right |
 | Two probes at a time, inspections stop, and heartbeats do not wait for the feed | 4 s | 1 s | 1 s. Its longest lag was 2.7 s |
