@@ -749,6 +749,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [An excluded table is sent if it takes the name of a look-alike that was sent](excluded-table-takes-twins-name.md)
 - [A withheld table that is repartitioned outside the rules comes back whole](repartitioned-table-returns-whole.md)
 - [Withheld rows get out through an exchange with a table that is not followed](exchange-through-unfollowed-table-leaks.md)
+- [A shared staging table narrows or drops a table that is sent whole](shared-staging-table-narrows-whole-table.md)
 - [A swap of two tables during a change of rules empties one for good](swap-during-change-empties-table.md)
 - [A position has the primary key of a withheld row](position-has-withheld-key.md)
 - [A replay from before an exclusion sent the table's copies](replay-forgets-exclusion.md)

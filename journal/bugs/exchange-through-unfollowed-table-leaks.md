@@ -10,6 +10,6 @@
 
 Where the store has collected that history, a table that has become a partition is known by its id. A partition that has become a table is not, since a lineage keeps no ids of partitions. That is [a lead](../leads.md#tables).
 
-**Cost.** A staging table keeps the rules of the rows that it has had, and passes them on at its next exchange, as a followed one does. `describe` names the table that gets them.
+**Cost.** A staging table kept the rules of the rows that it had had, and passed them on at its next exchange. That was [a bug of its own](shared-staging-table-narrows-whole-table.md).
 
 **Test.** `tables.TestWhatIsWithheldStaysSo` (`staged`) and `view.TestATableThatBecameAPartitionInLostHistoryKeepsItsRules`.

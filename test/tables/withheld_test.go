@@ -196,7 +196,8 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.commit("ALTER TABLE loose RENAME COLUMN ssn TO tax; ALTER TABLE second RENAME COLUMN ssn TO tax; ALTER TABLE second EXCHANGE PARTITION p WITH TABLE loose; RENAME TABLE second TO history")
 			n.expect(`sub seek --force --snapshot --to now; consume`, row)
 			n.commit("RENAME TABLE history TO second; ALTER TABLE second EXCHANGE PARTITION p WITH TABLE loose; ALTER TABLE loose RENAME COLUMN tax TO ssn; ALTER TABLE archive EXCHANGE PARTITION p WITH TABLE loose")
-			n.expect(`consume`, row)
+			n.expect(`! consume`, `"archive": it may have got withheld rows of "staged"."users"`)
+			n.expect(`sub change --force --columns "$n.users: !ssn" --where "$n.users: tenant = 1" --columns "$n.archive: *, !ssn" --where "$n.archive: tenant = 1"; consume`, row)
 		},
 		"repartitioned": func(n narrowed) {
 			n.expect(`sub create --table $n.users --columns "$n.users: !ssn, !name"`)

@@ -19,6 +19,11 @@ func (r *Rules) Accept(trail Trail, tables []string, former *Rules) error {
 	r.replace(former, trail)
 	formerTwins := maps.Clone(r.lineage.Twins)
 	originals := r.settle(present(trail), r.lineage.RulesTs)
+	for _, table := range present(trail) {
+		if err := r.checkSure(r.of(table)); err != nil {
+			return err
+		}
+	}
 	now := slices.DeleteFunc(present(trail), func(table *fairfeedv1.Table) bool { return !r.Sends(table) })
 	doubts := &doubter{rules: r, former: former, originals: originals, members: make(map[*family][2][]view)}
 	for _, table := range now {

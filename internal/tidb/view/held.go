@@ -122,7 +122,7 @@ func (t *Tracer) suspect(table *fairfeedv1.Table) {
 		if t.originals.setsApart(v, original) {
 			continue
 		}
-		t.shareHolds(original.holds, table, false)
+		t.shareHolds(original.holds, table)
 		if names := namesOf(original.table); original.isHeld() {
 			t.carryColumns(original.table, table, noneConverted)
 		} else {
@@ -146,19 +146,10 @@ func (t *Tracer) noteSentOriginals(table *fairfeedv1.Table) {
 	}
 }
 
-func (t *Tracer) shareHolds(holds []*catalogv1.Alias, to *fairfeedv1.Table, exchanged bool) {
+func (t *Tracer) shareHolds(holds []*catalogv1.Alias, to *fairfeedv1.Table) {
 	for _, hold := range holds {
-		t.add(to, &catalogv1.Alias{Database: hold.Database, Name: hold.Name, SinceTs: t.ts, CopyOf: hold.CopyOf, ReplacedBy: hold.ReplacedBy, Exchanged: exchanged})
+		t.add(to, &catalogv1.Alias{Database: hold.Database, Name: hold.Name, SinceTs: t.ts, CopyOf: hold.CopyOf, ReplacedBy: hold.ReplacedBy})
 	}
-}
-
-// exchange takes a table to which EXCHANGE PARTITION has brought rows of owner.
-// A whole table that becomes a partition is swapped in, as by a rename, unless it was a withheld partition itself.
-func (t *Tracer) exchange(owner, table *fairfeedv1.Table) {
-	t.borrow(t.before(owner), table, nil)
-	t.shareHolds(slices.DeleteFunc(t.before(owner).holds, func(hold *catalogv1.Alias) bool {
-		return owner.Partitioning == nil && !hold.Exchanged
-	}), table, true)
 }
 
 // succeed gives a table the rules of the one whose place it takes. holder, unless nil, had its name until this step.
@@ -177,6 +168,9 @@ func (t *Tracer) succeed(c *fairfeedv1.TableChange, holder *fairfeedv1.Table) {
 		t.carryColumns(holder, c.After, 0)
 	}
 	wasSent := !t.rules.lineage.wasHeldUntil(holder, t.ts) && !t.before(holder).isHeld()
+	if wasSent && wasOutside {
+		t.doubtSuccessor(c.After, t.before(holder))
+	}
 	hadHolds := c.Before != nil && t.rules.lineage.hasHolds(c.Before, t.ts-1) || c.Before == nil && t.rules.lineage.hasHolds(c.After, t.ts)
 	if hadHolds && wasSent && (wasOutside || shapeOf(holder).resembles(c.After)) {
 		t.borrow(t.before(holder), c.After, names[:])

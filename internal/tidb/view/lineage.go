@@ -77,7 +77,7 @@ func (l *lineage) add(id int64, alias *catalogv1.Alias) bool {
 	for _, known := range table.Aliases {
 		same := known.ColumnId == alias.ColumnId && known.Database == alias.Database && known.Name == alias.Name && slices.Equal(known.CopyOf, alias.CopyOf)
 		same = same && (known.CarriedTs == alias.CarriedTs && known.ChangeTs == alias.ChangeTs || known.SinceTs <= alias.SinceTs && hasBy(known, max(alias.SinceTs, alias.CarriedTs)))
-		if same && known.Exchanged == alias.Exchanged && known.Reused == alias.Reused && (len(known.ReplacedBy) == 0 || alias.SinceTs <= l.RulesTs || slices.Equal(known.ReplacedBy, alias.ReplacedBy)) {
+		if same && known.Exchanged == alias.Exchanged && known.Reused == alias.Reused && known.Unsure == alias.Unsure && (len(known.ReplacedBy) == 0 || alias.Unsure || alias.SinceTs <= l.RulesTs || slices.Equal(known.ReplacedBy, alias.ReplacedBy)) {
 			older := alias.SinceTs < known.SinceTs
 			known.SinceTs = min(known.SinceTs, alias.SinceTs)
 			return older

@@ -3,6 +3,7 @@ package view
 import (
 	"slices"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -13,8 +14,13 @@ import (
 func (t *Tracer) renumber(c *fairfeedv1.TableChange) {
 	if last := t.rules.lineage.Tables[c.Before.Id]; last.GetOutline() != nil {
 		t.carry(last.Outline, c.Before, last.HighestColumnId)
-		t.carry(c.Before, c.After, 0)
+		t.carryIf(c.Before, c.After, 0, func(alias *catalogv1.Alias) bool { return !alias.Exchanged || mayKeepRows(c) })
 	}
+}
+
+// mayKeepRows takes a renumbering. A table without partitions has lost its rows by TRUNCATE or an exchange, but another may be repartitioned.
+func mayKeepRows(c *fairfeedv1.TableChange) bool {
+	return c.Before.Partitioning != nil || c.After.Partitioning != nil
 }
 
 // owners returns, by physical id, the tables whose rules go with their rows if a step exchanges those.
@@ -34,7 +40,7 @@ func (t *Tracer) noteOutside(c *fairfeedv1.TableChange, owners map[int64]*fairfe
 	nameless := &fairfeedv1.Table{Id: c.After.Id, Columns: c.After.Columns} // It comes back under another name, which may lack this one's rules.
 	for _, id := range schema.PhysicalIDs(c.After) {
 		if owner := owners[id]; owner != nil && owner != c.Before {
-			t.exchange(owner, nameless)
+			t.exchange(t.before(owner), nameless, nil)
 		}
 	}
 	t.noteOutline(c.After)

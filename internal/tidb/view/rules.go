@@ -50,7 +50,7 @@ type Rules struct {
 
 // rule has either columns or a condition.
 type rule struct {
-	text            string
+	text, body      string
 	hash            uint64
 	database, table filter.Pattern
 	kept, leftOut   names
@@ -160,7 +160,7 @@ func (r *rule) parse(ofColumns bool) (err error) {
 	default:
 		r.where, err = condition.Parse(rest)
 	}
-	if err != nil && rest == r.text && strings.ContainsAny(rest, ".:") {
+	if r.body = strings.TrimSpace(rest); err != nil && rest == r.text && strings.ContainsAny(rest, ".:") {
 		return fmt.Errorf("%w; to name a table, begin with DATABASE.TABLE and a colon", err)
 	}
 	return err

@@ -67,7 +67,7 @@ func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange, holders map[[2]stri
 		narrowed.Before, err = before.narrowed()
 	}
 	after, isSent := s.sentAt(ts, c.After)
-	if !isSent || err != nil {
+	if err = cmp.Or(err, s.rules.checkSure(after)); !isSent || err != nil {
 		return &fairfeedv1.TableChange{Before: narrowed.Before, Emptied: wasSent}, err
 	}
 	table := &followed{view: after}

@@ -85,7 +85,7 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 	for _, c := range created {
 		for _, partition := range c.After.GetPartitioning().GetPartitions() {
 			if last := l.Tables[partition.Id]; t.ts > l.TracedTs && last.GetOutline() != nil && !last.Gone { // That table was exchanged.
-				t.exchange(last.Outline, c.After)
+				t.exchange(t.before(last.Outline), c.After, nil)
 			}
 		}
 		if byID[c.After.Id] = c.After; len(l.Tables[c.After.Id].GetAliases()) == 0 && t.ts > l.TracedTs {
@@ -174,7 +174,7 @@ func (t *Tracer) follow(step Step) {
 		t.succeed(c, holders[namesOf(c.After)])
 		for _, id := range schema.PhysicalIDs(c.After) {
 			if owner := owners[id]; owner != nil && owner != c.Before {
-				t.exchange(owner, c.After)
+				t.exchange(t.before(owner), c.After, c.Before)
 			}
 		}
 	}
@@ -240,13 +240,19 @@ func formerHolders(changes []*fairfeedv1.TableChange) map[[2]string]*fairfeedv1.
 
 // carry gives a table the aliases of another version of it. See origins for highestColumnID.
 func (t *Tracer) carry(from, to *fairfeedv1.Table, highestColumnID int64) {
+	t.carryIf(from, to, highestColumnID, func(*catalogv1.Alias) bool { return true })
+}
+
+func (t *Tracer) carryIf(from, to *fairfeedv1.Table, highestColumnID int64, stays func(*catalogv1.Alias) bool) {
 	l := t.rules.lineage
 	fresh := l.Tables[to.Id] == nil
 	for _, alias := range t.carried(from, to) {
-		if alias.ColumnId == 0 && fresh {
+		switch {
+		case alias.ColumnId != 0 || !stays(alias):
+		case fresh:
 			table := l.table(to.Id)
 			table.Aliases, t.learned = append(table.Aliases, alias), true
-		} else if alias.ColumnId == 0 {
+		default:
 			t.add(to, alias)
 		}
 	}
@@ -393,15 +399,26 @@ func (r *Rules) replace(former *Rules, trail Trail) {
 	r.holdExcluded(now, l.RulesTs)
 	r.retrace(trail, changeTS)
 	for _, table := range now {
-		names := namesOf(table)
-		for _, own := range r.plain[names] {
-			if own.where == nil && own.kept.empty() || slices.ContainsFunc(former.plain[names], func(old *rule) bool { return old.text == own.text }) {
-				continue
+		r.replaceInherited(former, table, func(*catalogv1.Alias) bool { return true })
+	}
+	for step := range trail.Steps() { // A stream may have stopped at an earlier version.
+		for _, c := range step.Changes {
+			if c.After != nil {
+				r.replaceInherited(former, c.After, (*catalogv1.Alias).GetUnsure)
 			}
-			for _, alias := range l.Tables[table.Id].GetAliases() {
-				if alias.ColumnId == 0 && names != [2]string{alias.Database, alias.Name} && !slices.Contains(alias.ReplacedBy, own.hash) {
-					alias.ReplacedBy = append(alias.ReplacedBy, own.hash)
-				}
+		}
+	}
+}
+
+func (r *Rules) replaceInherited(former *Rules, table *fairfeedv1.Table, picks func(*catalogv1.Alias) bool) {
+	names := namesOf(table)
+	for _, own := range r.plain[names] {
+		if own.where == nil && own.kept.empty() || slices.ContainsFunc(former.plain[names], func(old *rule) bool { return old.text == own.text }) {
+			continue
+		}
+		for _, alias := range r.lineage.Tables[table.Id].GetAliases() {
+			if alias.ColumnId == 0 && picks(alias) && names != namesIn(alias) && !slices.Contains(alias.ReplacedBy, own.hash) {
+				alias.ReplacedBy = append(alias.ReplacedBy, own.hash)
 			}
 		}
 	}

@@ -337,12 +337,14 @@ type Alias struct {
 	ReplacedBy []uint64 `protobuf:"fixed64,5,rep,packed,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	// If the table is held back for it, the database and name of the excluded table that it was, or of the one that it looked like.
 	CopyOf []string `protobuf:"bytes,6,rep,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
-	// It is held back for having got a partition of that table.
+	// It came with rows that were exchanged.
 	Exchanged bool `protobuf:"varint,7,opt,name=exchanged,proto3" json:"exchanged,omitempty"`
 	// A new column of this name has the id of one that a flashback undid. That one's aliases do not count for it.
 	Reused bool `protobuf:"varint,8,opt,name=reused,proto3" json:"reused,omitempty"`
 	// If a DDL brought it from another id, when. It does not count before then, for an exchange may give a table another's former id.
 	CarriedTs uint64 `protobuf:"varint,9,opt,name=carried_ts,json=carriedTs,proto3" json:"carried_ts,omitempty"`
+	// The table was being sent, and may have got none of that one's rows. Streams stop at it until the rules say what holds.
+	Unsure bool `protobuf:"varint,10,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// If it was learned of the past as the rules were changed, their rules_ts. The former rules' streams did not know it.
 	ChangeTs      uint64 `protobuf:"varint,11,opt,name=change_ts,json=changeTs,proto3" json:"change_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -442,6 +444,13 @@ func (x *Alias) GetCarriedTs() uint64 {
 	return 0
 }
 
+func (x *Alias) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
 func (x *Alias) GetChangeTs() uint64 {
 	if x != nil {
 		return x.ChangeTs
@@ -495,7 +504,7 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1a\n" +
 	"\bexcluded\x18\x05 \x01(\bR\bexcluded\x12\x1d\n" +
 	"\n" +
-	"carried_ts\x18\a \x01(\x04R\tcarriedTsJ\x04\b\x06\x10\a\"\x9b\x02\n" +
+	"carried_ts\x18\a \x01(\x04R\tcarriedTsJ\x04\b\x06\x10\a\"\xb3\x02\n" +
 	"\x05Alias\x12\x1b\n" +
 	"\tcolumn_id\x18\x01 \x01(\x03R\bcolumnId\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -507,7 +516,9 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\texchanged\x18\a \x01(\bR\texchanged\x12\x16\n" +
 	"\x06reused\x18\b \x01(\bR\x06reused\x12\x1d\n" +
 	"\n" +
-	"carried_ts\x18\t \x01(\x04R\tcarriedTs\x12\x1b\n" +
+	"carried_ts\x18\t \x01(\x04R\tcarriedTs\x12\x16\n" +
+	"\x06unsure\x18\n" +
+	" \x01(\bR\x06unsure\x12\x1b\n" +
 	"\tchange_ts\x18\v \x01(\x04R\bchangeTsB@Z>github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1;catalogv1b\x06proto3"
 
 var (
