@@ -111,6 +111,9 @@ Sinks:
 - A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed. The manual promises that check only when a sink begins, and no stop would keep the brokers from dropping the tombstones that are there.
 - For [rows from before their topic](bugs/skipped-changes-hide-inherited-rows.md), a sink that returns to topics which it has left does not list those that went meanwhile. Nor does it know of a table that was added with `--changes-only` and scanned before it ran.
 - Seen once: a file sink's late uploads stay unlisted.
+- Seen once: after a replica's restore and a seek with a snapshot, a rename onto a leftover table stopped the sink. By reading, a table makes way only for a DDL that is repeated, and the error says to drop it.
+- In PostgreSQL, a table that was renamed into another schema after the backup takes its indexes' names with it to `fairfeed.leftover_…`. The sink's model of that table needs the same names there, so a second repeated rename may stop the sink.
+- Seen: 150 `CREATE TABLE`s took a replica 7.7 s, against 2.1 s on `f4bab5e9`. That was one run each, on busy cores, and with the [trace views](bugs/restore-and-seek-leave-dropped-table.md) that have since been undone.
 - The name of a partial index's condition was not checked against TiDB.
 
 Stalls and tests:
@@ -134,6 +137,7 @@ Widening in MySQL and MariaDB:
 - Seen once: in `TestConformance` a `create` printed "context canceled" within a second, though it had been accepted. A signal to the command would look so, and no shared context was found on that path. The next run passed.
 
 - A virtual `ascii` or `utf8` column over a `utf8mb4` one has a `?` for what it lacks. A TiDB whose checks are switched off may show the text. Neither its rows nor its definitions say which it does, so only a real TiDB can settle this.
+- Seen: `FIELD(widened, wider, …)` gives 1 where the stand-in's source and `f4bab5e9` give 2. MySQL 8.4 compares by the first argument's collation there, so a column that gives way changes the answer. It was left, since whether TiDB and MariaDB do as MySQL does was not checked.
 - A widened column [gives way to other columns](bugs/widening-changes-which-collation-wins.md), but not to a `CAST(… AS CHAR)`, so a virtual column that compares the two may change its values. Seen: MySQL will not widen `a` in `concat(a, b) = cast(… as binary)` if `b` is `utf8mb4_general_ci`, and the row is refused.
 
 ## Ruled out

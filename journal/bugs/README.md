@@ -833,6 +833,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A replica missed an emptying if the sink wrote both sample rows meanwhile](emptying-slips-past-samples.md)
 - [A replica did not notice a backup that was as new as its last acknowledgement](restore-past-acknowledgement-goes-unseen.md)
 - [A restore and a seek left a younger table in a replica](restore-and-seek-leave-younger-table.md)
+- [After a restore, a replica's sink moved a user's own table away](restore-moves-prepared-table.md)
+- [A renamed table came back from a dump without its key](renamed-table-restores-without-key.md)
 - [A DDL on a key stalled a PostgreSQL replica for good](new-key-wedges-postgres-replica.md)
 - [A widening changed how a virtual column compared two texts](widening-changes-which-collation-wins.md)
 - [A full MariaDB stopped a replica, or had valid rows skipped](full-mariadb-counts-as-refusal.md)

@@ -68,14 +68,51 @@ var restoreCases = map[string]func(*replica){
 		r.expectWhole("1:1")
 	},
 
-	"and if a seek goes past their creation": func(r *replica) {
+	"if a seek goes past their creation, they stop the sink until they are dropped": func(r *replica) {
 		t, other := r.plain(2, "t"), r.plain(1, "other")
 		r.load([]table{other})
 		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
 		r.seek(muchLater, other, t)
 		r.part.AckedTS = muchLater
+		sinktest.Stops(r, r.try(scan(muchLater, r.tables, t.put(2, 2))), "drop the table and `resume`")
+		r.expectNoWatermark()
+		r.expect(allRows, "1:1")
+		r.exec("DROP TABLE @.t")
 		r.deliver(scan(muchLater, r.tables, t.put(2, 2)))
 		r.expectWhole("2:2")
+	},
+
+	"a table that the user has prepared is taken for a snapshot": func(r *replica) {
+		t, other := r.plain(2, "t"), r.plain(1, "other")
+		r.load([]table{other})
+		r.restoreProgressAfter(at(20))
+		r.exec(plainTable + "; ALTER TABLE @.t ADD COLUMN mine integer DEFAULT 7")
+		r.seek(createdTS, other, t)
+		r.deliver(scan(muchLater, r.tables, t.put(2, 2)))
+		r.expectWhole("2:2:7")
+	},
+
+	"and again when its creation is repeated": func(r *replica) {
+		t := r.plain(2, "t")
+		r.load([]table{r.plain(1, "other")})
+		r.exec(plainTable + "; ALTER TABLE @.t ADD COLUMN mine integer DEFAULT 7")
+		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
+		r.exec("DELETE FROM @.t")
+		r.deliver(at(muchLater))
+		r.expectWhole("1:1:7")
+	},
+
+	"a table gets the key whose name its renamed self has kept": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("only PostgreSQL's indexes share their names among tables")
+		}
+		t := r.plain(1, "first")
+		r.load([]table{t}, t.put(1, 1))
+		r.restoreProgressAfter(at(20, t.put(2, 2)), ddl(21, t, t.renamed("second")), ddl(22, t.renamed("second"), t.renamed("t")))
+		r.exec("CREATE TABLE @.first (LIKE @.t); INSERT INTO @.first VALUES (1, 1)")
+		r.expectRescan(at(muchLater), 1)
+		r.deliver(scan(muchLater+1, []table{t.renamed("t")}, t.put(1, 1), t.put(2, 2)))
+		r.expectWhole("1:1 2:2")
 	},
 
 	"one that the source has dropped by then goes too": func(r *replica) {

@@ -90,3 +90,6 @@ func (c *conn) Hindrances(altered replica.Name, refusal error) (map[replica.Name
 	}
 	return drops, err
 }
+
+// Rekey is never due, since each table has its own names for indexes.
+func (dialect) Rekey(*replica.Table, string) []string { return nil }

@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -43,6 +44,18 @@ func (d dialect) indexName(t *replica.Table, index replica.Index) string {
 
 func (d dialect) AdoptIndex(t *replica.Table, index replica.Index, found string) []string {
 	return []string{"ALTER INDEX " + d.Quote(t.Database) + "." + d.Quote(found) + " RENAME TO " + d.indexName(t, index)}
+}
+
+func (d dialect) Rekey(t *replica.Table, spare string) []string {
+	i := slices.IndexFunc(t.Indexes, func(index replica.Index) bool { return index.Primary })
+	if i < 0 {
+		return nil
+	}
+	key := replica.Name{Database: t.Database, Table: d.IndexName(t, t.Indexes[i])}
+	return []string{"DO " + d.Text(fmt.Sprintf(`BEGIN
+		IF EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass(%[1]s) AND indrelid <> %[2]s) AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = %[2]s AND indisprimary) THEN
+			ALTER INDEX %[3]s RENAME TO %[4]s; %[5]s;
+		END IF; END`, d.Text(key.SQL(d)), d.regclass(t.Name), key.SQL(d), d.Quote(spare), d.createIndex(t, t.Indexes[i])))}
 }
 
 func (d dialect) createIndex(t *replica.Table, index replica.Index) string {

@@ -59,7 +59,7 @@ func (w *writer) makeRoom(name Name, left []Name) error {
 	if slices.ContainsFunc(left, func(n Name) bool { return strings.EqualFold(n.String(), name.String()) }) {
 		return nil
 	}
-	switch o, err := w.vacate(name, w.repeats()); {
+	switch o, err := w.vacate(name, false); {
 	case err != nil:
 		return err
 	case o.exists:
@@ -77,11 +77,10 @@ func (w *writer) getsOnlyChanges(source *fairfeedv1.Table) bool {
 // acquire creates a table, or takes the one that is there.
 func (w *writer) acquire(source *fairfeedv1.Table) error {
 	t := w.designFor(source, &Table{Serial: newSerial()}, false)
-	hadName := w.repeats()
-	if w.listed[source.Id] { // A seek may have gone past its creation.
-		hadName = w.progress.RestoredTS != 0 && w.reloads(source) && !w.adopts
+	o, err := w.occupantOf(t.Name)
+	if err == nil && o.exists && !w.listed[source.Id] && !w.adopts {
+		o, err = w.vacate(t.Name, true)
 	}
-	o, err := w.vacate(t.Name, hadName)
 	switch {
 	case err != nil:
 		return err

@@ -89,12 +89,15 @@ func (w *writer) settle() error {
 	if len(w.due)+len(w.cleared) == 0 {
 		return nil
 	}
+	due := slices.Sorted(maps.Keys(w.due))
 	if w.progress.RestoredTS != 0 { // The watermark that came back with it may not be the tables'.
 		if err := w.lead.commit(w.progress, 0); err != nil {
 			return err
 		}
+		if err := w.rekey(due); err != nil {
+			return err
+		}
 	}
-	due := slices.Sorted(maps.Keys(w.due))
 	for _, id := range due { // Nothing is destroyed for a state that is out of reach.
 		if t, source := w.owned[id], w.wanted[id]; t != nil && source != nil && !w.missing[t.Serial] {
 			a, err := w.plan(t, source)

@@ -104,6 +104,8 @@ type Dialect interface {
 	IndexName(*Table, Index) string
 	// AdoptIndex gives that name to an index which others have made. No statement commits by itself.
 	AdoptIndex(t *Table, index Index, found string) []string
+	// Rekey adds a table's primary key if it has none and another table's index has that name. That one is renamed to spare.
+	Rekey(t *Table, spare string) []string
 	// Stored returns Column.Generated for one of the source's expressions, and Partition
 	// divides a table as the source's is divided. Each returns nothing if the server cannot.
 	Stored(expression string) string

@@ -72,15 +72,30 @@ func (w *writer) notRestored(name Name, why error) error {
 	return destination.Permanentf("the sink's progress was restored, and %s may not have been: %w; restore that too and `resume`, or drop it and %s", name, why, w.reloadRemedy())
 }
 
-// repeats reports whether a restore has the sink repeat the DDL that is due.
-func (w *writer) repeats() bool { return w.schemaTS <= w.progress.RestoredTS }
+// rekey gives tables the primary keys that a restore could not, since younger tables had kept their names.
+func (w *writer) rekey(due []int64) error {
+	for _, id := range due {
+		if t := w.owned[id]; t != nil && w.wanted[id] != nil && !w.missing[t.Serial] {
+			if err := w.lead.exec(w.conn.Rekey(t, "_fairfeed_"+newSerial())...); err != nil {
+				return w.explainDDL(t.Name, err)
+			}
+		}
+	}
+	return w.lead.commit(w.progress, 0)
+}
 
-// vacate is occupantOf for a name that the stream gives a table. If the sink may have had that name before a restore,
-// a table that nobody owns is left over from that time. Nothing proves that, so it is only moved away.
-func (w *writer) vacate(name Name, hadName bool) (occupant, error) {
+// vacate is occupantOf for a name that a DDL gives a table. The sink has had that name before if a restore has it repeat this
+// step. A table that nobody owns is then left over from that time, unless the step would take it: it may be the one that the user
+// had prepared. Nothing proves that it is left over, so it is only moved away.
+func (w *writer) vacate(name Name, takesEmpty bool) (occupant, error) {
 	o, err := w.occupantOf(name)
-	if err != nil || !o.exists || o.table != nil || !hadName {
+	if err != nil || !o.exists || o.table != nil || w.schemaTS > w.progress.RestoredTS {
 		return o, err
+	}
+	if takesEmpty {
+		if filled, err := hasRows(w.conn, name); err != nil || !filled {
+			return o, err
+		}
 	}
 	serial := newSerial()
 	aside, kept := Name{name.Database, "_fairfeed_" + serial}, Name{ownDatabase, w.conn.Fit(fmt.Sprintf("leftover_%.30s_%s", name.Table, serial))}
