@@ -10,6 +10,6 @@
 
 **What it costs.** A younger table that is not moved stops the sink if it has rows after a seek, or if later DDLs have altered it. The error says to drop it.
 
-**What is left.** By reading, a table is still moved if the backup has the user's rows in it, the user then emptied or dropped it, and a DDL gave the sink its name. So is one that the user prepared after the backup and the sink has filled, as the manual says of younger tables. Their rows stay in the leftover.
+**What is left.** By reading, a table is still moved if the backup has the user's rows in it, the user then emptied or dropped it, and a DDL gave the sink its name. So is one that the user prepared after the backup and the sink has filled, as the manual says of younger tables. Their rows stay in the leftover. An empty younger table that is taken keeps any columns of its own, even if a repeated rename then gives it another name.
 
 **Test.** `TestRules`, the group "restores": "a table that the user has prepared is taken for a snapshot", "and again when its creation is repeated", and "if a seek goes past their creation, they stop the sink until they are dropped".

@@ -102,6 +102,19 @@ var restoreCases = map[string]func(*replica){
 		r.expectWhole("1:1:7")
 	},
 
+	"an empty one that is ahead of its creation stops the sink until it is dropped": func(r *replica) {
+		t, other := r.plain(2, "t"), r.plain(1, "other")
+		r.load([]table{other})
+		wide := t.with(number("m"))
+		r.restoreProgressAfter(ddl(20, table{}, t), ddl(22, t, wide))
+		sinktest.Stops(r, r.try(), "or drop it and run")
+		r.expectNoWatermark()
+		r.exec("DROP TABLE @.t")
+		r.seek(muchLater, other, wide)
+		r.deliver(scan(muchLater, r.tables, wide.put(2, 2, 2)))
+		r.expectWhole("2:2:2")
+	},
+
 	"a table gets the key whose name its renamed self has kept": func(r *replica) {
 		if r.kind != postgreSQL {
 			r.Skip("only PostgreSQL's indexes share their names among tables")
