@@ -411,7 +411,7 @@ The new tests of processes and timing were read for ways to fail by chance. One 
 
 ## Since `f3b870c3`
 
-A model that had written none of them read each change to an existing test and to the lab. The stand-in, the scenarios and the history check's judges were unchanged. It planted no faults.
+A model that had written none of them read each change to an existing test, to the lab and to the scenarios, up to `1387661c`. The stand-in and the history check's judges were unchanged. It planted no faults, and nobody has read its own tests.
 
 | Change | Verdict | Now |
 |---|---|---|
@@ -421,11 +421,15 @@ A model that had written none of them read each change to an existing test and t
 | The deletes of rows whose key is withheld became a stop | The promise changed, since such a delete would send the key. The test follows the remedy, and still finds no withheld value | |
 | A stub of lost history answers the request for skipped changes with none | Right. That request has its own test | |
 | A dropped table's id is owed at a seek | Right: the old expectation was the bug | |
-| The random operators of copies by name neither change parts nor import without a position | A new test, beside the old one's unchanged workload. [Both leave such a copy wrong](bugs/two-seeks-keep-dropped-rows.md), but the manual has always said to match by id | |
+| The random operators of copies by name neither change parts nor import without a position | A new test, beside the old one's unchanged workload. [Both leave such a copy wrong](bugs/copy-by-name-resumes-behind-itself.md), which has an expected failure | |
 | The history check retires a batched consumer once it has its session | As strict. No judge or deadline changed, and seeks and takeovers now also strike before the first batch. Faults no longer last longer while that batch is late | |
 | The history check judges a record whose loss of etcd failed | Stricter. That still fails the run | |
 | A replica's dropped table after a restore is an expected failure again, and a second case went | Right, since that fix was undone. The bug is listed | |
 | The test of copies by name gives a name's successor no partitions | **Narrower,** for its newest matching, which could not tell them apart. The former workload passed 30 runs of the review's, so its failure was not reproduced | Unchanged, since no other cure could be shown to work. The random operators still have partitions |
+| An exchange through a staging table now stops its stream, where a test had it go on under inherited rules | **Narrower,** as the manual now is. The old way could narrow a table that was whole. The test demands the stop and its remedy | |
+| A younger table after a restore and a seek stops its replica, where a test had it made anew | **Narrower,** since moving it could take a user's table. The known issues say so | |
+| The model of streams that must agree has other histories, and lost its rare seeds 5479 and 7585 | It demands more. With the new histories those numbers show nothing, and its author chose four others. That they show the same causes was not checked | |
+| The scenario of the merged stream has one core, and a wall limit of 150 s in place of 88 | Harsher, so that it shows its bug. Its bounds on lag are unchanged, and no test runs it | |
 | A lost topic's look-alike is added first; the loss of shards, a home's end and the operators moved into helpers; stubs and signatures | They change no demand | |
 
 It also read what nobody else had:
@@ -436,7 +440,7 @@ It also read what nobody else had:
 | The excuse for seed 14 | **It stands, and is narrow.** It excused no column in the default seed, one in seed 14 and three in seed 5. The model works out the doubt by itself, and judges such a column's values if it comes. It demands neither that the column stays out nor that `describe` names it. The first is left to `view`'s tests. The promise is narrower than at `f4bab5e9`: a column that is no secret can stay out until it is listed |
 | An independent checker of upgrades, outside this repository, counts a Kafka row once if several partitions have it with the same key and values | **Needed, but kinder than it need be.** The old rule failed what the manual allows after a key is replaced. The new one applies to every table, so it misses a key that moves to another partition and leaves its row behind, until that row changes. It should allow one partition, or all of them after a change of key. `kafka.TestEveryPartitionEndsWithARowsLastValuesWhateverItsKeys` demands just that |
 
-The new tests were read for ways to fail by chance, and none was found. Those of processes and servers were repeated 4 to 9 times, and most others 10 to 40 times, on busy cores. None failed.
+The new tests were read for ways to fail by chance, and none was found. Most of those of processes and servers were repeated 3 to 12 times, and many others 10 to 40 times, on busy cores. None failed.
 
 ### Promises
 
@@ -445,6 +449,7 @@ Three promises had become weaker with no known issue. That on [skipped rows in t
 These are narrower too, as the price of a fix, and the manual states each:
 
 - A table that looks like a withheld one is held back, and a table that comes back may have its new columns left out.
+- An exchange that may bring withheld rows by way of a third table stops the stream.
 - TiDB's definitions must fit half of a puller's memory.
 - A Kafka key that could merge two rows is refused, and so is a replica's.
 - A replica's index that could be too long is cut short and not unique, and its DDLs wait for readers of the watermark.
