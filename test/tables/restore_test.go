@@ -48,15 +48,15 @@ func TestARestoreIsFollowedThoughEveryPullerRestartsUnderItsStreams(t *testing.T
 
 // The table has had its rows all along, and a puller that loads the definitions afterwards sees no DDL.
 func TestATableThatARestoreRenamesIntoTheRulesComesWithItsRows(t *testing.T) {
-	check(t, renameByRestore(t, func(im *importer, _ uint64) uint64 { return im.now() }))
+	check(t, renameByRestore(t, "busy", func(im *importer, _ uint64) uint64 { return im.now() }))
 }
 
 func TestARestoresRenameIsSeenThoughItIsDatedEarlier(t *testing.T) {
-	testtool.KnownIssue(t, "ingested-rename-brings-no-rows", renameByRestore(t, func(_ *importer, earlyTS uint64) uint64 { return earlyTS }))
+	check(t, renameByRestore(t, "busy", func(_ *importer, earlyTS uint64) uint64 { return earlyTS }))
 }
 
 func TestARestoresRenameIsSeenThoughItsStartIsCollected(t *testing.T) {
-	testtool.KnownIssue(t, "ingested-rename-brings-no-rows", renameByRestore(t, func(im *importer, _ uint64) uint64 {
+	check(t, renameByRestore(t, "busy", func(im *importer, _ uint64) uint64 {
 		ts := im.now()
 		for _, name := range []string{"renamed", "idle"} {
 			im.awaitStatus(name, "be acknowledged", func(sub *fairfeedv1.Subscription) bool { return sub.CheckpointTs > ts })
@@ -66,9 +66,17 @@ func TestARestoresRenameIsSeenThoughItsStartIsCollected(t *testing.T) {
 	}))
 }
 
+func TestARestoresRenameIsSeenThoughItUndoesOneOfItsOwnTime(t *testing.T) {
+	testtool.KnownIssue(t, "ingested-rename-brings-no-rows", renameByRestore(t, "renamed", func(im *importer, _ uint64) uint64 {
+		im.define(busy, "busy", "")
+		return im.now()
+	}))
+}
+
 // renameByRestore returns what is wrong with a copy after that. date is called during the restore, and chooses the new definition's timestamp.
-func renameByRestore(t *testing.T, date func(im *importer, earlyTS uint64) uint64) error {
+func renameByRestore(t *testing.T, firstName string, date func(im *importer, earlyTS uint64) uint64) error {
 	im := startTiDB(t)
+	im.define(busy, firstName, "")
 	earlyTS := im.now()
 	im.killPullers(0, 1) // Their first look at the tables then finds busy.
 	im.startPullers(0, 1)

@@ -1,9 +1,11 @@
 package imports
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -30,6 +32,8 @@ const (
 	leastID = 1
 	// A tool may go on with a task's tables within resumedWithin, at its next run after that, and for as long again.
 	resumedWithin = 24 * time.Hour
+	// maxMarks keeps a record within etcd's limit. A restore's end scans the tables beyond it.
+	maxMarks, markBytes = 100_000, 4
 )
 
 // Record is one life of a task's key or of a region label. It is stored as JSON, and never changes in memory.
@@ -49,6 +53,8 @@ type Record struct {
 	// Occupied has the ids that are proved to have had rows when a task began. Once it has ended, Filled has those that it may have filled.
 	Occupied idSet `json:"occupied,omitempty"`
 	Filled   idSet `json:"filled,omitempty"`
+	// Marks has the schema.Homes.Mark of each of Occupied from before a restore began. Earlier releases stored none.
+	Marks []byte `json:"marks,omitempty"`
 	// Labelled is the keys of the labels whose own scans follow the task's end.
 	Labelled ranges `json:"labelled,omitempty"`
 
@@ -96,18 +102,48 @@ func (r *Record) FilledKeys() schema.Filled {
 	return schema.Filled{Keys: keys.NewSet(filled...), Labelled: r.Labelled.keys()}
 }
 
-// Spared returns the ids that had rows as a task began, which need no scan for its rows' sake.
-func (r *Record) Spared() []int64 { return r.Occupied.ids() }
+// Moved returns the keys of the rows that were spared a scan, and that a restore may have put under another name.
+// first, unless nil, and last are what the store now says of its start and its end. An ingested definition can have changed both.
+func (r *Record) Moved(first, last schema.Homes) keys.Set {
+	var moved []keys.Range
+	for id, noted := range r.marks() {
+		_, isDefined := last[id]
+		if mark := last.Mark(id); isDefined && (len(r.Marks) > 0 && mark != noted || first != nil && mark != first.Mark(id)) {
+			moved = append(moved, schema.IDKeys(id, id))
+		}
+	}
+	return keys.NewSet(moved...)
+}
+
+// marks has every id of Occupied, with 0 if it has no mark.
+func (r *Record) marks() map[int64]uint32 {
+	marks := make(map[int64]uint32)
+	for i, id := range r.Occupied.ids() {
+		if marks[id] = 0; (i+1)*markBytes <= len(r.Marks) {
+			marks[id] = binary.BigEndian.Uint32(r.Marks[i*markBytes:])
+		}
+	}
+	return marks
+}
 
 // WithRows returns the ids that may have had rows during a task that has ended.
 func (r *Record) WithRows() []int64 { return append(r.Occupied.ids(), r.Filled.ids()...) }
 
-// addOccupied reports whether any of ids is new to it.
-func (r *Record) addOccupied(ids []int64) bool {
-	before, all := len(r.Occupied), append(r.Occupied.ids(), ids...)
-	slices.Sort(all)
-	r.Occupied = newIDSet(slices.Compact(all))
-	return len(r.Occupied) > before
+// addOccupied takes ids with their marks, and reports whether any id is new to it.
+func (r *Record) addOccupied(proved map[int64]uint32) bool {
+	occupied := r.Occupied.ids()
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(proved)), func(id int64) bool { return !has(occupied, id) }) {
+		return false
+	}
+	all := maps.Clone(proved)
+	maps.Copy(all, r.marks())
+	ids := slices.Sorted(maps.Keys(all))
+	if r.Occupied, r.Marks = newIDSet(ids), nil; r.MayDefine() {
+		for _, id := range ids[:min(len(ids), maxMarks)] {
+			r.Marks = binary.BigEndian.AppendUint32(r.Marks, all[id])
+		}
+	}
+	return true
 }
 
 // tools returns the prefixes of those whose run it may have been.

@@ -40,7 +40,7 @@ func (s *session) surveyed(life, call context.Context, r *Record, gone bool) (*R
 	p := s.proofs[r.Name()]
 	if p == nil {
 		p = new(proof)
-		p.job = startJob(life, s, func(ctx context.Context) ([]int64, error) { return s.occupied(ctx, r, &p.goneTS) })
+		p.job = startJob(life, s, func(ctx context.Context) (map[int64]uint32, error) { return s.occupied(ctx, r, &p.goneTS) })
 		s.proofs[r.Name()] = p
 	}
 	if gone && p.goneTS.Load() == 0 {

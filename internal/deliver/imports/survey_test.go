@@ -40,7 +40,7 @@ func TestARowThatWasDeletedAndImportedProvesNothing(t *testing.T) {
 	from := s.pass(0)
 	s.write(rowOf(busy), "", s.pass(time.Second))
 	s.fill(busy, s.pass(2*time.Second))
-	if ids, err := s.occupied(t.Context(), &Record{Revision: 1 << 30, From: from}, nil); ids != nil || err != nil {
+	if ids, err := s.occupied(t.Context(), &Record{Revision: 1 << 30, From: from}, nil); len(ids) > 0 || err != nil {
 		t.Errorf("%v count as occupied (error: %v)", ids, err)
 	}
 }

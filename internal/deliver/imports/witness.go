@@ -12,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 const (
@@ -27,8 +28,10 @@ const (
 //
 // An import fills only empty tables, so such a row can spare its table a scan. It must have been read
 // before the task began: ingested rows can have any timestamp, so no later read tells them from old ones.
+// The same goes for its table's name, of which it has the mark.
 type witness struct {
 	key      string
+	mark     uint32
 	revision int64
 }
 
@@ -55,6 +58,10 @@ func (w *Watcher) findWitnesses(ctx context.Context) error {
 		return err
 	}
 	rows, unreadID, unread := w.config.firstRows(ctx, now, nil)
+	homes, err := w.config.homes(ctx, now)
+	if err != nil {
+		rows, unreadID, unread = nil, leastID, err
+	}
 	call, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	response, err := w.config.Etcd.Get(call, cursorKey)
@@ -63,31 +70,45 @@ func (w *Watcher) findWitnesses(ctx context.Context) error {
 	}
 	next := maps.Clone(*w.witnesses.Load())
 	maps.DeleteFunc(next, func(id int64, former witness) bool {
-		return id < unreadID && rows[id] != former.key || former.revision > response.Header.Revision
+		return id < unreadID && (rows[id] != former.key || homes.Mark(id) != former.mark) || former.revision > response.Header.Revision
 	})
 	for id, key := range rows {
 		if next[id].key == "" {
-			next[id] = witness{key, response.Header.Revision}
+			next[id] = witness{key, homes.Mark(id), response.Header.Revision}
 		}
 	}
 	w.witnesses.Store(&next)
 	return unread
 }
 
+// homes reads the definitions as of ts.
+func (c *Config) homes(ctx context.Context, ts uint64) (schema.Homes, error) {
+	homes := make(schema.Homes)
+	for span := schema.Keys; ; {
+		key, value, err := c.FirstRow(ctx, span, ts, false)
+		if key == nil || err != nil {
+			return homes, err
+		}
+		homes.Load(key, value)
+		span.Start = keys.Next(string(key))
+	}
+}
+
 // proof finds the tables that a task has left alone, as far as this puller's witnesses show.
 type proof struct {
-	*job[[]int64]
+	*job[map[int64]uint32]
 	// goneTS is from after the task's key went, or 0.
 	goneTS atomic.Uint64
 }
 
-// occupied returns the ids whose witnesses were there when r began. Once r has gone, it waits for no shard.
-func (w *Watcher) occupied(ctx context.Context, r *Record, goneTS *atomic.Uint64) (ids []int64, _ error) {
+// occupied returns the ids whose witnesses were there when r began, with their marks. Once r has gone, it waits for no shard.
+func (w *Watcher) occupied(ctx context.Context, r *Record, goneTS *atomic.Uint64) (map[int64]uint32, error) {
 	witnesses := *w.witnesses.Load()
 	now, err := w.config.now(ctx)
 	if err != nil || r.Found || tso.Sub(now, r.From) > longestDoubt {
 		return nil, err
 	}
+	marks := make(map[int64]uint32)
 	queue := slices.DeleteFunc(slices.Sorted(maps.Keys(witnesses)), func(id int64) bool { return witnesses[id].revision >= r.Revision })
 	for len(queue) > 0 && ctx.Err() == nil {
 		var reading sync.WaitGroup
@@ -100,7 +121,7 @@ func (w *Watcher) occupied(ctx context.Context, r *Record, goneTS *atomic.Uint64
 		reading.Wait()
 		for i, id := range some {
 			if stayed[i] {
-				ids = append(ids, id)
+				marks[id] = witnesses[id].mark
 			} else if errs[i] != nil {
 				queue = append(queue, id)
 			}
@@ -109,7 +130,7 @@ func (w *Watcher) occupied(ctx context.Context, r *Record, goneTS *atomic.Uint64
 			break
 		}
 	}
-	return ids, ctx.Err()
+	return marks, ctx.Err()
 }
 
 // stayed reports whether a row was there from one timestamp to another.

@@ -80,20 +80,20 @@ func (f *follower) scheduleRecorded(ctx context.Context, ts uint64) error {
 }
 
 // movedDuring returns the keys of the old rows that came under another table's name while a restore ran. Those may be new to a copy,
-// and a follower that has loaded since an ingested rename sees no DDL. There are none if the store no longer has the earlier names.
+// and a follower that has loaded since an ingested rename sees no DDL.
 func (s *Service) movedDuring(ctx context.Context, r *imports.Record) (keys.Set, error) {
 	if len(r.Occupied) == 0 {
 		return nil, nil
 	}
 	before, after := make(schema.Homes), make(schema.Homes)
 	err := s.scan(ctx, keys.Set{schema.Keys}, r.From, before.Load)
-	if status.Code(err) == codes.OutOfRange {
-		return nil, nil
+	if status.Code(err) == codes.OutOfRange { // The record's marks outlast that history.
+		before, err = nil, nil
 	}
 	if err == nil {
 		err = s.scan(ctx, keys.Set{schema.Keys}, r.Until, after.Load)
 	}
-	return after.Moved(before, r.Spared()), err
+	return r.Moved(before, after), err
 }
 
 // readWhole puts every definition among the changes at ts.

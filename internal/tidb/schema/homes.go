@@ -1,6 +1,9 @@
 package schema
 
-import "github.com/fairfeed/fairfeed/internal/model/keys"
+import (
+	"fmt"
+	"hash/crc32"
+)
 
 // Homes has the table that each physical id belongs to.
 type Homes map[int64]home
@@ -21,13 +24,7 @@ func (h Homes) Load(key, value []byte) {
 	}
 }
 
-// Moved returns the keys of those of ids that have a home, and had another or none before.
-func (h Homes) Moved(before Homes, ids []int64) keys.Set {
-	var moved []keys.Range
-	for _, id := range ids {
-		if now, has := h[id]; has && now != before[id] {
-			moved = append(moved, IDKeys(id, id))
-		}
-	}
-	return keys.NewSet(moved...)
+// Mark returns a checksum of id's home, or of its having none. Records of imports store it.
+func (h Homes) Mark(id int64) uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d.%s", h[id].database, h[id].table))
 }
