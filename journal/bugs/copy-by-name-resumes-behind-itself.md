@@ -11,5 +11,14 @@
 **Cause.** `Tables` has the former names, which a copy by name cannot tell from the present ones. So it applies the swap twice.
 
 **Whom it concerns.** Only a program that departs from the manual, which says to match by id, as it did at `f4bab5e9`. Copies by id are right in all three cases.
+The file readers and the replicas go by id, a webhook's receiver is told to, and no example keeps tables by name.
+
+**Tried.** A puller cannot know how far a copy has come without acknowledging, so the stream after a rename must suit a copy that has applied it and one that has not. Only sending the rows again does.
+We built that: `findRows` emptied and rescanned every renamed table. The three cases then passed. It was not kept:
+
+- Every copy by id, and every replica, would lose a table's rows and its watermark at each `RENAME`, until a scan had ended. The manual lists no such scan, and `schema.TestWhatEachDDLDoesToACopy` and `TestAPartitionIsScannedWhenItsLastImportEnds` failed.
+- With parts and imports put back into the property test, a copy by name alone still kept a row too many, on seed 1. That was not traced.
+
+A rescan at only an import or a change of parts was not built. It would leave the first case, and a current import promises to send no rows.
 
 **Test.** `tables.TestCopiesThatAreAheadOfTheirPositionAreRightAfterASwap` checks the copies by id, and is expected to fail for those by name.

@@ -19,6 +19,10 @@ A consumer that has come so far no longer asks about its old session, so whoever
 
 **Open** for such a consumer that wakes before its successor has acknowledged anything since the import. It is told to subscribe again, and so displaces its successor. Nothing is lost.
 Nothing that is left tells that from a history with no takeover, where that answer is right. The ledger could, if every takeover wrote to it, but then no consumer could start while PD is away.
-A write that follows the takeover in the background would narrow the gap without that price. It has not been tried.
+
+**Tried.** After each takeover a background write put the part's session in the ledger, and an import with no tombstone made a mark of it. The open case then passed.
+`TestManyNamesAreClaimedInFewTransactionsAndNoneIsForgotten` failed, with 271 transactions. `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged` did too, but only since the takeover was named sooner.
+It was not kept. Every start of a consumer becomes a write to PD and to every puller's disk, outside the budget for writes, and nothing removed those records. A crash or an absent PD still loses the write.
+Batching them with the heartbeat, and removing them with their name's claim, is left to try.
 
 **Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt`, `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged` and `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, whose case with a loss of etcd is expected to fail.

@@ -29,6 +29,7 @@ func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 }
 
 // A copy by name must resume exactly where it was, so it has one part, and stores or acknowledges all that it applies.
+// TestCopiesThatAreAheadOfTheirPositionAreRightAfterASwap has the other cases.
 func TestCopiesByNameAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
 	operateBehindDDLs(t, true)
 }
