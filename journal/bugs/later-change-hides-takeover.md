@@ -21,7 +21,7 @@ A consumer that has come so far no longer asks about its old session, so whoever
 Nothing that is left tells that from a history with no takeover, where that answer is right. The ledger could, if every takeover wrote to it, but then no consumer could start while PD is away.
 
 **Tried.** After each takeover a background write put the part's session in the ledger, and an import with no tombstone made a mark of it. The open case then passed.
-`TestManyNamesAreClaimedInFewTransactionsAndNoneIsForgotten` failed, with 271 transactions. `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged` did too, but only since the takeover was named sooner.
+`TestManyNamesAreClaimedInFewTransactionsAndNoneIsForgotten` failed, with 271 transactions, since that import read the ledger for each name. `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged` did too, but only since the takeover was named sooner.
 It was not kept. Every start of a consumer becomes a write to PD and to every puller's disk, outside the budget for writes, and nothing removed those records. A crash or an absent PD still loses the write.
 Batching them with the heartbeat, and removing them with their name's claim, is left to try.
 
