@@ -64,7 +64,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - A table's rows [wait for the next resolved timestamp](cost-of-typed-rows.md#what-is-left) of the definitions.
 - An added table shows no scan until a consumer connects.
-- By reading: a narrowed table's partition is [exchanged](bugs/exchange-through-unfollowed-table-leaks.md) in history that is collected before any stream or seek traces it. If a rule spells out the name of the table that gets it, that is sent whole.
 
 ## Exports and imports
 

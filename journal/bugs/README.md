@@ -81,6 +81,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Security
 
 - [A copy is sent if most of its original's rows have changed since](changed-copy-passes-for-own.md)
+- [A partition that is added and exchanged in collected history loses its rules](exchange-in-collected-history.md)
 
 ## Fixed
 

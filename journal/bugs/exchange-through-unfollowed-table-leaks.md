@@ -8,7 +8,7 @@
 
 **Fix.** A trail also has the tables outside that get one partition for another. Rules and holds go with the rows in every direction: out, in, and between two tables outside. A table outside that has no lineage gives none.
 
-Where the store has collected that history, a table that has become a partition is known by its id. A partition that has become a table is not, since a lineage keeps no ids of partitions. That is [a lead](../leads.md#tables).
+An exchange in history that the store has collected has [a page of its own](exchange-in-collected-history.md).
 
 **Cost.** A staging table kept the rules of the rows that it had had, and passed them on at its next exchange. That was [a bug of its own](shared-staging-table-narrows-whole-table.md).
 

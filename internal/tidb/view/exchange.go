@@ -1,10 +1,14 @@
 package view
 
 import (
+	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // Rules go with the rows that EXCHANGE PARTITION moves. But a staging table may have been emptied unseen, so what it
@@ -35,6 +39,47 @@ func (t *Tracer) exchange(owner view, table, former *fairfeedv1.Table) {
 			give(hold, hold.CopyOf)
 		}
 	}
+}
+
+// findExchanges takes the tables that there are after DDLs that no trail has had. Exchanged rows keep their physical id.
+func (t *Tracer) findExchanges(created []*fairfeedv1.TableChange) {
+	l, owners := t.rules.lineage, make(map[int64]*catalogv1.TableLineage)
+	ids := slices.SortedFunc(maps.Keys(l.Tables), l.byAge)
+	for _, gone := range []bool{true, false} { // The latest to have had an id is its owner. One that is gone may only be outside the rules.
+		for _, id := range ids {
+			if last := l.Tables[id]; last.Gone == gone && last.Outline != nil {
+				owners[id] = last
+				for _, step := range last.PartitionSteps {
+					id += step
+					owners[id] = last
+				}
+			}
+		}
+	}
+	for _, c := range created {
+		for _, id := range schema.PhysicalIDs(c.After) {
+			last := owners[id]
+			if last == nil || last.Outline.Id == c.After.Id {
+				continue
+			}
+			owner, former := proto.CloneOf(last.Outline), c.After
+			if len(last.PartitionSteps) > 0 {
+				owner.Partitioning = new(fairfeedv1.Partitioning)
+			}
+			if !last.Gone && (owner.Partitioning == nil || c.After.Partitioning == nil) { // One exchange does that, with no third table.
+				former = nil
+			}
+			t.exchange(t.before(owner), c.After, former)
+		}
+	}
+}
+
+func partitionSteps(table *fairfeedv1.Table) (steps []int64) {
+	previous := table.Id
+	for _, partition := range table.GetPartitioning().GetPartitions() {
+		steps, previous = append(steps, partition.Id-previous), partition.Id
+	}
+	return steps
 }
 
 // doubtSuccessor takes a table that comes from outside the rules, in the place of one that was being sent.

@@ -38,6 +38,8 @@ func (t *Tracer) noteOutline(table *fairfeedv1.Table) {
 		highest = 0
 	}
 	reshaped := last.Shape != "" && last.Shape != names.String() // One for which there was no room is no news.
+	steps := partitionSteps(table)
+	reshaped, last.PartitionSteps = reshaped || !slices.Equal(last.PartitionSteps, steps), steps
 	if last.Shape = unique.Make(names.String()).Value(); last.Gone || reshaped || last.HighestColumnId != highest || !proto.Equal(last.Outline, outline) {
 		last.SeenTs, last.Gone, last.Outline, last.HighestColumnId, t.learned = t.ts, false, outline, highest, true
 	}

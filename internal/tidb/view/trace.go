@@ -82,12 +82,10 @@ func (t *Tracer) begin(created []*fairfeedv1.TableChange) {
 	l := t.rules.lineage
 	t.vacated = l.vacated(t.ts)
 	byID, unknown := make(map[int64]*fairfeedv1.Table), make(map[[2]string]*fairfeedv1.Table)
+	if t.ts > l.TracedTs {
+		t.findExchanges(created)
+	}
 	for _, c := range created {
-		for _, partition := range c.After.GetPartitioning().GetPartitions() {
-			if last := l.Tables[partition.Id]; t.ts > l.TracedTs && last.GetOutline() != nil && !last.Gone { // That table was exchanged.
-				t.exchange(t.before(last.Outline), c.After, nil)
-			}
-		}
 		if byID[c.After.Id] = c.After; len(l.Tables[c.After.Id].GetAliases()) == 0 && t.ts > l.TracedTs {
 			unknown[namesOf(c.After)] = c.After
 		}

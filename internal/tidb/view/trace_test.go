@@ -131,10 +131,19 @@ func TestTheLineageOfManyTablesFits(t *testing.T) {
 	for i := range 50_000 {
 		tables = append(tables, fmt.Sprintf("%d tenant_%d_users id ssn age", 2*i+1, i))
 	}
-	rules, _ := parse("shop.*: !ssn")
-	rules.Retrace(TrailOf([]Step{listing(tablesOf(strings.Join(tables, ";"))...)}))
-	stored, err := rules.Lineage()
-	if t.Log(len(stored), "bytes"); err != nil {
-		t.Error(err)
+	for _, partitions := range []int64{0, 16} {
+		rules, _ := parse("shop.*: !ssn")
+		all := tablesOf(strings.Join(tables, ";"))
+		for i := 0; i < len(all) && partitions > 0; i++ {
+			all[i].Id, all[i].Partitioning = all[i].Id*partitions, new(fairfeedv1.Partitioning)
+			for n := range partitions {
+				all[i].Partitioning.Partitions = append(all[i].Partitioning.Partitions, &fairfeedv1.Partitioning_Partition{Id: all[i].Id + n + 1})
+			}
+		}
+		rules.Retrace(TrailOf([]Step{listing(all...)}))
+		stored, err := rules.Lineage()
+		if t.Log(len(stored), "bytes"); err != nil {
+			t.Error(err)
+		}
 	}
 }

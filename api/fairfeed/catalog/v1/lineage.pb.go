@@ -153,9 +153,11 @@ type TableLineage struct {
 	// The latest since it got a hold or a withheld column, in order.
 	Renames []*Rename `protobuf:"bytes,6,rep,name=renames,proto3" json:"renames,omitempty"`
 	// The lower-case names of its stored columns, each followed by a zero byte. They tell its copies once it is gone.
-	Shape         string `protobuf:"bytes,7,opt,name=shape,proto3" json:"shape,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shape string `protobuf:"bytes,7,opt,name=shape,proto3" json:"shape,omitempty"`
+	// The ids of its partitions, each less the one before it, or less its own id. So they take little room once compressed.
+	PartitionSteps []int64 `protobuf:"zigzag64,8,rep,packed,name=partition_steps,json=partitionSteps,proto3" json:"partition_steps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TableLineage) Reset() {
@@ -235,6 +237,13 @@ func (x *TableLineage) GetShape() string {
 		return x.Shape
 	}
 	return ""
+}
+
+func (x *TableLineage) GetPartitionSteps() []int64 {
+	if x != nil {
+		return x.PartitionSteps
+	}
+	return nil
 }
 
 // A name that a table gave up, as it was renamed or dropped.
@@ -488,7 +497,7 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
 	"\x0fTwinsSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\x02\n" +
 	"\fTableLineage\x124\n" +
 	"\aaliases\x18\x01 \x03(\v2\x1a.fairfeed.catalog.v1.AliasR\aaliases\x12\x17\n" +
 	"\aseen_ts\x18\x02 \x01(\x04R\x06seenTs\x12,\n" +
@@ -496,7 +505,8 @@ const file_fairfeed_catalog_v1_lineage_proto_rawDesc = "" +
 	"\x11highest_column_id\x18\x04 \x01(\x03R\x0fhighestColumnId\x12\x12\n" +
 	"\x04gone\x18\x05 \x01(\bR\x04gone\x125\n" +
 	"\arenames\x18\x06 \x03(\v2\x1b.fairfeed.catalog.v1.RenameR\arenames\x12\x14\n" +
-	"\x05shape\x18\a \x01(\tR\x05shape\"\x9d\x01\n" +
+	"\x05shape\x18\a \x01(\tR\x05shape\x12'\n" +
+	"\x0fpartition_steps\x18\b \x03(\x12R\x0epartitionSteps\"\x9d\x01\n" +
 	"\x06Rename\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
