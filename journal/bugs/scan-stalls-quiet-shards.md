@@ -21,7 +21,7 @@ The last run also had [two rules that were dropped](../crowding.md#what-we-guess
 
 **The 6.0 s did not come back with the old build, so these runs do not show that it is gone.** They show that the scan now gives way.
 
-On 32 idle cores, `1ed88b17` later passed the full size with a p99 of 2.1 s, and so did a build with [a limit on probes](threefold-never-starts.md). The pullers' cores were full throughout the scan.
+On 32 idle cores, `1ed88b17` later passed the full size with a p99 of 2.1 s, and so did a build with [a limit on probes](threefold-never-starts.md). `d366777c` passed with 2.3 s. In the first, the pullers' cores were full for most of the scan.
 [The run of 13.5 s](pullers-fail-in-scan.md#a-run-that-failed-beside-the-fix) did not come back, and is still not traced.
 
 **Cost.** Where live work leaves almost nothing, such a scan is five to ten times slower. At full size both builds read 1.1 million pages, and `larkspur.yaml` went live in 108.4 s against 108.8.

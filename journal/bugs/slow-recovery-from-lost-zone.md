@@ -13,7 +13,7 @@
 **One node inherits twice as much.** The stand-in places no replicas by zone, and gives a shard that has lost all three to the next live node after a random one. In a store of 35,400 shards, the node after the frozen twenty then led 1,187, where the mean is 885.
 At full size its pages alone would end at about 202 s. It also serves about 34,000 registrations: for the failover, for the new heirs at 77 s, and for the pullers that wake. Those need 34 s of its slots, and take over 50 at the pace that we saw.
 
-The table's figures for the scan are of `5017cfbb`. [Later runs](#whole-runs-on-an-idle-machine) were live at 244 to 255 s, and drained.
+The table's figures for the scan are of `5017cfbb`. [Later runs](#whole-runs-on-an-idle-machine) were live at 244 to 256 s, and drained.
 
 **As the zone wakes,** its nodes and pullers share the machine with those that never froze, and [fill it for one to five seconds](../zones.md#the-lag-as-the-zone-wakes).
 Two things prolong the lag where processors are short. Clients' transactions stay open, and their shards wait to be regrouped. And a piece whose puller is silent for 1.5 s may move to one that is not ready.
@@ -39,15 +39,18 @@ In the first, lag went on rising for some seconds after the nodes had calmed, wh
 | `1ed88b17` | 18 s | 3.9 s | Held | Yes | **244 s** |
 | The same | 270 s | 3.9 s | Held | **No,** by 78 s | **255 s** |
 | With [a limit on probes](threefold-never-starts.md), which was dropped | 31 s | **5.45 s** | Held | Yes | **249 s** |
+| `d366777c`, without it | 153 s | **5.8 s** | Held | Yes | **256 s** |
 
-In each, lag stayed under 2.5 s from 92 s to the end of the writes in the seconds that we read, but for the seven after the waking. In those the stand-in's nodes took 15 to 19 cores, two thirds of that in the kernel, and no more than one core was idle for three seconds.
+Each peak came within seven seconds of the waking. For most of those the stand-in's nodes took 15 to 19 cores, two thirds of that in the kernel, and no more than one core was idle for three seconds.
 Threads of the nodes that had never frozen, of the pullers and of the consumers then waited for a processor for up to 0.9 s of each second. Before the waking that was 0.2 s at most.
-So the peak is the machine's, and the promise holds by about a second. One run cannot say whether the limit on probes caused the failure, or the same chance that made earlier ones.
+**So the promise failed in two runs of four.** The cause that we measured is the shared machine. Nothing that was built was aimed at this peak.
+Both failures were on later commits than both passes, and no older build ran beside them, so a regression is not ruled out.
 
-**Open.** Left to try, though none would free those cores:
+**Open.** Left to try:
 
 - A shard could keep its registration until it has a slot for the next, when many are regrouped at once.
 - A push of a long value's lock leaves a gap in its shard. One run counted 190.
+- The stand-in's woken nodes could work out their backlog more cheaply. That changes the test, so it needs an independent review.
 - New second copies could wait at a node that decides when a scan ends.
 
 No test asserts a speed. This shows it:

@@ -27,7 +27,7 @@ What we saw in the runs that stayed behind:
 
 **Partly fixed.** An inspection stops once its caller has gone. `puller.TestAnInspectionStopsWhenItsCallerHasGone` holds that; what it gains alone was not measured.
 
-**Open.** The limit on probes was dropped. It brought no recovery, and the one run of [a lost zone](slow-recovery-from-lost-zone.md#whole-runs-on-an-idle-machine) that had it failed.
+**Open.** The limit on probes was dropped. It brought no recovery, and the one run of [a lost zone](slow-recovery-from-lost-zone.md#whole-runs-on-an-idle-machine) that had it failed. So did a later one without it.
 Left to try: heartbeats that do not wait for the feed, in a run that does fall behind; and a status that gives a puller's headroom without asking its feed.
 
 **Scenario.** `scenarios/threefold.yaml`. No small test can show this, since it takes 1.5 million shards.
