@@ -102,6 +102,7 @@ These come from the fixes' authors and from independent model-run tests. Each is
 
 Restores, imports and holds:
 
+- An export that is taken while PD is slow, after an earlier unsafe recovery, may fail its import falsely.
 - Seen: an unacknowledged change of rules counts as a clear of every table. So a seek or a change of parts then scans them all, or is refused if the subscription began with no snapshot and has had a rescan.
 - A PD that elects more often than every 75 s keeps a dead cluster listed, since each election renews etcd's leases. That only delays a claim.
 
@@ -110,6 +111,7 @@ Sinks:
 - If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
 - A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed. The manual promises that check only when a sink begins, and no stop would keep the brokers from dropping the tombstones that are there.
 - For [rows from before their topic](bugs/skipped-changes-hide-inherited-rows.md), a sink that returns to topics which it has left does not list those that went meanwhile. Nor does it know of a table that was added with `--changes-only` and scanned before it ran.
+- A [listed key that is spared](bugs/listed-key-deleted-from-other-partition.md) stays with readers when its new partition goes too, if a seek skipped its move there and that partition has no inherited rows.
 - Seen once: a file sink's late uploads stay unlisted.
 - Seen once: after a replica's restore and a seek with a snapshot, a rename onto a leftover table stopped the sink. By reading, a table makes way only for a DDL that is repeated, and the error says to drop it.
 - In PostgreSQL, a table that was renamed into another schema after the backup takes its indexes' names with it to `fairfeed.leftover_…`. The sink's model of that table needs the same names there, so a second repeated rename may stop the sink.

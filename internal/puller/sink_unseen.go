@@ -86,6 +86,7 @@ func (u *unseenRows) read(ctx context.Context, ids []int64) error {
 }
 
 // readSkipped reads the changes, so that it takes as long as what was skipped, however large the tables are.
+// It sends the same messages each time, so a sink that has failed can tell which it has kept.
 func (u *unseenRows) readSkipped(ctx context.Context, ids []int64) (err error) {
 	for wanted, more := tally.All, true; more && err == nil; {
 		fates := tally.New[fate](ctx, wanted, fatesBytes, u.puller.backfill.Disk)
@@ -103,16 +104,19 @@ func (u *unseenRows) readSkipped(ctx context.Context, ids []int64) (err error) {
 		fates.Close()
 		wanted, more = fates.Rest()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return u.flush()
 }
 
 func (u *unseenRows) judgeAll(fates map[string]fate) error {
-	for key, f := range fates {
-		if err := u.judge([]byte(key), []byte(f.was), []byte(f.is)); err != nil {
+	for _, key := range tally.InOrder(fates) {
+		if err := u.judge([]byte(key), []byte(fates[key].was), []byte(fates[key].is)); err != nil {
 			return err
 		}
 	}
-	return u.flush()
+	return nil
 }
 
 // judge sends the row that a key had, unless readers lack it or the delete of the one that it has would find it.

@@ -21,3 +21,13 @@ Waiting for a watermark would not do: there is none while no stream is open.
 `list` and the metrics do not wait, since each would have every puller read back to the oldest position. For a moment after a start they can still miss an import.
 
 **Test.** `TestAPullerThatHasJustStartedDoesNotDenyAnImport`.
+
+## Within seconds of the import's start
+
+**Found by** an independent model-run test of that fix. `create --wait` began just after an import, the pullers were restarted, and it exited 0 with no rows.
+
+**Cause.** Definitions that ended up to 3 s before the position passed for those of the position. They could end before both the import and the `create`.
+
+**Fix.** That allowance no longer reaches below the subscription's start, or its last change. So for a moment after either, `describe` may wait for the definitions.
+
+**Test.** `tables.TestDefinitionsFromJustBeforeACreateDoNotDenyAnImport` in `internal/deliver`.

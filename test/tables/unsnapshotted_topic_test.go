@@ -290,3 +290,50 @@ func TestAMoveWithNoRowsKeepsTheDigitsThatReadersHave(t *testing.T) {
 		t.Errorf("the row of %s is deleted by %v", old[0].Key, moved)
 	}
 }
+
+func TestReadersOfASinkThatHasYetToRunLoseTheRowsThatGo(t *testing.T) {
+	t.Parallel()
+	k := startTopics(t)
+	for name, leave := range map[string]func(takeover){
+		"narrowed": func(c takeover) {
+			c.ask("change", "--force --snapshot --where 'n < 10'")
+			c.run("DELETE FROM a WHERE n > 9; DELETE FROM b WHERE n > 9; DELETE FROM c WHERE n > 9; DELETE FROM p WHERE n > 9")
+			c.ask("resume", "")
+		},
+		"removed": func(c takeover) {
+			c.ask("change", "--force --remove-table removed.b --add-table removed.a --add-table removed.c --add-table removed.p")
+			c.run("DROP TABLE b")
+			c.ask("resume", "")
+		},
+		"succeeded": func(c takeover) {
+			c.ask("delete", "--force")
+			c.run("DELETE FROM b WHERE n > 9")
+			c.landed()
+			c.expect(c.t, "fairfeed subscription create --timeout 2m succeeded --snapshot=no --table 'succeeded.*' --sink "+k.uri("moved-succeeded.{table}"))
+			c.acknowledgesNow()
+			c.run("TRUNCATE b")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := k.takeOver(t, name, "{table}", "")
+			c.run("DROP TABLE keyless")
+			c.awaitSink(t, name, c.landed())
+			c.ask("pause", "")
+			c.ask("update", "--changes-only --sink "+k.uri("moved-"+name+".{table}"))
+			leave(c)
+			c.hasAfterMove()
+		})
+	}
+}
+
+// hasAfterMove compares the database with the copy of a reader who has followed the sink to other topics.
+func (c takeover) hasAfterMove() {
+	c.landed()
+	c.awaitSink(c.t, c.database, must(c.store.GetTimestamp(c.t.Context())))
+	moved := c.records(c.t, "moved-"+c.database+".")
+	for i := range moved {
+		moved[i].Topic = strings.TrimPrefix(moved[i].Topic, "moved-")
+	}
+	compareLines(c.t, "the copy", canalCopy(c.t, slices.Concat(c.earlier, c.records(c.t, c.database+"."), moved)), c.canalRows())
+}

@@ -46,12 +46,29 @@ func (s *Subscription) deliveryAt(at *catalogv1.Departure, left bool) Delivery {
 	return Delivery{at.Ts, Rules{Tables: at.Tables, Columns: at.Columns, Where: at.Where, KeysOnly: s.KeysOnly}, left}
 }
 
-// LeftUnscanned returns when a seek left a copy that had been taking changes with no scan, or 0. Its sink may not have run by then.
+// LeftUnscanned returns when a seek, a delete or new rules left a copy that had been taking changes with no scan, or 0.
+// Its sink may not have run by then.
 func (c *Catalog) LeftUnscanned(sub *Subscription) uint64 {
-	if e := c.entry(sub.Name); e.sub != nil && e.departure().GetSkipped() {
-		return e.departure().Ts
+	e := c.entry(sub.Name)
+	if e.sub == nil {
+		return 0
 	}
-	return 0
+	if _, ofRules := e.sub.shape.editions.splitTables(e.progress[0].edition); len(ofRules) == 0 && !e.departure().GetSkipped() {
+		return 0
+	}
+	return e.unscannedSince()
+}
+
+// unscannedSince returns where a copy stands that had no scan, if its sink has acknowledged nothing from there on, and otherwise 0.
+func (e entry) unscannedSince() uint64 {
+	left, first := e.departure(), e.progress[0]
+	switch {
+	case left.GetSkipped():
+		return left.Ts
+	case e.sub.head.Snapshot || first.Acknowledged() || first.TS != e.sub.StartTS || left != nil && left.Ts != first.TS:
+		return 0
+	}
+	return first.TS
 }
 
 func (e entry) delivered() *catalogv1.Departure {

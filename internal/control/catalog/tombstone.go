@@ -41,6 +41,9 @@ func tombstoneOf(e entry) *catalogv1.Tombstone {
 		if rules := e.sub.Rules(); len(left.Tables) == 0 {
 			left.Tables, left.Columns, left.Where = rules.Tables, rules.Columns, rules.Where
 		}
+		if left.Skipped = len(sub.Tables) > 0 && e.unscannedSince() != 0; left.Skipped { // Its sink may never have opened the place.
+			tombstone.SinkPlace = sub.place()
+		}
 		if proto.Size(left) <= maxTombstoneBytes {
 			tombstone.Departure = left
 		}
@@ -88,6 +91,9 @@ func (c *Catalog) succeed(ctx context.Context, a *acceptance, spec Spec) error {
 	shape, owed := a.shape, edit{}
 	if deleted.SinkPlace == spec.SinkPlace {
 		owed.clear = keys.SetFromProto(deleted.Uncleared).Subtract(c.followedAt(a.head.SinkPlace, spec.SinkPlace, 0))
+		if left := deleted.Departure; left.GetSkipped() && len(spec.Options.Tables) > 0 { // The register may have no word of it.
+			a.head.Departure, left.Held = left, false
+		}
 	}
 	shape.editions = shape.editions.remembering(former)
 	owed.reassigns = a.head.Snapshot && shape.mayHoldOtherKeys(a.head)

@@ -169,14 +169,16 @@ func (s *Service) Imports(sub *catalog.Subscription) (awaited string, tasks []st
 }
 
 // AwaitImports returns once Imports and LastImportEnd can tell of those since ts. A puller that has just started knows of none.
-func (s *Service) AwaitImports(ctx context.Context, ts uint64) error {
-	if k := s.reaching(ts); k != nil && (!s.hasTiDB() || k.history.To >= lately(ts)) {
+// It misses none that was running at askedTS, when the tables were asked for.
+func (s *Service) AwaitImports(ctx context.Context, ts, askedTS uint64) error {
+	through := max(lately(ts), min(ts, askedTS), 1)
+	if k := s.reaching(ts); k != nil && (!s.hasTiDB() || k.history.To >= through) {
 		return nil
 	}
 	if err := ctx.Err(); err != nil { // It would begin a follower for nobody.
 		return err
 	}
-	_, err := s.step(ctx, ts, max(lately(ts), 1))
+	_, err := s.step(ctx, ts, through)
 	return err
 }
 

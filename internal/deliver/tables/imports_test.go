@@ -10,6 +10,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/deliver/imports"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 type stoppedClock struct{ atomic.Uint64 }
@@ -40,5 +41,22 @@ func TestADefinitionWaitsForRecordsThatAreLaterThanItself(t *testing.T) {
 	clock.Store(ts)
 	if err := reach(t.Context(), ts); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestDefinitionsFromJustBeforeACreateDoNotDenyAnImport(t *testing.T) {
+	const created = 1 << 50
+	s := New(Config{})
+	s.findTiDB()
+	f := &follower{service: s, loaded: true, history: &schema.History{From: 1, To: created - 1}}
+	s.followers = []*follower{f}
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	if s.AwaitImports(impatient, created, created) == nil {
+		t.Error("it can tell of an import that may have begun after its definitions")
+	}
+	f.history.To = created
+	if err := s.AwaitImports(impatient, created+1, created); err != nil {
+		t.Errorf("definitions that are a moment behind a later position give %v", err)
 	}
 }

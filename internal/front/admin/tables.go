@@ -25,7 +25,7 @@ type Tables interface {
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
-	AwaitImports(ctx context.Context, ts uint64) error
+	AwaitImports(ctx context.Context, ts, askedTS uint64) error
 	LastImportEnd(sub *catalog.Subscription, after uint64) uint64
 	ImportTrouble() error
 	CheckRoom(rules []string, ts uint64) error
@@ -92,7 +92,7 @@ func (s *Service) knowsImports(ctx context.Context, sub *catalog.Subscription) b
 	if len(progress.Snapshot().Unscanned) > 0 {
 		cancel()
 	}
-	return s.cfg.Tables.AwaitImports(ctx, progress.Slowest().TS) == nil
+	return s.cfg.Tables.AwaitImports(ctx, progress.Slowest().TS, max(sub.StartTS, sub.Edition)) == nil
 }
 
 // addImports says which import withholds the watermark, and which others may yet turn out to concern sub.

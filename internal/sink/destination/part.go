@@ -91,7 +91,7 @@ type Scope struct {
 	Followed  keys.Set
 	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
 	Skipped bool
-	// LeftUnscannedTS, unless 0, is where a seek has left such a subscription's copy, which the sink has yet to look at.
+	// LeftUnscannedTS, unless 0, is where a seek, a delete or new rules have left such a subscription's copy, which the sink has yet to look at.
 	LeftUnscannedTS uint64
 	// Conditional says that it has conditions on rows.
 	Conditional bool

@@ -23,11 +23,13 @@ const doubtfulBytes = 4 << 20
 // deletion writes the deletes of some ids' inherited rows.
 type deletion struct {
 	*tableWriter
-	going  map[int64]uint64
-	tables map[int64]*formerTable
-	// doubtful has, by record key, the rows whose key is written as another's, which a partition that stays may have.
-	doubtful      map[string]doubtfulRow
-	doubtfulBytes int
+	// request has the ids that go.
+	request *peerv1.ReadDeliveredRequest
+	tables  map[int64]*formerTable
+	// doubtful has, by record key, the rows whose key a partition that stays may have. Some have one that is written as
+	// another's, and count in doubtfulBytes. The rest are listed ones, and count in movableBytes.
+	doubtful                    map[string]doubtfulRow
+	doubtfulBytes, movableBytes int
 	// lists has the keys of the register's records whose rows it has taken.
 	lists []string
 }
@@ -35,6 +37,7 @@ type deletion struct {
 type doubtfulRow struct {
 	table  *formerTable
 	stored change.Change
+	// reason is nil if a row with that key would be this one's successor.
 	reason error
 }
 
@@ -59,7 +62,7 @@ func (d *deletion) take(message *peerv1.ReadDeliveredResponse) error {
 	if definition := message.Table; definition != nil {
 		t := &formerTable{table: describeTable(definition), withheld: message.Withheld, narrowed: message.Narrowed}
 		for _, id := range schema.PhysicalIDs(definition) {
-			if _, goes := d.going[id]; !goes {
+			if _, goes := d.request.Since[id]; !goes {
 				t.staying = append(t.staying, id)
 			}
 			if entry := d.register.tables[id]; entry.Address == t.address {
@@ -122,9 +125,9 @@ func (d *deletion) deleteRow(t *formerTable, stored change.Change, someStay bool
 	return d.refuseIfLarge(c, d.deleteAndInsert(t.table, c, values, nil))
 }
 
-// deleteDoubtful reads the partitions that stay, and refuses only a delete that would take one of their rows.
-func (d *deletion) deleteDoubtful(of *peerv1.ReadDeliveredRequest) error {
-	request := &peerv1.ReadDeliveredRequest{Writer: of.Writer, WriterId: of.WriterId, Since: map[int64]uint64{}}
+// deleteDoubtful reads the partitions that stay, and leaves out only a delete that would take one of their rows.
+func (d *deletion) deleteDoubtful() error {
+	request := &peerv1.ReadDeliveredRequest{Writer: d.request.Writer, WriterId: d.request.WriterId, Since: map[int64]uint64{}}
 	for _, r := range d.doubtful {
 		for _, id := range r.table.staying {
 			request.Since[id] = d.register.tables[id].TS
@@ -150,6 +153,8 @@ func (d *deletion) deleteDoubtful(of *peerv1.ReadDeliveredRequest) error {
 			err = d.deleteRow(r.table, r.stored, false)
 		}
 	}
+	clear(d.doubtful)
+	d.doubtfulBytes, d.movableBytes = 0, 0
 	return err
 }
 
@@ -163,7 +168,9 @@ func (d *deletion) spare(t *formerTable, stays change.Change) error {
 	if !collides {
 		return nil
 	}
-	delete(d.doubtful, key)
+	if delete(d.doubtful, key); r.reason == nil {
+		return nil
+	}
 	return d.refuse(&change.Change{Key: r.stored.Key, Op: fairfeedv1.Change_DELETE, CommitTS: d.definedTS}, r.reason)
 }
 

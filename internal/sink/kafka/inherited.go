@@ -1,9 +1,11 @@
 package kafka
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -42,7 +44,8 @@ func (w *tableWriter) markInherited() error {
 	return w.commit()
 }
 
-// enterLeftTables does what the sink would have done, had it run before a seek: it enters the tables whose readers had rows already.
+// enterLeftTables does what the sink would have done, had it run before a seek, a delete or new rules:
+// it enters the tables whose readers had rows already.
 func (w *tableWriter) enterLeftTables() error {
 	scope, err := w.part.Scope()
 	if err != nil || scope.LeftUnscannedTS == 0 || w.eventsOnly {
@@ -71,23 +74,25 @@ func (w *tableWriter) enterLeftTables() error {
 	if err != nil && !isUnreadable(err) {
 		return err
 	}
-	topics := w.topicsNamed(slices.Collect(maps.Keys(byTopic)))
-	if err := w.lookFor(topics); err != nil {
-		return err
-	}
 	listed, listedTS := w.tables, w.definedTS
 	defer func() { w.tables, w.definedTS = listed, listedTS }()
 	w.tables, w.definedTS, w.unscanned = left, scope.LeftUnscannedTS, keys.Set{keys.Everything}
-	// The seek may be meant to pass a table that the sink cannot take. One that is still there is refused later.
-	for _, topic := range topics {
-		if !topic.exists() && !w.createTopic {
-			continue
+	// The step may be meant to pass a table that the sink cannot take. One that is still there is refused later.
+	for _, topic := range w.topicsNamed(slices.Collect(maps.Keys(byTopic))) {
+		err := w.lookFor([]*description{topic})
+		if err == nil && (topic.exists() || w.createTopic) {
+			err = w.enter(byTopic[topic.name])
 		}
-		if err := w.enter(byTopic[topic.name]); err != nil && !destination.IsPermanent(err) {
+		if err != nil && !destination.IsPermanent(err) && !isForbidden(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// isForbidden reports whether the brokers will not let the sink have some topic.
+func isForbidden(err error) bool {
+	return errors.Is(err, kerr.TopicAuthorizationFailed) || errors.Is(err, kerr.PolicyViolation) || errors.As(err, new(refusedName))
 }
 
 // findInherited returns a request for each subscription that has last written some of ids, with those that have inherited rows.
@@ -147,7 +152,7 @@ func (w *tableWriter) disinheritOne(request *peerv1.ReadDeliveredRequest) error 
 			}
 		}
 	}
-	d := &deletion{tableWriter: w, going: request.Since, tables: map[int64]*formerTable{}, doubtful: map[string]doubtfulRow{}}
+	d := &deletion{tableWriter: w, request: request, tables: map[int64]*formerTable{}, doubtful: map[string]doubtfulRow{}}
 	err := w.readDelivered(request, d.take)
 	if status.Code(err) == codes.OutOfRange && !takenOver && request.WriterId != w.part.ID { // Most are still there.
 		request.WriterId = w.part.ID
@@ -160,7 +165,7 @@ func (w *tableWriter) disinheritOne(request *peerv1.ReadDeliveredRequest) error 
 		err = d.deleteUnseen()
 	}
 	if err == nil {
-		err = d.deleteDoubtful(request)
+		err = d.deleteDoubtful()
 	}
 	if code := status.Code(err); code == codes.OutOfRange || code == codes.FailedPrecondition {
 		return errCannotDelete(status.Convert(err).Message())
@@ -175,6 +180,7 @@ func (w *tableWriter) disinheritOne(request *peerv1.ReadDeliveredRequest) error 
 		}
 	}
 	for _, key := range d.lists {
+		delete(w.register.lists, key)
 		if err := w.addEntry(key, nil); err != nil {
 			return err
 		}

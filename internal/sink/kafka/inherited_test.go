@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,15 +10,20 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 func readLostHistory(context.Context, *peerv1.ReadDeliveredRequest, func(*peerv1.ReadDeliveredResponse) error) error {
@@ -163,6 +169,78 @@ func TestAnEarlierReleasesTablesInheritRowsIfSomeWereSkipped(t *testing.T) {
 			if must(t, w.list()); !slices.Equal(read, want) {
 				t.Errorf("with skipped %t, the ids %d were read from the store, want %d", skipped, read, want)
 			}
+		})
+	}
+}
+
+// listing gives a stream's start some messages of unseen rows, and any other read the stored rows of the ids that it asks for.
+func listing(table *fairfeedv1.Table, unseen [][]byte, stored ...change.Change) func(*destination.Part) {
+	return func(part *destination.Part) {
+		part.ReadDelivered = func(_ context.Context, request *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
+			messages := unseen
+			if request.StreamTs == 0 {
+				messages = nil
+				for _, c := range stored {
+					if id, _, _ := row.SplitKey(c.Key); request.Since[id] != 0 {
+						messages = append(messages, rowsOf(c))
+					}
+				}
+			}
+			err := take(&peerv1.ReadDeliveredResponse{Table: table})
+			for _, rows := range messages {
+				err = cmp.Or(err, take(&peerv1.ReadDeliveredResponse{Rows: rows}))
+			}
+			return err
+		}
+	}
+}
+
+func rowsOf(changes ...change.Change) (rows []byte) {
+	for _, c := range changes {
+		rows = change.Append(rows, &c)
+	}
+	return rows
+}
+
+func TestAListingOfUnseenRowsGoesOnWhereTheLastEnded(t *testing.T) {
+	f, table := newFixture(t), newDefinition(5, "t")
+	unseen := [][]byte{rowsOf(edit(5, 1, "", "1=a")), rowsOf(edit(5, 2, "", "2=b"))}
+	must(t, f.openTables("all?").list(table), f.openTables("all?", listing(table, unseen[:1])).list(table))
+	register := registerName("all")
+	before := len(f.messages(register))
+	must(t, f.openTables("all?", listing(table, unseen)).list(table))
+	if added := len(f.messages(register)) - before; added != 1 {
+		t.Errorf("one more row has added %d records to the register", added)
+	}
+	must(t, f.openTables("all?", listing(table, nil)).list())
+	f.expectMessages("all", "DELETE t 1=", "DELETE t 2=")
+}
+
+func TestAListedKeyThatAnotherPartitionHasTakenStays(t *testing.T) {
+	partitioned := func(ids ...int64) *fairfeedv1.Table {
+		table := newDefinition(5, "t")
+		table.Handle, table.Partitioning = fairfeedv1.Table_ROW_ID, new(fairfeedv1.Partitioning)
+		for _, id := range ids {
+			table.Partitioning.Partitions = append(table.Partitioning.Partitions, &fairfeedv1.Partitioning_Partition{Id: id})
+		}
+		return table
+	}
+	f, table, moved := newFixture(t), partitioned(6, 7), edit(7, 9, "", "1=new")
+	w := f.openTables("all?", listing(table, [][]byte{rowsOf(edit(6, 1, "", "1=a"), edit(6, 2, "", "2=b"))}, moved))
+	must(t, w.list(table), w.list(table), w.deliver(moved))
+	dropped := &fairfeedv1.TableChange{Before: table, After: partitioned(7), EmptiedPartitions: []int64{6}}
+	must(t, w.Define(destination.Schema{TS: 9, Lead: true, Changes: []*fairfeedv1.TableChange{dropped}}))
+	f.expectMessages("all", "INSERT t 1=new", "DELETE t 2=")
+}
+
+func TestATableWhoseTopicIsForbiddenCanBeRemovedBeforeTheSinkHasRun(t *testing.T) {
+	for _, key := range []kmsg.Key{kmsg.Metadata, kmsg.CreateTopics} {
+		t.Run(key.Name(), func(t *testing.T) {
+			f := newFixture(t)
+			w := f.openTables("{table}?", listing(newDefinition(5, "secret"), nil))
+			w.part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true, LeftUnscannedTS: 1}, nil }
+			f.Fault(kfake.Fault{Keys: []kmsg.Key{key}, Topic: "secret", Err: kerr.TopicAuthorizationFailed, Count: -1})
+			must(t, w.list(newDefinition(6, "open")))
 		})
 	}
 }

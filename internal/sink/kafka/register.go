@@ -32,6 +32,8 @@ type register struct {
 	tables   map[int64]tableEntry
 	tablesIn map[string]int
 	spreads  map[tableName]spread
+	// lists has the keys of this store's records of unseen rows, as of the last reading.
+	lists map[string]bool
 	// others has, by key, the entries of tables that are not known to be this store's.
 	others map[string]tableEntry
 
@@ -92,7 +94,7 @@ func (w *tableWriter) readRegister() (failure error) {
 	}
 	w.register = register{
 		store: string(w.records.store), topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[tableName]spread{},
-		others: map[string]tableEntry{}, strangers: map[tableName][]int64{}, vacated: map[string]uint64{},
+		lists: map[string]bool{}, others: map[string]tableEntry{}, strangers: map[tableName][]int64{}, vacated: map[string]uint64{},
 	}
 	err = r.read(0, new(int64), func(record *kgo.Record) {
 		if !w.register.apply(string(record.Key), record.Value) && failure == nil {
@@ -129,6 +131,10 @@ func (r *register) apply(key string, value []byte) (understood bool) {
 	case kind == spreadKind && own:
 		var name tableName
 		return json.Unmarshal([]byte(subject), &name) == nil && applyTo(r.spreads, name, value)
+	case kind == rowsKind && own && value != nil:
+		r.lists[key] = true
+	case kind == rowsKind:
+		delete(r.lists, key)
 	}
 	return kind == spreadKind || kind == rowsKind
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
@@ -102,7 +103,11 @@ func (w *tableWriter) putUnseen(id int64, rows []byte) error {
 		return err
 	}
 	put := func(rows []byte) error {
-		record, err := w.newEntry(w.register.keyOf(rowsKind, id)+"/"+digestOf(rows), unseenRows{registerFormat, rows})
+		key := w.register.keyOf(rowsKind, id) + "/" + digestOf(rows)
+		if w.register.lists[key] { // An earlier try got this far.
+			return nil
+		}
+		record, err := w.newEntry(key, unseenRows{registerFormat, rows})
 		if err != nil {
 			return err
 		}
@@ -121,7 +126,7 @@ func (w *tableWriter) putUnseen(id int64, rows []byte) error {
 // deleteUnseen deletes the listed rows. It follows the reading of the store, which has given it their tables.
 func (d *deletion) deleteUnseen() (failure error) {
 	tables := map[int64]*formerTable{}
-	for id := range d.going {
+	for id := range d.request.Since {
 		if d.register.tables[id].Unseen.Listed {
 			tables[id] = d.tables[id].forUnseen()
 		}
@@ -173,9 +178,31 @@ func (d *deletion) deleteListed(t *formerTable, withheld bool, record *kgo.Recor
 		if withheld || t.narrowed {
 			c.Value = nil
 		}
-		if err := d.deleteRow(t, c, len(t.staying) > 0); err != nil {
+		if err := d.deleteUnlessMoved(t, c); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// deleteUnlessMoved puts off a listed row whose key may since have come to a partition that stays, as a global index allows.
+func (d *deletion) deleteUnlessMoved(t *formerTable, listed change.Change) error {
+	if !t.wanders || len(t.staying) == 0 {
+		return d.deleteRow(t, listed, len(t.staying) > 0)
+	}
+	c, values, err := d.decodeRow(t, listed)
+	if err != nil {
+		return err
+	}
+	if t.encoder.CheckKey(values) != nil {
+		return d.deleteRow(t, listed, true)
+	}
+	key := t.strict.AppendKey(nil, c.Key, values)
+	if _, known := d.doubtful[string(key)]; !known {
+		d.doubtful[string(key)] = doubtfulRow{table: t, stored: change.Change{Key: bytes.Clone(listed.Key), Value: bytes.Clone(listed.Value)}}
+	}
+	if d.movableBytes += len(key) + len(listed.Key) + len(listed.Value); d.movableBytes < doubtfulBytes {
+		return nil
+	}
+	return d.deleteDoubtful()
 }
