@@ -16,7 +16,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## Stalls and lag
 
 - Seen once: history seed 77008 broke `delivered` on a build with the race detector and a tiny overlay. It was not traced.
-- By reading: a seek to before the rules were set teaches the [lineage](lineage.md) earlier names, which may narrow a table that had come whole. No test shows that its rows are then owed by every kind of copy.
 - Seen once, on busy cores: a shard with transactions of 8 MB changed its leader every 2.3 s, and a puller of 128 MiB finished no catch-up of it in 68 s. Its status said so.
 - Seen three times, on very busy cores: `large-rows-in-little-memory.yaml` had streams that were not live after two minutes. Two of those builds had changes that were dropped.
 - Seen twice: with 128 MiB and rows of 60 KB, streams still waited for scan slots 60 s after the writes had stopped. It may be plain overload.

@@ -80,6 +80,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [A seek to before the rules narrows a whole table, and its copy keeps stale rows](seek-before-rules-narrows-whole-table.md)
 - [A copy is sent if most of its original's rows have changed since](changed-copy-passes-for-own.md)
 - [A partition that is added and exchanged in collected history loses its rules](exchange-in-collected-history.md)
 

@@ -17,3 +17,5 @@ At first any inherited rule stopped the stream. The remedy's own `*` and `TRUE` 
 **Cost.** Moving a narrowed table's partition through a staging table into a followed archive stops the stream once, unless the archive has the same rules. A table that has not been sent yet is still narrowed by the guess, and `describe` names it.
 
 **Test.** `tables.TestASharedStagingTableNarrowsNoWholeTable`. The last step of `TestWhatIsWithheldStaysSo` (`staged`) now expects the stop and applies the remedy.
+
+`TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL` does not know of the stop yet. It passes seeds 1 to 4, and meets the stop with seed 5.
