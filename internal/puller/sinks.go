@@ -134,7 +134,7 @@ func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.S
 	}
 	return destination.Scope{
 		Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Conditional: len(sub.Rules().Where) > 0, Epoch: sub.Epoch,
-		LeftUnscannedTS: c.LeftUnscanned(sub),
+		LeftUnscannedTS: c.LeftUnscanned(sub), FormerPlace: c.FormerPlace(sub),
 	}, nil
 }
 

@@ -549,6 +549,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After a seek, a Kafka sink on flaky brokers never ended its list of skipped rows](listing-of-skipped-rows-starts-over.md)
 - [A listed key was deleted though another partition had taken it](listed-key-deleted-from-other-partition.md)
 - [Readers kept rows if a topic's rules changed, or it was created again, before its sink had run](unrun-topic-keeps-rows.md)
+- [A move to other topics forgot the rows whose deletes a seek had skipped](move-forgets-skipped-rows.md)
 - [Raw keys from before a Debezium topic outlasted a clear](inherited-raw-keys-outlast-a-clear.md)
 - [A sink's own rescan made a seek or a change fail](own-rescan-aborts-seek.md)
 - [An inherited row whose change of key was skipped outlived its table](stranded-inherited-row-stays.md)

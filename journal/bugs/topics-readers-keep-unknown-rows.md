@@ -20,4 +20,8 @@ The same holds for a withheld key if the sink is sought before it has first run.
 **Raw keys in Debezium without `watermarks=true`, whose deletes an earlier seek or a successor skipped.** A clear [now reads the store](inherited-raw-keys-outlast-a-clear.md), which no longer has these.
 Tables list such rows in their register. A topic of raw keys has none, and its readers fail on any record but a change. A second topic would need rights that released sinks have not been given. That was not built.
 
-**Expected failures.** `kafka.TestInheritedRowsWhoseHistoryIsGoneDoNotStayInSilence`, `TestAKeylessRowThatRulesWithholdDoesNotStayInSilence` and `TestDebeziumsKeysWhoseDeletesWereSkippedDoNotStayInSilence`.
+**Rows whose deletes were skipped before a move to other brokers with `--changes-only`,** for readers who follow it. A move [copies their list](move-forgets-skipped-rows.md) from the former register, which only the former brokers have.
+That copy was built, and finds nothing here. To reach those brokers, the catalog would have to keep the former URI and its secrets. That was not built.
+By reading, no list has the skipped deletes of a table that the former topics had from its snapshot on, nor those of a seek that the sink had not begun when it moved.
+
+**Expected failures.** `kafka.TestAMoveToOtherBrokersCarriesTheRowsWhoseDeletesWereSkipped`, `TestInheritedRowsWhoseHistoryIsGoneDoNotStayInSilence`, `TestAKeylessRowThatRulesWithholdDoesNotStayInSilence` and `TestDebeziumsKeysWhoseDeletesWereSkippedDoNotStayInSilence`.

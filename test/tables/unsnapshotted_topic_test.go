@@ -327,6 +327,20 @@ func TestReadersOfASinkThatHasYetToRunLoseTheRowsThatGo(t *testing.T) {
 	}
 }
 
+func TestReadersWhoFollowAMoveLoseTheRowsWhoseDeletesWereSkipped(t *testing.T) {
+	t.Parallel()
+	c := startTopics(t).takeOver(t, "shop", "{table}", "")
+	c.ask("pause", "")
+	c.run("DELETE FROM b WHERE n > 9; DELETE FROM keyless WHERE id > 9")
+	c.ask("seek", "--force --to now")
+	c.ask("resume", "")
+	c.acknowledgesNow()
+	c.ask("update", "--changes-only --sink "+c.uri("moved-shop.{table}"))
+	c.acknowledgesNow()
+	c.run("TRUNCATE b; DROP TABLE keyless")
+	c.hasAfterMove()
+}
+
 // hasAfterMove compares the database with the copy of a reader who has followed the sink to other topics.
 func (c takeover) hasAfterMove() {
 	c.landed()

@@ -59,6 +59,14 @@ func (c *Catalog) LeftUnscanned(sub *Subscription) uint64 {
 	return e.unscannedSince()
 }
 
+// FormerPlace returns the destination that sub's sink has moved from, until it has acknowledged something at the new one.
+func (c *Catalog) FormerPlace(sub *Subscription) string {
+	if e := c.entry(sub.Name); e.sub != nil {
+		return e.departure().GetFormerPlace()
+	}
+	return ""
+}
+
 // unscannedSince returns where a copy stands that had no scan, if its sink has acknowledged nothing from there on, and otherwise 0.
 func (e entry) unscannedSince() uint64 {
 	left, first := e.departure(), e.progress[0]

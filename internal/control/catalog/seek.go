@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -209,6 +210,7 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 		}
 		if head.Departure != nil { // That was said of the last destination's readers.
 			head.Departure.Skipped = false
+			head.Departure.FormerPlace = cmp.Or(head.Departure.FormerPlace, e.sub.SinkIdentity().GetPlace())
 		}
 	}
 	head.NoEmptyValues = s.snapshot && head.Spec.Sink != ""

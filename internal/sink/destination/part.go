@@ -93,6 +93,8 @@ type Scope struct {
 	Skipped bool
 	// LeftUnscannedTS, unless 0, is where a seek, a delete or new rules have left such a subscription's copy, which the sink has yet to look at.
 	LeftUnscannedTS uint64
+	// FormerPlace is the Identity.Place that the sink has just moved from, if any.
+	FormerPlace string
 	// Conditional says that it has conditions on rows.
 	Conditional bool
 	// Epoch is the subscription's, which the part's stream may have yet to begin.

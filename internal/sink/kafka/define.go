@@ -93,10 +93,13 @@ func (w *tableWriter) matchList(ids []int64) error {
 	if err := w.keepUnseen(ids); err != nil {
 		return err
 	}
-	if len(w.lost) == 0 {
-		return w.enter(ids)
+	if len(w.lost) > 0 {
+		return w.replaceLost(w.unscanned)
 	}
-	return w.replaceLost(w.unscanned)
+	if err := w.enter(ids); err != nil {
+		return err
+	}
+	return w.carryUnseen()
 }
 
 // follow finds the topics that the leading part has entered. One that has gone since matters only if a row comes for it.

@@ -28,7 +28,7 @@ var errMadeAgain = errors.New("it was deleted and made again")
 func (w *writer) identify() (err error) {
 	known := w.part.Identity
 	w.identity = destination.Identity{
-		Place: fmt.Sprintf("topic %s (id %s) of cluster %s", w.topic, w.topicID, w.cluster), Shape: w.shape(),
+		Place: w.place(), Shape: w.shape(),
 		Partitions: min(cmp.Or(known.Partitions, w.allPartitions), w.allPartitions), RecordKeys: known.RecordKeys,
 	}
 	if w.part.Tables {
@@ -39,6 +39,16 @@ func (w *writer) identify() (err error) {
 		w.identity.Mark = w.markAfter(known.Mark)
 	}
 	return err
+}
+
+func (d *description) place() string {
+	return fmt.Sprintf("topic %s (id %s) of cluster %s", d.name, d.topicID, d.cluster)
+}
+
+// topicAt returns the name in a place, or "".
+func topicAt(place string) (name string) {
+	_, _ = fmt.Sscanf(place, "topic %s", &name)
+	return name
 }
 
 // markAfter returns known, unless the mark that was found shows another topic, or is the first worth keeping.

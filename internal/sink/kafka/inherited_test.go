@@ -244,3 +244,34 @@ func TestATableWhoseTopicIsForbiddenCanBeRemovedBeforeTheSinkHasRun(t *testing.T
 		})
 	}
 }
+
+// moveAfterASeek lists a row of a table at from, moves the sink to other topics at to, and drops the table.
+func moveAfterASeek(from, to fixture) {
+	table := newDefinition(5, "t")
+	sought := from.openTables("old?", listing(table, [][]byte{rowsOf(edit(5, 1, "", "1=a"))}))
+	must(from, sought.list(table), sought.list(table))
+	moved := to.openTables("new?", listing(table, nil))
+	moved.part.Scope = func() (destination.Scope, error) {
+		return destination.Scope{Skipped: true, FormerPlace: sought.Identity().Place}, nil
+	}
+	must(to, moved.list(table), moved.replace(table, nil))
+}
+
+func TestAMoveCarriesTheRowsWhoseDeletesWereSkipped(t *testing.T) {
+	f := newFixture(t)
+	moveAfterASeek(f, f)
+	f.expectMessages("new", "DELETE t 1=")
+}
+
+func TestAMoveToOtherBrokersCarriesTheRowsWhoseDeletesWereSkipped(t *testing.T) {
+	from := newFixture(t)
+	to := from
+	to.Cluster = kfake.MustCluster(kfake.NumBrokers(1))
+	t.Cleanup(to.Close)
+	moveAfterASeek(from, to)
+	var kept error
+	if len(to.messages("new")) == 0 {
+		kept = errors.New("readers who have followed the move keep the row")
+	}
+	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", kept)
+}

@@ -82,6 +82,13 @@ type tableEntry struct {
 	LeftOut   leftOut    `json:"left_out,omitzero"`
 }
 
+func newRegister(store string) register {
+	return register{
+		store: store, topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[tableName]spread{},
+		lists: map[string]bool{}, others: map[string]tableEntry{}, strangers: map[tableName][]int64{}, vacated: map[string]uint64{},
+	}
+}
+
 func (w *tableWriter) readRegister() (failure error) {
 	r, err := w.openReader(&w.description)
 	if err != nil {
@@ -92,10 +99,7 @@ func (w *tableWriter) readRegister() (failure error) {
 		return destination.Permanentf("retention has dropped records from its register, topic %s, so the sink no longer knows which rows it has written. "+
 			"Give it new topics, or delete that one and `update` the sink with the same URI, which leaves the rows of tables that are gone", w.topic)
 	}
-	w.register = register{
-		store: string(w.records.store), topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[tableName]spread{},
-		lists: map[string]bool{}, others: map[string]tableEntry{}, strangers: map[tableName][]int64{}, vacated: map[string]uint64{},
-	}
+	w.register = newRegister(string(w.records.store))
 	err = r.read(0, new(int64), func(record *kgo.Record) {
 		if !w.register.apply(string(record.Key), record.Value) && failure == nil {
 			failure = destination.Permanentf("its register, topic %s, has a record of a later release or another program at offset %d", w.topic, record.Offset)

@@ -140,14 +140,26 @@ func (d *deletion) deleteUnseen() (failure error) {
 	}
 	defer r.close()
 	err = r.read(0, new(int64), func(record *kgo.Record) {
-		rest, ours := strings.CutPrefix(string(record.Key), rowsKind+"/"+d.register.store+"/")
-		number, _, _ := strings.Cut(rest, "/")
-		id, _ := strconv.ParseInt(number, 10, 64)
-		if t, goes := tables[id]; ours && goes && record.Value != nil && failure == nil {
+		id, ours := d.register.listedBy(record)
+		if t, goes := tables[id]; ours && goes && failure == nil {
 			d.lists, failure = append(d.lists, string(record.Key)), d.deleteListed(t, d.register.tables[id].Unseen.Withheld, record)
 		}
 	})
 	return cmp.Or(failure, err)
+}
+
+// listedBy returns the id whose unseen rows a record has, if it is such a one and this store's.
+func (r *register) listedBy(record *kgo.Record) (id int64, ours bool) {
+	rest, ours := strings.CutPrefix(string(record.Key), rowsKind+"/"+r.store+"/")
+	number, _, _ := strings.Cut(rest, "/")
+	id, _ = strconv.ParseInt(number, 10, 64)
+	return id, ours && record.Value != nil
+}
+
+func parseUnseen(record *kgo.Record) (rows []byte, intact bool) {
+	var list unseenRows
+	err := json.Unmarshal(record.Value, &list)
+	return list.Rows, err == nil && strings.HasSuffix(string(record.Key), digestOf(list.Rows))
 }
 
 // forUnseen returns t for rows that have only the values which find them, or nil if t is.
@@ -166,15 +178,15 @@ func (t *formerTable) forUnseen() *formerTable {
 }
 
 func (d *deletion) deleteListed(t *formerTable, withheld bool, record *kgo.Record) error {
-	var list unseenRows
-	if json.Unmarshal(record.Value, &list) != nil || !strings.HasSuffix(string(record.Key), digestOf(list.Rows)) {
+	rows, intact := parseUnseen(record)
+	if !intact {
 		return destination.Permanentf("its register, topic %s, has a damaged record at offset %d", d.topic, record.Offset)
 	}
 	if t == nil { // The store could not be read.
 		return nil
 	}
 	d.setTime()
-	for c := range change.All(list.Rows) {
+	for c := range change.All(rows) {
 		if withheld || t.narrowed {
 			c.Value = nil
 		}

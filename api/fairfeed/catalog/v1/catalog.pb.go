@@ -1376,7 +1376,9 @@ type Departure struct {
 	Columns []string `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
 	Where   []string `protobuf:"bytes,5,rep,name=where,proto3" json:"where,omitempty"`
 	// Whether readers may have had rows at ts that were never sent to this destination.
-	Skipped       bool `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped bool `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// The destination that had got that far, if the sink has moved since.
+	FormerPlace   string `protobuf:"bytes,7,opt,name=former_place,json=formerPlace,proto3" json:"former_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1451,6 +1453,13 @@ func (x *Departure) GetSkipped() bool {
 		return x.Skipped
 	}
 	return false
+}
+
+func (x *Departure) GetFormerPlace() string {
+	if x != nil {
+		return x.FormerPlace
+	}
+	return ""
 }
 
 // Why a subscription's columns or where let a part's stream go no further than ts.
@@ -2342,14 +2351,15 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
-	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\x91\x01\n" +
+	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\xb4\x01\n" +
 	"\tDeparture\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x16\n" +
 	"\x06tables\x18\x03 \x03(\tR\x06tables\x12\x18\n" +
 	"\acolumns\x18\x04 \x03(\tR\acolumns\x12\x14\n" +
 	"\x05where\x18\x05 \x03(\tR\x05where\x12\x18\n" +
-	"\askipped\x18\x06 \x01(\bR\askipped\"_\n" +
+	"\askipped\x18\x06 \x01(\bR\askipped\x12!\n" +
+	"\fformer_place\x18\a \x01(\tR\vformerPlace\"_\n" +
 	"\x04Stop\x12\x1b\n" +
 	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x0e\n" +
