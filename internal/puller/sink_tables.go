@@ -175,7 +175,7 @@ func (d deliveredTables) define(ts uint64, whole, narrowed *fairfeedv1.Table, ke
 			_, _ = keyless.present.Alter(ts, []*fairfeedv1.TableChange{{After: whole}}) // It fails if no column stays, and then all are withheld.
 		}
 	}
-	return &peerv1.ReadDeliveredResponse{Table: narrowed, Withheld: d.withheld(ts, whole, narrowed), Narrowed: schema.KeyColumns(narrowed) == nil}
+	return &peerv1.ReadDeliveredResponse{Table: narrowed, Withheld: d.withheld(ts, whole, narrowed), Narrowed: d.request.NoRows || schema.KeyColumns(narrowed) == nil}
 }
 
 // withheld returns columns of narrowed. Its readers may never have had these rows, so once the rules for a table have changed,

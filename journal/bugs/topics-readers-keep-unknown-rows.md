@@ -24,4 +24,7 @@ Tables list such rows in their register. A topic of raw keys has none, and its r
 That copy was built, and finds nothing here. To reach those brokers, the catalog would have to keep the former URI and its secrets. That was not built.
 By reading, no list has the skipped deletes of a table that the former topics had from its snapshot on, nor those of a seek that the sink had not begun when it moved.
 
-**Expected failures.** `kafka.TestAMoveToOtherBrokersCarriesTheRowsWhoseDeletesWereSkipped`, `TestInheritedRowsWhoseHistoryIsGoneDoNotStayInSilence`, `TestAKeylessRowThatRulesWithholdDoesNotStayInSilence` and `TestDebeziumsKeysWhoseDeletesWereSkippedDoNotStayInSilence`.
+**Rows that new rules drop before the sink has first run, if their topic does not exist yet.** A fix [was built and undone](unrun-topic-keeps-rows.md): it made the topic and sent the deletes, which published the keys of a table that was removed to keep it out.
+The sink cannot tell that from readers who have the rows and wait for the topic.
+
+**Expected failures.** `kafka.TestRowsThatRulesDropBeforeTheirTopicExistsDoNotStayInSilence`, `TestAMoveToOtherBrokersCarriesTheRowsWhoseDeletesWereSkipped`, `TestInheritedRowsWhoseHistoryIsGoneDoNotStayInSilence`, `TestAKeylessRowThatRulesWithholdDoesNotStayInSilence` and `TestDebeziumsKeysWhoseDeletesWereSkippedDoNotStayInSilence`.

@@ -10,4 +10,7 @@ After a delete and a new `create`, a `TRUNCATE` left those that were deleted bet
 **Fix.** It also does so when new rules come before its first acknowledgement. A tombstone says that its sink may not have run, and a successor at the same place begins as if it had been sought from there.
 A table may be removed just because the brokers forbid its topic, so that does not hold up the others.
 
-**Tests.** `tables.TestReadersOfASinkThatHasYetToRunLoseTheRowsThatGo` and `kafka.TestATableWhoseTopicIsForbiddenCanBeRemovedBeforeTheSinkHasRun`.
+**The first fix leaked,** as an independent model-run test found. It made a removed table's topic, and sent its keys there. So a table whose rules have changed is now entered only if its topic was there before the sink.
+With no such topic, the rows [still stay](topics-readers-keep-unknown-rows.md).
+
+**Tests.** `tables.TestATableThatIsRemovedBeforeItsTopicExistsSendsNoKeys`, `tables.TestReadersOfASinkThatHasYetToRunLoseTheRowsThatGo` and `kafka.TestATableWhoseTopicIsForbiddenCanBeRemovedBeforeTheSinkHasRun`.

@@ -321,6 +321,11 @@ func TestReadersOfASinkThatHasYetToRunLoseTheRowsThatGo(t *testing.T) {
 			c.awaitSink(t, name, c.landed())
 			c.ask("pause", "")
 			c.ask("update", "--changes-only --sink "+k.uri("moved-"+name+".{table}"))
+			for _, table := range []string{"a", "b", "c", "p"} {
+				if err := k.CreateTopic("moved-"+name+"."+table, 1, map[string]string{"cleanup.policy": "compact"}); err != nil {
+					t.Fatal(err)
+				}
+			}
 			leave(c)
 			c.hasAfterMove()
 		})
@@ -350,4 +355,17 @@ func (c takeover) hasAfterMove() {
 		moved[i].Topic = strings.TrimPrefix(moved[i].Topic, "moved-")
 	}
 	compareLines(c.t, "the copy", canalCopy(c.t, slices.Concat(c.earlier, c.records(c.t, c.database+"."), moved)), c.canalRows())
+}
+
+func TestATableThatIsRemovedBeforeItsTopicExistsSendsNoKeys(t *testing.T) {
+	t.Parallel()
+	c := startTopics(t).takeOver(t, "shop", "{table}", "")
+	c.ask("pause", "")
+	c.ask("update", "--changes-only --sink "+c.uri("moved.{table}"))
+	c.ask("change", "--force --remove-table shop.b --add-table shop.a --add-table shop.c --add-table shop.p --add-table shop.keyless")
+	c.ask("resume", "")
+	c.acknowledgesNow()
+	if records := c.records(t, "moved.b"); len(records) > 0 {
+		t.Errorf("%d keys of a removed table were sent", len(records))
+	}
 }

@@ -57,7 +57,7 @@ func (w *tableWriter) enterLeftTables() error {
 			return nil
 		}
 	}
-	left, byTopic := map[int64]*table{}, map[string][]int64{}
+	left, narrowed, byTopic := map[int64]*table{}, map[int64]bool{}, map[string][]int64{}
 	err = w.readDelivered(&peerv1.ReadDeliveredRequest{WriterId: w.part.ID, NoRows: true}, func(message *peerv1.ReadDeliveredResponse) error {
 		t, refusal := w.newTable(message.Table)
 		// New topics are the remedy for a withheld key, so it must not stop them too.
@@ -66,7 +66,7 @@ func (w *tableWriter) enterLeftTables() error {
 		}
 		for _, id := range schema.PhysicalIDs(message.Table) {
 			if _, known := w.register.tables[id]; !known && !names[t.name()] {
-				left[id], byTopic[t.topic] = t, append(byTopic[t.topic], id)
+				left[id], narrowed[id], byTopic[t.topic] = t, message.Narrowed, append(byTopic[t.topic], id)
 			}
 		}
 		return nil
@@ -80,8 +80,12 @@ func (w *tableWriter) enterLeftTables() error {
 	// The step may be meant to pass a table that the sink cannot take. One that is still there is refused later.
 	for _, topic := range w.topicsNamed(slices.Collect(maps.Keys(byTopic))) {
 		err := w.lookFor([]*description{topic})
-		if err == nil && (topic.exists() || w.createTopic) {
-			err = w.enter(byTopic[topic.name])
+		ids := byTopic[topic.name]
+		if _, entered := w.register.topics[topic.name]; entered || !topic.exists() { // Its readers may never have had the keys that rules now withhold.
+			ids = slices.DeleteFunc(ids, func(id int64) bool { return narrowed[id] })
+		}
+		if err == nil && len(ids) > 0 && (topic.exists() || w.createTopic) {
+			err = w.enter(ids)
 		}
 		if err != nil && !destination.IsPermanent(err) && !isForbidden(err) {
 			return err

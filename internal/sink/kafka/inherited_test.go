@@ -275,3 +275,18 @@ func TestAMoveToOtherBrokersCarriesTheRowsWhoseDeletesWereSkipped(t *testing.T) 
 	}
 	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", kept)
 }
+
+func TestRowsThatRulesDropBeforeTheirTopicExistsDoNotStayInSilence(t *testing.T) {
+	f := newFixture(t)
+	w := f.openTables("{table}?")
+	w.part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true, LeftUnscannedTS: 1}, nil }
+	w.part.ReadDelivered = func(_ context.Context, _ *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
+		return take(&peerv1.ReadDeliveredResponse{Table: newDefinition(5, "orders"), Narrowed: true, Rows: rowsOf(edit(5, 1, "", "1=a"))})
+	}
+	must(t, w.list())
+	var kept error
+	if len(w.register.vacated) == 0 {
+		kept = errors.New("readers keep the rows that they had before the topic")
+	}
+	testtool.KnownIssue(t, "topics-readers-keep-unknown-rows", kept)
+}

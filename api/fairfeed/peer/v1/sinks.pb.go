@@ -286,7 +286,7 @@ type ReadDeliveredResponse struct {
 	// The ids of its columns whose values later rules keep from the destination.
 	Withheld []int64 `protobuf:"varint,2,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
 	Rows     []byte  `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	// The table has no key, and later rules may withhold any of its rows.
+	// The table has no key, and later rules may withhold any of its rows. With no_rows, it may have a key.
 	Narrowed      bool `protobuf:"varint,4,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
