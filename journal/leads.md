@@ -101,6 +101,12 @@ These come from the fixes' authors and from independent model-run tests. Each is
 
 Restores, imports and holds:
 
+- A seek to before the rules that is refused late has already taught the lineage, so it may [narrow a whole table](bugs/seek-before-rules-narrows-whole-table.md) with no scan.
+- Seen: deleting a Kafka sink with no snapshot, and creating it again with fewer tables, deletes the other tables' inherited rows for its readers, as `--remove-table` does.
+- Seen once: a MySQL replica stopped with error 1089 when a keyless, partitioned table gained the columns `_fairfeed_rowid` and then `_fairfeed_partition`.
+- Seen: with 200 streams of tables on overloaded pullers of 128 MiB, many stalled and one puller reached 161 MiB. Once, streams waited 25 s on `not_leader` with no fault.
+- Seen once: a puller was gone during an online schema change, and its log was lost. A replay, reruns and the race detector showed nothing.
+- `tables.TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL` fails with `-seed 5`, since its model does not know the stop at a staging table.
 - An export that is taken while PD is slow, after an earlier unsafe recovery, may fail its import falsely.
 - Seen: an unacknowledged change of rules counts as a clear of every table. So a seek or a change of parts then scans them all, or is refused if the subscription began with no snapshot and has had a rescan.
 - A PD that elects more often than every 75 s keeps a dead cluster listed, since each election renews etcd's leases. That only delays a claim.

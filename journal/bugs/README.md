@@ -80,7 +80,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
-- [A seek to before the rules narrows a whole table, and its copy keeps stale rows](seek-before-rules-narrows-whole-table.md)
 - [A copy is sent if most of its original's rows have changed since](changed-copy-passes-for-own.md)
 - [A partition that is added and exchanged in collected history loses its rules](exchange-in-collected-history.md)
 
@@ -765,6 +764,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After a flashback, the next column was withheld in the place of an undone one](flashback-hides-next-column.md)
 - [A column with an undone one's id was withheld once it was renamed](renamed-reused-column-vanishes.md)
 - [A start in the past sent a shadow table that had since been dropped](past-start-sends-dropped-shadow.md)
+- [A seek to before the rules narrowed a whole table, and its copy kept stale rows](seek-before-rules-narrows-whole-table.md)
+- [The remedy for a stop at an exchange was refused the second time](second-stop-refuses-its-remedy.md)
 - [A store's error could put a withheld row's key in a status](store-error-has-withheld-key.md)
 - [A copy was sent once its original's first rows had changed](stale-copy-passes-for-own.md)
 

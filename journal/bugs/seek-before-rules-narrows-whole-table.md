@@ -1,4 +1,4 @@
-# A seek to before the rules narrows a whole table, and its copy keeps stale rows
+# A seek to before the rules narrowed a whole table, and its copy kept stale rows
 
 **Found by** an independent model-run test of the latest fixes, which followed a lead.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The seek teaches the [lineage](../lineage.md) the earlier name. Nothing compares the tables' views before and after that, so no rows are owed.
 
-**What was tried.** Nothing yet. A seek could owe the rows of each table whose view it changes, as a change of rules does.
+**Fix.** A seek to before the rules were set owes every table's rows, if there is a condition and some table has rules by another name. The views before and after are not compared, since the lineage is stored first, and a second try of the seek would see no difference.
+A seek that is refused after that has still taught the lineage. That case was not tried, and is among [the leads](../leads.md).
 
-**Test.** `tables.TestASeekToBeforeTheRulesLeavesNoStaleRows` is expected to fail.
+**Cost.** Such a seek scans all the tables, and not only the narrowed one. Keys that take only changes are not scanned.
+
+**Test.** `tables.TestASeekToBeforeTheRulesLeavesNoStaleRows`.

@@ -1,11 +1,8 @@
 package tables
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func TestASeekToBeforeTheRulesLeavesNoStaleRows(t *testing.T) {
@@ -21,9 +18,10 @@ func TestASeekToBeforeTheRulesLeavesNoStaleRows(t *testing.T) {
 	s.run("UPDATE old SET note = 'second'")
 	updated := s.landed()
 	await(t, "the watermark passes the update", func() bool { return r.watermark() >= updated })
-	var wrong error
 	if len(r.query("SELECT 1 FROM shop.old WHERE note = 'first'")) > 0 {
-		wrong = errors.New("the replica's row is neither updated nor deleted")
+		t.Error("the replica's row is neither updated nor deleted")
 	}
-	testtool.KnownIssue(t, "seek-before-rules-narrows-whole-table", wrong)
+	if len(r.query("SELECT 1 FROM shop.old WHERE id = 2 AND note = 'second'")) == 0 {
+		t.Error("the replica lacks the row that meets the condition")
+	}
 }

@@ -199,6 +199,20 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.expect(`! consume`, `"archive": it may have got withheld rows of "staged"."users"`)
 			n.expect(`sub change --force --columns "$n.users: !ssn" --where "$n.users: tenant = 1" --columns "$n.archive: *, !ssn" --where "$n.archive: tenant = 1"; consume`, row)
 		},
+		"archived": func(n narrowed) {
+			n.commit("CREATE TABLE staff LIKE users; INSERT INTO staff VALUES (7, 2, 'di', 'open'); UPDATE users SET name = 'bo', ssn = 'open'; CREATE TABLE stage LIKE users; CREATE TABLE archive LIKE users")
+			for _, table := range []string{"users", "staff", "archive"} {
+				n.commit("ALTER TABLE " + table + " PARTITION BY RANGE (id) (PARTITION p VALUES LESS THAN MAXVALUE)")
+			}
+			const rules = ` --where "$n.users: tenant = 1" --where "$n.staff: tenant = 1"`
+			n.expect(`sub create --table $n.users --table $n.staff --table $n.archive` + rules + `; consume`)
+			const archive = " EXCHANGE PARTITION p WITH TABLE stage; ALTER TABLE archive EXCHANGE PARTITION p WITH TABLE stage"
+			n.commit("ALTER TABLE users" + archive)
+			n.expect(`! consume`, `it may have got withheld rows of "archived"."users"`)
+			n.expect(`sub change --force`+rules+` --columns "$n.archive: *" --where "$n.archive: TRUE"; consume`, `"id":2`)
+			n.commit("ALTER TABLE staff" + archive)
+			n.expect(`consume`, `"di"`)
+		},
 		"repartitioned": func(n narrowed) {
 			n.expect(`sub create --table $n.users --columns "$n.users: !ssn, !name"`)
 			n.commit("RENAME TABLE users TO people; ALTER TABLE people PARTITION BY HASH (id) PARTITIONS 2")

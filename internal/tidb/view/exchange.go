@@ -92,6 +92,19 @@ func (t *Tracer) doubtSuccessor(table *fairfeedv1.Table, was view) {
 	}
 }
 
+// replacers returns the hashes of the rules that take the place of an alias's. One that has settled a guess settles all of its table's.
+func (l *lineage) replacers(table *fairfeedv1.Table, alias *catalogv1.Alias) (hashes []uint64) {
+	if !alias.Unsure {
+		return alias.ReplacedBy
+	}
+	for _, guess := range l.Tables[table.Id].GetAliases() {
+		if guess.Unsure {
+			hashes = append(hashes, guess.ReplacedBy...)
+		}
+	}
+	return hashes
+}
+
 // isSureOf reports whether v is under the rules of that alias already.
 func (v view) isSureOf(alias *catalogv1.Alias) bool {
 	return !isHold(alias) && slices.ContainsFunc(v.aliases, func(own *catalogv1.Alias) bool { return !own.Unsure && namesIn(own) == namesIn(alias) })

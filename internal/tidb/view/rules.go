@@ -245,9 +245,10 @@ func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
 			}
 			v.columnAliases[alias.ColumnId] = append(v.columnAliases[alias.ColumnId], alias.Name)
 		default:
+			replacedBy := r.lineage.replacers(table, alias)
 			group := slices.DeleteFunc(r.named(namesIn(alias)), func(inherited *rule) bool {
-				return len(alias.ReplacedBy) > 0 && slices.ContainsFunc(r.all, func(other *rule) bool {
-					return (other.where == nil) == (inherited.where == nil) && slices.Contains(alias.ReplacedBy, other.hash)
+				return len(replacedBy) > 0 && slices.ContainsFunc(r.all, func(other *rule) bool {
+					return (other.where == nil) == (inherited.where == nil) && slices.Contains(replacedBy, other.hash)
 				})
 			})
 			if isHold(alias) {
