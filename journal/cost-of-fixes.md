@@ -62,8 +62,8 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 | Area | Cost |
 |---|---|
 | [Seeks and changes](debts-follow-tables.md) | They wait for TiDB's present definitions. A seek scans the tables whose DDLs it skips, or all if that history is gone. A narrowing change or a removal of keys fails for up to a minute while a puller is silent. After a seek past a drop or a rename, a whole copy has no watermark until the time of the request. An export of tables asks PD for up to 1 s more a page |
-| [Imports](proving-imports.md) | More tables are scanned at an import's end. Each puller reads one key of each table in the background, for at most 2% of the time: a pass took 13.3 to 13.9 s for 2,000 tables, and 70 s for 10,000. All tables wait while an import cannot be recorded. Each run of Lightning or BR has the tables of its last run and its last two days scanned again, and all that had rows after a gap in etcd's history. Each puller reads the definitions twice more for a restore |
-| [Narrowed streams](lineage.md) | They write their record at DDLs, and cannot pass those without etcd. 50,000 narrowed tables add 367 KB. Until a new position or new rules are acknowledged, each opening reads the DDLs since the record's end |
+| [Imports](proving-imports.md) | More tables are scanned at an import's end. Each puller reads one key of each table in the background, for at most 2% of the time: a pass took 13.3 to 13.9 s for 2,000 tables, and 70 s for 10,000. All tables wait while an import cannot be recorded. Each run of Lightning or BR has the tables of its last run and its last two days scanned again, and all that had rows after a gap in etcd's history. Each puller reads the definitions twice more for a restore. Each pass now also reads the definitions, which took it from 25 to 54 s for 5,000 tables (one run), and a restore rescans any table that was renamed since the last pass |
+| [Narrowed streams](lineage.md) | They write their record at DDLs, and cannot pass those without etcd. 50,000 narrowed tables add 367 KB. Until a new position or new rules are acknowledged, each opening reads the DDLs since the record's end. A change of a narrowed table's partitions writes the record. Archiving through a staging table into a sent table stops the stream once. A seek to before the rules scans every table, if one has inherited rules and there is a condition |
 | [Tables that are held back](held-tables.md) | A look-alike, or a table that has had an excluded partition, is absent, under a watermark, until it is named. An online schema change of a narrowed table brings a scan. A subscription that excludes a table by name is merged by one puller for each part, even for the Go client |
 | [Sealed positions](sealed-positions.md) | A position in mid-table is about twice as long. Each part reads all of a table with withheld rows that spans parts, which the forecast does not count. A change of parts in mid-snapshot scans such a table from its start |
 | [Possible copies](held-tables.md#twins) | Excluding or removing a table is refused until its younger look-alikes are named, if they are empty, have no clustered key or share its rows. That can meet the `--remove-table` that a stopped replica advises. The comparison takes up to 40,000 reads of one row. A replay from before the rules lacks a look-alike that had been dropped by then |
@@ -81,7 +81,7 @@ Each bug's page has its own cost. These are the ones that users can notice. Only
 | Files | The readers fail for all of a subscription's tables during an import. Parquet rows of 8 to 512 KiB get up to four times as many row groups. With rows of 1 MB there are 30 files for 8, and 24% more bytes (one run). The sink stops when etcd is 75% full |
 | [Replicas](replica-rules.md) | A MySQL that does not sync each commit is acknowledged 1 to 2 s later. A long reader of `fairfeed.replicas` delays DDLs, and other readers then queue for up to 32 s. A replay in which all of 100,000 rows collide [took 24 s](bugs/colliding-replay-crawls.md) in MySQL, where 20,000 took about 2 in `f4bab5e9` (one run each). In MySQL a table that somebody has locked exclusively delays each commit by a second. Widening a column rewrites its table, with no watermark meanwhile. Each chunk of deletes takes three more round trips, which was not timed. Sound tables from `9d9df55`, or that an earlier release imported, lose their watermark until a snapshot |
 | [Kafka](partitions-across-keys.md) | About 30 bytes a record. After a table's key changes, its records go to every partition. Requests are about 1 MB. A change of columns scans its table with no snapshot too. A process's parts read a clear at the pace of the slowest |
-| [A replica's DDLs](bugs/restore-past-acknowledgement-goes-unseen.md) | Each takes two writes to the catalog and two to the ledger, so it waits while etcd is away or over 75% full |
+| [A replica's DDLs](bugs/restore-past-acknowledgement-goes-unseen.md) | Each takes two writes to the catalog and two to the ledger, so it waits while etcd is away or over 75% full. 150 `CREATE TABLE`s took 7.7 s where they took 2.1 (one run each, with a view for each that has since been undone) |
 | Statuses | A cluster's status calls each process that runs a sink, and is not settled while one is out of reach. `describe` can wait 1 s just after a puller has started |
 | Webhooks and topics of several parts | A change or seek waits for each part, for up to 15 s |
 | [The ledger](bugs/empty-puller-serves-restored-pd.md) | After PD has restarted with no puller running, streams can wait 75 s where they waited 3 |

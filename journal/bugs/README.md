@@ -80,6 +80,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [A partition that was loaded through an excluded table brings that table's hold along](loaded-partition-revives-exclusion.md)
+- [After the remedy for an exchange, a table with no partitions stops the stream again](remedy-stops-again-at-unpartitioned-table.md)
 - [A copy is sent if most of its original's rows have changed since](changed-copy-passes-for-own.md)
 - [A partition that is added and exchanged in collected history loses its rules](exchange-in-collected-history.md)
 
