@@ -442,6 +442,9 @@ It also read what nobody else had:
 
 The new tests were read for ways to fail by chance, and none was found. Most of those of processes and servers were repeated 3 to 12 times, and many others 10 to 40 times, on busy cores. None failed.
 
+A later independent model-run test read the changes up to `56489ee8`. The test of a restore's rename is stricter. A new test file had replaced one of the same name, and so **deleted the test of raw keys' `left_out` notices**; that is back unchanged. No other test of `1ed88b17` had gone by `0e1cdafc`.
+The tests of the last few commits were read only by their authors.
+
 ### Promises
 
 The manual was compared with that of `f4bab5e9`. [Each contradiction](contradictions.md) is settled or listed.

@@ -139,9 +139,9 @@ Stalls and tests:
 - Seen once, at a load of 450: five tests of file sinks gave up after two minutes, one with no acknowledgement while it said `delivering`. A stalled disk is likely, and not shown. They now print their sinks' stacks.
 - Seen once: `TestARowThatNoStreamCanCarryStopsTheSink` failed with a reset connection, and then passed ten runs.
 - Seen twice, beside hundreds of shell scripts: a test's process got a signal that its test had not sent. Process ids wrapped every 95 s, and those scripts signal ids that have ended, so they are the likely senders.
+- Seen once: in `TestConformance` a `create` printed "context canceled" within a second, though it had been accepted. A signal to the command would look so, and no shared context was found on that path. Scripts that signal stale ids were running, and at least six later runs passed.
 
 Widening in MySQL and MariaDB:
-- Seen once: in `TestConformance` a `create` printed "context canceled" within a second, though it had been accepted. A signal to the command would look so, and no shared context was found on that path. The next run passed.
 
 - A virtual `ascii` or `utf8` column over a `utf8mb4` one has a `?` for what it lacks. A TiDB whose checks are switched off may show the text. Neither its rows nor its definitions say which it does, so only a real TiDB can settle this.
 - Seen: `FIELD(widened, wider, …)` gives 1 where the stand-in's source and `f4bab5e9` give 2. MySQL 8.4 compares by the first argument's collation there, so a column that gives way changes the answer. It was left, since whether TiDB and MariaDB do as MySQL does was not checked.
