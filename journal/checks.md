@@ -335,17 +335,44 @@ But the peaks came back later, so the spares are not the whole cause, or countin
 | The same | Seed 98008, beside that | As 10002: it broke `delivered` for 80 streams, and its recovery ran out of time. Neither had a wrong row, and neither was traced |
 | The same | `larkspur`, `pullers-fail` and `larkspur-tables`, with seeds 53301 to 53303, on 32 idle cores | Each kept its promises in one run, with a standing lag p99 of 0.50, 3.6 and 1.7 s. The last missed goals |
 | `9ca21462`, with the same code | `go test ./test` twice, on idle cores | **The first failed,** and its output was not kept, so the test and the cause are unknown. The second passed |
+| `1ed88b17` | The same, ten times, at a load of 60 to 150 | Four failed, each since [a puller passed 128 MiB](bugs/definitions-pass-small-memory.md). That is probably the failure above |
+| `2b3758f1` | The same, 25 times | All passed. That puller peaked at 112 to 124 MiB. One run of a few of its tests, just before, failed with its output lost; 60 starts of the lab then passed |
+| `ec55cb94` | `.ci/run`, going on after failures, at a load of up to 130 | None failed. It took 29 minutes |
 
 Seed 3 also broke `delivered` in several runs on overloaded cores.
 
 An independent model-run check of clients' records had 16 runs on `7c657011`, with 255 faults and about 1,100 DDLs. Nine showed nothing wrong, and one led to a loss at the end of a restore, since fixed.
 Six failed for what it took for gaps in its checker, not all of which it traced. An alarm about `partial` markers was left unexplained. It did not check the promises of time, of security or of upgrades.
 
+## The last runs
+
+These are of `b854addb`, after which only tests and Markdown changed. They shared one machine, at a load of up to about 100, and none was repeated.
+
+| Run | Result |
+|---|---|
+| All 251 reproductions from before this release | 248 hold. The others are the same three as on `09e3fa10` |
+| 24 files of SQL, compared with two MySQL replicas each | All match |
+| `history --extras tables,behind --subscriptions 1 --writers 1 --shards 12 --seeds 54201-54300` | All 100 pass. The slowest was fresh after 21 s |
+| 31 scripts of the latest independent tests and their fixes | 25 hold. Five show listed bugs: [two](bugs/restore-and-seek-leave-dropped-table.md) of younger tables, [a hold](bugs/loaded-partition-revives-exclusion.md), [a second stop](bugs/remedy-stops-again-at-unpartitioned-table.md) and [a topic that does not exist yet](bugs/topics-readers-keep-unknown-rows.md). One expects rows where [the stream now stops](bugs/shared-staging-table-narrows-whole-table.md), and gives no verdict |
+| An independent model-run check of upgrades from `f4bab5e9`, under load and with every kind of sink | **Four of five rounds pass.** The other had one alarm, 11 s before its first puller was upgraded. A consumer that applies each event at once had crashed just after a `TRUNCATE`, and lacked that table's rows at the watermark from which it resumed. We infer that it was ahead of its position. No later comparison failed |
+| An independent model-run check of clients' records: 15 profiles, with two seeds each | **24 of 30 pass.** None had a lost, wrong or leaked row |
+
+That check covers the stream's promises, tables, changes, exports, TLS, tokens and the main sinks. It leaves out timing, upgrades, imports of tables, monitoring and most limits. Its six alarms:
+
+| Runs | Alarm | Cause |
+|---|---|---|
+| 2 | Streams stopped, and stayed so | [The stop at an exchange through a third table](bugs/shared-staging-table-narrows-whole-table.md), which is newer than the checker. Its random DDL meets that in two runs of four, and it does not apply the remedy |
+| 1 | A puller peaked at 133 MiB of 128 | **Not traced.** It had raw keys, slow consumers and 4 MiB of disk. [The known excess](bugs/large-rows-pass-small-memory-limit.md) is for large rows |
+| 1 | Fresh only 60 s after the last fault | A successor waited for its predecessor after a puller had left for good, which fits [the known wait](bugs/leases-wait-without-etcd.md) |
+| 1 | `OUT_OF_RANGE` | Its consumer had been away for 35 s, with a `--hold-ttl` of 24, so the manual allows it. Why the position was by then 80 s old, after two changes of parts, was not traced |
+| 1 | `Batches` told a successor to read its position again | The client does so by design, and the checker does not know that error |
+
+The last nine independent tests each found a new bug, and many of those were caused by the fixes just before. So more bugs should be expected, above all where rules for columns and rows meet exchanges and renames.
+
 These fixes have had no independent test:
 
-- restores that end beside other imports, `create --wait` during one, and split batches;
-- debts through claims, and the exports of `f4bab5e9` that guessed a table to be whole;
-- Kafka's lost register, the second round on its inherited rows, and smaller Parquet files;
-- a replica's rescans after a restore;
-- the wider comparison of twins, and the columns of recovered tables;
-- `cluster wait` with sinks, slow consumers on real links, and lag under [crowding](crowding.md).
+- the store's errors without keys, the smaller share for definitions, and a status request that stops with its caller;
+- the scan after a seek to before the rules, and a rule that settles later exchanges;
+- a Kafka sink's list of skipped rows at a move, and its deletes before it has first run;
+- Spark's names for columns, smaller Parquet files, and the columns of recovered tables;
+- slow consumers on real links, and lag under [crowding](crowding.md).

@@ -38,6 +38,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Memory
 
+- Seen once, on `b854addb`: a puller of raw keys, with slow consumers and 4 MiB of disk, reached 133 MiB of 128. The shares allow 32 MiB for the code, and about 41 are resident.
 - Seen once: with `GOMAXPROCS=32` on four cores, a puller reached 246 MiB of 256.
 - A process weighs the catalog after loading it, so one that is far too small may pass its limit as it exits.
 - Seen once: three very large creates and an export took a puller to 1,990 MiB of 2,048.

@@ -40,11 +40,13 @@ In the first, lag went on rising for some seconds after the nodes had calmed, wh
 | The same | 270 s | 3.9 s | Held | **No,** by 78 s | **255 s** |
 | With [a limit on probes](threefold-never-starts.md), which was dropped | 31 s | **5.45 s** | Held | Yes | **249 s** |
 | `d366777c`, without it | 153 s | **5.8 s** | Held | Yes | **256 s** |
+| `1ed88b17`, alternating with the next | 214 and 7 s | 4.0 and 2.9 s | Held | Yes | **248 and 246 s** |
+| `0e1cdafc` | 33 and 13 s | 2.2 and 2.1 s | Held | Yes | **245** and 239 s |
 
-Each peak came within seven seconds of the waking. For most of those the stand-in's nodes took 15 to 19 cores, two thirds of that in the kernel, and no more than one core was idle for three seconds.
+In the first four, each peak came within seven seconds of the waking. For most of those the stand-in's nodes took 15 to 19 cores, two thirds of that in the kernel, and no more than one core was idle for three seconds.
 Threads of the nodes that had never frozen, of the pullers and of the consumers then waited for a processor for up to 0.9 s of each second. Before the waking that was 0.2 s at most.
-**So the promise failed in two runs of four.** The cause that we measured is the shared machine. Nothing that was built was aimed at this peak.
-Both failures were on later commits than both passes, and no older build ran beside them, so a regression is not ruled out.
+**So the promise failed in two runs of eight.** The cause that we measured is the shared machine. Nothing that was built was aimed at this peak.
+The alternating runs show no regression.
 
 **Open.** Left to try:
 
