@@ -367,6 +367,14 @@ That check covers the stream's promises, tables, changes, exports, TLS, tokens a
 | 1 | `OUT_OF_RANGE` | Its consumer had been away for 35 s, with a `--hold-ttl` of 24, so the manual allows it. Why the position was by then 80 s old, after two changes of parts, was not traced |
 | 1 | `Batches` told a successor to read its position again | The client does so by design, and the checker does not know that error |
 
+These had 32 idle cores, and kept every promise and derived check. No earlier build ran beside them. [The lost zone](bugs/slow-recovery-from-lost-zone.md) kept its promises in six runs of eight, on builds just before.
+
+| Scenario | Seeds | Standing lag p99, s | Newcomer live, s | Goals missed |
+|---|---|---|---|---|
+| `larkspur` | 54101, 54104, 54107 | 0.50, 0.50, 0.49 | 119, 118, 118 | None |
+| `larkspur-tables` | 54102, 54105, 54108 | 1.69, 1.73, 1.62 | 137, 135, 136 | Lag and going live, in each |
+| `pullers-fail` | 54103, 54106, 54109 | 3.44, 3.37, 3.54 | 144, 159, 148 | Going live, in the second |
+
 The last nine independent tests each found a new bug, and many of those were caused by the fixes just before. So more bugs should be expected, above all where rules for columns and rows meet exchanges and renames.
 
 These fixes have had no independent test:
