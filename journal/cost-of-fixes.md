@@ -59,7 +59,7 @@ A puller that is cut off from a storage node [is left sooner](bugs/pullers-fail-
 
 Each bug's page has its own cost. These are the ones that users can notice. Only those with figures were measured, on a busy machine.
 
-On idle cores, `pullers-fail.yaml` has a lag p99 of [3.4 to 3.5 s](checks.md#the-last-runs), where `f4bab5e9` had 2.7 to 3.0. `larkspur-tables.yaml` goes live in 1.24 to 1.26 times the floor, where it took 1.20 to 1.22. Neither pair was run alternately, and neither cause was traced.
+On idle cores, `pullers-fail.yaml` has a lag p99 of [3.4 to 3.5 s](checks.md#the-last-runs), where `f4bab5e9` had 2.7 to 3.0 in three runs and 3.6 in three others. `larkspur-tables.yaml` goes live in 1.24 to 1.26 times the floor, where it took 1.20 to 1.22. Neither pair was run alternately, and neither cause was traced.
 
 | Area | Cost |
 |---|---|
