@@ -88,7 +88,7 @@ func (c *campaign) run(cmd *cobra.Command, args []string) error {
 	if err := isolate(cmd.Context(), s, c.options); err != nil {
 		return err
 	}
-	c.args, c.options.Lean = args, true
+	c.args, c.options.Lean, c.options.Cores = args, true, run.SharedCores
 	runtime.GOMAXPROCS(min(c.parallel, runtime.GOMAXPROCS(0)))
 	playing, ctx := errgroup.WithContext(cmd.Context())
 	playing.SetLimit(c.parallel)

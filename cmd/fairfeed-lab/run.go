@@ -40,6 +40,8 @@ failed, and 2 if the run was invalid or used something unsupported.`,
 	flags := cmd.Flags()
 	flags.StringSliceVar(&c.options.Bases, "basis", []string{scenario.Promise, scenario.Derived, scenario.Goal}, "judge only the checks with these `BASES`")
 	flags.StringSliceVar(&c.options.Only, "only", nil, "judge only these `CHECKS`, as in safety,drained,scan_cap")
+	flags.StringVar(&c.options.Cores, "cores", run.AutoCores,
+		"whether the pullers have cores to themselves, as `own`, shared, or auto: own if timings are judged and there is room")
 	flags.StringVar(&c.reportPath, "report", "", "write JSON to `FILE`, and a page of plots beside it")
 	flags.StringVar(&c.plotPath, "plot", "", "write the lag plot to `FILE` as SVG")
 	flags.BoolVar(&c.options.BareReader, "bare-reader", false, "compare the pullers' CPU with that of a reader that only decodes")
@@ -81,6 +83,9 @@ func addressLine(pd string, pullers []string) string {
 }
 
 func (c *runCommand) checkJudging(s *scenario.Scenario) error {
+	if !slices.Contains([]string{run.AutoCores, run.OwnCores, run.SharedCores}, c.options.Cores) {
+		return fmt.Errorf("--cores %q is not auto, own or shared", c.options.Cores)
+	}
 	for _, basis := range c.options.Bases {
 		if !slices.Contains([]string{scenario.Promise, scenario.Derived, scenario.Goal, scenario.Report}, basis) {
 			return fmt.Errorf("--basis %q is not promise, derived, goal or report", basis)

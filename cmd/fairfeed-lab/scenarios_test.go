@@ -31,7 +31,7 @@ func skipOnFewCores(t *testing.T) {
 func TestPullersFollowPlacementsMembers(t *testing.T) {
 	skipOnFewCores(t)
 	t.Parallel()
-	lab(t, 0, "run", "../../scenarios/store/replaced-placement.yaml", "--only", "safety,live,drained",
+	lab(t, 0, "run", "../../scenarios/store/replaced-placement.yaml", "--only", "safety,live,drained", "--cores", "shared",
 		"--set", "timeline.0.for_s=17", "--set", "timeline.1.at_s=19", "--set", "drain_s=120", "--set", "wall_limit_s=240")
 }
 

@@ -18,12 +18,15 @@ type Evidence struct {
 	Traces   []Trace
 	Pullers  []Puller
 	Machines []Machine
+	Cores    []Cores
 	// Store comes from the placement machine alone.
 	Store *Store
 	// Queues has the pullers' own count of waiting tasks by class. It is plotted, never judged.
 	Queues                  []report.Series
 	StoreCPUS, ConsumerCPUS float64
 	ColdStartS              float64
+	// LabPeakRSSBytes adds up the peaks of the store's processes and of the consumers' own.
+	LabPeakRSSBytes int64
 	// Invalid lists what went wrong with the lab itself.
 	Invalid []string
 }
@@ -33,10 +36,12 @@ func (e *Evidence) Add(other Evidence) {
 	e.Traces = append(e.Traces, other.Traces...)
 	e.Pullers = append(e.Pullers, other.Pullers...)
 	e.Machines = append(e.Machines, other.Machines...)
+	e.Cores = append(e.Cores, other.Cores...)
 	e.Queues = append(e.Queues, other.Queues...)
 	e.Invalid = append(e.Invalid, other.Invalid...)
 	e.StoreCPUS += other.StoreCPUS
 	e.ConsumerCPUS += other.ConsumerCPUS
+	e.LabPeakRSSBytes += other.LabPeakRSSBytes
 	e.ColdStartS = max(e.ColdStartS, other.ColdStartS)
 	if other.Store != nil {
 		e.Store = other.Store

@@ -30,6 +30,7 @@ func (j *judge) figures() map[string]float64 {
 		"etcd_written_bytes":  float64(j.Store.EtcdWrittenBytes),
 		"consumer_cpu_s":      j.ConsumerCPUS,
 		"store_cpu_s":         j.StoreCPUS,
+		"lab_rss_peak_bytes":  float64(j.LabPeakRSSBytes),
 		"cold_start_s":        j.ColdStartS,
 		"go_live_s":           0,
 		"scan_floor_s":        0,
@@ -58,6 +59,7 @@ func (j *judge) figures() map[string]float64 {
 		}
 	}
 	j.linkFigures(f)
+	j.coreFigures(f)
 	j.amplificationFigures(f)
 	j.messageFigures(f)
 	f["snapshot_repeats"] = float64(repeats)
@@ -141,7 +143,7 @@ func (j *judge) charts() []report.Chart {
 		{Title: "Tasks queued in the pullers, by class, as they report it", Series: j.Queues},
 		{Title: "Tasks running or waiting in the store", Series: []report.Series{pages, catchups}},
 		{Title: "Age of the GC hold (s)", Series: []report.Series{hold}},
-		memory, heap, goroutines,
+		memory, heap, goroutines, j.coreChart(),
 	}, j.capacityCharts()...)
 }
 

@@ -45,6 +45,7 @@ var rules = map[string]func(*judge, scenario.Check) report.Check{
 	"released":           (*judge).released,
 	"drained":            (*judge).drained,
 	"puller_limits":      (*judge).pullerLimits,
+	"cold_start":         (*judge).coldStart,
 	"flat":               (*judge).flat,
 }
 
@@ -64,7 +65,8 @@ func Run(s *scenario.Scenario, e Evidence, judged Selection) *report.Report {
 	j := &judge{Evidence: e, scenario: s, events: s.Occurrences()}
 	slices.SortFunc(j.Traces, func(a, b Trace) int { return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Part, b.Part)) })
 	slices.SortFunc(j.Pullers, func(a, b Puller) int { return cmp.Compare(a.Index, b.Index) })
-	r := newReport(s, judged, append(e.Invalid, j.shortfall()...), func(c scenario.Check) report.Check { return rules[c.Check](j, c) })
+	invalid := slices.Concat(e.Invalid, j.shortfall(), j.starved(j.timed(judged)))
+	r := newReport(s, judged, invalid, func(c scenario.Check) report.Check { return rules[c.Check](j, c) })
 	r.Figures, r.Charts, r.Marks = j.figures(), j.charts(), j.marks()
 	return r
 }

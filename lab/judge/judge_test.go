@@ -129,6 +129,7 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 		"spare_ratio, subs: [new], under: 1.2": func(e *Evidence) { e.Traces[1].ScanFloorS = 8 },
 		"over_capacity":                        func(e *Evidence) { e.Traces[1].Statuses[0].Reasons = []string{"over capacity"} },
 		"drained":                              func(e *Evidence) { e.Store.LastCommit = 34.9 },
+		"cold_start, under_s: 15":              func(e *Evidence) { e.ColdStartS = 15 },
 		"puller_limits":                        func(e *Evidence) { e.Pullers[0].PeakDiskBytes = 2 << 30 },
 		"flat, under: 1.2":                     func(e *Evidence) { leak(e.Pullers[0].LiveHeap, 0.5e6) },
 		"flat, under: 1.3":                     func(e *Evidence) { leak(e.Pullers[0].RSS, 5e6) },

@@ -29,13 +29,8 @@ func AllowedCores() (allowed []int, _ error) {
 	return allowed, nil
 }
 
-// TakeCores picks some of the cores that this process may use. It deals them
-// from the highest down, and shares one only when all are taken.
-func TakeCores(count int) ([]int, error) {
-	allowed, err := AllowedCores()
-	if err != nil {
-		return nil, err
-	}
+// TakeCores picks some of the allowed cores. It deals them from the highest down, and shares one only when all are taken.
+func TakeCores(allowed []int, count int) ([]int, error) {
 	if count > len(allowed) {
 		return nil, fmt.Errorf("%d cores are wanted, and there are %d", count, len(allowed))
 	}
@@ -55,7 +50,9 @@ func OnCores(cores ...int) Confinement {
 func ConfineSelf(cores ...int) error {
 	threads, err := procfs.AllThreads(os.Getpid())
 	for _, thread := range threads {
-		err = errors.Join(err, confineThread(thread.PID, cores))
+		if failed := confineThread(thread.PID, cores); !errors.Is(failed, unix.ESRCH) { // it may just have ended
+			err = errors.Join(err, failed)
+		}
 	}
 	runtime.GOMAXPROCS(len(cores))
 	return err
@@ -77,4 +74,28 @@ func (p *Process) Demand() (total time.Duration) {
 		total += time.Duration(stat.RunningNanoseconds + stat.WaitingNanoseconds)
 	}
 	return total
+}
+
+// CoreTime is what some cores have done since the machine started, in seconds.
+type CoreTime struct {
+	// Busy leaves out the work of low priority, which gives way. It includes Withheld, which a virtual machine's host kept.
+	Busy, Withheld, Total float64
+}
+
+// CoreTimes measures two sets of cores at one moment.
+func CoreTimes(some, others []int) (_, _ CoreTime, err error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return CoreTime{}, CoreTime{}, err
+	}
+	stat, err := fs.Stat()
+	sum := func(cores []int) (t CoreTime) {
+		for _, core := range cores {
+			c := stat.CPU[int64(core)]
+			busy := c.User + c.System + c.IRQ + c.SoftIRQ + c.Steal
+			t = CoreTime{t.Busy + busy, t.Withheld + c.Steal, t.Total + busy + c.Nice + c.Idle + c.Iowait}
+		}
+		return t
+	}
+	return sum(some), sum(others), err
 }

@@ -36,6 +36,7 @@ type consumerRole struct {
 	subscriptions []*subscription
 	dealt         int
 	cpu           time.Duration
+	peakRSSBytes  int64
 	// coldStart is how long the standing subscriptions took to be created and go live.
 	coldStart time.Duration
 
@@ -185,7 +186,7 @@ func (r *consumerRole) observe(ctx context.Context) {
 	side.Wait()
 	r.stopReading()
 	usage, err := proc.OwnUsage()
-	r.cpu = usage.CPU
+	r.cpu, r.peakRSSBytes = usage.CPU, usage.PeakRSSBytes
 	if err == nil {
 		err = post(ctx, r.machine, topicDrained, Consumer, true)
 	}
@@ -273,6 +274,7 @@ func (r *consumerRole) finish(ctx context.Context, evidence *judge.Evidence) err
 		evidence.Traces = append(evidence.Traces, c.trace)
 	}
 	r.enclosures.addTo(evidence)
+	evidence.LabPeakRSSBytes += r.peakRSSBytes
 	evidence.ConsumerCPUS, evidence.ColdStartS = r.cpu.Seconds(), r.coldStart.Seconds()
 	return post(ctx, r.machine, topicChecked, Consumer, true)
 }

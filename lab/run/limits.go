@@ -79,7 +79,11 @@ func (r *pullerRole) confine(ctx context.Context, p *puller) error {
 	if p.link != nil {
 		p.confinements = append(p.confinements, p.link.Enter)
 	}
-	cores, rivals, err := r.takeCores(ctx, p.name, int(limits.PinnedCores.Of(index)), int(limits.CPURivals.Of(index)))
+	count := int(limits.PinnedCores.Of(index))
+	if r.ownCores != nil {
+		count = limits.CoresOf(index)
+	}
+	cores, rivals, err := r.takeCores(ctx, p.name, count, int(limits.CPURivals.Of(index)))
 	if err != nil {
 		return err
 	}
@@ -93,7 +97,7 @@ func (r *pullerRole) confine(ctx context.Context, p *puller) error {
 
 // takeCores picks some cores and starts busy processes on each. It returns one of those for each core, if there are any.
 func (m *machine) takeCores(ctx context.Context, owner string, count, rivalsEach int) (cores []int, rivals []*service, err error) {
-	if cores, err = proc.TakeCores(count); err != nil {
+	if cores, err = proc.TakeCores(m.allCores, count); err != nil {
 		return nil, nil, fmt.Errorf("pinned_cores was not run: %w", err)
 	}
 	for i := range count * rivalsEach {

@@ -48,6 +48,8 @@ type Options struct {
 	BareReader bool
 	// Lean gives each of the lab's own processes one core, so that many small runs can share a machine.
 	Lean bool
+	// Cores is AutoCores, OwnCores or SharedCores, which is also the default.
+	Cores string
 
 	// Role is empty if this machine plays the whole run. Otherwise it is the Index-th Of that role's machines.
 	Role      string
@@ -84,6 +86,8 @@ type machine struct {
 	events   []scenario.Event
 	logDir   string
 	dataDir  string
+	// ownCores are those of allCores that the lab has to itself, if any.
+	allCores, ownCores []int
 
 	ports    *ports
 	network  *proxy.Network
@@ -131,6 +135,8 @@ func (m *machine) play(ctx context.Context) (evidence judge.Evidence, err error)
 	if err := m.prepare(); err != nil {
 		return evidence, fmt.Errorf("preparing: %w", err)
 	}
+	stopWatching := m.watchCores(ctx)
+	m.onClose(func() { _, _ = stopWatching() })
 	all := map[string]role{Placement: &placementRole{machine: m}, Store: &storeRole{machine: m}, Puller: &pullerRole{machine: m}, Consumer: &consumerRole{machine: m}}
 	// Placement waits for the nodes as it starts, so they go first.
 	roles := slices.DeleteFunc([]string{Store, Placement, Puller, Consumer}, func(name string) bool { return !m.plays(name) })
@@ -161,6 +167,11 @@ func (m *machine) play(ctx context.Context) (evidence judge.Evidence, err error)
 	if err != nil {
 		return evidence, fmt.Errorf("playing the timeline: %w", err)
 	}
+	cores, err := stopWatching()
+	if err != nil {
+		return evidence, fmt.Errorf("taking back the pullers' cores: %w", err)
+	}
+	evidence.Cores = []judge.Cores{cores}
 
 	for _, name := range roles {
 		if err := all[name].finish(ctx, &evidence); err != nil {
@@ -192,6 +203,9 @@ func (m *machine) printf(format string, args ...any) {
 // prepare makes the directories, the plan of ports and the board.
 func (m *machine) prepare() (err error) {
 	if err := m.refuseUnsupported(); err != nil {
+		return err
+	}
+	if err := m.divideCores(); err != nil {
 		return err
 	}
 	if m.Hub != nil {

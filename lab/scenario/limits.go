@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
@@ -41,6 +42,9 @@ func (p PerPuller) Of(puller int) float64 {
 }
 
 func (p PerPuller) any() bool { return slices.ContainsFunc(p, func(n float64) bool { return n > 0 }) }
+
+// CoresOf returns how many cores a puller needs to have its own, or 0 if it has no limit.
+func (p *Pullers) CoresOf(puller int) int { return cmp.Or(int(p.PinnedCores.Of(puller)), p.Cores) }
 
 // HasLinks reports whether the run has links of the lab's making. Every puller is then behind one.
 func (s *Scenario) HasLinks() bool {

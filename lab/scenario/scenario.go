@@ -182,5 +182,6 @@ var checkFields = map[string]fields{
 	"released":           {"", "window_s"},
 	"drained":            {"", "subs"},
 	"puller_limits":      {"", ""},
+	"cold_start":         {"under_s", ""},
 	"flat":               {"under", "window_s"},
 }

@@ -198,7 +198,7 @@ func BenchmarkBesideLarkspur(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			r := newRig(b)
 			reportPath := filepath.Join(r.dir, "report.json")
-			r.startLab("run", *larkspur, "--report", reportPath, "--basis", "promise,derived")
+			r.startLab("run", *larkspur, "--report", reportPath, "--basis", "promise,derived", "--cores", "shared")
 			r.learnTruth(*larkspur, nil)
 			if name != "alone" {
 				runSinkBeside(b, r, name == "down")
