@@ -1,9 +1,10 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
+	"sort"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,13 +39,37 @@ func definitionOf(s *workload.Schema) *fairfeedv1.Table {
 	return t
 }
 
-// changeTo returns the change that leads to a schema.
-func changeTo(s *workload.Schema) *fairfeedv1.TableChange {
-	change := &fairfeedv1.TableChange{Before: definitionOf(s.Before), After: definitionOf(s), Emptied: s.ID != s.Before.ID}
-	if i := s.Before.Added; s.Added > i {
-		change.After.Columns[len(firstColumns)+i].AddedValue = &fairfeedv1.Value{Value: &fairfeedv1.Value_Int{Int: workload.AddedDefault(i)}}
+// withAddedValues gives the added columns, from the first-th on, their value in the rows from before them.
+func withAddedValues(t *fairfeedv1.Table, first int) *fairfeedv1.Table {
+	for i, column := range t.Columns[len(firstColumns):] {
+		if i >= first {
+			column.AddedValue = &fairfeedv1.Value{Value: &fairfeedv1.Value_Int{Int: workload.AddedDefault(i)}}
+		}
 	}
-	return proto.CloneOf(change)
+	return t
+}
+
+// listingOf is a table as a stream begins with it. A copy may lack any of its added columns, so each has its value.
+func listingOf(s *workload.Schema) *fairfeedv1.Table { return withAddedValues(definitionOf(s), 0) }
+
+// changeTo returns the change that leads to a schema. Only a column that it adds has a value.
+func changeTo(s *workload.Schema) *fairfeedv1.TableChange {
+	return &fairfeedv1.TableChange{
+		Before: definitionOf(s.Before), After: withAddedValues(definitionOf(s), s.Before.Added), Emptied: s.ID != s.Before.ID,
+	}
+}
+
+// sameOutline is a quick way to tell that outline would list the same for both.
+func sameOutline(a, b *fairfeedv1.Table) bool {
+	sameColumn := func(a, b *fairfeedv1.Column) bool {
+		return a.Name == b.Name && a.Type == b.Type && slices.Equal(a.Members, b.Members) && a.GetScale() == b.GetScale() &&
+			a.Unsigned == b.Unsigned && a.Nullable == b.Nullable && a.GetDefaultValue() == b.GetDefaultValue() &&
+			(a.AddedValue == b.AddedValue || proto.Equal(a.AddedValue, b.AddedValue))
+	}
+	samePartition := func(a, b *fairfeedv1.Partitioning_Partition) bool { return a.Name == b.Name && a.Id == b.Id }
+	return a.Database == b.Database && a.Name == b.Name && a.Id == b.Id && a.Handle == b.Handle &&
+		slices.EqualFunc(a.Columns, b.Columns, sameColumn) && a.Partitioning.GetMethod() == b.Partitioning.GetMethod() &&
+		slices.EqualFunc(a.Partitioning.GetPartitions(), b.Partitioning.GetPartitions(), samePartition)
 }
 
 // outline lists what is checked of a definition.
@@ -66,14 +91,15 @@ func outlineChange(c *fairfeedv1.TableChange) []string {
 	return slices.Concat(outline("before: ", c.Before), outline("after: ", c.After), []string{effect})
 }
 
-func (c *Checker) compareOutlines(event string, got, want []string) {
+// difference describes the first between two outlines, if there is one.
+func difference(event string, got, want []string) string {
 	got, want = append(got, "no more"), append(want, "no more")
 	for i := range min(len(got), len(want)) {
 		if got[i] != want[i] {
-			c.Violate("%s has [%s], not [%s]", event, got[i], want[i])
-			return
+			return fmt.Sprintf("%s has [%s], not [%s]", event, got[i], want[i])
 		}
 	}
+	return ""
 }
 
 // shape is what a row implies about its stream's schema.
@@ -93,35 +119,41 @@ type schemaPlace struct {
 }
 
 func newSchemaPlace(config Config) schemaPlace {
-	ddl := slices.DeleteFunc(slices.Clone(config.Workload.DDL), func(s *workload.Schema) bool { return !slices.Contains(config.Tables, s.Table) })
+	var ddl []*workload.Schema
+	for _, t := range config.Tables {
+		ddl = append(ddl, t.Schemas[1:]...)
+	}
+	slices.SortFunc(ddl, func(a, b *workload.Schema) int { return cmp.Compare(a.Seconds(), b.Seconds()) })
 	return schemaPlace{ddl: ddl, schemaTS: config.StartTS, savedTS: config.StartTS}
 }
 
 // nextDDL returns the first that the stream has not announced, or nil and Never.
 func (c *Checker) nextDDL() (*workload.Schema, uint64) {
-	for _, s := range c.ddl {
-		if ts := c.config.Workload.SchemaTS(s); ts > c.schemaTS {
-			return s, ts
-		}
+	w := c.config.Workload
+	if i := sort.Search(len(c.ddl), func(i int) bool { return w.SchemaTS(c.ddl[i]) > c.schemaTS }); i < len(c.ddl) {
+		return c.ddl[i], w.SchemaTS(c.ddl[i])
 	}
 	return nil, workload.Never
 }
 
-// ListTables takes the tables that a stream begins with.
+// ListTables takes the tables that a stream begins with, in any order.
 func (c *Checker) ListTables(tables []*fairfeedv1.Table) {
-	var truth []*fairfeedv1.Table
-	for _, t := range c.config.Tables {
-		truth = append(truth, definitionOf(c.config.Workload.SchemaAt(t, c.schemaTS)))
-	}
-	outlineAll := func(tables []*fairfeedv1.Table) (lines []string) {
-		byName := func(a, b *fairfeedv1.Table) int { return strings.Compare(a.Database+"."+a.Name, b.Database+"."+b.Name) }
-		for _, t := range slices.SortedFunc(slices.Values(tables), byName) {
-			lines = append(lines, outline("", t)...)
-		}
-		return lines
-	}
-	c.compareOutlines("the list of tables", outlineAll(tables), outlineAll(truth))
+	const event = "the list of tables"
 	c.listed = true
+	listed := make(map[[2]string]*fairfeedv1.Table, len(tables))
+	for _, t := range tables {
+		listed[[2]string{t.Database, t.Name}] = t
+	}
+	for _, t := range c.config.Tables {
+		got, want := listed[[2]string{t.Database, t.Name}], listingOf(c.config.Workload.SchemaAt(t, c.schemaTS))
+		if got == nil || !sameOutline(got, want) {
+			c.Violate("%s", cmp.Or(difference(event, outline("", got), outline("", want)), event+" has another partitioning of "+t.String()))
+			return
+		}
+	}
+	if len(tables) != len(c.config.Tables) {
+		c.Violate("%s has %d, not %d", event, len(tables), len(c.config.Tables))
+	}
 }
 
 // ChangeSchema takes a schema change. The checkpoint before it has the ledger demand every earlier change.
@@ -139,7 +171,9 @@ func (c *Checker) ChangeSchema(ts uint64, changes []*fairfeedv1.TableChange) {
 	for _, change := range changes {
 		got = append(got, outlineChange(change)...)
 	}
-	c.compareOutlines(fmt.Sprint("the schema change at ", ts), got, outlineChange(changeTo(next)))
+	if fault := difference(fmt.Sprint("the schema change at ", ts), got, outlineChange(changeTo(next))); fault != "" {
+		c.Violate("%s", fault)
+	}
 	c.schemaTS = ts
 	for slot := range c.ledger.owed {
 		if c.config.Workload.PhysicalOf(c.rows.row(slot)).DroppedBy == next {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/lab/scenario"
@@ -51,7 +53,7 @@ timeline:
 	}
 	s.eras[3].checkpointTS = start + 400*workload.Millisecond
 	for i, ddl := range s.DDL {
-		s.eras[i] = era{checkpointTS: s.SchemaTS(ddl) - 1, changeTS: s.SchemaTS(ddl), change: changeTo(ddl)}
+		s.eras[i] = era{checkpointTS: s.SchemaTS(ddl) - 1, changeTS: s.SchemaTS(ddl), change: proto.CloneOf(changeTo(ddl))}
 	}
 	for h := range s.Histories([]byte("t"), nil) {
 		n := h.At(start)
@@ -182,6 +184,7 @@ func TestBrokenStreamsOfTablesAreCaught(t *testing.T) {
 		"has [emptied false":            func(s *tableStream) { s.eras[truncate].change.Emptied = false },
 		"RANGE partition p2":            func(s *tableStream) { s.eras[addPartition].change.After = s.eras[addPartition].change.Before },
 		"not [shop.orders, id":          func(s *tableStream) { s.tables = s.tables[1:] },
+		"has 4, not 3":                  func(s *tableStream) { s.tables = append(s.tables, s.tables[0]) },
 		"before the list of tables":     func(s *tableStream) { s.tables = nil },
 		"missing from the snapshot":     func(s *tableStream) { s.snapshot = slices.DeleteFunc(s.snapshot, s.inTruncated) },
 		"missing at the watermark":      func(s *tableStream) { s.eras[truncate].rows = slices.DeleteFunc(s.eras[truncate].rows, s.inTruncated) },
@@ -190,6 +193,51 @@ func TestBrokenStreamsOfTablesAreCaught(t *testing.T) {
 		damage(s)
 		if got := s.verdict(); !strings.Contains(got, want) {
 			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+func TestAStreamThatOpensAfterAnAddedColumnListsItsValue(t *testing.T) {
+	s := newTableStream(t)
+	for want, value := range map[string]*fairfeedv1.Value{
+		"":                  {Value: &fairfeedv1.Value_Int{Int: workload.AddedDefault(0)}},
+		"added value <nil>": nil,
+		"added value int:8": {Value: &fairfeedv1.Value_Int{Int: 8}},
+	} {
+		orders := definitionOf(s.DDL[addColumn])
+		orders.Columns[len(firstColumns)].AddedValue = value
+		c := New(Config{Workload: s.Workload, Tables: s.Tables[:1], StartTS: s.eras[addColumn].changeTS})
+		c.Open()
+		c.ListTables([]*fairfeedv1.Table{orders})
+		if got := strings.Join(c.Examples, "\n"); !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+func TestAnyWrongFieldOfAListedTableIsCaught(t *testing.T) {
+	s := newTableStream(t)
+	for i, damage := range []func(*fairfeedv1.Table){
+		func(t *fairfeedv1.Table) { t.Database = "depot" },
+		func(t *fairfeedv1.Table) { t.Id++ },
+		func(t *fairfeedv1.Table) { t.Handle++ },
+		func(t *fairfeedv1.Table) { t.Columns = t.Columns[1:] },
+		func(t *fairfeedv1.Table) { t.Columns[1].Name = "client" },
+		func(t *fairfeedv1.Table) { t.Columns[1].Type++ },
+		func(t *fairfeedv1.Table) { t.Columns[1].Unsigned = false },
+		func(t *fairfeedv1.Table) { t.Columns[1].Nullable = true },
+		func(t *fairfeedv1.Table) { t.Columns[1].DefaultValue = new("1") },
+		func(t *fairfeedv1.Table) { t.Columns[1].AddedValue = &fairfeedv1.Value{} },
+		func(t *fairfeedv1.Table) { t.Columns[3].Scale = nil },
+		func(t *fairfeedv1.Table) { t.Columns[4].Members = nil },
+		func(t *fairfeedv1.Table) { t.Partitioning.Method++ },
+		func(t *fairfeedv1.Table) { t.Partitioning.Partitions[1].Id++ },
+		func(t *fairfeedv1.Table) { t.Partitioning.Partitions[1].Name = "p" },
+	} {
+		visits, c := proto.CloneOf(s.tables[2]), s.newChecker()
+		damage(visits)
+		if c.ListTables([]*fairfeedv1.Table{visits, s.tables[0], s.tables[1]}); c.Violations != 1 {
+			t.Errorf("damage %d: %q", i, c.Examples)
 		}
 	}
 }

@@ -16,49 +16,45 @@ import (
 )
 
 // changesOf returns the timeline's changes that name a subscription.
-func (m *machine) changesOf(member scenario.Member, standing bool) []scenario.Event {
-	return slices.DeleteFunc(slices.Clone(m.events), func(e scenario.Event) bool {
-		return e.Do != scenario.ChangeSubscription || !e.Subs.Matches(member, standing)
-	})
+func (m *machine) changesOf(member scenario.Member, standing bool) (changes []scenario.Event) {
+	for i := range m.events {
+		if e := &m.events[i]; e.Do == scenario.ChangeSubscription && e.Subs.Matches(member, standing) {
+			changes = append(changes, *e)
+		}
+	}
+	return changes
 }
 
 // spansKept returns the rows of some keys that no change removes, and no DDL brings or takes.
 func (m *machine) spansKept(keys check.Keys, changes []scenario.Event) (kept []workload.Span) {
-	spans := check.Spans(m.workload.Layout, keys.Cover())
 	ranges := []scenario.Range{{0, float64(m.scenario.Store.Shards)}}
 	for _, e := range changes {
 		ranges = scenario.Without(ranges, e.Remove...)
 	}
-	for _, p := range m.workload.Physicals {
-		if !p.Lasts() {
-			ranges = scenario.Without(ranges, p.Range)
-		}
-	}
-	for _, span := range spans {
+	for _, span := range check.Spans(m.workload.Layout, keys.Cover()) {
 		for _, r := range ranges {
-			if both := span.Intersect(m.workload.Span(r)); !both.Empty() {
-				kept = append(kept, both)
+			rest := span.Intersect(m.workload.Span(r))
+			for p := range m.switchedIn(rest) {
+				kept, rest.Lo = append(kept, workload.Span{Lo: rest.Lo, Hi: min(p.Lo, rest.Hi)}), p.Hi
 			}
+			kept = append(kept, rest)
 		}
 	}
-	return kept
+	return slices.DeleteFunc(kept, workload.Span.Empty)
 }
 
 // termsOf returns the rows of some keys that a DDL brings or takes.
 func (m *machine) termsOf(keys check.Keys) (terms []judge.Term) {
-	spans := check.Spans(m.workload.Layout, keys.Cover())
-	for _, p := range slices.DeleteFunc(slices.Clone(m.workload.Physicals), (*workload.Physical).Lasts) {
-		from, until := -math.MaxFloat32, math.MaxFloat32
-		if p.CreatedBy != nil {
-			from = p.CreatedBy.Seconds()
-		}
-		if p.DroppedBy != nil {
-			until = p.DroppedBy.Seconds()
-		}
-		for _, span := range spans {
-			if both := span.Intersect(p.Span); !both.Empty() {
-				terms = append(terms, judge.Term{Span: both, From: from, Until: until})
+	for _, span := range check.Spans(m.workload.Layout, keys.Cover()) {
+		for p := range m.switchedIn(span) {
+			term := judge.Term{Span: span.Intersect(p.Span), From: -math.MaxFloat32, Until: math.MaxFloat32}
+			if p.CreatedBy != nil {
+				term.From = p.CreatedBy.Seconds()
 			}
+			if p.DroppedBy != nil {
+				term.Until = p.DroppedBy.Seconds()
+			}
+			terms = append(terms, term)
 		}
 	}
 	return terms

@@ -1,6 +1,11 @@
 package run
 
 import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/tidbenc"
@@ -19,6 +24,7 @@ func (m *machine) selectionOf(member scenario.Member) (s selection) {
 	if !member.ByName {
 		return selection{keys: m.keyRanges(member.Ranges)}
 	}
+	var last *workload.Physical
 	for _, p := range m.workload.Physicals {
 		first := p.Table.Schemas[0].Physicals[0]
 		if !member.Picks(first.Range[0]) {
@@ -27,7 +33,13 @@ func (m *machine) selectionOf(member scenario.Member) (s selection) {
 		if p == first {
 			s.tables = append(s.tables, p.Table)
 		}
-		s.keys = append(s.keys, &fairfeedv1.KeyRange{Start: tidbenc.AppendRecordPrefix(nil, p.ID), End: append(tidbenc.AppendTablePrefix(nil, p.ID), "_s"...)})
+		// Neighbours share a range, so that no work for a row or a stream grows with the number of tables.
+		// The keys between them are no rows, and the checker refuses those wherever they lie.
+		if last == nil || last.Hi != p.Lo {
+			s.keys = append(s.keys, &fairfeedv1.KeyRange{Start: tidbenc.AppendRecordPrefix(nil, p.ID)})
+		}
+		joined := s.keys[len(s.keys)-1]
+		joined.End, last = append(tidbenc.AppendTablePrefix(joined.End[:0], p.ID), "_s"...), p
 	}
 	return s
 }
@@ -37,16 +49,31 @@ func (m *machine) scannedRanges(s *subscription) (ranges []scenario.Range) {
 	if !s.ByName {
 		return s.Ranges
 	}
-	current := map[*workload.Physical]bool{}
 	for _, t := range s.checking.Tables {
 		for _, p := range m.workload.SchemaAt(t, s.checking.StartTS).Physicals {
-			current[p] = true
-		}
-	}
-	for _, p := range m.workload.Physicals {
-		if current[p] {
 			ranges = append(ranges, p.Range)
 		}
 	}
-	return ranges
+	slices.SortFunc(ranges, func(a, b scenario.Range) int { return cmp.Compare(a[0], b[0]) })
+	joined := ranges[:1]
+	for _, r := range ranges[1:] {
+		if last := &joined[len(joined)-1]; last[1] == r[0] {
+			last[1] = r[1]
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}
+
+// switchedIn yields the tables and partitions that have rows in a span, and that a DDL brings or takes.
+func (m *machine) switchedIn(span workload.Span) iter.Seq[*workload.Physical] {
+	return func(yield func(*workload.Physical) bool) {
+		all := m.workload.Physicals
+		for _, p := range all[sort.Search(len(all), func(i int) bool { return all[i].Hi > span.Lo }):] {
+			if p.Lo >= span.Hi || !p.Lasts() && !yield(p) {
+				return
+			}
+		}
+	}
 }
