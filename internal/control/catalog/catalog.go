@@ -63,6 +63,8 @@ type Config struct {
 	HoldTTL time.Duration
 	// Smallest, if set, returns the puller with the least memory for subscriptions, and how much that is.
 	Smallest func() (puller string, room int64)
+	// OlderPullers, if set, returns the addresses of the running pullers of an earlier release.
+	OlderPullers func(context.Context) ([]string, error)
 	// Definitions need the catalog, and so come later. A process that neither seeks subscriptions nor opens streams has none.
 	Definitions func() Definitions
 	// Splits is like Definitions.
@@ -91,6 +93,8 @@ type Catalog struct {
 	servesUntil atomic.Pointer[time.Time]
 	roll        atomic.Pointer[rollCall]
 	lookedAt    atomic.Int64
+	// raised says that etcd is known to have formatVersion.
+	raised atomic.Bool
 	// term is that of etcd's leader in its last answer.
 	term atomic.Uint64
 	// lastSafepoint is from the last read of that.

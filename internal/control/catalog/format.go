@@ -37,7 +37,8 @@ import (
 // Pullers watch live/ and meta. A head sorts before its parts, and is written before them.
 const (
 	// Each format only adds to the last, so an earlier one is raised as it is opened.
-	formatVersion = 3
+	// A rolling upgrade stays at releasedFormat until its last puller has been replaced: see RequireFormat.
+	formatVersion, releasedFormat = 4, 3
 	// format2Mark begins some of the heads that release c298870 stored. It says nothing, and no protobuf message begins so.
 	format2Mark = "\x00\x02"
 

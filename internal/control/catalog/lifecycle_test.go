@@ -23,9 +23,9 @@ func TestOpenRefusesAnotherStoreOrFormat(t *testing.T) {
 	_, err := Open(w.ctx, Config{Etcd: w.etcd, Store: other})
 	wantError(t, err, codes.FailedPrecondition, "belongs to cluster id 7, but this store has cluster id 8")
 
-	must(w.etcd.Do(w.ctx, putOp(metaKey, &catalogv1.Meta{FormatVersion: 4, ClusterId: 7})))
+	must(w.etcd.Do(w.ctx, putOp(metaKey, &catalogv1.Meta{FormatVersion: 5, ClusterId: 7})))
 	_, err = Open(w.ctx, Config{Etcd: w.etcd, Store: w.fake})
-	wantError(t, err, codes.FailedPrecondition, "has format 4")
+	wantError(t, err, codes.FailedPrecondition, "has format 5")
 }
 
 func TestRacingCreatesMakeOneSubscription(t *testing.T) {

@@ -93,7 +93,10 @@ func (c *Catalog) bind(ctx context.Context, notes earlierNotes) error {
 // renewMeta returns nil if another puller was first.
 func (c *Catalog) renewMeta(ctx context.Context, found sighting, isRestored bool) (_ *catalogv1.Meta, err error) {
 	next := proto.CloneOf(cmp.Or(found.meta, &catalogv1.Meta{ClusterId: c.store.ClusterID()}))
-	next.FormatVersion, next.CatalogId = formatVersion, cmp.Or(next.CatalogId, c.ledger.now)
+	next.FormatVersion, next.CatalogId = max(next.FormatVersion, releasedFormat), cmp.Or(next.CatalogId, c.ledger.now)
+	if next.FormatVersion < formatVersion && c.checkUpgraded(ctx) == nil {
+		next.FormatVersion = formatVersion
+	}
 	var ops []clientv3.Op
 	if isRestored {
 		c.logger.Warn("etcd was restored from a backup; the subscriptions that have changed since are held")

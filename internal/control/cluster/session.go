@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/internal/base/membership"
@@ -152,4 +154,15 @@ func membersOf(stored membership.Stored) (members []Info) {
 		}
 	}
 	return members
+}
+
+// OlderMembers returns the addresses of the registered pullers that speak an earlier protocol.
+func OlderMembers(ctx context.Context, etcd *clientv3.Client) (addresses []string, _ error) {
+	stored, err := membership.List{Etcd: etcd, Prefix: memberPrefix, Timeout: 5 * time.Second}.Read(ctx)
+	for _, member := range membersOf(stored) {
+		if member.Protocol < version.Protocol {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses, err
 }
