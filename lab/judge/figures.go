@@ -58,6 +58,7 @@ func (j *judge) figures() map[string]float64 {
 			f["spare_floor_s"], f["go_live_over_spare"] = floor, f["go_live_s"]/floor
 		}
 	}
+	j.burdenFigures(f)
 	j.linkFigures(f)
 	j.coreFigures(f)
 	j.amplificationFigures(f)
@@ -73,6 +74,18 @@ func (j *judge) figures() map[string]float64 {
 		j.compareWithBareReader(f)
 	}
 	return f
+}
+
+// burdenFigures adds what the pullers cost the store's other users.
+func (j *judge) burdenFigures(f map[string]float64) {
+	for name, count := range map[string]int64{
+		"shards_woken": j.Store.Wakes, "node_wakes_per_s": j.Store.PeakWakes,
+		"page_threads_peak": j.Store.PeakPageThreads, "delayed_reads": j.Store.DelayedReads,
+		"deleted_rows_walked": j.Store.DeletedRowsWalked, "catchup_walked_bytes": j.Store.WalkedBytes,
+		"failed_send_shards": j.Store.FailedSends, "safepoint_reads": j.Store.SafepointReads,
+	} {
+		f[name] = float64(count)
+	}
 }
 
 func (j *judge) messageFigures(f map[string]float64) {

@@ -1,12 +1,13 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
 
 // Quirks are the store's fields beyond FORMAT.md. docs/internals/lab-store.md describes
-// them. Those that change timing are off by default, so that figures stay comparable.
+// them, and says which are on by default.
 type Quirks struct {
 	// RKeys holds the rows whose keys begin with r.
 	RKeys      Range  `yaml:"r_keys"`
@@ -23,6 +24,17 @@ type Quirks struct {
 	ScanMiBPerNode float64 `yaml:"scan_mib_s_per_node"`
 	// StreamTimeout is how long a node waits for a client that takes no bytes or answers no ping, or 0 for ever.
 	StreamTimeout Seconds `yaml:"stream_timeout_s"`
+
+	// LateSettingsAcks makes a node acknowledge HTTP/2 settings only with its next write, as gRPC's C core 1.44 does.
+	LateSettingsAcks bool `yaml:"late_settings_acks"`
+	// RoundTime is what a round of resolved timestamps takes. The interval begins when the round has ended.
+	RoundTime Millis `yaml:"round_time_ms"`
+	// FailedSendEndsShard lets a write that was meant for a broken stream end its shard's registrations for every client.
+	FailedSendEndsShard bool `yaml:"failed_send_ends_shard"`
+	// CoresPerNode sizes a node's read pool. See Store.Cores for 0.
+	CoresPerNode int `yaml:"cores_per_node"`
+	// FullCatchupAfter is the age of a checkpoint from which a catch-up walks all of its range, or 0 for never.
+	FullCatchupAfter Seconds `yaml:"full_catchup_after_s"`
 
 	EtcdHistory  Seconds `yaml:"etcd_history_s"`
 	EtcdQuotaMiB float64 `yaml:"etcd_quota_mib"`
@@ -59,13 +71,22 @@ const (
 )
 
 func defaultQuirks() Quirks {
-	return Quirks{RKeyWrites: Mixed, EtcdHistory: 60, EtcdQuotaMiB: 8 << 10, Version: "8.5.0", APIVersion: 1}
+	return Quirks{
+		RKeyWrites: Mixed, EtcdHistory: 60, EtcdQuotaMiB: 8 << 10, Version: "8.5.8", APIVersion: 1,
+		RoundTime: 10, FullCatchupAfter: 3600,
+	}
 }
 
+// Cores returns those of a node: by default TiKV's recommended 16, or enough that its slots are half of its read pool.
+func (s *Store) Cores() int { return cmp.Or(s.CoresPerNode, max(16, (5*s.ScanSlotsPerNode+1)/2)) }
+
+// ReadThreads returns the size of a node's read pool, by TiKV's default.
+func (s *Store) ReadThreads() int { return max(4, s.Cores()*4/5) }
+
 // AtLeast reports whether the store claims to be a given release, or a later one.
-func (q *Quirks) AtLeast(major, minor int) bool {
+func (q *Quirks) AtLeast(parts ...int) bool {
 	release, _ := q.release()
-	return slices.Compare(release[:2], []int{major, minor}) >= 0
+	return slices.Compare(release[:], parts) >= 0
 }
 
 func (q *Quirks) release() (r [3]int, err error) {

@@ -85,6 +85,8 @@ type Record struct {
 	Usage
 	// HoldsPeak is the most GC holds that there were at once.
 	HoldsPeak int
+	// SafepointReads counts the calls of GetGCSafePoint, each of which is a read of etcd in PD.
+	SafepointReads int64
 	// SlowestHoldUpdate includes the wait behind other updates.
 	SlowestHoldUpdate time.Duration
 	// EtcdWrittenBytes adds up every revision, compacted or not. EtcdPeakBytes is the

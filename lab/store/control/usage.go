@@ -18,6 +18,17 @@ type Usage struct {
 	// Feeds counts the feed streams that were opened, and FreshLockScans the calls of KvScanLock
 	// that name a timestamp. TiKV logs about ten lines for the one, and a warning for the other.
 	Feeds, FreshLockScans int64
+	// Wakes counts the hibernated shards that registrations and reads woke. PeakWakes is the most in one second on one node.
+	Wakes, PeakWakes int64
+	// PeakPageThreads is the most threads of one node's read pool that pages held at once. DelayedReads
+	// counts the gets that found all of them taken. Both include the lab's own clients.
+	PeakPageThreads, DelayedReads int64
+	// DeletedRowsWalked counts the deleted rows that pages passed over.
+	DeletedRowsWalked int64
+	// WalkedBytes is what catch-ups read without sending it, because their checkpoints were old.
+	WalkedBytes int64
+	// FailedSends counts the shards whose other registrations were ended by a write for a broken stream.
+	FailedSends int64
 	// PageClasses counts snapshot pages by how they were asked for.
 	PageClasses map[PageClass]int64
 	// Rows is the messages with live rows or errors.
@@ -41,6 +52,13 @@ func (u *Usage) Add(other Usage) {
 	u.StatusChecks += other.StatusChecks
 	u.Feeds += other.Feeds
 	u.FreshLockScans += other.FreshLockScans
+	u.Wakes += other.Wakes
+	u.PeakWakes = max(u.PeakWakes, other.PeakWakes)
+	u.PeakPageThreads = max(u.PeakPageThreads, other.PeakPageThreads)
+	u.DelayedReads += other.DelayedReads
+	u.DeletedRowsWalked += other.DeletedRowsWalked
+	u.WalkedBytes += other.WalkedBytes
+	u.FailedSends += other.FailedSends
 	u.Rows.add(other.Rows)
 	u.Resolved.add(other.Resolved)
 	u.Catchups.add(other.Catchups)

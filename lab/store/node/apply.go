@@ -111,6 +111,7 @@ func (n *node) advanceShardLocked(s *shard, now, lateBefore uint64) uint64 {
 		n.planLocked(s, now+lookAhead)
 	}
 	for s.rows.dueBy(now) {
+		s.activeAt = now
 		h := n.workload.History(s.rows[0].row)
 		step := h.Next(s.rows[0].at - 1)
 		for ; step.At <= now; step = h.Next(step.At) {
@@ -219,6 +220,7 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 		return
 	}
 	s := n.shardAtLocked(n.layout.Home(writes[0].Key))
+	s.activeAt = n.frontier
 	// The keys of a command are in no order; descending is the least expected.
 	for _, w := range slices.Backward(writes) {
 		before := n.data.Get(w.Key)
@@ -230,7 +232,7 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 			n.rawWriteLocked(s, w.Kind, w.Lock.StartTS)
 			continue
 		}
-		if !w.Lock.Writes() || w.Lock.Unfed() {
+		if n.rolledBackInSilenceLocked(s, &w, &before) || !w.Lock.Writes() || w.Lock.Unfed() {
 			continue
 		}
 		r := row{kind: logTypes[w.Kind], key: w.Key, change: storedChange(w.Lock.Version)}

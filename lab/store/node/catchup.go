@@ -6,6 +6,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
 // startCatchUpLocked takes the snapshot from which live rows flow. They
@@ -13,6 +14,7 @@ import (
 // catchup_waits_for_backlog it first waits, in its slot, for all that its stream has queued.
 func (n *node) startCatchUpLocked(reg *registration, keys keyRange) {
 	n.noteLocked(link.Served, reg.shard, reg.stream.endpoint)
+	n.wakeLocked(reg.shard, reg.stream.endpoint)
 	ctx, cancel := context.WithCancel(context.Background())
 	snap := n.snapshotLocked(reg.shard)
 	n.pinLocked(reg.shard, snap, keys)
@@ -22,7 +24,7 @@ func (n *node) startCatchUpLocked(reg *registration, keys keyRange) {
 		keys = *reg.keys
 	}
 	setup := n.config.CatchupSetup.Duration()
-	c := &catchUp{registration: reg, pace: n.pace(setup)}
+	c := &catchUp{registration: reg, pace: n.pace(setup), walkBytes: n.walkLocked(reg, keys)}
 	if !n.config.CatchupWaitsForBacklog {
 		go c.run(ctx, snap, keys)
 		return
@@ -38,6 +40,20 @@ func (n *node) startCatchUpLocked(reg *registration, keys keyRange) {
 	}()
 }
 
+// walkLocked returns the bytes that a catch-up reads beside its changes. TiKV skips the files that are older than
+// the checkpoint. But compactions mix new versions into every file sooner or later, and then none is older.
+func (n *node) walkLocked(reg *registration, keys keyRange) int {
+	age := workload.Ticks(n.config.FullCatchupAfter.Duration())
+	if age == 0 || reg.checkpoint+age > n.frontier || reg.checkpoint < n.workload.BaseTS() { // The last sends every row anyway.
+		return 0
+	}
+	bytes := int(n.workload.Bytes(n.workload.RowsIn(keys.start, keys.end)))
+	if reg.stream.endpoint > 0 {
+		n.recorder.Usage.WalkedBytes += int64(bytes)
+	}
+	return bytes
+}
+
 // initialized frees the slot just before INITIALIZED is sent, so a client that
 // waits for that is never counted as over its cap.
 func (n *node) initialized(reg *registration) {
@@ -51,12 +67,19 @@ func (n *node) initialized(reg *registration) {
 type catchUp struct {
 	registration *registration
 	pace         pace
+	walkBytes    int
 	rows         []byte
 	readBytes    int // of the keys and values in rows
 }
 
 // run sends, for each key, its lock and then its versions above the checkpoint, newest first.
 func (c *catchUp) run(ctx context.Context, snap *snapshot, keys keyRange) {
+	if c.walkBytes > 0 {
+		c.registration.ticket.readBytes.Add(int64(c.walkBytes))
+		if !c.pace.read(ctx, c.walkBytes) {
+			return
+		}
+	}
 	for h := range snap.historiesSince(keys, c.registration.checkpoint) {
 		lock, locked, latest := h.state()
 		from := h.at(c.registration.checkpoint) + 1

@@ -73,6 +73,10 @@ func (n *node) deliverLocked(s *shard) {
 		if len(rows) == 0 {
 			continue
 		}
+		if reg.stream.closed {
+			n.failSendLocked(s)
+			break
+		}
 		if n.unsentLocked()+int64(len(rows)) > n.quota() {
 			n.recorder.Congested++
 			n.noteLocked(link.Failed, s, 0)

@@ -126,11 +126,7 @@ func (n *node) serve(call grpc.ServerStream, multiplexed bool) error {
 	<-ctx.Done()
 
 	n.mu.Lock()
-	st.closed = true
-	delete(n.streams, st)
-	for _, reg := range st.registrations {
-		n.withdrawLocked(reg)
-	}
+	n.closeLocked(st, !errors.Is(context.Cause(ctx), io.EOF))
 	n.unlock()
 	for message := st.takeLive(); message != nil; message = st.takeLive() {
 		message.Free()
@@ -139,6 +135,35 @@ func (n *node) serve(call grpc.ServerStream, multiplexed bool) error {
 		return err
 	}
 	return nil
+}
+
+// closeLocked ends a stream, which is broken unless its client has half-closed it.
+//
+// TiKV's feed hears of a broken stream only after the writes that it had queued, and one of those that cannot be sent
+// ends its shard for every client. Before 8.5.2 it never hears, so only such a write ends a live registration.
+func (n *node) closeLocked(st *stream, broken bool) {
+	st.closed = true
+	delete(n.streams, st)
+	if broken && n.config.FailedSendEndsShard && len(st.registrations) > 0 {
+		n.advanceLocked()
+	}
+	for _, reg := range st.registrations {
+		if broken && reg.phase == live && !n.config.AtLeast(8, 5, 2) {
+			continue
+		}
+		n.withdrawLocked(reg)
+	}
+}
+
+// failSendLocked follows a write that was meant for a broken stream.
+func (n *node) failSendLocked(s *shard) {
+	if slices.ContainsFunc(s.registrations, func(reg *registration) bool { return !reg.stream.closed }) {
+		n.recorder.Usage.FailedSends++
+		n.noteLocked(link.Failed, s, 0)
+	} else {
+		n.noteLocked(link.Unwatched, s, 0)
+	}
+	n.failAllLocked(s, feedError(regionNotFound(s.ID)))
 }
 
 func (n *node) receive(st *stream, call grpc.ServerStream) error {

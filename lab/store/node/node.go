@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/diagnosticspb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tidwall/btree"
 	"golang.org/x/sync/errgroup"
@@ -72,8 +73,8 @@ type node struct {
 	successors map[uint64]topology.Node
 	// askedFor is the next beat's Asked.
 	askedFor []uint64
-	// pinned holds the locks on raw-looking keys that a shard's first registration
-	// found. No live write removes one, so they last as long as any registration does.
+	// pinned holds the locks whose end the feed does not see: those on raw-looking keys that a shard's first
+	// registration found, and those that were rolled back in silence. They last as long as any registration does.
 	pinned map[*shard][]storedLock
 	due    calendar
 	dueNow []*shard // scratch
@@ -90,6 +91,7 @@ type node struct {
 	rounds        rounds
 	recorder      recorder
 	retries       retries
+	wakes         wakes
 
 	commands    chan *link.Command // nil while there is no link
 	awaiting    map[uint64]chan []byte
@@ -115,6 +117,9 @@ func Run(ctx context.Context, config store.Config) error {
 		return err
 	}
 	defer endpoints.Close()
+	if config.Scenario.Store.LateSettingsAcks {
+		endpoints.DelaySettingsAcks()
+	}
 	conn, err := rpc.Dial(config.Placement)
 	if err != nil {
 		return err
@@ -136,6 +141,7 @@ func Run(ctx context.Context, config store.Config) error {
 	server := grpc.NewServer(options...)
 	cdcpb.RegisterChangeDataServer(server, feeds{n})
 	tikvpb.RegisterTikvServer(server, &kv{node: n})
+	diagnosticspb.RegisterDiagnosticsServer(server, &diagnostics{cores: n.config.Cores()})
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 
 	group, running := errgroup.WithContext(alive)

@@ -29,7 +29,12 @@ type reader struct {
 	shard   *shard
 	ts      uint64
 	request *kvrpcpb.Context
+	// deleted counts the deleted rows that a page has passed over.
+	deleted int
 }
+
+// deletedRowBytes is what the step over a deleted row costs: about 1.5 µs at the default speed of a slot.
+const deletedRowBytes = 32
 
 // open waits until the node knows every write at or below ts, which also
 // confirms that it still leads the shard, and takes a snapshot.
@@ -46,7 +51,8 @@ func (n *node) open(ctx context.Context, c *kvrpcpb.Context, ts uint64, keys ...
 		}
 		var r *reader
 		if err == nil && (n.tick.TS >= ts || ticks == 2) {
-			r = &reader{n.snapshotLocked(s), s, ts, c}
+			n.wakeLocked(s, listen.Index(ctx))
+			r = &reader{snapshot: n.snapshotLocked(s), shard: s, ts: ts, request: c}
 		}
 		ticked := n.ticked
 		n.unlock()
@@ -104,6 +110,8 @@ func (r *reader) page(keys keyRange, limit int, keyOnly bool) (page []byte, size
 			}
 			key := h.key()
 			page, size, limit = appendPair(page, key, &v.value), size+len(key)+v.value.size(), limit-1
+		} else if h.at(r.ts) > 0 { // GC does not spare the walk: the tombstone stays until a compaction.
+			r.deleted++
 		}
 	}
 	return page, size
@@ -113,6 +121,7 @@ func (k *kv) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (*kvrpcpb.G
 	if err := k.checkAPIVersion(request.Context, "get", only(request.Key)); err != nil {
 		return &kvrpcpb.GetResponse{Error: err}, nil
 	}
+	k.awaitReadThread(ctx)
 	r, err := k.open(ctx, request.Context, request.Version, request.Key)
 	if err != nil {
 		return &kvrpcpb.GetResponse{RegionError: err}, nil
@@ -124,6 +133,7 @@ func (k *kv) KvGet(ctx context.Context, request *kvrpcpb.GetRequest) (*kvrpcpb.G
 }
 
 func (k *kv) KvBatchGet(ctx context.Context, request *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
+	k.awaitReadThread(ctx)
 	r, err := k.open(ctx, request.Context, request.Version, request.Keys...)
 	reply := &kvrpcpb.BatchGetResponse{RegionError: err}
 	if err == nil {
@@ -239,7 +249,10 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 	k.unlock()
 	keys := k.bounds(r.shard).intersect(keyRange{request.StartKey, request.EndKey})
 	page, size := r.page(keys, int(request.Limit), request.KeyOnly)
-	k.charge(ctx, pageUsage(request.Context, size))
+	usage := pageUsage(request.Context, size)
+	usage.DeletedRowsWalked = int64(r.deleted)
+	k.charge(ctx, usage)
+	size += r.deleted * deletedRowBytes
 	slot.readBytes.Add(int64(size))
 	if !pace.read(ctx, size) {
 		return nil, status.FromContextError(ctx.Err()).Err()

@@ -138,7 +138,7 @@ func (n *node) publishLocked(tick uint64) {
 		}
 		listed := n.listLocked(s)
 		for _, reg := range s.registrations {
-			if !listed || reg.phase != live || reg.silent.Load() {
+			if !listed || reg.phase != live || reg.silent.Load() || reg.stream.closed {
 				continue
 			}
 			ts := whole

@@ -23,7 +23,9 @@ type shard struct {
 	// rows holds the background rows that have a step before horizon.
 	rows    agenda
 	horizon uint64
-	dropped bool
+	// activeAt is the time of its last write or wake.
+	activeAt uint64
+	dropped  bool
 
 	// The first few registrations and locks are kept inline.
 	fewLocks         [1]rowLock

@@ -14,6 +14,7 @@ type slots struct {
 	recorder *recorder
 	running  int
 	waiting  list.List // of *ticket
+	pool     readPool
 	// waitingSetup adds up the setup times of the waiting tickets.
 	waitingSetup time.Duration
 
@@ -50,7 +51,7 @@ type crowd struct {
 }
 
 func newSlots(s *scenario.Scenario, recorder *recorder) *slots {
-	return &slots{config: &s.Store, recorder: recorder, crowdedAbove: s.CrowdedAbove(), newest: &crowd{}}
+	return &slots{config: &s.Store, recorder: recorder, crowdedAbove: s.CrowdedAbove(), newest: &crowd{}, pool: readPool{threads: s.Store.ReadThreads()}}
 }
 
 func (s *slots) count(t *ticket, n int) {
@@ -94,6 +95,9 @@ func (s *slots) release(t *ticket) {
 		s.dequeue(t)
 	default:
 		s.running--
+		if t.page {
+			s.pool.leave()
+		}
 		s.recorder.slotKept(t.page, time.Since(t.started))
 	}
 	s.count(t, -1)
@@ -109,6 +113,9 @@ func (s *slots) release(t *ticket) {
 func (s *slots) fill() {
 	for s.running < s.config.ScanSlotsPerNode && s.waiting.Len() > 0 {
 		t := s.waiting.Front().Value.(*ticket)
+		if t.page && !s.pool.enter(&s.recorder.Usage) {
+			break
+		}
 		s.dequeue(t)
 		s.running++
 		t.started = time.Now()

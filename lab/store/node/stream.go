@@ -90,6 +90,9 @@ func (st *stream) extend(longer []byte) {
 }
 
 func (st *stream) addError(id identity, err *cdcpb.Error) {
+	if st.closed {
+		return
+	}
 	body, _ := err.Marshal() // it cannot fail
 	st.add(id, tagError, body)
 }

@@ -43,13 +43,13 @@ timeline:
 func TestANodeSendsTheSameBytesAtTheSameTimes(t *testing.T) {
 	for name, c := range map[string]struct{ sets, want []string }{
 		"raw keys": {nil, []string{
-			"3372 messages, 31488223 bytes, b1cd9a735cc2a696", "2976 messages, 14145699 bytes, 3be8677c1db829ba", "60 messages, 1311814 bytes, 449644e8f7a22b0e",
+			"3372 messages, 31488223 bytes, d2b2ed5a70bddda3", "2976 messages, 14145699 bytes, 288840dd62603258", "60 messages, 1311814 bytes, b7173f5f7d0a0a95",
 		}},
 		"quirks": {[]string{"store.late_first_listing=true", "store.r_keys=[100, 110]", "store.resolved_interval_ms=1000"}, []string{
-			"2847 messages, 30820773 bytes, 3a982591ccc23a85", "2577 messages, 13467400 bytes, 1f6fd64673c66a15", "60 messages, 1311814 bytes, 5615efef5fe6a478",
+			"2847 messages, 30820773 bytes, 554ff32e1f90b476", "2577 messages, 13467400 bytes, 41770bbf7acb0619", "60 messages, 1311814 bytes, 44a9a9666fdcc68b",
 		}},
 		"tables": {[]string{"tables=[{name: shop.items, range: [1, 200]}]", "timeline.1={at_s: 2, do: add_column, table: shop.items}"}, []string{
-			"3391 messages, 33959107 bytes, c0a58b6584df05f0", "2965 messages, 15478984 bytes, a3a94d00c33c9d57", "60 messages, 1401542 bytes, d271ff91df0dc0a3",
+			"3391 messages, 33959107 bytes, edcfb49eb3370603", "2965 messages, 15478984 bytes, b879aea157d8337a", "60 messages, 1401542 bytes, b6efa21f3739e9f7",
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -94,8 +94,9 @@ func (n *node) link(ctx context.Context, conn *grpc.ClientConn, hello *link.Hell
 // send forwards commands and beats. Beats keep to a grid with this node's own
 // phase, and every so many of them publishes resolved timestamps.
 func (u *uplink) send(ctx context.Context) error {
-	interval := max(u.config.ResolvedInterval.Duration(), time.Millisecond)
-	beatsPerRound := int64((interval + link.MaxBeatGap - 1) / link.MaxBeatGap)
+	interval := max((u.config.ResolvedInterval + u.config.RoundTime).Duration(), time.Millisecond)
+	// Beats may be a little further apart, so that a round's own time does not add one.
+	beatsPerRound := int64((interval*9/10 + link.MaxBeatGap - 1) / link.MaxBeatGap)
 	gap := interval / time.Duration(beatsPerRound)
 	epoch := time.Unix(0, 0).Add(interval * time.Duration(u.number) / time.Duration(u.config.Nodes))
 	timer := time.NewTimer(0)

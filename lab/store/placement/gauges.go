@@ -14,10 +14,12 @@ type gauges struct {
 	SlowestHoldUpdate           time.Duration
 	EtcdWrittenBytes, EtcdBytes int64
 	EtcdFull                    bool
+	SafepointReads              int64
 }
 
 func (s *server) measureLocked() {
 	g := &gauges{At: s.oracle.now(), Holds: len(s.gc.holds), OldestHold: s.gc.oldest, SlowestHoldUpdate: s.gc.slowestUpdate}
+	g.SafepointReads = s.gc.reads.Swap(0)
 	s.etcd.measure(g)
 	s.commitLocked(&entry{Gauges: g})
 }
@@ -30,6 +32,7 @@ func (r *record) measured(g *gauges) {
 	r.bucket(g.At).OldestHold = g.OldestHold
 	r.HoldsPeak = max(r.HoldsPeak, g.Holds)
 	r.SlowestHoldUpdate = max(r.SlowestHoldUpdate, g.SlowestHoldUpdate)
+	r.SafepointReads += g.SafepointReads
 	r.EtcdWrittenBytes += g.EtcdWrittenBytes
 	r.EtcdPeakBytes, r.EtcdFull = max(r.EtcdPeakBytes, g.EtcdBytes), r.EtcdFull || g.EtcdFull
 	r.gauges = *g

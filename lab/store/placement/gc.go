@@ -20,7 +20,9 @@ import (
 // collector keeps the GC safepoint, which never falls, and the holds on it.
 type collector struct {
 	safePoint atomic.Uint64
-	holds     map[string]*hold
+	// reads counts those of the safepoint since the last gauges.
+	reads atomic.Int64
+	holds map[string]*hold
 	// oldest is the lowest hold at the last collection, or 0.
 	oldest        uint64
 	slowestUpdate time.Duration
@@ -134,5 +136,6 @@ func (p *pd) UpdateGCSafePoint(_ context.Context, r *pdpb.UpdateGCSafePointReque
 }
 
 func (p *pd) GetGCSafePoint(_ context.Context, r *pdpb.GetGCSafePointRequest) (*pdpb.GetGCSafePointResponse, error) {
+	p.gc.reads.Add(1)
 	return &pdpb.GetGCSafePointResponse{Header: p.header(), SafePoint: p.gc.safePoint.Load()}, p.checkCluster(r.Header)
 }

@@ -16,9 +16,10 @@ type Port struct {
 	// Generation counts the ports that its endpoint had before.
 	Generation int
 
-	index  int
-	open   context.Context
-	hangUp context.CancelFunc
+	index    int
+	lateAcks bool
+	open     context.Context
+	hangUp   context.CancelFunc
 }
 
 func newPort(l net.Listener, index int, address string) *Port {
@@ -53,6 +54,9 @@ func (p *Port) Accept() (net.Conn, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if p.lateAcks {
+		c = &lateAcks{Conn: c}
 	}
 	return conn{c, p, context.AfterFunc(p.open, func() { _ = c.Close() })}, nil
 }
