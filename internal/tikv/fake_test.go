@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -24,6 +25,7 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/health"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -84,7 +86,8 @@ func connect(t testing.TB, fake *fakeStore) *Store {
 	if fake.secure {
 		config.TLS, credentials = selfSigned(t)
 	}
-	server := grpc.NewServer(grpc.Creds(credentials))
+	anyPings := keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}
+	server := grpc.NewServer(grpc.Creds(credentials), grpc.KeepaliveEnforcementPolicy(anyPings))
 	healthv1.RegisterHealthServer(server, health.NewServer())
 	pdpb.RegisterPDServer(server, fake)
 	etcdserverpb.RegisterKVServer(server, &fake.etcd)

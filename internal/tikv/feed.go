@@ -15,6 +15,9 @@ import (
 // protocolVersion is what TiKV must hear before it sends batched resolved timestamps.
 const protocolVersion = "8.5.0"
 
+// finishGrace is how long a node has to act on a half-close.
+const finishGrace = time.Second
+
 var feedFeatures = map[string]string{"features": "stream-multiplexing"}
 
 // Request registers a shard on a stream, or ends that registration.
@@ -45,6 +48,7 @@ type Stream interface {
 // messages is a feed's transport.
 type messages interface {
 	Send(encoded ...[]byte) error
+	CloseSend() error
 	receive(*Batch) error
 	Unanswered() time.Duration
 	Hurry(bool)
@@ -53,6 +57,8 @@ type messages interface {
 type grpcMessages struct{ stream grpc.ClientStream }
 
 func (m grpcMessages) receive(batch *Batch) error { return m.stream.RecvMsg(batch) }
+
+func (m grpcMessages) CloseSend() error { return m.stream.CloseSend() }
 
 func (grpcMessages) Unanswered() time.Duration { return 0 }
 
@@ -116,6 +122,13 @@ func (s *feedStream) Send(requests ...Request) (err error) {
 		}
 	}
 	return s.stream.Send(encoded...)
+}
+
+// finish half-closes the stream, upon which the node ends its registrations. Hanging up at once could instead fail
+// one of the node's sends, and that ends the shard's registrations for every client.
+func (s *feedStream) finish(hangUp func()) {
+	_ = s.stream.CloseSend() // It fails only if the stream has ended.
+	time.AfterFunc(finishGrace, hangUp)
 }
 
 func (s *feedStream) Unanswered() time.Duration { return s.stream.Unanswered() }

@@ -3,6 +3,7 @@ package tikv
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -148,6 +149,30 @@ func TestHistoryThatIsCutShortAwaitsNoSecondError(t *testing.T) {
 	defer cancel()
 	if err := connect(t, answerWith(message)).History(ctx, someHistory, func(*Row) bool { return false }); err != nil || ctx.Err() != nil {
 		t.Errorf("the read ended with %v, and its context with %v", err, ctx.Err())
+	}
+}
+
+// A node that fails to send to a client ends the shard's registrations for all the others too.
+func TestAReadOfHistoryEndsWithAHalfClose(t *testing.T) {
+	for _, long := range []bool{false, true} {
+		ended := make(chan error, 1)
+		store := connect(t, &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
+			_, err := stream.Recv()
+			initialized := rowsMessage(&cdcpb.Event_Row{Type: Initialized})
+			initialized.Events[0].RequestId = 1
+			err = errors.Join(err, stream.Send(initialized))
+			_, end := stream.Recv()
+			ended <- errors.Join(err, end, stream.Context().Err())
+			return nil
+		}})
+		ctx, cancel := context.WithCancel(t.Context())
+		request := someHistory
+		request.Long = long
+		err := store.History(ctx, request, func(*Row) bool { return true })
+		cancel()
+		if end := <-ended; err != nil || end.Error() != io.EOF.Error() {
+			t.Errorf("long %v: the read ended with %v, and the node saw %v", long, err, end)
+		}
 	}
 }
 

@@ -102,13 +102,17 @@ func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(
 
 // readHistory goes on with read, on a new stream.
 func (s *Store) readHistory(ctx context.Context, read *historyRead, open func(context.Context, uint64) (*feedStream, error)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	// ctx ends the stream only during the read, since a finished stream lingers.
+	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	hangUp := func() { end(context.Cause(ctx)) }
+	defer context.AfterFunc(ctx, hangUp)()
 	request := read.HistoryRequest
-	stream, err := open(ctx, request.Route.Node)
+	stream, err := open(life, request.Route.Node)
 	if err != nil {
+		hangUp()
 		return err
 	}
+	defer stream.finish(hangUp)
 	spare := historyBatches.Get().(*Batch)
 	stream.batch = *spare
 	defer func() {

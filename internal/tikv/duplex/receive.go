@@ -49,10 +49,8 @@ type inbound struct {
 
 // Recv returns the next message, which is valid until the next call. It returns io.EOF if the server ends the call without an error.
 func (s *Stream) Recv() ([]byte, error) {
-	if s.in.giveRoomBack != nil {
-		s.in.giveRoomBack()
-	}
-	s.in.between, s.in.giveRoomBack = len(s.in.data) == 0, nil
+	s.giveRoomBack()
+	s.in.between = len(s.in.data) == 0
 	prefix, err := s.take(prefixBytes)
 	if err != nil {
 		return nil, err
@@ -74,7 +72,7 @@ func (s *Stream) Recv() ([]byte, error) {
 	return s.take(size)
 }
 
-// decompress serves a node that is set to compress, which does so whatever the client accepts.
+// decompress serves a node whose server.grpc-compression-type is set.
 func (s *Stream) decompress(message *messageReader) ([]byte, error) {
 	whole := bytes.NewBuffer(bufpool.Get(min(message.left, smallMessageBytes) + bytes.MinRead))
 	reader, err := headers.Decompress(s.in.encoding, message)
@@ -241,10 +239,10 @@ func (s *Stream) Unanswered() time.Duration {
 	return time.Duration(max(s.quietTicks.Load()-pingTicks, 0)) * keepaliveTick
 }
 
-// ping sends empty settings, which a server must acknowledge. PING frames this often would make some gRPC servers hang up.
+// ping sends a PING frame, of which TiKV allows any number. Empty settings would not do: TiKV's gRPC acknowledges
+// settings only with its next write.
 func (s *Stream) ping() error {
-	s.in.unacknowledged++
-	return s.write(func() error { return s.framer.WriteSettings() })
+	return s.write(func() error { return s.framer.WritePing(false, [8]byte{}) })
 }
 
 // keptAlive reads a stream's connection, and pings a quiet server.

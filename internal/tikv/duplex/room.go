@@ -54,3 +54,10 @@ func (s *Stream) awaitRoom(size int) (err error) {
 	}
 	return err
 }
+
+func (s *Stream) giveRoomBack() {
+	if s.in.giveRoomBack != nil {
+		s.in.giveRoomBack()
+		s.in.giveRoomBack = nil
+	}
+}

@@ -163,6 +163,16 @@ func (s *Stream) Send(messages ...[]byte) error {
 	return nil
 }
 
+// CloseSend tells the server that no more messages will come. The caller will receive no more either, so the last
+// message's room is given back.
+func (s *Stream) CloseSend() error {
+	s.giveRoomBack()
+	if err := s.begin(); err != nil {
+		return err
+	}
+	return s.write(func() error { return s.framer.WriteData(streamID, true, nil) })
+}
+
 // Hurry says whether messages are received as they arrive, as they are at first, or at the next tick.
 func (s *Stream) Hurry(hurry bool) { s.call.Socket.hurry(forCaller, hurry) }
 

@@ -53,6 +53,29 @@ func (w *wire) Write(p []byte) (int, error) {
 	return w.Conn.Write(p)
 }
 
+// lateAcks holds an acknowledgement of settings until there is something else to write, as TiKV's gRPC does.
+type lateAcks struct {
+	net.Conn
+	held []byte
+}
+
+func (c *lateAcks) Write(p []byte) (int, error) {
+	const settingsAck = "\x00\x00\x00\x04\x01\x00\x00\x00\x00"
+	if c.held = append(c.held, p...); string(p) == settingsAck {
+		return len(p), nil
+	}
+	_, err := c.Conn.Write(c.held)
+	c.held = nil
+	return len(p), err
+}
+
+type lateListener struct{ net.Listener }
+
+func (l lateListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return &lateAcks{Conn: conn}, err
+}
+
 // open calls a real gRPC server, in memory. The caller is on a fake clock.
 func open(t *testing.T, pacer *Pacer, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) (*Stream, *wire) {
 	s, w := greet(t, pacer, handle, options...)
@@ -65,10 +88,15 @@ func open(t *testing.T, pacer *Pacer, handle func(grpc.ServerStream) error, opti
 // greet is open, but begins no call.
 func greet(t *testing.T, pacer *Pacer, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) (*Stream, *wire) {
 	listener := bufconn.Listen(4 * windowBytes)
+	var accepts net.Listener = listener
+	if pacer.Rest() == 0 { // Go's server, unlike TiKV's, writes nothing when a closed window stops a message.
+		accepts = lateListener{listener}
+	}
 	server := grpc.NewServer(append(options,
-		grpc.ForceServerCodec(rawCodec{}), grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
+		grpc.ForceServerCodec(rawCodec{}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}), // as TiKV
 		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return handle(stream) }))...)
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(accepts) }()
 	t.Cleanup(func() {
 		server.Stop()
 		time.Sleep(time.Minute) // for the handler to notice

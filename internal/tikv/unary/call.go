@@ -153,7 +153,7 @@ func (k *call) checkWhole() error {
 	return nil
 }
 
-// decompress serves a node that is set to compress, which does so whatever the client accepts.
+// decompress serves a node whose server.grpc-compression-type is set.
 func (k *call) decompress() error {
 	whole := bytes.NewBuffer(bufpool.Get(min(4*len(k.in.compressed), k.MaxReplyBytes) + bytes.MinRead))
 	defer func() { bufpool.Put(whole.Bytes()); bufpool.Put(k.in.compressed) }()

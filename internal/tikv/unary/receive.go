@@ -248,13 +248,13 @@ func (r *receiver) fill() error {
 	}
 }
 
-// tick pings with empty settings, which a server must acknowledge. PING frames make some gRPC servers hang up.
+// tick pings with a PING frame, since TiKV's gRPC acknowledges settings only with its next write.
 func (r *receiver) tick(timeout error) error {
 	r.update(func() {
 		if r.quietTicks++; r.quietTicks == pingTicks && len(r.mu.open) == 0 {
 			r.quietTicks-- // until it owes one
 		} else if r.quietTicks == pingTicks {
-			_ = r.mu.framer.WriteSettings()
+			_ = r.mu.framer.WritePing(false, [8]byte{})
 		}
 	})
 	if r.quietTicks == deadTicks {
