@@ -78,7 +78,7 @@ func suggest(s *scenario.Scenario, options *run.Options, pd string, pullers []st
   %[1]s subscription create sales --table %[2]s --start now%[3]s
   %[1]s consume sales%[3]s
 
-`, shellWord(options.PullerBin), s.EachTable()[0].Name, server)
+`, shellWord(options.PullerBin), s.Tables[0].Member(0).Name, server)
 	}
 	fmt.Printf(`%[1]s
 

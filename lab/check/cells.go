@@ -90,12 +90,12 @@ func rowOf(h *workload.History, v workload.Version, snapshot bool) (fairfeedv1.R
 // truth returns, in c's space, a row as a schema with so many added columns shows it.
 func (c Cells) truth(w *workload.Workload, h *workload.History, op fairfeedv1.Row_Op, v workload.Version, added int) Cells {
 	var partitionID int64
-	if h.Physical.Table.Partitioned {
-		partitionID = h.Physical.ID
+	if h.Physical().Table.Partitioned {
+		partitionID = h.Physical().ID
 	}
 	var text [24]byte
 	columns := v.Columns()
-	c = c.Begin(len(firstColumns)+added, op, h.Physical.TableID, partitionID).Int(w.Handle(h.Row)).Uint(columns.Customer).Int(columns.Quantity)
+	c = c.Begin(len(firstColumns)+added, op, h.Physical().TableID, partitionID).Int(w.Handle(h.Row)).Uint(columns.Customer).Int(columns.Quantity)
 	c = c.Text(columns.AppendPrice(text[:0])).Text([]byte(workload.States[columns.State]))
 	if c = c.Text(columns.AppendDue(text[:0])); columns.NoWeight {
 		c = c.Null()
@@ -117,10 +117,10 @@ func (c *Checker) verifyCells(b *Batch, got Cells, h *workload.History, version 
 		return "a raw change, in a subscription to tables"
 	}
 	op, version := rowOf(h, version, snapshot)
-	schemas := h.Physical.Table.Schemas
+	schemas := h.Physical().Table.Schemas
 	last := schemas[len(schemas)-1]
 	added := min(max(int(got.number())-len(firstColumns), version.Written()), last.Added)
-	if seen := (shape{h.Physical, added}); last.Before != nil && (len(b.shapes) == 0 || b.shapes[len(b.shapes)-1] != seen) {
+	if seen := (shape{h.Physical(), added}); last.Before != nil && (len(b.shapes) == 0 || b.shapes[len(b.shapes)-1] != seen) {
 		b.shapes = append(b.shapes, seen)
 	}
 	b.countBytes(snapshot, version.Size-len(got)) // as the store has it
@@ -136,7 +136,7 @@ func (c *Checker) verifyCells(b *Batch, got Cells, h *workload.History, version 
 		var is, should string
 		is, got = got.cut()
 		if should, want = want.cut(); is != should {
-			return fmt.Sprintf("in %s, %s is %.80s, not %.80s", h.Physical.Table, name, is, should)
+			return fmt.Sprintf("in %s, %s is %.80s, not %.80s", h.Physical().Table, name, is, should)
 		}
 	}
 	return wrongValue

@@ -78,10 +78,10 @@ func (r *backgroundRows) between(slot uint32, from, to uint64) (bool, uint32) {
 
 // droppedTS returns when a row's table is truncated, or Never. What is written from then on is no change of the table.
 func droppedTS(w *workload.Workload, h *workload.History) uint64 {
-	if h.Physical == nil {
+	if h.Physical() == nil {
 		return workload.Never
 	}
-	return w.SchemaTS(h.Physical.DroppedBy)
+	return w.SchemaTS(h.Physical().DroppedBy)
 }
 
 func (r *backgroundRows) commitTS(slot uint32, from uint64, number uint32) uint64 {

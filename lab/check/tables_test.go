@@ -48,7 +48,7 @@ timeline:
 	}
 	s := &tableStream{Workload: workload.New(sc, origin)}
 	s.SetZero(start)
-	for _, table := range s.Tables {
+	for _, table := range s.Tables() {
 		s.tables = append(s.tables, definitionOf(table.Schemas[0]))
 	}
 	s.eras[3].checkpointTS = start + 400*workload.Millisecond
@@ -78,13 +78,13 @@ func (s *tableStream) row(h *workload.History, n int64, snapshot bool) client.Ch
 		change.Op = client.Delete
 	}
 	op, version := rowOf(h, h.Value(n), snapshot)
-	change.Value = NewCells().truth(s.Workload, h, op, version, s.SchemaAt(h.Physical.Table, change.CommitTS).Added)
+	change.Value = NewCells().truth(s.Workload, h, op, version, s.SchemaAt(h.Physical().Table, change.CommitTS).Added)
 	return change
 }
 
 func (s *tableStream) newChecker() *Checker {
 	return New(Config{
-		Workload: s.Workload, Tables: s.Tables, Keys: Keys{Ranges: []*fairfeedv1.KeyRange{{Start: []byte("t")}}},
+		Workload: s.Workload, Tables: s.Tables(), Keys: Keys{Ranges: []*fairfeedv1.KeyRange{{Start: []byte("t")}}},
 		StartTS: start, Snapshot: true, Rolling: s.rolling, FirstReceipt: func(uint64, uint64) {},
 	})
 }
@@ -206,7 +206,7 @@ func TestAStreamThatOpensAfterAnAddedColumnListsItsValue(t *testing.T) {
 	} {
 		orders := definitionOf(s.DDL[addColumn])
 		orders.Columns[len(firstColumns)].AddedValue = value
-		c := New(Config{Workload: s.Workload, Tables: s.Tables[:1], StartTS: s.eras[addColumn].changeTS})
+		c := New(Config{Workload: s.Workload, Tables: s.Tables()[:1], StartTS: s.eras[addColumn].changeTS})
 		c.Open()
 		c.ListTables([]*fairfeedv1.Table{orders})
 		if got := strings.Join(c.Examples, "\n"); !strings.Contains(got, want) || want == "" && got != "" {

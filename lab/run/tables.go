@@ -25,7 +25,7 @@ func (m *machine) selectionOf(member scenario.Member) (s selection) {
 		return selection{keys: m.keyRanges(member.Ranges)}
 	}
 	var last *workload.Physical
-	for _, p := range m.workload.Physicals {
+	for _, p := range m.workload.Physicals() {
 		first := p.Table.Schemas[0].Physicals[0]
 		if !member.Picks(first.Range[0]) {
 			continue
@@ -69,7 +69,7 @@ func (m *machine) scannedRanges(s *subscription) (ranges []scenario.Range) {
 // switchedIn yields the tables and partitions that have rows in a span, and that a DDL brings or takes.
 func (m *machine) switchedIn(span workload.Span) iter.Seq[*workload.Physical] {
 	return func(yield func(*workload.Physical) bool) {
-		all := m.workload.Physicals
+		all := m.workload.Physicals()
 		for _, p := range all[sort.Search(len(all), func(i int) bool { return all[i].Hi > span.Lo }):] {
 			if p.Lo >= span.Hi || !p.Lasts() && !yield(p) {
 				return

@@ -158,7 +158,7 @@ func (s *Scenario) Occurrences() []Event {
 	var events []Event
 	for _, e := range s.Timeline {
 		for i := range e.Times {
-			once := e
+			once := s.walk(e, i)
 			once.At, once.Times = e.At+Seconds(i)*e.Every, 1
 			if e.Do == RandomFaults {
 				once.Until += once.At - e.At

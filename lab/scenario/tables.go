@@ -1,10 +1,12 @@
 package scenario
 
 import (
-	"fmt"
 	"math"
 	"regexp"
 	"slices"
+	"sort"
+	"strconv"
+	"strings"
 )
 
 // Table makes some shards one of TiDB's tables, or with Count several of equal size.
@@ -30,8 +32,13 @@ const (
 	maxTableValueBytes = 60_000
 )
 
-// minDDLGap keeps one DDL's locks clear of the last one's commit.
-const minDDLGap = 0.05
+const (
+	// minTableDDLGap keeps a DDL's locks clear of the last commit to the same table.
+	minTableDDLGap = 0.05
+	// minDDLGap gives each DDL a commit timestamp of its own.
+	minDDLGap = 0.001
+	maxTables = 10_000_000
+)
 
 // Piece returns the i-th of n equal parts of r.
 func (r Range) Piece(i, n int) Range {
@@ -40,40 +47,97 @@ func (r Range) Piece(i, n int) Range {
 
 func (r Range) overlaps(other Range) bool { return max(r[0], other[0]) < min(r[1], other[1]) }
 
-// EachTable expands the groups of tables.
-func (s *Scenario) EachTable() (tables []Table) {
-	for _, t := range s.Tables {
-		if t.Count == 0 {
-			tables = append(tables, t)
-		}
-		for i := range t.Count {
-			tables = append(tables, Table{Name: fmt.Sprintf("%s_%d", t.Name, i), Range: t.Range.Piece(i, t.Count), Partitions: t.Partitions, Line: t.Line})
-		}
+// Members returns the number of tables that t stands for.
+func (t Table) Members() int { return max(t.Count, 1) }
+
+// Member returns the i-th of those tables.
+func (t Table) Member(i int) Table {
+	if t.Count > 0 {
+		t.Name, t.Range, t.Count = t.Name+"_"+strconv.Itoa(i), t.Range.Piece(i, t.Count), 0
 	}
-	return tables
+	return t
+}
+
+// FindTable returns the entry of s.Tables, and the member of that entry, that has a name.
+func (s *Scenario) FindTable(name string) (entry, member int, found bool) {
+	if entry = slices.IndexFunc(s.Tables, func(t Table) bool { return t.Count == 0 && t.Name == name }); entry >= 0 {
+		return entry, 0, true
+	}
+	return s.findMember(name)
+}
+
+func (s *Scenario) findMember(name string) (entry, member int, found bool) {
+	cut := strings.LastIndexByte(name, '_')
+	member, err := strconv.Atoi(name[cut+1:])
+	if cut < 0 || err != nil || member < 0 {
+		return 0, 0, false
+	}
+	entry = s.findGroup(name[:cut])
+	return entry, member, entry >= 0 && member < s.Tables[entry].Count && s.Tables[entry].Member(member).Name == name
+}
+
+func (s *Scenario) findGroup(name string) int {
+	return slices.IndexFunc(s.Tables, func(t Table) bool { return t.Count > 0 && t.Name == name })
+}
+
+// walk returns the i-th repetition of an event. A DDL that names a group takes another member each time,
+// scattered over the group, and the next piece of its range.
+func (s *Scenario) walk(e Event, i int) Event {
+	if !e.IsDDL() {
+		return e
+	}
+	entry := s.findGroup(e.Table)
+	if _, _, single := s.FindTable(e.Table); entry < 0 || single {
+		return e
+	}
+	group := s.Tables[entry]
+	// A step with no factor in common with the count visits every member before any comes again.
+	step := int(float64(group.Count) / math.Phi)
+	for greatestCommonDivisor(step, group.Count) != 1 {
+		step++
+	}
+	e.Table, e.Range = group.Member((int(s.Seed%uint64(group.Count))+i*step)%group.Count).Name, e.Range.Piece(i, e.Times)
+	return e
+}
+
+func greatestCommonDivisor(a, b int) int {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// IsDDL reports whether e changes a table.
+func (e Event) IsDDL() bool {
+	return e.Do == AddColumn || e.Do == TruncateTable || e.Do == AddPartition
 }
 
 // DDL returns the occurrences that change a table.
 func (s *Scenario) DDL() []Event {
-	only := Scenario{Timeline: slices.DeleteFunc(slices.Clone(s.Timeline), func(e Event) bool {
-		return e.Do != AddColumn && e.Do != TruncateTable && e.Do != AddPartition
-	})}
+	only := *s
+	only.Timeline = slices.DeleteFunc(slices.Clone(s.Timeline), func(e Event) bool { return !e.IsDDL() })
 	return only.Occurrences()
 }
 
-// DefinitionsShard returns the one that holds the tables' definitions, or an empty range if there are no tables.
-func (s *Scenario) DefinitionsShard() Range {
+// DefinitionShards returns those that hold the tables' definitions, or an empty range if there are no tables.
+func (s *Scenario) DefinitionShards() Range {
 	if len(s.Tables) == 0 {
 		return Range{}
 	}
-	return Range{s.Tables[0].Range[0] - 1, s.Tables[0].Range[0]}
+	end := s.Tables[0].Range[0]
+	for _, d := range s.Store.Data {
+		if d.Range[1] == end {
+			return d.Range
+		}
+	}
+	return Range{end - 1, end}
 }
 
 var tableName = regexp.MustCompile(`^[a-z][a-z0-9_]*\.[a-z][a-z0-9_]*$`)
 
 // tables is for a scenario that is otherwise valid.
 func (v *validator) tables() {
-	end, total := v.DefinitionsShard()[1], 0.0
+	end, total := v.DefinitionShards()[1], 0.0
 	take := func(r Range, pieces float64) {
 		v.keyRange(r)
 		v.require(r[0] == end, "range %v should start at %v: the tables, and then the ranges that DDL brings into use, follow each other", r, end)
@@ -85,7 +149,7 @@ func (v *validator) tables() {
 		v.require(tableName.MatchString(t.Name), "name is %q, not DATABASE.TABLE in lower-case letters, digits and underscores", t.Name)
 		take(t.Range, float64(max(t.Count, 1))*float64(max(t.Partitions, 1)))
 	}
-	if !v.require(total <= maxExpansion, "a scenario is limited to %d tables and partitions", maxExpansion) {
+	if !v.require(total <= maxTables, "a scenario is limited to %d tables and partitions", maxTables) {
 		return
 	}
 	switched := v.ddl(take)
@@ -99,23 +163,30 @@ func (v *validator) tables() {
 
 // ddl returns the ranges that come into use, or go out of it.
 func (v *validator) ddl(take func(r Range, pieces float64)) (switched []Range) {
-	tables, added, last := map[string]Table{}, map[string]int{}, Seconds(0)
-	for _, t := range v.EachTable() {
+	for i, t := range v.Tables {
 		v.place = where(t.Line)
-		v.require(tables[t.Name].Name == "", "the name %q is taken", t.Name)
-		tables[t.Name] = t
+		first := t.Member(0).Name
+		entry, _, _ := v.FindTable(first)
+		_, _, inGroup := v.findMember(first)
+		v.require(entry == i && inGroup == (t.Count > 0), "the name %q is taken", first)
 	}
+	added, altered, last := map[string]int{}, map[string]Seconds{}, Seconds(0)
 	for _, e := range v.DDL() {
 		const rounding = 1e-9
 		v.place = where(e.Line)
-		t, known := tables[e.Table]
-		v.require(known, "there is no table %q", e.Table)
-		v.require(e.At-last >= minDDLGap-rounding, "a DDL must come at least %v s after time 0, and after the one before", minDDLGap)
-		if last = e.At; e.Do == AddColumn {
+		entry, member, known := v.FindTable(e.Table)
+		if !v.require(known, "there is no table %q", e.Table) {
+			break
+		}
+		t := v.Tables[entry].Member(member)
+		v.require(e.At-last >= minDDLGap-rounding, "a DDL must come at least %v s after the one before", minDDLGap)
+		v.require(e.At-altered[e.Table] >= minTableDDLGap-rounding,
+			"a DDL must come at least %v s after time 0, and after its table's last", minTableDDLGap)
+		if last, altered[e.Table] = e.At, e.At; e.Do == AddColumn {
 			added[e.Table]++
 			v.require(added[e.Table] <= MaxAddedColumns, "a table can gain at most %d columns", MaxAddedColumns)
 		} else {
-			v.require(!known || (t.Partitions > 0) == (e.Do == AddPartition), "add_partition is for tables with partitions, and truncate_table for the others")
+			v.require((t.Partitions > 0) == (e.Do == AddPartition), "add_partition is for tables with partitions, and truncate_table for the others")
 			take(e.Range, 1)
 			switched = append(switched, e.Range)
 		}
@@ -131,10 +202,10 @@ func (v *validator) ddl(take func(r Range, pieces float64)) (switched []Range) {
 
 // tableKeys refuses whatever would put a key among the tables that is no row of theirs.
 func (v *validator) tableKeys() {
-	definitions := v.DefinitionsShard()
+	definitions := v.DefinitionShards()
 	taken := Range{definitions[0], float64(v.Store.Shards)}
 	v.require(slices.ContainsFunc(v.Store.Data, func(d Data) bool { return d.Range == definitions && d.RowsPerShard == 0 }),
-		"the shard before the first holds their definitions, so store.data needs an entry for it alone, with rows_per_shard: 0")
+		"what comes before the first holds their definitions, so store.data needs an entry that ends there, with rows_per_shard: 0")
 	v.require(v.Store.RKeys == Range{}, "they cannot be combined with store.r_keys")
 	for _, d := range v.Store.Data {
 		large := slices.ContainsFunc(d.ValueBytes, func(size [2]float64) bool { return size[0] > maxTableValueBytes })
@@ -150,15 +221,24 @@ func (v *validator) tableKeys() {
 	}
 }
 
+const positionRounding = 1e-6
+
 // Picks reports whether a subscription by name follows the table that begins at a position.
 func (m Member) Picks(position float64) bool {
-	const rounding = 1e-6
-	return slices.ContainsFunc(m.Ranges, func(r Range) bool { return r[0] <= position+rounding && position+rounding < r[1] })
+	position += positionRounding
+	return slices.ContainsFunc(m.Ranges, func(r Range) bool { return r[0] <= position && position < r[1] })
+}
+
+func (m Member) picksAny(t Table) bool {
+	return slices.ContainsFunc(m.Ranges, func(r Range) bool {
+		begins := func(i int) float64 { return t.Range.Piece(i, t.Members())[0] + positionRounding }
+		first := sort.Search(t.Members(), func(i int) bool { return begins(i) >= r[0] })
+		return first < t.Members() && begins(first) < r[1]
+	})
 }
 
 // tableSubscriptions refuses those that the checker cannot follow.
 func (v *validator) tableSubscriptions(switched []Range) {
-	tables := v.EachTable()
 	steady := func(ranges []Range) {
 		v.require(!slices.ContainsFunc(ranges, func(r Range) bool { return slices.ContainsFunc(switched, r.overlaps) }),
 			"only a subscription with by_name can follow a table that is truncated, or a range that a DDL brings into use")
@@ -170,7 +250,7 @@ func (v *validator) tableSubscriptions(switched []Range) {
 				steady(m.Ranges)
 				continue
 			}
-			v.require(slices.ContainsFunc(tables, func(t Table) bool { return m.Picks(t.Range[0]) }), "no table begins in the range of %s", m.ID)
+			v.require(slices.ContainsFunc(v.Tables, m.picksAny), "no table begins in the range of %s", m.ID)
 			v.require(!slices.ContainsFunc(v.Timeline, func(e Event) bool { return e.Do == ChangeSubscription && e.Subs.Matches(m, standing) }),
 				"change_subscription cannot change %s, which has by_name", m.ID)
 		}

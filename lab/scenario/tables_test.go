@@ -17,6 +17,8 @@ func TestBadTablesAreRefused(t *testing.T) {
 		"writes.0.clients=1":                                                       "clients cannot write",
 		"timeline.3.table=shop.none":                                               "there is no table",
 		"timeline.3.at_s=5":                                                        "after the one before",
+		"timeline.3.every_s=0.01":                                                  "after its table's last",
+		"tables.4.name=shop.items":                                                 "is taken",
 		"timeline.5.table=shop.visits":                                             "truncate_table for the others",
 		"timeline.9.range=[4975, 4999]":                                            "must take the last",
 		"subscriptions.3.range=[2501, 2502]":                                       "only a subscription with by_name",

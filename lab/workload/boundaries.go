@@ -25,8 +25,10 @@ func (l *Layout) End() Row { return l.TableStart(MaxTableID + 1) }
 func (l *Layout) Background(s Span) Span { return Span{min(s.Lo, l.rows), min(s.Hi, l.rows)} }
 
 func (l *Layout) appendStart(dst []byte, row Row) []byte {
-	if p := l.PhysicalOf(row); p != nil && p.Lo == row {
-		return tidbenc.AppendTablePrefix(dst, p.ID)
+	if l.defining.Hi <= row && row < l.rows {
+		if id := l.idOf(row); l.rowsOf(id).Lo == row {
+			return tidbenc.AppendTablePrefix(dst, id)
+		}
 	}
 	if row <= l.rows {
 		return l.AppendKey(dst, row)

@@ -64,16 +64,6 @@ type form struct {
 	fixedBytes int
 }
 
-func newForms(mostAdded int) [][2]form {
-	forms := make([][2]form, mostAdded+1)
-	for added := range forms {
-		for i := range forms[added] {
-			forms[added][i] = newForm(added, i == 1)
-		}
-	}
-	return forms
-}
-
 func newForm(added int, noWeight bool) form {
 	weight := tidbenc.Float(0)
 	if noWeight {
@@ -92,15 +82,15 @@ func newForm(added int, noWeight bool) form {
 
 // asRow makes v a row of h's table. The note fills it to the size that was drawn, and added columns come on top.
 func (h *History) asRow(v *Version) {
-	added, forms, noWeight := 0, h.w.forms, 0
-	if t := h.Physical.Table; t.Schemas[len(t.Schemas)-1].Added > 0 {
-		added = h.w.SchemaAt(t, h.CommitTS(v.N)-schemaDelay).Added
+	added, shapes, noWeight := 0, h.w.shapes, 0
+	if p := h.w.alteredAt(h.Row); p != nil {
+		added = h.w.SchemaAt(p.Table, h.CommitTS(v.N)-schemaDelay).Added
 	}
 	if v.seed>>62 == 0 {
 		noWeight = 1
 	}
-	v.form = &forms[added][noWeight]
-	v.Size = max(v.Size-forms[0][noWeight].fixedBytes, 0) + v.form.fixedBytes
+	v.form = &shapes[added].forms[noWeight]
+	v.Size = max(v.Size-shapes[0].forms[noWeight].fixedBytes, 0) + v.form.fixedBytes
 }
 
 // Columns is a table's row, but for its id, its note and any added columns.

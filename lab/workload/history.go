@@ -27,9 +27,10 @@ type History struct {
 	sizes  *sizes
 	absent bool
 
-	// Physical is nil unless the key is a table's row, and definition unless it defines one.
-	Physical   *Physical
-	definition *definition
+	// definition is nil unless the key is one of TiDB's definitions.
+	definition []definitionVersion
+	// created is whether the key is a table's row that has no value until some DDL.
+	created bool
 
 	stream *stream // nil unless a stream writes the row
 	clock  clock
@@ -59,7 +60,7 @@ func (w *Workload) load(h *History, row Row) {
 // enter sets what all the rows of a zone share.
 func (w *Workload) enter(h *History, z *zone) {
 	*h = History{}
-	h.w, h.sizes, h.Physical = w, &z.segment.sizes, z.physical
+	h.w, h.sizes, h.created = w, &z.segment.sizes, w.firstCreatedRow <= z.Lo
 	if z.stream != nil {
 		h.clock = w.plan.Load().clocks[z.clock]
 	}
@@ -71,7 +72,7 @@ func (h *History) moveTo(z *zone, row Row) {
 	h.Row, h.seed, h.absent, h.stream, h.definition, h.skip = row, Hash(w.seed, uint64(row)), z.segment.empty, nil, nil, 0
 	if z.stream == nil {
 		if w.defining.Contains(row) {
-			h.definition, h.absent = &w.definitions[row-w.defining.Lo], false
+			h.define()
 		}
 		return
 	}
@@ -120,7 +121,7 @@ func (h *History) CommitTS(n int64) uint64 {
 	case h.stream != nil:
 		return h.clock.when(h.periods(n) / h.share)
 	case h.definition != nil:
-		return h.w.SchemaTS(h.definition.version(n).schema)
+		return h.w.SchemaTS(h.definitionVersion(n).schema)
 	}
 	if run, _ := h.writer(n); run != nil && run.Commits() {
 		return run.EndTS
@@ -130,8 +131,11 @@ func (h *History) CommitTS(n int64) uint64 {
 
 // At returns the number of the last version committed at or before ts, or 0.
 func (h *History) At(ts uint64) (n int64) {
+	if h.definition != nil {
+		return h.definitionAt(ts)
+	}
 	if h.stream == nil {
-		for (h.puts != nil || h.definition != nil) && h.CommitTS(n+1) <= min(ts, Never-1) {
+		for h.puts != nil && h.CommitTS(n+1) <= min(ts, Never-1) {
 			n++
 		}
 		return n
@@ -153,8 +157,8 @@ func (h *History) Deleted(n int64) bool {
 	case h.puts != nil:
 		return n != 1
 	case h.definition != nil:
-		return h.definition.version(n).deleted
-	case h.Physical != nil && h.Physical.CreatedBy != nil && n <= 1:
+		return h.definitionVersion(n).deleted
+	case h.created && n <= 1:
 		return n == 0
 	case h.stream == nil || n == 0:
 		return h.absent
@@ -169,10 +173,10 @@ func (h *History) Value(n int64) Version {
 	if !v.Delete {
 		v.seed = Hash(^h.seed, uint64(n))
 		v.Size = h.sizes.pick(v.seed)
-		if h.Physical != nil {
+		if h.Row >= h.w.defining.Hi {
 			h.asRow(&v)
 		} else if h.definition != nil {
-			v.form = &h.definition.version(n).form
+			v.form = &form{literal: h.w.describe(h.Row, h.definition[n].schema)}
 			v.Size = len(v.form.literal)
 		}
 	}
@@ -196,6 +200,9 @@ func (h *History) StartTS(v Version) uint64 {
 		return run.StartTS
 	}
 	if h.definition != nil {
+		if s := h.definitionVersion(v.N).schema; v.N > 0 && s != nil {
+			return v.CommitTS - s.open
+		}
 		return v.CommitTS - ddlOpen
 	}
 	return v.CommitTS - 1

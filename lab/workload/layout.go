@@ -61,15 +61,15 @@ func NewLayout(s *scenario.Scenario) *Layout {
 	for _, d := range s.Store.Data {
 		perShard := int64(max(d.RowsPerShard, 1))
 		l.keyLen = max(l.keyLen, len("k.")+l.shardDigits+len(strconv.FormatInt(perShard-1, 10)))
-		if d.Range == s.DefinitionsShard() {
-			perShard = int64(len(l.definitions))
+		if d.Range == s.DefinitionShards() {
+			perShard = int64(math.Ceil(float64(l.countDefinitions()) / d.Range.Width()))
 		}
 		l.segments = append(l.segments, segment{int64(d.Range[0]), l.rows, perShard, d.RowsPerShard == 0, newSizes(d.ValueBytes)})
 		l.rows += Row(int64(d.Range.Width()) * perShard)
 	}
-	l.defining = Span{math.MaxInt64, math.MaxInt64}
-	if len(l.Tables) > 0 {
-		l.placeTables(l.Span(s.DefinitionsShard()))
+	l.defining, l.firstCreatedRow = Span{math.MaxInt64, math.MaxInt64}, math.MaxInt64
+	if l.tableCount > 0 {
+		l.placeTables(l.Span(s.DefinitionShards()))
 	}
 	l.unencoded = l.RowAt(float64(s.Store.UnencodedBoundary))
 	l.raw = Span{math.MaxInt64, math.MaxInt64}
@@ -107,8 +107,12 @@ func (l *Layout) segmentOfRow(row Row) *segment {
 func (l *Layout) RowAt(position float64) Row {
 	const rounding = 1e-4 // of a row: 0.3 * 10 is row 3
 	shard, part := math.Modf(min(position, float64(l.shards)))
-	s := l.segmentOfShard(int64(shard))
-	return s.firstRow + Row((int64(shard)-s.firstShard)*s.perShard) + Row(math.Ceil(part*float64(s.perShard)-rounding))
+	return l.firstRow(int64(shard)) + Row(math.Ceil(part*float64(l.segmentOfShard(int64(shard)).perShard)-rounding))
+}
+
+func (l *Layout) firstRow(shard int64) Row {
+	s := l.segmentOfShard(shard)
+	return s.firstRow + Row((shard-s.firstShard)*s.perShard)
 }
 
 // Span returns the rows of a scenario's range.
@@ -158,7 +162,10 @@ func (l *Layout) Ceil(key []byte) Row {
 		return row
 	}
 	var buf [48]byte
-	return Row(sort.Search(int(l.rows), func(i int) bool { return bytes.Compare(l.AppendKey(buf[:0], Row(i)), key) >= 0 }))
+	rows := l.around(key)
+	return rows.Lo + Row(sort.Search(int(rows.Hi-rows.Lo), func(i int) bool {
+		return bytes.Compare(l.AppendKey(buf[:0], rows.Lo+Row(i)), key) >= 0
+	}))
 }
 
 // Floor returns the last row whose key is at most key, or 0.
@@ -219,7 +226,7 @@ func (l *Layout) hasSuffix(row Row, key []byte) bool {
 
 // parse returns the row whose key is a prefix of key. One of TiDB's must be all of it.
 func (l *Layout) parse(key []byte) (Row, bool) {
-	if len(l.Tables) > 0 && len(key) > 0 && key[0] != 'k' {
+	if l.tableCount > 0 && len(key) > 0 && key[0] != 'k' {
 		return l.parseTiDBKey(key)
 	}
 	dot := 1 + l.shardDigits

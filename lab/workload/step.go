@@ -33,8 +33,11 @@ const (
 // Quiet reports cheaply that a background row has no change committed and no
 // lock held in [from, to]. It may say false of a row that is quiet.
 func (h *History) Quiet(from, to uint64) bool {
+	if h.definition != nil {
+		return h.definitionIsQuiet(from, to)
+	}
 	if h.stream == nil {
-		return h.puts == nil && h.definition == nil
+		return h.puts == nil
 	}
 	return h.quietDuring(h.clock.around(h.stream, from, to))
 }
@@ -58,13 +61,17 @@ func (w *Workload) ActiveRows(rows Span, from, to uint64) iter.Seq[*History] {
 		var h History
 		for row := rows.Lo; row < rows.Hi; {
 			z := w.zoneOf(row)
-			var first, last float64
-			if w.enter(&h, z); z.stream != nil {
-				first, last = h.clock.around(z.stream, from, to)
+			end := min(rows.Hi, z.Hi)
+			if w.defining.Contains(row) && !w.activeDefinitions(&h, Span{row, end}, from, to, yield) {
+				return
 			}
-			for end := min(rows.Hi, z.Hi); row < end; row++ {
-				h.moveTo(z, row)
-				if (h.definition != nil || h.stream != nil && !h.quietDuring(first, last)) && !yield(&h) {
+			if z.stream == nil {
+				row = end
+				continue
+			}
+			w.enter(&h, z)
+			for first, last := h.clock.around(z.stream, from, to); row < end; row++ {
+				if h.moveTo(z, row); h.stream != nil && !h.quietDuring(first, last) && !yield(&h) {
 					return
 				}
 			}

@@ -23,14 +23,15 @@ type stream struct {
 	shares   []float64
 }
 
-// zone is a run of rows with one stream, or none, one data segment and at most one table or partition.
+// zone is a run of rows with one stream, or none, and one data segment.
 type zone struct {
 	Span
-	segment  *segment
-	stream   *stream
-	first    uint64 // the stream's own number for the row Lo
-	physical *Physical
-	// clock is the number of its stream's, unless a DDL starts or stops its writes.
+	segment *segment
+	stream  *stream
+	first   uint64 // the stream's own number for the row Lo
+	// switched is nil unless a DDL starts or stops the zone's writes. The zone is then within that Physical.
+	switched *Physical
+	// clock is the number of its stream's, unless it is switched.
 	clock int
 }
 
@@ -40,8 +41,10 @@ func (w *Workload) divide() {
 	for _, s := range w.segments {
 		cuts = append(cuts, s.firstRow)
 	}
-	for _, p := range w.Physicals {
-		cuts = append(cuts, p.Lo)
+	for _, p := range w.alteredIDs {
+		if !p.Lasts() {
+			cuts = append(cuts, p.Lo, p.Hi)
+		}
 	}
 	for _, write := range w.scenario.Writes {
 		if write.Clients == 0 {
@@ -53,7 +56,7 @@ func (w *Workload) divide() {
 	slices.Sort(cuts)
 	cuts = slices.Compact(cuts)
 	for i := range len(cuts) - 1 {
-		z := zone{Span: Span{cuts[i], cuts[i+1]}, segment: w.segmentOfRow(cuts[i]), physical: w.PhysicalOf(cuts[i])}
+		z := zone{Span: Span{cuts[i], cuts[i+1]}, segment: w.segmentOfRow(cuts[i])}
 		for _, s := range w.streams {
 			if !z.segment.empty && w.Span(s.Range).Contains(z.Lo) && (z.stream == nil || s.Range.Width() < z.stream.Range.Width()) {
 				z.stream = s
@@ -61,7 +64,8 @@ func (w *Workload) divide() {
 		}
 		if z.stream != nil {
 			z.first, z.clock = z.stream.rows, z.stream.number
-			if z.physical != nil && !z.physical.Lasts() {
+			if p := w.alteredAt(z.Lo); p != nil && !p.Lasts() {
+				z.switched = p
 				z.clock, w.switched = len(w.streams)+len(w.switched), append(w.switched, i)
 			}
 			z.stream.rows += uint64(z.Hi - z.Lo)
@@ -73,14 +77,23 @@ func (w *Workload) divide() {
 	}
 }
 
-func (w *Workload) zoneOf(row Row) *zone {
-	return &w.zones[sort.Search(len(w.zones)-1, func(i int) bool { return w.zones[i].Hi > row })]
+func (w *Workload) zoneOf(row Row) *zone { return &w.zonesFrom(row)[0] }
+
+func (w *Workload) zonesFrom(row Row) []zone {
+	return w.zones[sort.Search(len(w.zones)-1, func(i int) bool { return w.zones[i].Hi > row }):]
 }
 
 // Written reports whether a background stream or a DDL writes to any row of s.
 func (w *Workload) Written(s Span) bool {
-	return len(w.DDL) > 0 && !w.defining.Intersect(s).Empty() ||
-		slices.ContainsFunc(w.zones, func(z zone) bool { return z.stream != nil && !z.Intersect(s).Empty() })
+	for _, z := range w.zonesFrom(s.Lo) {
+		if z.Intersect(s).Empty() {
+			break
+		}
+		if z.stream != nil {
+			return true
+		}
+	}
+	return len(w.DDL) > 0 && !w.defining.Intersect(s).Empty()
 }
 
 // Ranks that agree in their first bandBits bits form a band and have one

@@ -65,12 +65,12 @@ func TestTablesAreWrittenAtTheirSizeAndOnlyAfterTheirDDL(t *testing.T) {
 			if step.Kind == Commit || step.Kind == OnePhase {
 				committed++
 			}
-			p := h.Physical
+			p := h.Physical()
 			if p != nil && (p.CreatedBy != nil && v.StartTS <= w.SchemaTS(p.CreatedBy) || !v.Delete && v.Written() > w.SchemaAt(p.Table, step.At).Added) {
 				t.Fatalf("row %d has %+v before its DDL", h.Row, step)
 			}
 		}
-		if committed != h.At(Never) || committed == 0 && h.Physical != nil {
+		if committed != h.At(Never) || committed == 0 && h.Physical() != nil {
 			t.Fatalf("row %d has %d commits, and %d versions", h.Row, committed, h.At(Never))
 		}
 	}
@@ -109,7 +109,7 @@ func encodeInGeneral(v Version) []byte {
 
 func BenchmarkEncodeRow(b *testing.B) {
 	w := newShop(b)
-	v := Version{Size: 100, form: &w.forms[0][0]}
+	v := Version{Size: 100, form: &w.shapes[0].forms[0]}
 	for value := make([]byte, 0, 200); b.Loop(); v.seed++ {
 		v.AppendValue(value)
 	}
