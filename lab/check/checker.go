@@ -11,6 +11,7 @@ package check
 import (
 	"fmt"
 	"iter"
+	"sync"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
@@ -142,12 +143,13 @@ func (b *Batch) countBytes(snapshot bool, n int) {
 	}
 }
 
-// Verify checks all that can be said of each row alone. SizeHint is a guess at their number.
-func (c *Checker) Verify(changes iter.Seq[client.Change], receivedTS uint64, sizeHint int) *Batch {
-	b := &Batch{receivedTS: receivedTS, background: make([]delivery, 0, sizeHint)}
-	if c.config.Tables != nil {
-		b.truth = NewCells()
-	}
+// spareBatches keeps their space in the processor's cache, where new space would not be.
+var spareBatches = sync.Pool{New: func() any { return new(Batch) }}
+
+// Verify checks all that can be said of each row alone.
+func (c *Checker) Verify(changes iter.Seq[client.Change], receivedTS uint64) *Batch {
+	b := spareBatches.Get().(*Batch)
+	*b = Batch{receivedTS: receivedTS, background: b.background[:0], truth: b.truth}
 	for change := range changes {
 		b.Rows++
 		b.countBytes(change.Op == client.Snapshot, len(change.Key)+len(change.Value))
@@ -244,8 +246,9 @@ const (
 	wrongValue     = "not the true value"
 )
 
-// Receive enters a verified batch.
+// Receive enters a verified batch, and takes it over.
 func (c *Checker) Receive(b *Batch) {
+	defer spareBatches.Put(b)
 	c.Rows += int64(b.Rows)
 	c.sawRows = c.sawRows || b.snapshotBytes > 0
 	c.SnapshotBytes += int64(b.snapshotBytes)

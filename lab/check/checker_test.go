@@ -93,7 +93,7 @@ func (w *world) open() *session {
 }
 
 func (s *session) send(rows []client.Change) {
-	s.Receive(s.Verify(slices.Values(rows), start+steps*step, 0))
+	s.Receive(s.Verify(slices.Values(rows), start+steps*step))
 }
 
 func (s *session) mark(at uint64) { s.Checkpoint(start+at*step, start+at*step) }
@@ -331,7 +331,7 @@ func BenchmarkChecker(b *testing.B) {
 		s := w.open()
 		for batch := range slices.Chunk(w.changes, 1000) {
 			began := b.Elapsed()
-			verified := s.Verify(slices.Values(batch), start, len(batch))
+			verified := s.Verify(slices.Values(batch), start)
 			middle := b.Elapsed()
 			s.Receive(verified)
 			verify, receive, rows = verify+int64(middle-began), receive+int64(b.Elapsed()-middle), rows+int64(len(batch))

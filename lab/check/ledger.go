@@ -1,8 +1,6 @@
 package check
 
 import (
-	"slices"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/proc"
 )
@@ -44,12 +42,6 @@ func (m mark) number() uint32 { return uint32(m &^ hasSnapshot) }
 
 func (m mark) withNumber(number uint32) mark { return m&hasSnapshot | mark(number) }
 
-// undoBatch can take back the changes of one batch. In its deliveries, version is the one held before.
-type undoBatch struct {
-	deliveries []delivery
-	highestTS  uint64
-}
-
 // ledger checks order and completeness.
 type ledger struct {
 	keys   keySet
@@ -68,7 +60,7 @@ type ledger struct {
 	// replayFloor was the floor when the stream last opened or rewound.
 	replayFloor uint64
 	// undo covers the changes above floor, and unsaved the snapshot rows since the last checkpoint.
-	undo    []undoBatch
+	undo    undoLog
 	unsaved []uint32
 	// snapshotOver holds for this stream, and snapshotSaved for all later ones.
 	snapshotOver, snapshotSaved bool
@@ -105,10 +97,9 @@ func (l *ledger) prefetch(deliveries []delivery) (junk mark) {
 	return junk
 }
 
-// receive takes over the slice of deliveries.
 func (l *ledger) receive(deliveries []delivery, receivedTS uint64) {
 	l.prefetch(deliveries)
-	undo := undoBatch{deliveries: deliveries[:0]}
+	var moved movedSlots
 	for _, d := range deliveries {
 		if rowTS := l.rowStamps.above(d.slot, d.ts); rowTS != 0 {
 			l.violate(d.slot, d.ts, "out of order, after the key's snapshot row at %d", rowTS)
@@ -117,16 +108,13 @@ func (l *ledger) receive(deliveries []delivery, receivedTS uint64) {
 		if d.version&hasSnapshot != 0 {
 			l.receiveSnapshotRow(d)
 		} else if l.receiveChange(d, before, receivedTS) {
-			undo.deliveries = append(undo.deliveries, delivery{d.slot, mark(before), d.ts})
-			undo.highestTS = max(undo.highestTS, d.ts)
+			if moved.slots == nil {
+				moved.slots = make([]uint32, 0, len(deliveries))
+			}
+			moved.slots, moved.highestTS = append(moved.slots, d.slot), max(moved.highestTS, d.ts)
 		}
 	}
-	if len(undo.deliveries) < cap(deliveries)/2 {
-		undo.deliveries = slices.Clone(undo.deliveries)
-	}
-	if len(undo.deliveries) > 0 {
-		l.undo = append(l.undo, undo)
-	}
+	l.undo.add(moved, len(l.marks))
 }
 
 func (l *ledger) receiveSnapshotRow(d delivery) {
@@ -166,6 +154,9 @@ func (l *ledger) receiveChange(d delivery, held uint32, receivedTS uint64) bool 
 		l.violate(d.slot, d.ts, "first came after the watermark %d", l.floor)
 	case number > held+1 && l.gaps[d.slot] == 0:
 		l.gaps[d.slot] = l.keys.commitTS(d.slot, l.config.StartTS, held+1)
+	}
+	if number > held+1 {
+		l.undo.addJump(d.slot, jump{held, number, d.ts})
 	}
 	if number <= max(held, l.forgottenOf(d.slot).number()) {
 		l.tally.Duplicates++
@@ -221,7 +212,7 @@ func (l *ledger) checkpoint(floor uint64, wholeSnapshot, watermark bool) {
 		return
 	}
 	l.floor = floor
-	l.undo = slices.DeleteFunc(l.undo, func(b undoBatch) bool { return b.highestTS <= floor })
+	l.undo.forget(floor)
 	for slot, ts := range l.gaps {
 		if ts <= floor {
 			l.violate(slot, ts, "skipped, and missing at the watermark %d", floor)
@@ -238,18 +229,20 @@ func (l *ledger) reopen() {
 	l.rewind([]*fairfeedv1.KeyRange{{}}, l.floor)
 }
 
-// rewind takes back the changes above ts in the ranges, newest first.
+// rewind takes back the changes above ts in the ranges.
 func (l *ledger) rewind(ranges []*fairfeedv1.KeyRange, ts uint64) {
 	l.replayFloor, ts = l.floor, max(ts, l.floor)
 	slots := slotsIn(l.keys, ranges)
 	l.rowStamps.erase(slots)
-	for i := len(l.undo) - 1; i >= 0; i-- {
-		for j := len(l.undo[i].deliveries) - 1; j >= 0; j-- {
-			if d := &l.undo[i].deliveries[j]; d.ts > ts && slots.contains(d.slot) {
-				l.takeBack(d.slot, l.marks[d.slot].withNumber(d.version.number()))
-				d.ts = 0 // never to be undone again
-				l.forgiveGap(d.slot, d.version.number())
-			}
+	for slot := range l.undo.suspects(slots, ts) {
+		held := l.marks[slot]
+		if held.number() == 0 {
+			continue
+		}
+		if _, changes := l.keys.between(slot, l.config.StartTS, ts); changes < held.number() {
+			kept := l.undo.undo(slot, changes)
+			l.takeBack(slot, held.withNumber(kept))
+			l.forgiveGap(slot, kept)
 		}
 	}
 }

@@ -94,9 +94,9 @@ func (s *tableStream) verdict() string {
 	if c.Open(); s.tables != nil {
 		c.ListTables(s.tables)
 	}
-	c.Receive(c.Verify(slices.Values(s.snapshot), start, 0))
+	c.Receive(c.Verify(slices.Values(s.snapshot), start))
 	for i, e := range s.eras {
-		c.Receive(c.Verify(slices.Values(e.rows), start, 0))
+		c.Receive(c.Verify(slices.Values(e.rows), start))
 		if s.rolling && i <= truncate {
 			c.Checkpoint(e.checkpointTS, 0)
 		} else {
@@ -251,7 +251,7 @@ func BenchmarkTypedRows(b *testing.B) {
 	s := newTableStream(b)
 	c, rows := s.newChecker(), s.eras[3].rows
 	for b.Loop() {
-		c.Verify(slices.Values(rows), start, len(rows))
+		spareBatches.Put(c.Verify(slices.Values(rows), start))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(rows)), "ns/row")
 }

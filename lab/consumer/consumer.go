@@ -174,7 +174,6 @@ func (c *Consumer) consume(ctx context.Context) error {
 // read passes events to the checker in order, until the source fails.
 func (c *Consumer) read(ctx context.Context, s source) error {
 	var workers sync.WaitGroup
-	var lastRows atomic.Int64
 	checker := c.checker
 	arrivals := make(chan arrival, readAhead)
 	defer workers.Wait()
@@ -199,11 +198,7 @@ func (c *Consumer) read(ctx context.Context, s source) error {
 		a := arrival{event: e, checker: checker}
 		if e.Kind == client.Rows {
 			receivedTS := c.config.Clock.Now()
-			a.verified = sync.OnceValue(func() *check.Batch {
-				batch := a.checker.Verify(e.changes, receivedTS, int(lastRows.Load()))
-				lastRows.Store(int64(batch.Rows))
-				return batch
-			})
+			a.verified = sync.OnceValue(func() *check.Batch { return a.checker.Verify(e.changes, receivedTS) })
 			if len(arrivals) > 0 { // one core is not keeping up
 				workers.Go(func() { a.verified() })
 			}
