@@ -25,8 +25,8 @@ const (
 	maxMessageBytes = 256 << 20
 )
 
-// gateway reads through one puller at a time with nothing but generated gRPC
-// code, as a consumer in another language would.
+// gateway reads through one puller at a time with nothing but gRPC and
+// protobuf, as a consumer in another language would.
 type gateway struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -95,7 +95,7 @@ func (g *gateway) next() (event, error) {
 }
 
 // receiveWhole joins a list of tables that comes in several messages. The lab's schema changes have one table each.
-func (g *gateway) receiveWhole() (*fairfeedv1.SubscribeResponse, error) {
+func (g *gateway) receiveWhole() (plainResponse, error) {
 	first, err := g.receive()
 	for last := first; err == nil && last.GetTables().GetMore(); {
 		last, err = g.receive()
@@ -104,14 +104,15 @@ func (g *gateway) receiveWhole() (*fairfeedv1.SubscribeResponse, error) {
 	return first, err
 }
 
-func (g *gateway) receive() (*fairfeedv1.SubscribeResponse, error) {
+func (g *gateway) receive() (response plainResponse, err error) {
 	if g.stream == nil {
 		if err := g.connect(); err != nil {
-			return nil, err
+			return response, err
 		}
 	}
 	defer time.AfterFunc(silenceLimit, g.hangUp).Stop()
-	return g.stream.Recv()
+	err = g.stream.RecvMsg(&response)
+	return response, err
 }
 
 func (g *gateway) connect() error {
@@ -124,7 +125,7 @@ func (g *gateway) connect() error {
 	var ctx context.Context
 	ctx, g.hangUp = context.WithCancel(g.ctx)
 	defer time.AfterFunc(silenceLimit, g.hangUp).Stop()
-	g.stream, err = fairfeedv1.NewFairfeedClient(conn).Subscribe(ctx, g.request)
+	g.stream, err = fairfeedv1.NewFairfeedClient(conn).Subscribe(ctx, g.request, grpc.ForceCodecV2(newPlainCodec()))
 	return err
 }
 

@@ -55,35 +55,3 @@ func appendDecoded(cells check.Cells, column *fairfeedv1.Column, v *client.Value
 	}
 	return cells.Text(v.Bytes())
 }
-
-// sentRows is decodedRows for plain gRPC.
-func sentRows(rows []*fairfeedv1.Row) iter.Seq[client.Change] {
-	return func(yield func(client.Change) bool) {
-		cells := check.NewCells()
-		for _, row := range rows {
-			cells = cells.Begin(len(row.Values), row.Op, row.TableId, row.PartitionId)
-			for _, v := range row.Values {
-				cells = appendSent(cells, v)
-			}
-			if !yield(client.Change{Key: row.Key, Value: cells, StartTS: row.StartTs, CommitTS: row.CommitTs, Op: changeOp(row.Op)}) {
-				return
-			}
-		}
-	}
-}
-
-func appendSent(cells check.Cells, value *fairfeedv1.Value) check.Cells {
-	switch v := value.GetValue().(type) {
-	case nil:
-		return cells.Null()
-	case *fairfeedv1.Value_Int:
-		return cells.Int(v.Int)
-	case *fairfeedv1.Value_Uint:
-		return cells.Uint(v.Uint)
-	case *fairfeedv1.Value_Double:
-		return cells.Double(v.Double)
-	case *fairfeedv1.Value_Text:
-		return cells.Text([]byte(v.Text))
-	}
-	return cells.Other()
-}

@@ -90,7 +90,10 @@ func (d *direct) close() {
 	_ = d.client.Close()
 }
 
-func eventOf(response *fairfeedv1.SubscribeResponse) (e event) {
+func eventOf(response plainResponse) (e event) {
+	if response.changes != nil {
+		return event{Event: client.Event{Kind: client.Rows}, changes: response.changes}
+	}
 	switch r := response.Event.(type) {
 	case *fairfeedv1.SubscribeResponse_Opened:
 		e.Kind, e.TS, e.Edition = client.Opened, r.Opened.GetResumeTs(), r.Opened.GetEdition()
@@ -98,17 +101,6 @@ func eventOf(response *fairfeedv1.SubscribeResponse) (e event) {
 		e.Kind, e.keys = client.Clear, r.Clear
 	case *fairfeedv1.SubscribeResponse_Reassigned:
 		e.Kind, e.keys = client.Reassigned, r.Reassigned
-	case *fairfeedv1.SubscribeResponse_Changes:
-		e.Kind = client.Rows
-		e.changes = func(yield func(client.Change) bool) {
-			for _, c := range r.Changes.GetChanges() {
-				if !yield(client.Change{Key: c.Key, Value: c.Value, StartTS: c.StartTs, CommitTS: c.CommitTs, Op: c.Op}) {
-					return
-				}
-			}
-		}
-	case *fairfeedv1.SubscribeResponse_Rows:
-		e.Kind, e.changes = client.Rows, sentRows(r.Rows.GetRows())
 	case *fairfeedv1.SubscribeResponse_Tables:
 		e.Kind, e.Tables = client.Tables, r.Tables.GetTables()
 	case *fairfeedv1.SubscribeResponse_SchemaChange:
