@@ -131,6 +131,25 @@ func TestPullersBehindLimitedLinks(t *testing.T) {
 	}
 }
 
+func TestSlowMachines(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "slow.json")
+	out, err := labCommand(t, "run", "testdata/tiny.yaml", "--report", path, "--only", "safety,drained",
+		"--set", "pullers={count: 2, pinned_cores: [1, 0]}", "--set", `timeline=[
+		{at_s: 0.5, do: add_rivals, pullers: [0], share: 0.25, for_s: 1},
+		{at_s: 0.5, do: lose_packets, pullers: [0, 1], share: 0.2, for_s: 3},
+		{at_s: 1, do: limit_flows, pullers: [0], mbit_s: 0.1, for_s: 1},
+		{at_s: 1, do: limit_cpu, pullers: [1], share: 0.4, for_s: 2},
+		{at_s: 1, do: slow_placement, fsync_ms: 300, for_s: 2}]`,
+	).CombinedOutput()
+	if strings.Contains(string(out), "they need root or user namespaces") || strings.Contains(string(out), "needs /dev/net/tun") {
+		t.Skipf("%s", out)
+	}
+	var r report.Report
+	if err := errors.Join(err, json.Unmarshal(must(os.ReadFile(path)), &r)); err != nil || r.Figures["link_lost_packets"] == 0 {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
 func TestNodesAndConsumersOnLimitedMachines(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "machines.json")
 	out, err := labCommand(t, "run", "testdata/tiny.yaml", "--report", path,

@@ -81,7 +81,7 @@ func (o Options) losesEtcd() bool { return o.Extras.Has(extras.Etcd) && o.Upgrad
 // setting derives what stays fixed during a run. Thirty seeds in a row cover every combination.
 func (o Options) setting() rig.Config {
 	config := rig.Config{Seed: o.Seed, Dir: o.Dir, PullerBin: o.PullerBin, UpgradeFrom: o.UpgradeFrom, Shards: o.Shards, Hold: 24 * time.Hour, LongestFault: o.LongestFault}
-	config.RKeys = o.Extras.Has(extras.RKeys)
+	config.RKeys, config.Slow = o.Extras.Has(extras.RKeys), o.Extras.Has(extras.Slow)
 	config.Database = o.Extras.Has(extras.Postgres)
 	if o.Extras.Has(extras.Sinks) || config.Database {
 		config.SinkDir = filepath.Join(o.Dir, "sinks")
@@ -204,6 +204,9 @@ func (r *run) disturb(ctx, faults context.Context, fleet *consumers.Fleet) {
 	}
 	if r.setting.SinkDir != "" {
 		disturbing.Go(func() { r.rig.DisturbSinks(ctx, faults, r.note) })
+	}
+	if r.setting.Slow {
+		disturbing.Go(func() { r.rig.DisturbSlowly(ctx, faults, r.note) })
 	}
 	r.rig.Disturb(ctx, faults, r.FaultGap, r.note)
 	disturbing.Wait()

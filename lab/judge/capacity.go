@@ -35,11 +35,16 @@ var resources = []resource{
 	{regexp.MustCompile(`\binbound link`), func(_ *judge, p *Puller, w Window) bool { return p.Link.short(inbound, w) }},
 	{regexp.MustCompile(`\boutbound link`), func(_ *judge, p *Puller, w Window) bool { return p.Link.short(outbound, w) }},
 	{regexp.MustCompile(`\bCPU\b`), func(_ *judge, p *Puller, w Window) bool {
-		available := p.Cores
+		available, demand := p.Cores, p.Demand
+		for _, q := range p.Quotas {
+			if q.Window.Contains(w[0]) && q.Window.Contains(w[1]) {
+				available, demand = min(available, q.Cores), p.CPU
+			}
+		}
 		if p.RivalCPU != nil {
 			available = min(available, growth(p.RivalCPU, w))
 		}
-		return available > 0 && growth(p.Demand, w) >= busyShare*available
+		return available > 0 && growth(demand, w) >= busyShare*available
 	}},
 	{regexp.MustCompile(`\bmemory\b`), func(j *judge, p *Puller, w Window) bool {
 		i := sort.Search(len(p.RSS), func(i int) bool { return p.RSS[i][0] >= w[0] })
@@ -202,6 +207,9 @@ func (j *judge) spareRatio(c scenario.Check) report.Check {
 
 func (j *judge) linkFigures(f map[string]float64) {
 	for _, p := range j.Pullers {
+		if len(p.Link) > 0 {
+			f["link_lost_packets"] += float64(p.Link[len(p.Link)-1].Lost)
+		}
 		for direction, name := range []string{inbound: "link_in", outbound: "link_out"} {
 			for i, s := range p.Link {
 				f[name+"_queue_peak_s"] = max(f[name+"_queue_peak_s"], s.queueS(direction))

@@ -94,7 +94,14 @@ type Puller struct {
 	Demand [][2]float64
 	// RivalCPU is the CPU time that one rival on each of its cores has had, which is also its own fair share.
 	RivalCPU [][2]float64
+	Quotas   []Quota
 	Link     Link
+}
+
+// Quota is a period in which an event left a puller only so many cores.
+type Quota struct {
+	Window Window
+	Cores  float64
 }
 
 // Machine is one of the scenario's storage or consumer machines.
@@ -117,6 +124,8 @@ type LinkSample struct {
 	Flows [2]shaper.Flow
 	// FullFlows holds the routes on which a connection has reached its own limit since the last sample.
 	FullFlows []shaper.Route
+	// Lost counts the packets that lose_packets has cost so far.
+	Lost int64
 }
 
 // Trace is the life of one consumer: a subscription, or one part of it.

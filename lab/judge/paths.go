@@ -48,8 +48,11 @@ func (j *judge) confirmsPaths(claim string, at float64) bool {
 }
 
 // pathFull reports whether the link at either end of a path, or a flow along it, was full for a second of a period.
-// The direction is the puller's.
+// A link that was losing packets counts as full. The direction is the puller's.
 func pathFull(p *Puller, direction int, far farEnd, period Window) bool {
+	if p.Link.lost(period) || far.link.lost(period) {
+		return true
+	}
 	for end := period[1]; end > period[0]; end -= 0.5 {
 		if second := (Window{end - 1, end}); p.Link.short(direction, second) || far.link.short(1-direction, second) {
 			return true
@@ -93,4 +96,14 @@ func (j *judge) hostsSeenAs(host string, p *Puller) []farEnd {
 		}
 	}
 	return ends
+}
+
+// lost reports whether lose_packets cost the link any in a period.
+func (l Link) lost(period Window) bool {
+	for i := 1; i < len(l); i++ {
+		if period.Contains(l[i].At) && l[i].Lost > l[i-1].Lost {
+			return true
+		}
+	}
+	return false
 }

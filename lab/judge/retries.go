@@ -101,7 +101,7 @@ func (j *judge) pathBroken(puller, node int) periods {
 			breaks = ofPuller && ofNode
 		case scenario.IsolatePuller:
 			breaks = ofPuller && slices.Contains(e.From, "store")
-		case scenario.PausePuller, scenario.LimitLink:
+		case scenario.PausePuller, scenario.LimitLink, scenario.LimitFlows, scenario.LosePackets, scenario.LimitCPU:
 			breaks = ofPuller
 		case scenario.PauseNode, scenario.IsolateNode:
 			breaks = ofNode

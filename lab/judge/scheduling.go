@@ -136,6 +136,7 @@ func (j *judge) causes(t *Trace, fullSlots periods) []cause {
 		{blamesSlots, fullSlots},
 		{blamesTransaction, j.during(nil, scenario.Transaction).settled()},
 		{blamesStore, storeFaults.settled()},
+		{blamesEtcd, j.during(nil, scenario.SlowPlacement).settled()},
 		{blamesConsumer, slowConsumer},
 	}
 }
@@ -144,6 +145,7 @@ var (
 	blamesSlots       = regexp.MustCompile(`(?i)\b(slot|queue|pac(ed|ing))`)
 	blamesTransaction = regexp.MustCompile(`(?i)\b(transaction|lock)`)
 	blamesStore       = regexp.MustCompile(`(?i)\b(node|leader|rout|placement|etcd|metadata|reach|unreach|retry)`)
+	blamesEtcd        = regexp.MustCompile(`(?i)\b(placement|etcd|metadata)`)
 	blamesConsumer    = regexp.MustCompile(`(?i)\bconsumer`)
 )
 

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -27,6 +28,12 @@ type Process struct {
 	cmd      *exec.Cmd
 	done     chan struct{}
 	prompted atomic.Bool
+	// stops holds the reasons for which it has had SIGSTOP: a pause, and each throttle that holds it.
+	stops struct {
+		sync.Mutex
+		paused bool
+		holds  int
+	}
 }
 
 // Confinement changes the calling thread in a way that the processes which it starts inherit.
@@ -119,7 +126,7 @@ func (p *Process) end(signal syscall.Signal) {
 }
 
 // Pause sends SIGSTOP.
-func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+func (p *Process) Pause() { p.changeStops(func() { p.stops.paused = true }) }
 
 // Paused reports whether SIGSTOP has taken effect on every thread.
 func (p *Process) Paused() bool {
@@ -130,8 +137,18 @@ func (p *Process) Paused() bool {
 	})
 }
 
-// Resume sends SIGCONT.
-func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
+// Resume sends SIGCONT, unless a throttle holds the process.
+func (p *Process) Resume() { p.changeStops(func() { p.stops.paused = false }) }
+
+func (p *Process) changeStops(change func()) {
+	p.stops.Lock()
+	defer p.stops.Unlock()
+	if change(); p.stops.paused || p.stops.holds > 0 {
+		p.signal(syscall.SIGSTOP)
+	} else {
+		p.signal(syscall.SIGCONT)
+	}
+}
 
 // signal can fail only if the process has ended, and then there is nothing to do.
 func (p *Process) signal(signal syscall.Signal) { _ = p.cmd.Process.Signal(signal) }

@@ -40,6 +40,8 @@ type Network struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	// drags is a set of *dragged.
+	drags sync.Map
 
 	mu struct {
 		sync.Mutex
@@ -156,7 +158,7 @@ func (n *Network) pump(ctx context.Context, src io.Reader, dst net.Conn, from, t
 	buffer := make([]byte, 64<<10)
 	for {
 		size, readErr := src.Read(buffer)
-		if !n.await(ctx, from, to) || readErr != nil {
+		if n.drag(ctx, from, to, size); !n.await(ctx, from, to) || readErr != nil {
 			return
 		}
 		if _, err := dst.Write(buffer[:size]); err != nil {

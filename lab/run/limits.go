@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -52,7 +53,7 @@ func (l *link) sample(at float64) (judge.LinkSample, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	in, out, err := l.Flows()
-	return judge.LinkSample{At: at, BytesPerS: l.mu.mbitS * 1e6 / 8, Flows: [2]shaper.Flow{in, out}, FullFlows: l.TakeFullFlows()}, err
+	return judge.LinkSample{At: at, BytesPerS: l.mu.mbitS * 1e6 / 8, Flows: [2]shaper.Flow{in, out}, FullFlows: l.TakeFullFlows(), Lost: l.Lost()}, err
 }
 
 // putBehindLink gives a puller its link and addresses, and returns what it should listen on.
@@ -60,6 +61,8 @@ func (r *pullerRole) putBehindLink(p *puller, server proxy.Endpoint, clients []p
 	limits := r.scenario.Pullers.Limits
 	shape := shaper.Shape{
 		Queue: limits.LinkQueue.Duration(), RoundTrip: scenario.Millis(limits.LinkRoundTrip.Of(server.Index)).Duration(), FlowMbitS: limits.FlowMbitS.Of(server.Index),
+		Weakens: slices.ContainsFunc(r.events, func(e scenario.Event) bool { return e.WeakensLink() && slices.Contains(e.Pullers, server.Index) }),
+		Seed:    r.scenario.Seed,
 	}
 	if p.link, err = r.newLink(shape, limits.LinkMbitS.Of(server.Index)); err != nil {
 		return "", err
@@ -88,7 +91,7 @@ func (r *pullerRole) confine(ctx context.Context, p *puller) error {
 		return err
 	}
 	usable := cmp.Or(len(cores), runtime.NumCPU())
-	p.rivals, p.measured.Cores = rivals, float64(min(usable, cmp.Or(limits.Cores, usable)))
+	p.cores, p.rivals, p.measured.Cores = cores, rivals, float64(min(usable, cmp.Or(limits.Cores, usable)))
 	if len(cores) > 0 {
 		p.confinements = append(p.confinements, proc.OnCores(cores...))
 	}
@@ -100,28 +103,11 @@ func (m *machine) takeCores(ctx context.Context, owner string, count, rivalsEach
 	if cores, err = proc.TakeCores(m.allCores, count); err != nil {
 		return nil, nil, fmt.Errorf("pinned_cores was not run: %w", err)
 	}
-	for i := range count * rivalsEach {
-		rival, err := m.newLabService(fmt.Sprintf("%s-rival-%d", owner, i), RivalCommand, nil, 1)
-		if err != nil {
-			return nil, nil, err
-		}
-		rival.confinements = []proc.Confinement{proc.OnCores(cores[i%count])}
-		if i < count {
-			rivals = append(rivals, rival)
-		}
-		if err := rival.start(ctx); err != nil {
-			return nil, nil, err
-		}
+	rivals, err = m.newRivals(owner, cores, rivalsEach, 1)
+	for i := 0; i < len(rivals) && err == nil; i++ {
+		err = rivals[i].start(ctx)
 	}
-	return cores, rivals, nil
-}
-
-// Rival keeps a core busy until ctx ends.
-func Rival(ctx context.Context, _ struct{}) error {
-	for ctx.Err() == nil {
-		continue
-	}
-	return nil
+	return cores, rivals[:min(len(rivals), count)], err
 }
 
 // limitLink returns the doing and undoing of a limit_link event.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/lab/bare"
 	"github.com/fairfeed/fairfeed/lab/clock"
 	"github.com/fairfeed/fairfeed/lab/judge"
+	"github.com/fairfeed/fairfeed/lab/proc"
 	"github.com/fairfeed/fairfeed/lab/proxy"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store"
@@ -32,6 +34,7 @@ type placementRole struct {
 	bareReader *service
 	writers    map[string]*writer.Stream
 	watch      clusterWatch
+	disk       proc.Disk
 }
 
 func (r *placementRole) start(ctx context.Context) error {
@@ -45,6 +48,9 @@ func (r *placementRole) start(ctx context.Context) error {
 	}
 	if r.placement, err = r.newLabService("placement", PlacementCommand, config, r.labCores(2+r.scenario.Store.Nodes/10)); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(r.events, func(e scenario.Event) bool { return e.Do == scenario.SlowPlacement }) {
+		r.placement.confinements = []proc.Confinement{r.disk.Attach}
 	}
 	if err := r.placement.start(ctx); err != nil {
 		return err
@@ -93,6 +99,9 @@ func (r *placementRole) plan(e scenario.Event) {
 			_, err := r.store.AddMember(ctx)
 			return err
 		}, r.store.RemoveOldMembers)
+	case scenario.SlowPlacement:
+		do, undo := swapping(e.Fsync.Duration(), r.disk.SetDelay)
+		r.schedule.addFault(e, 0, 1, "placement's disk", do, undo)
 	case scenario.IsolateNode:
 		for n := e.Nodes[0]; n < e.Nodes[1]; n++ {
 			r.schedule.addFault(e, n-e.Nodes[0], e.Nodes[1]-e.Nodes[0], "", func(ctx context.Context) error {
@@ -133,6 +142,7 @@ func (r *placementRole) observe(ctx context.Context) {
 }
 
 func (r *placementRole) finish(ctx context.Context, evidence *judge.Evidence) error {
+	r.disk.SetDelay(0)
 	if err := r.placement.revive(ctx); err != nil {
 		return err
 	}

@@ -49,10 +49,11 @@ type puller struct {
 	dataDir         string
 	// link is nil unless the scenario has links.
 	link *link
-	// rivals holds one of the busy processes on each of its cores, if there are any.
+	// cores is empty unless it is confined, and rivals holds one of the lasting busy processes on each, if there are any.
+	cores  []int
 	rivals []*service
 
-	exiting  sync.Mutex // guards measured.Exits
+	noting   sync.Mutex // guards measured.Exits and Quotas
 	measured judge.Puller
 	// demand adds up the growth of the kernel's total, which was lastDemand at the last sample.
 	demand, lastDemand time.Duration
@@ -187,8 +188,8 @@ func (r *pullerRole) add(index int) error {
 	})
 	p.crashed = func(err error) {
 		r.printf("%v", err)
-		p.exiting.Lock()
-		defer p.exiting.Unlock()
+		p.noting.Lock()
+		defer p.noting.Unlock()
 		p.measured.Exits = append(p.measured.Exits, strings.SplitN(err.Error(), ";", 2)[0])
 	}
 	r.pullers[index] = p
@@ -242,6 +243,7 @@ func (r *pullerRole) plan(e scenario.Event) {
 			continue
 		}
 		p.planSignals(&r.schedule, e, i, len(e.Pullers), scenario.KillPuller, scenario.PausePuller)
+		r.planSlowness(e, i, p)
 		if e.Do == scenario.LimitLink {
 			pair := p.limitLink(e.MbitS)
 			r.schedule.addFault(e, i, len(e.Pullers), p.name+" link", pair[0], pair[1])

@@ -44,6 +44,8 @@ type Event struct {
 	Disk      string   `yaml:"disk"`
 	MbitS     float64  `yaml:"mbit_s"`
 
+	Slowness `yaml:",inline"`
+
 	Until   Seconds `yaml:"until_s"`
 	MeanGap Seconds `yaml:"mean_gap_s"`
 }
@@ -126,12 +128,17 @@ var eventFields = map[string]fields{
 	PausePlacement:     {"", "for_s"},
 	AddPuller:          {"pullers", "for_s"},
 	StopPuller:         {"pullers", "for_s"},
-	RandomFaults:       {"until_s mean_gap_s", ""},
+	RandomFaults:       {"until_s mean_gap_s", "faults"},
 	KillPuller:         {"pullers", "for_s"},
 	PausePuller:        {"pullers", "for_s"},
 	SavePullerDisk:     {"pullers", ""},
 	RestartPuller:      {"pullers", "disk"},
 	LimitLink:          {"pullers mbit_s", "for_s"},
+	LimitCPU:           {"pullers", "share cores for_s"},
+	AddRivals:          {"pullers share", "for_s"},
+	LimitFlows:         {"pullers mbit_s", "for_s"},
+	LosePackets:        {"pullers share", "for_s"},
+	SlowPlacement:      {"fsync_ms", "for_s"},
 	KillConsumer:       {"subs", "for_s"},
 	RestartConsumer:    {"subs", ""},
 	PauseConsumer:      {"subs", "for_s"},

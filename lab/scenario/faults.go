@@ -33,6 +33,12 @@ func (s *Scenario) drawFaults(e Event, index int) []Event {
 	if s.Pullers.LinkMbitS.any() {
 		kinds = append(kinds, d.squeeze, d.squeeze)
 	}
+	if !e.Draws(OutageFaults) {
+		kinds = nil
+	}
+	if e.Draws(SlowFaults) {
+		kinds = append(kinds, d.slowKinds(e.Until)...)
+	}
 	for {
 		d.now += e.MeanGap * Seconds(d.random.ExpFloat64())
 		if d.now+shortestFault > e.Until {
@@ -48,6 +54,7 @@ var FaultKinds = []string{
 	ChangeLeaders, Move, Split, Merge, SilenceShards, RepeatCommit, InvertCommits,
 	RollingRestart, KillNode, PauseNode, IsolateNode, KillPlacement, PausePlacement,
 	Partition, IsolatePuller, LimitLink, StopPuller, KillPuller, PausePuller, KillConsumer, PauseConsumer,
+	LimitCPU, AddRivals, LimitFlows, LosePackets, SlowPlacement,
 }
 
 // Faults returns the occurrences of those events.

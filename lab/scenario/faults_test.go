@@ -34,3 +34,26 @@ func TestRandomFaultsRepeatBySeedAndEndInTime(t *testing.T) {
 		t.Errorf("%d pullers were killed but %d restarted", seen[KillPuller], seen[RestartPuller])
 	}
 }
+
+func TestSlowFaultsAreDrawnOnlyOnRequest(t *testing.T) {
+	slow := []string{LimitCPU, AddRivals, LimitFlows, LosePackets, SlowPlacement}
+	for sets, want := range map[string][2]bool{"[]": {true, false}, "[slow]": {false, true}, "[outages, slow]": {true, true}} {
+		s, err := Parse([]byte(minimal), "pullers={count: 3, pinned_cores: 1}",
+			"timeline=[{at_s: 1, do: random_faults, until_s: 900, mean_gap_s: 1, faults: "+sets+"}]")
+		if err != nil {
+			t.Fatal(err)
+		}
+		seen, v := map[string]bool{}, &validator{Scenario: s}
+		for _, e := range s.Occurrences() {
+			seen[e.Do] = true
+			if v.slowness(e); e.At+e.For > 900.001 || len(v.problems) > 0 {
+				t.Fatalf("%+v is not valid, or outlasts until_s: %v", e, v.problems)
+			}
+		}
+		for _, kind := range slow {
+			if got := [2]bool{seen[KillPuller], seen[kind]}; got != want || s.HasLinks() != want[1] {
+				t.Errorf("with %s, kills and %s were drawn: %v", sets, kind, got)
+			}
+		}
+	}
+}

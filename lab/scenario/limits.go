@@ -49,7 +49,8 @@ func (p *Pullers) CoresOf(puller int) int { return cmp.Or(int(p.PinnedCores.Of(p
 // HasLinks reports whether the run has links of the lab's making. Every puller is then behind one.
 func (s *Scenario) HasLinks() bool {
 	return s.Pullers.LinkMbitS.any() || s.Pullers.FlowMbitS.any() || s.Pullers.LinkRoundTrip.any() ||
-		slices.ContainsFunc(s.Machines, Machine.HasLink) || slices.ContainsFunc(s.Timeline, func(e Event) bool { return e.Do == LimitLink })
+		slices.ContainsFunc(s.Machines, Machine.HasLink) ||
+		slices.ContainsFunc(s.Timeline, func(e Event) bool { return e.Do == LimitLink || e.WeakensLink() || e.Draws(SlowFaults) })
 }
 
 const maxRoundTripMs, maxCores, maxRivals = 10_000, 1024, 16

@@ -179,6 +179,7 @@ func (v *validator) event(e Event) {
 	for _, from := range e.From {
 		v.oneOf("from", from, "pullers", "placement", "store", "consumers")
 	}
+	v.slowness(e)
 	switch e.Do {
 	case CreateSubscription:
 		v.oneOf("start", e.Start, StartSnapshot, StartRolling, StartPast)

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -15,7 +17,7 @@ import (
 // packetsInFlight is enough for 10 Gbit/s with 100 ms of delay.
 const packetsInFlight = 1 << 14
 
-var errNoTUN = errors.New("an added round trip, or a limit on each flow, needs /dev/net/tun")
+var errNoTUN = errors.New("an added round trip, a limit on each flow, or loss needs /dev/net/tun")
 
 // delayLine carries packets between two TUN devices, late. It needs neither netem nor fq, which many kernels lack.
 type delayLine struct {
@@ -23,6 +25,9 @@ type delayLine struct {
 	full     fullFlows
 	devices  []*os.File
 	carrying sync.WaitGroup
+
+	flowMbitS, loss atomic.Pointer[float64]
+	lost            atomic.Int64
 }
 
 type packet struct {
@@ -38,6 +43,8 @@ func (p packet) before(other packet) bool {
 
 func newDelayLine(near, far string, shape Shape) (*delayLine, error) {
 	d := &delayLine{shape: shape}
+	d.flowMbitS.Store(&shape.FlowMbitS)
+	d.loss.Store(new(0.0))
 	for _, name := range []string{near, far} {
 		tun := &netlink.Tuntap{LinkAttrs: named(name), Mode: netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true}
 		err := netlink.LinkAdd(tun)
@@ -52,22 +59,28 @@ func newDelayLine(near, far string, shape Shape) (*delayLine, error) {
 	}
 	for i, from := range d.devices {
 		inFlight := make(chan packet, packetsInFlight)
-		d.carrying.Go(func() { d.receive(from, inFlight) })
+		d.carrying.Go(func() { d.receive(from, inFlight, rand.New(rand.NewPCG(shape.Seed, uint64(i)))) })
 		d.carrying.Go(func() { deliver(inFlight, d.devices[1-i]) })
 	}
 	return d, nil
 }
 
 // receive decides when each packet is due, until the device is closed.
-func (d *delayLine) receive(from *os.File, inFlight chan<- packet) {
+func (d *delayLine) receive(from *os.File, inFlight chan<- packet, luck *rand.Rand) {
 	defer close(inFlight)
-	flows, buffer := newFlowQueues(d.shape, &d.full), make([]byte, mtu)
+	shape, flows, buffer := d.shape, newFlowQueues(d.shape, &d.full), make([]byte, mtu)
 	for number := uint64(0); ; number++ {
 		size, err := from.Read(buffer)
 		if err != nil {
 			return
 		}
-		if leaves, fits := flows.admit(buffer[:size], time.Now()); fits {
+		if mbitS := *d.flowMbitS.Load(); mbitS != shape.FlowMbitS {
+			shape.FlowMbitS = mbitS
+			flows = newFlowQueues(shape, &d.full)
+		}
+		if luck.Float64() < *d.loss.Load() {
+			d.lost.Add(1)
+		} else if leaves, fits := flows.admit(buffer[:size], time.Now()); fits {
 			inFlight <- packet{bytes.Clone(buffer[:size]), leaves.Add(d.shape.RoundTrip / 2), number}
 		}
 	}

@@ -29,7 +29,7 @@ type Link struct {
 	// near is the hub's end, whose queue holds what flows in. That of far holds what flows out.
 	near, far end
 	shape     Shape
-	// delay is nil unless the link adds to the round trip or limits each flow.
+	// delay is nil unless the link adds to the round trip, limits each flow or loses packets.
 	delay *delayLine
 }
 
@@ -38,7 +38,7 @@ type end struct {
 	device netlink.Link
 }
 
-// Shape is what stays the same for a link's whole life.
+// Shape is how a link begins.
 type Shape struct {
 	// Queue is the longest wait, beyond a burst, before packets are dropped.
 	Queue time.Duration
@@ -46,6 +46,9 @@ type Shape struct {
 	RoundTrip time.Duration
 	// FlowMbitS, unless 0, limits each connection in each direction.
 	FlowMbitS float64
+	// Weakens says that LimitFlows or Lose will be called. Seed picks the packets that are lost.
+	Weakens bool
+	Seed    uint64
 }
 
 // Connect returns a link with no limit on its total rate. It must be closed.
@@ -69,7 +72,7 @@ func (l *Link) build(near, far string) (err error) {
 	if l.far.kernel, err = netlink.NewHandleAt(l.namespace); err != nil {
 		return err
 	}
-	if l.shape.RoundTrip > 0 || l.shape.FlowMbitS > 0 {
+	if l.shape.RoundTrip > 0 || l.shape.FlowMbitS > 0 || l.shape.Weakens {
 		l.delay, err = newDelayLine(near, far, l.shape)
 	} else {
 		err = netlink.LinkAdd(&netlink.Veth{LinkAttrs: named(near), PeerName: far})
@@ -137,6 +140,20 @@ func (l *Link) Limit(mbitS float64) error {
 		})
 	}
 	return errors.Join(limit(l.near), limit(l.far))
+}
+
+// LimitFlows sets the rate of each connection, and returns the one before. Zero means none.
+func (l *Link) LimitFlows(mbitS float64) float64 { return *l.delay.flowMbitS.Swap(&mbitS) }
+
+// Lose sets the share of packets that are lost in each direction, and returns the one before.
+func (l *Link) Lose(share float64) float64 { return *l.delay.loss.Swap(&share) }
+
+// Lost counts the packets that Lose has cost.
+func (l *Link) Lost() int64 {
+	if l.delay == nil {
+		return 0
+	}
+	return l.delay.lost.Load()
 }
 
 // Flow is the kernel's account of one direction.

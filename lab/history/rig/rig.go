@@ -86,6 +86,8 @@ type Config struct {
 	OwnEtcd bool
 	// KeepsHistory has the store collect nothing within a run, as with TiDB's default of ten minutes.
 	KeepsHistory bool
+	// Slow prepares for DisturbSlowly.
+	Slow bool
 }
 
 func (c Config) rRows() string {
@@ -154,6 +156,7 @@ type member struct {
 	mayExit atomic.Pointer[proc.Process]
 	// faulty is held for the length of a fault.
 	faulty sync.Mutex
+	disk   proc.Disk
 }
 
 // Start returns once the store and every puller are ready.
@@ -323,8 +326,12 @@ func (r *Rig) start(m *member) {
 	defer r.starting.Unlock()
 	cmd, err := m.command()
 	var p *proc.Process
+	var confinements []proc.Confinement
+	if r.config.Slow && m.program == "" {
+		confinements = append(confinements, m.disk.Attach)
+	}
 	if err == nil {
-		p, err = proc.StartLogged(cmd, r.logOf(m))
+		p, err = proc.StartLogged(cmd, r.logOf(m), confinements...)
 	}
 	if err != nil {
 		r.mishap(fmt.Errorf("start %s: %w", m.name, err))
