@@ -222,7 +222,7 @@ func defaults() *Scenario {
 		Store: Store{
 			ResolvedInterval: 200, ScanSlotsPerNode: 6, ScanQueueLimit: 10_000,
 			InitialSetup: 50, CatchupSetup: 2, ScanMiBPerSlot: 21, SendQuotaMiB: 512,
-			HistoryRetention: 60, HistoryHold: 600, Handoff: 50, Failover: 3, RoutingStale: 200,
+			HistoryRetention: 60, HistoryHold: 600, Handoff: 50, Failover: 3, RoutingStale: 200, SafeTSInterval: 20,
 			Quirks: defaultQuirks(),
 		},
 		Pullers: Pullers{Count: 1, MemoryGiB: 1, DiskGiB: 1, Limits: Limits{LinkQueue: 20}},

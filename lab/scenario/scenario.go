@@ -50,6 +50,13 @@ func (n Nodes) Contains(node int) bool { return n[0] <= node && node < n[1] }
 type Store struct {
 	Nodes  int `yaml:"nodes"`
 	Shards int `yaml:"shards"`
+	// Zones, unless 0, cuts the nodes into that many ranges, and gives each shard's peers one each. Followers then serve
+	// stale reads, up to a timestamp that advances every SafeTSInterval.
+	Zones          int     `yaml:"zones"`
+	SafeTSInterval Seconds `yaml:"safe_ts_interval_s"`
+	// RealisticValues makes values of words and numbers, which compress 2.8 times. It is off because random bytes
+	// are the harder case. Turn it on to measure compression (journal/lab-zones.md).
+	RealisticValues bool `yaml:"realistic_values"`
 	// Placement is sorted and disjoint. Shards outside it use all nodes.
 	Placement []Placement `yaml:"placement"`
 	// Data is sorted and covers every shard exactly once, in whole shards.

@@ -61,6 +61,7 @@ func (s *Scenario) validate() error {
 	v.require(s.Pullers.MemoryGiB > 0 && s.Pullers.DiskGiB > 0, "memory_gib and disk_gib must be positive")
 	v.limits()
 	v.store()
+	v.storeZones()
 	v.writes()
 	v.quirks()
 	for _, sub := range s.Subscriptions {

@@ -141,8 +141,11 @@ func (v Version) Added(i int) int64 {
 	return 1000 + int64(Hash(v.seed, uint64(i)+2)&0x3fff)
 }
 
-// AppendNote appends the note, which is ASCII with six random bits in each character.
+// AppendNote appends the note, which is ASCII: words, or else six random bits in each character.
 func (v Version) AppendNote(dst []byte) []byte {
+	if v.prose {
+		return appendProse(dst, v.seed, v.Size-v.form.fixedBytes)
+	}
 	const eachByte = 0x0101010101010101
 	end := len(dst) + v.Size - v.form.fixedBytes
 	for x := v.seed; len(dst) < end; x += golden {

@@ -8,6 +8,7 @@ type Version struct {
 	StartTS  uint64
 	CommitTS uint64
 	Delete   bool
+	prose    bool // see scenario.Store.RealisticValues
 	// Size is the length of the value.
 	Size int
 	seed uint64
@@ -172,7 +173,7 @@ func (h *History) Value(n int64) Version {
 	v := Version{N: n, Delete: h.Deleted(n)}
 	if !v.Delete {
 		v.seed = Hash(^h.seed, uint64(n))
-		v.Size = h.sizes.pick(v.seed)
+		v.Size, v.prose = h.sizes.pick(v.seed), h.w.prose
 		if h.Row >= h.w.defining.Hi {
 			h.asRow(&v)
 		} else if h.definition != nil {

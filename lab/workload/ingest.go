@@ -22,7 +22,7 @@ func (l *Layout) Ingested(key []byte) (Version, bool) {
 	}
 	row, ok := l.parse(key)
 	seed := xxhash.Sum64(key)
-	return Version{N: 1, seed: seed, Size: l.ValueSize(row, seed)}, ok && l.hasSuffix(row, key)
+	return Version{N: 1, prose: l.prose, seed: seed, Size: l.ValueSize(row, seed)}, ok && l.hasSuffix(row, key)
 }
 
 // IngestedAt returns the commit timestamp that IngestedKey was given, or 0 if key is not well formed.

@@ -40,6 +40,7 @@ type Layout struct {
 	rows        Row
 	shardDigits int
 	keyLen      int
+	prose       bool
 }
 
 // RawLetter begins the keys that TiKV's feed mistakes for RawKV's.
@@ -56,7 +57,7 @@ type segment struct {
 
 // NewLayout returns the layout of a valid scenario.
 func NewLayout(s *scenario.Scenario) *Layout {
-	l := &Layout{shards: int64(s.Store.Shards), shardDigits: len(strconv.Itoa(s.Store.Shards))}
+	l := &Layout{shards: int64(s.Store.Shards), shardDigits: len(strconv.Itoa(s.Store.Shards)), prose: s.Store.RealisticValues}
 	l.planTables(s)
 	for _, d := range s.Store.Data {
 		perShard := int64(max(d.RowsPerShard, 1))

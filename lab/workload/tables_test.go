@@ -84,7 +84,7 @@ func TestRowsAreWhatTheGeneralEncoderWrites(t *testing.T) {
 	for _, added := range []int{0, 1, 3, scenario.MaxAddedColumns} {
 		for seed := range uint64(300) {
 			f := newForm(added, seed%4 == 0)
-			v := Version{seed: Hash(seed, 0), form: &f, Size: f.fixedBytes + []int{0, 61, 60_000}[seed%3]}
+			v := Version{seed: Hash(seed, 0), prose: seed%5 == 0, form: &f, Size: f.fixedBytes + []int{0, 61, 60_000}[seed%3]}
 			if got, want := v.AppendValue(nil), encodeInGeneral(v); !bytes.Equal(got, want) {
 				t.Fatalf("with %d added columns and seed %d: %.90x, not %.90x", added, seed, got, want)
 			}

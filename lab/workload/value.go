@@ -34,6 +34,9 @@ func (v Version) AppendValue(dst []byte) []byte {
 	if v.form != nil {
 		return v.appendTiDBValue(dst)
 	}
+	if v.prose {
+		return appendProse(dst, v.seed, v.Size)
+	}
 	n := len(dst)
 	dst = slices.Grow(dst, v.Size)[:n+v.Size]
 	rest, x, le := dst[n:], v.seed, binary.LittleEndian
@@ -57,8 +60,9 @@ func (v Version) HasValue(value []byte) bool {
 	if len(value) != v.Size {
 		return false
 	}
-	if v.form != nil {
-		return bytes.Equal(value, v.appendTiDBValue(make([]byte, 0, v.Size)))
+	if v.form != nil || v.prose {
+		var space [1 << 10]byte
+		return bytes.Equal(value, v.AppendValue(space[:0]))
 	}
 	var diff uint64
 	x, le := v.seed, binary.LittleEndian

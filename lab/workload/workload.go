@@ -105,12 +105,22 @@ const Notice = 500 * Millisecond
 
 // Lead is how far ahead time 0 must be chosen: Notice, plus the longest time
 // by which a lock can precede its commit.
-func (w *Workload) Lead() uint64 {
+func (w *Workload) Lead() uint64 { return Notice + w.longestLock() }
+
+func (w *Workload) longestLock() uint64 {
 	var open uint64
 	for _, s := range w.streams {
 		open = max(open, s.open)
 	}
-	return Notice + 2*open + 4*maxApplyDelay
+	return 2*open + 4*maxApplyDelay
+}
+
+// Settled returns a time before which no lock began that a background row of s holds at a later time.
+func (w *Workload) Settled(s Span, at uint64) uint64 {
+	if !w.Written(s) {
+		return at
+	}
+	return at - max(w.longestLock(), ddlOpen)
 }
 
 // Planned returns how many background changes the streams' rates call for in (from, to].

@@ -62,6 +62,8 @@ type Load struct {
 	Pages, Catchups int
 	// PagesServed counts the snapshot pages that finished.
 	PagesServed int
+	// PageBytes is the encoded size of those that pullers asked for, and CrossingPageBytes the part that left its zone.
+	PageBytes, CrossingPageBytes int64
 	// Registrations adds up each node's peak.
 	Registrations int
 	// OldestHold is the timestamp of the oldest GC hold, as it was asked for, or 0 if there was none.

@@ -29,10 +29,28 @@ type Usage struct {
 	WalkedBytes int64
 	// FailedSends counts the shards whose other registrations were ended by a write for a broken stream.
 	FailedSends int64
+	// ToPullers is by puller. It ends with the last that was sent anything.
+	ToPullers []Sent
 	// PageClasses counts snapshot pages by how they were asked for.
 	PageClasses map[PageClass]int64
 	// Rows is the messages with live rows or errors.
 	Rows, Resolved, Catchups, Pages Messages
+}
+
+// Sent is the encoded bytes of the feeds' messages and the pages that went to a puller, before any compression.
+// The crossing bytes are the part that came from nodes in other zones.
+type Sent struct{ Feeds, Pages, CrossingFeeds, CrossingPages int64 }
+
+// AddSent adds to what a puller was sent.
+func (u *Usage) AddSent(puller int, more Sent) {
+	if missing := puller + 1 - len(u.ToPullers); missing > 0 {
+		u.ToPullers = append(u.ToPullers, make([]Sent, missing)...)
+	}
+	sent := &u.ToPullers[puller]
+	sent.Feeds += more.Feeds
+	sent.Pages += more.Pages
+	sent.CrossingFeeds += more.CrossingFeeds
+	sent.CrossingPages += more.CrossingPages
 }
 
 // PageClass is what lets an operator of TiKV recognize and throttle a read.
@@ -63,6 +81,9 @@ func (u *Usage) Add(other Usage) {
 	u.Resolved.add(other.Resolved)
 	u.Catchups.add(other.Catchups)
 	u.Pages.add(other.Pages)
+	for puller, sent := range other.ToPullers {
+		u.AddSent(puller, sent)
+	}
 	for class, pages := range other.PageClasses {
 		if u.PageClasses == nil {
 			u.PageClasses = map[PageClass]int64{}

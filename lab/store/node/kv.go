@@ -43,19 +43,19 @@ func (n *node) forward(ctx context.Context, c *kvrpcpb.Context, cmd *command, ke
 	select {
 	case <-ctx.Done():
 		return nil, nil, status.FromContextError(ctx.Err()).Err()
-	case body, ok := <-answered:
+	case reply, ok := <-answered:
 		if !ok {
 			return nil, nil, status.Error(codes.Unavailable, "the node lost its link with the write in flight")
 		}
-		if len(body) == 0 {
+		if len(reply.Body) == 0 {
 			return nil, notLeader(c.RegionId, topology.NoNode), nil
 		}
 		a := &answer{}
-		return a, nil, a.Unmarshal(body)
+		return a, nil, a.Unmarshal(reply.Body)
 	}
 }
 
-func (n *node) submit(c *kvrpcpb.Context, body []byte, keys [][]byte) (<-chan []byte, *errorpb.Error) {
+func (n *node) submit(c *kvrpcpb.Context, body []byte, keys [][]byte) (<-chan *link.Command, *errorpb.Error) {
 	n.mu.Lock()
 	defer n.unlock()
 	s, err := n.leadForLocked(c, keys...)
@@ -67,14 +67,23 @@ func (n *node) submit(c *kvrpcpb.Context, body []byte, keys [][]byte) (<-chan []
 		return nil, err
 	case n.commands == nil:
 		return nil, notLeader(s.ID, topology.NoNode)
-	case len(n.awaiting) == maxPendingCommands:
+	}
+	answered := n.askLocked(&link.Command{Shard: s.ID, Term: s.Term, Body: body})
+	if answered == nil {
 		return nil, serverIsBusy()
 	}
-	n.lastCommand++
-	answered := make(chan []byte, 1)
-	n.awaiting[n.lastCommand] = answered
-	n.commands <- &link.Command{ID: n.lastCommand, Shard: s.ID, Term: s.Term, Body: body}
 	return answered, nil
+}
+
+// askLocked needs a link. It returns nil if too many commands await their answers.
+func (n *node) askLocked(c *link.Command) <-chan *link.Command {
+	if len(n.awaiting) == maxPendingCommands {
+		return nil
+	}
+	n.lastCommand++
+	c.ID, n.awaiting[n.lastCommand] = n.lastCommand, make(chan *link.Command, 1)
+	n.commands <- c
+	return n.awaiting[c.ID]
 }
 
 func keysOf(mutations []*kvrpcpb.Mutation) [][]byte {

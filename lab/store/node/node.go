@@ -94,7 +94,7 @@ type node struct {
 	wakes         wakes
 
 	commands    chan *link.Command // nil while there is no link
-	awaiting    map[uint64]chan []byte
+	awaiting    map[uint64]chan *link.Command
 	lastCommand uint64
 }
 
@@ -103,7 +103,7 @@ func newNode(s *scenario.Scenario, number topology.Node) *node {
 		scenario: s, config: &s.Store, layout: workload.NewLayout(s), number: number, sharedSpeed: newSharedSpeed(&s.Store),
 		wantTick: make(chan struct{}, 1), ticked: make(chan struct{}), clock: clock{started: time.Now()},
 		byID: map[uint64]*shard{}, successors: map[uint64]topology.Node{}, pinned: map[*shard][]storedLock{},
-		streams: map[*stream]struct{}{}, awaiting: map[uint64]chan []byte{},
+		streams: map[*stream]struct{}{}, awaiting: map[uint64]chan *link.Command{},
 	}
 	n.slots = newSlots(s, &n.recorder)
 	return n

@@ -36,11 +36,16 @@ type reader struct {
 // deletedRowBytes is what the step over a deleted row costs: about 1.5 µs at the default speed of a slot.
 const deletedRowBytes = 32
 
+// readPatience is how long a read waits for placement.
+const readPatience = 2 * time.Second
+
 // open waits until the node knows every write at or below ts, which also
 // confirms that it still leads the shard, and takes a snapshot.
 func (n *node) open(ctx context.Context, c *kvrpcpb.Context, ts uint64, keys ...[]byte) (*reader, *errorpb.Error) {
-	const patience = 2 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	if r, err := n.openAsFollower(ctx, c, ts, keys...); r != nil || err != nil {
+		return r, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	// The second tick from now was asked for after the request came, so it will do for any ts.
 	for ticks := 0; ; ticks++ {
@@ -194,7 +199,7 @@ func (k *kv) KvScanLock(ctx context.Context, request *kvrpcpb.ScanLockRequest) (
 	wanted := func(l *mvcc.Lock) bool { return l != nil && l.StartTS <= request.MaxVersion }
 	// As in TiKV, each holder of a shared lock counts towards the limit, though the key has one entry.
 	room := int(cmp.Or(request.Limit, math.MaxInt32))
-	for h := range r.histories(keys) {
+	for h := range r.historiesSince(keys, r.frontier) {
 		lock, _, _ := h.state()
 		if lock != nil && len(lock.Holders) > 0 {
 			lock = lock.Among(wanted, room)
@@ -219,15 +224,17 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 	}
 	started := make(chan pace, 1)
 	slot := &ticket{page: true, start: func() { started <- k.pace(k.config.InitialSetup.Duration()) }}
-	if err := k.queuePage(ctx, request, slot); err != nil {
+	r, err := k.queuePage(ctx, request, slot)
+	if err != nil {
 		return &kvrpcpb.ScanResponse{RegionError: err}, nil
 	}
-	served := 0
+	served := -1 // or the page's bytes
 	defer func() {
 		k.mu.Lock()
 		defer k.unlock()
-		k.slots.release(slot)
-		k.recorder.load.PagesServed += served
+		if k.slots.release(slot); served >= 0 {
+			k.servedLocked(listen.Index(ctx), int64(served))
+		}
 	}()
 	var pace pace
 	select {
@@ -235,14 +242,16 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 		return nil, status.FromContextError(ctx.Err()).Err()
 	case pace = <-started:
 	}
-	r, err := k.open(ctx, request.Context, request.Version)
-	if err != nil {
-		return &kvrpcpb.ScanResponse{RegionError: err}, nil
+	if r == nil {
+		if r, err = k.open(ctx, request.Context, request.Version); err != nil {
+			return &kvrpcpb.ScanResponse{RegionError: err}, nil
+		}
 	}
 	if k.endsPast(r.shard, request.EndKey) {
 		return &kvrpcpb.ScanResponse{Error: &kvrpcpb.KeyError{Abort: "the request's range exceeds the region"}}, nil
 	}
 	k.mu.Lock()
+	r.safePoint = k.tick.SafePoint // A follower opened its reader before the wait for a slot.
 	if r.shard.firstPage(r.ts) {
 		k.recorder.firstPage(r.ts, control.Page{Span: r.shard.Span, At: k.clock.now()})
 	}
@@ -257,7 +266,7 @@ func (k *kv) KvScan(ctx context.Context, request *kvrpcpb.ScanRequest) (*kvrpcpb
 	if !pace.read(ctx, size) {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
-	served = 1
+	served = len(page)
 	if k.config.CompressPages {
 		_ = grpc.SetSendCompressor(ctx, gzip.Name) // unless the client does not accept it
 	}
@@ -279,17 +288,21 @@ func (n *node) endsPast(s *shard, endKey []byte) bool {
 	return end != nil && len(endKey) > 0 && bytes.Compare(codec.EncodeBytes(nil, endKey), n.layout.AppendBoundary(nil, s.Span.Hi)) > 0
 }
 
-func (n *node) queuePage(ctx context.Context, request *kvrpcpb.ScanRequest, slot *ticket) *errorpb.Error {
+// queuePage also returns the reader, if the node serves the page as a follower.
+func (n *node) queuePage(ctx context.Context, request *kvrpcpb.ScanRequest, slot *ticket) (*reader, *errorpb.Error) {
+	r, err := n.openAsFollower(ctx, request.Context, request.Version, request.StartKey)
 	n.mu.Lock()
 	defer n.unlock()
-	_, err := n.leadForLocked(request.Context, request.StartKey)
+	if r == nil && err == nil {
+		_, err = n.leadForLocked(request.Context, request.StartKey)
+	}
 	if err == nil && n.slots.full() {
 		err = serverIsBusy()
 	}
 	if err != nil {
 		n.rejectedLocked(request.Context.GetRegionId(), listen.Index(ctx))
-		return err
+		return nil, err
 	}
 	n.slots.request(slot)
-	return nil
+	return r, nil
 }

@@ -118,6 +118,26 @@ func (n *node) charge(ctx context.Context, work control.Usage) {
 	}
 }
 
+// crossing returns the bytes if they leave the node's zone for a puller's endpoint, and otherwise 0.
+func (n *node) crossing(endpoint int, bytes int64) int64 {
+	if !n.scenario.Crosses(int(n.number), endpoint-1) {
+		return 0
+	}
+	return bytes
+}
+
+// servedLocked records a page of so many encoded bytes that is about to be sent.
+func (n *node) servedLocked(endpoint int, bytes int64) {
+	load := &n.recorder.load
+	if load.PagesServed++; endpoint == 0 {
+		return
+	}
+	crossing := n.crossing(endpoint, bytes)
+	load.PageBytes += bytes
+	load.CrossingPageBytes += crossing
+	n.recorder.Usage.AddSent(endpoint-1, control.Sent{Pages: bytes, CrossingPages: crossing})
+}
+
 func pageUsage(c *kvrpcpb.Context, bytes int) control.Usage {
 	class := control.PageClass{Priority: c.Priority, Source: c.RequestSource, ResourceGroup: c.ResourceControlContext.GetResourceGroupName()}
 	return control.Usage{

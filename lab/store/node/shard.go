@@ -88,17 +88,28 @@ func (n *node) leadForLocked(c *kvrpcpb.Context, keys ...[]byte) (*shard, *error
 		return nil, &errorpb.Error{Message: "store not match", StoreNotMatch: mismatch}
 	}
 	s, err := n.leadLocked(c.GetRegionId(), c.GetRegionEpoch().GetVersion())
-	if own := topology.Peer(c.GetRegionId(), n.number).Id; err == nil && c.Peer.Id != own {
-		return nil, &errorpb.Error{Message: "mismatch peer id", MismatchPeerId: &errorpb.MismatchPeerId{RequestPeerId: c.Peer.Id, StorePeerId: own}}
+	if err == nil {
+		err = n.checkRequest(s, c, keys)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// checkRequest refuses one that names another peer of the shard, or a key outside it.
+func (n *node) checkRequest(s *shard, c *kvrpcpb.Context, keys [][]byte) *errorpb.Error {
+	if own := topology.Peer(s.ID, n.number).Id; c.Peer.Id != own {
+		return &errorpb.Error{Message: "mismatch peer id", MismatchPeerId: &errorpb.MismatchPeerId{RequestPeerId: c.Peer.Id, StorePeerId: own}}
 	}
 	for _, key := range keys {
-		if err == nil && !s.Span.Contains(n.layout.Home(key)) {
+		if !s.Span.Contains(n.layout.Home(key)) {
 			region, _ := s.Describe(n.layout)
 			outside := &errorpb.KeyNotInRegion{Key: key, RegionId: s.ID, StartKey: region.StartKey, EndKey: region.EndKey}
-			return nil, &errorpb.Error{Message: "key not in region", KeyNotInRegion: outside}
+			return &errorpb.Error{Message: "key not in region", KeyNotInRegion: outside}
 		}
 	}
-	return s, err
+	return nil
 }
 
 // checkFlashbackLocked takes the timestamp of a read, or 0 for a write.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
+	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
@@ -205,6 +206,8 @@ func (st *stream) count(message []byte, catchupBytes int, now uint64) {
 		kind, last = &sent.Resolved, &st.lastResolved
 	}
 	sent.FeedBytes += int64(len(message))
+	size := int64(len(message))
+	sent.AddSent(st.endpoint-1, control.Sent{Feeds: size, CrossingFeeds: st.node.crossing(st.endpoint, size)})
 	sent.CatchupBytes += int64(catchupBytes)
 	kind.Count++
 	kind.Bytes += int64(len(message))

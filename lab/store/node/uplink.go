@@ -191,7 +191,7 @@ func (u *uplink) apply(update *link.Update) error {
 		u.tickLocked(*update.Tick)
 	}
 	if a := update.Answer; a != nil && n.awaiting[a.ID] != nil {
-		n.awaiting[a.ID] <- a.Body
+		n.awaiting[a.ID] <- a
 		delete(n.awaiting, a.ID)
 	}
 	return nil

@@ -16,6 +16,12 @@ import (
 // once, in order with its timestamps, and the answer when they are on disk.
 func (s *server) executeLocked(m *member, c *link.Command) {
 	answer := &link.Update{Answer: &link.Command{ID: c.ID}}
+	if c.StaleTS != 0 {
+		// The node must know of time 0 before it computes anything later.
+		answer.Zero, answer.Answer.Replica = s.workload.Zero(), s.replicaLocked(m, c.Shard, c.StaleTS)
+		m.send(answer)
+		return
+	}
 	shard, ok := s.shards.ByID(c.Shard)
 	var request tikvpb.BatchCommandsRequest_Request
 	if !ok || shard.Term != c.Term || shard.Leader != m.Node || request.Unmarshal(c.Body) != nil {

@@ -112,7 +112,9 @@ func (s *server) change(c control.Change) (int, error) {
 	case scenario.SilenceShards, scenario.Flashback:
 		rows := make([]workload.Row, len(shards))
 		for i, shard := range shards {
-			rows[i] = shard.Span.Lo
+			if rows[i] = shard.Span.Lo; c.Do == scenario.Flashback {
+				s.flashbacks[shard.ID] = s.oracle.now() + workload.Ticks(c.For)
+			}
 		}
 		return s.upsetLocked(c, rows, len(rows)), nil
 	}

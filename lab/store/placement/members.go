@@ -42,6 +42,7 @@ type member struct {
 type session struct {
 	updates chan *link.Update
 	end     context.CancelFunc
+	began   uint64
 	// synced is set by the first beat, which a node sends once it has its shards.
 	synced bool
 }
@@ -118,7 +119,7 @@ func (s *server) serveLink(_ any, stream grpc.ServerStream) error {
 	}
 	ctx, end := context.WithCancel(stream.Context())
 	defer end()
-	current := &session{updates: make(chan *link.Update, maxUnsentUpdates), end: end}
+	current := &session{updates: make(chan *link.Update, maxUnsentUpdates), end: end, began: s.oracle.now()}
 	m, err := s.join(first.Hello, current)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
@@ -84,11 +85,18 @@ func (p *pd) stores(ctx context.Context, members []*member) (stores []*metapb.St
 		if m.Incarnation != 0 {
 			stores = append(stores, &metapb.Store{
 				Id: m.Node.StoreID(), Address: m.Addresses[listen.Index(ctx)], Version: p.config.Version,
-				NodeState: metapb.NodeState_Serving, LastHeartbeat: workload.Time(m.lastSeen).UnixNano(),
+				NodeState: metapb.NodeState_Serving, LastHeartbeat: workload.Time(m.lastSeen).UnixNano(), Labels: p.labels(m.Node),
 			})
 		}
 	}
 	return stores
+}
+
+func (p *pd) labels(node topology.Node) []*metapb.StoreLabel {
+	if p.config.Zones == 0 {
+		return nil
+	}
+	return []*metapb.StoreLabel{{Key: "zone", Value: scenario.ZoneName(p.config.ZoneOf(int(node)))}}
 }
 
 // tiflash returns the number of the TiFlash store, which follows the nodes', or NoNode.

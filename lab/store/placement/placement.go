@@ -58,6 +58,8 @@ type server struct {
 	record  *record
 	// woken says when each shard's follower was first asked for it since its leader was last heard.
 	woken map[uint64]uint64
+	// flashbacks says when each shard's last one ends.
+	flashbacks map[uint64]uint64
 }
 
 // entry is one lasting change. The field that is set says which.
@@ -136,7 +138,7 @@ func (s *server) recover(dir string) (err error) {
 		s.commitLocked(&entry{Header: &header{Origin: s.oracle.next(1), Shape: shape}})
 	}
 	s.random = rand.New(rand.NewPCG(s.scenario.Seed, s.term))
-	s.routes, s.woken = &routes{table: s.shards.Clone()}, map[uint64]uint64{}
+	s.routes, s.woken, s.flashbacks = &routes{table: s.shards.Clone()}, map[uint64]uint64{}, map[uint64]uint64{}
 	s.collectLocked()
 	return nil
 }

@@ -65,6 +65,8 @@ func (r *record) add(report *report, shards *topology.Table) {
 		sum.Pages += l.Pages
 		sum.Catchups += l.Catchups
 		sum.PagesServed += l.PagesServed
+		sum.PageBytes += l.PageBytes
+		sum.CrossingPageBytes += l.CrossingPageBytes
 		sum.Registrations += l.Registrations
 		r.RegistrationsPeak = max(r.RegistrationsPeak, sum.Registrations)
 	}
@@ -170,7 +172,7 @@ func (s *server) summary(rpc.None) (control.Record, error) {
 	complete := s.record.bucket(now - 3*control.Bucket).At
 	summary := s.record.Record
 	summary.Load = slices.DeleteFunc(slices.Clone(summary.Load), func(l control.Load) bool { return l.At > complete })
-	summary.PageClasses = maps.Clone(summary.PageClasses)
+	summary.PageClasses, summary.ToPullers = maps.Clone(summary.PageClasses), slices.Clone(summary.ToPullers)
 	summary.ClientChanges = int64(len(s.commits))
 	for _, wait := range s.record.waits {
 		wait.For = workload.Duration(max(now, wait.Since) - wait.Since)

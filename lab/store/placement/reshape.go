@@ -71,31 +71,43 @@ func (s *server) afterHandoff() uint64 {
 	return s.oracle.now() + workload.Ticks(s.config.Handoff.Duration())
 }
 
-// withLeader returns the swap that makes a node the leader, replacing the old
-// leader's peer if the node has none.
-func withLeader(old topology.Shard, node topology.Node) swap {
+func (s *server) sameZone(a, b topology.Node) bool {
+	return s.config.ZoneOf(int(a)) == s.config.ZoneOf(int(b))
+}
+
+// withLeader returns the swap that makes a node the leader. If the node has no peer,
+// it replaces the one in its zone, or else the old leader's.
+func (s *server) withLeader(old topology.Shard, node topology.Node) swap {
 	shard := old
 	shard.Leader = node
 	if !slices.Contains(old.Peers[:], node) {
-		shard.Peers[slices.Index(old.Peers[:], old.Leader)] = node
+		replaced := slices.IndexFunc(old.Peers[:], func(peer topology.Node) bool { return s.sameZone(peer, node) })
+		if s.config.Zones == 0 || replaced < 0 {
+			replaced = slices.Index(old.Peers[:], old.Leader)
+		}
+		shard.Peers[replaced] = node
 		shard.ConfVer += 2
 	}
 	return swap{[]topology.Shard{old}, []topology.Shard{shard}}
 }
 
 // successorLocked picks another available node of the shard's group, for
-// preference one that has a peer of it or one that has none.
+// preference one that has a peer of it or one that has none. With zones only a move makes
+// a new peer, in the old leader's zone, and an election needs both followers.
 func (s *server) successorLocked(shard topology.Shard, preferPeer bool) (topology.Node, bool) {
 	usable := func(node topology.Node) bool {
 		return node != topology.NoNode && node != shard.Leader && s.members[node].available()
 	}
 	peers := slices.DeleteFunc(slices.Clone(shard.Peers[:]), func(node topology.Node) bool { return !usable(node) })
-	if !preferPeer || len(peers) == 0 {
+	if s.config.Zones > 0 && s.members[shard.Leader].session == nil && !s.canElectLocked(shard) {
+		return topology.NoNode, false
+	}
+	if !preferPeer || len(peers) == 0 && s.config.Zones == 0 {
 		group, _ := topology.Group(s.config, s.workload.Layout, shard.Span.Lo)
 		size := group[1] - group[0]
 		offset := s.random.IntN(size)
 		for i := range size {
-			if node := topology.Node(group[0] + (offset+i)%size); usable(node) && !slices.Contains(peers, node) {
+			if node := topology.Node(group[0] + (offset+i)%size); usable(node) && !slices.Contains(peers, node) && s.sameZone(node, shard.Leader) {
 				return node, true
 			}
 		}
@@ -111,7 +123,7 @@ func (s *server) reassignLocked(cause string, shards []topology.Shard, readyAt u
 	var swaps []swap
 	for _, shard := range shards {
 		if node, ok := s.successorLocked(shard, cause != scenario.Move); ok {
-			swap := withLeader(shard, node)
+			swap := s.withLeader(shard, node)
 			if cause == scenario.Move {
 				swap.New[0].ConfVer = shard.ConfVer + 2
 			}
@@ -243,7 +255,7 @@ func (s *server) takeBackLocked(m *member, h control.Handover) {
 	taken := map[uint64]bool{}
 	for _, row := range step {
 		if shard, _ := s.shards.At(row); m.available() && shard.Leader != m.Node && !taken[shard.ID] {
-			swaps, taken[shard.ID] = append(swaps, withLeader(shard, m.Node)), true
+			swaps, taken[shard.ID] = append(swaps, s.withLeader(shard, m.Node)), true
 		}
 	}
 	s.reshapeLocked(scenario.ChangeLeaders, swaps, s.afterHandoff())

@@ -55,6 +55,18 @@ type Command struct {
 	ID          uint64
 	Shard, Term uint64
 	Body        []byte
+	// StaleTS, unless 0, makes it a follower's read at that timestamp, which has no Body.
+	// The answer has a Replica, unless the node has no peer of the shard.
+	StaleTS uint64
+	Replica *Replica
+}
+
+// Replica is what a follower holds of a shard. It has no client data if the read is above SafeTS.
+type Replica struct {
+	Shard   topology.Shard
+	SafeTS  uint64
+	Entries []mvcc.Entry
+	Cleared []mvcc.Stretch
 }
 
 // Update goes from placement to a node, which applies its fields in order.

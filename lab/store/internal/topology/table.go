@@ -42,16 +42,38 @@ func NewTable(s *scenario.Store, l *workload.Layout) *Table {
 			shard.Span.Hi = l.End()
 		}
 		nodes, first := Group(s, l, shard.Span.Lo)
-		size, turn := nodes[1]-nodes[0], i-first
-		shard.Leader = Node(nodes[0] + turn%size)
-		shard.Peers = [3]Node{shard.Leader, NoNode, NoNode}
-		// Followers rotate, so that a dead node's shards spread over all the others.
-		for p := 1; p < min(size, len(shard.Peers)); p++ {
-			shard.Peers[p] = Node(nodes[0] + (turn+1+(turn/size+p)%(size-1))%size)
+		if s.Zones == 0 {
+			shard.Peers = dealPeers(nodes, i-first)
+		} else {
+			shard.Peers = dealPeersToZones(s, nodes, i-first)
 		}
+		shard.Leader = shard.Peers[0]
 		t.shards.Load(shard.Span.Lo, shard)
 	}
 	return t
+}
+
+// dealPeers returns those of a group's turn-th shard, the leader first.
+// Followers rotate, so that a dead node's shards spread over all the others.
+func dealPeers(group scenario.Nodes, turn int) [3]Node {
+	size := group[1] - group[0]
+	peers := [3]Node{Node(group[0] + turn%size), NoNode, NoNode}
+	for p := 1; p < min(size, len(peers)); p++ {
+		peers[p] = Node(group[0] + (turn+1+(turn/size+p)%(size-1))%size)
+	}
+	return peers
+}
+
+// dealPeersToZones is dealPeers with a zone for each peer. Neighbouring shards are led in different zones.
+func dealPeersToZones(s *scenario.Store, group scenario.Nodes, turn int) (peers [3]Node) {
+	for p, zone := range dealPeers(scenario.Nodes{0, s.Zones}, turn) {
+		nodes, draw := s.NodesIn(int(zone), group), uint64(turn/s.Zones)
+		if p > 0 {
+			draw = workload.Hash(uint64(turn), uint64(p))
+		}
+		peers[p] = Node(nodes[0] + int(draw%uint64(nodes[1]-nodes[0])))
+	}
+	return peers
 }
 
 // Clone returns an independent copy, sharing memory until either changes. It counts as a write.
