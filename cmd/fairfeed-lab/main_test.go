@@ -150,6 +150,25 @@ func TestSlowMachines(t *testing.T) {
 	}
 }
 
+func TestBytesThatCrossZonesAreCounted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "zones.json")
+	lab(t, 0, "run", "testdata/tiny.yaml", "--report", path, "--only", "safety,drained", "--set", "store.zones=2",
+		"--set", "pullers={count: 2, zones: 2}", "--set", "writes.0.changes_per_s=2000")
+	var r report.Report
+	if err := json.Unmarshal(must(os.ReadFile(path)), &r); err != nil {
+		t.Fatal(err)
+	}
+	f := r.Figures
+	if mean := f["change_bytes"] / f["changes_committed"]; mean < 48 || mean > 58 {
+		t.Errorf("a change has %.1f bytes, with keys of 5 and values of 50", mean)
+	}
+	for _, name := range []string{"zone_crossings_store", "zone_crossings_peers", "zone_crossings_consumers", "zone_snapshot_bytes"} {
+		if f[name] <= 0 {
+			t.Errorf("%s is %g", name, f[name])
+		}
+	}
+}
+
 func TestNodesAndConsumersOnLimitedMachines(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "machines.json")
 	out, err := labCommand(t, "run", "testdata/tiny.yaml", "--report", path,

@@ -23,6 +23,8 @@ import (
 type Config struct {
 	// Pullers are tried in this order.
 	Pullers []string
+	// Far holds the IP addresses and ports of those in other zones.
+	Far     []string
 	Name    string
 	Part    int
 	Gateway bool
@@ -54,7 +56,7 @@ type Consumer struct {
 	limiter  *rate.Limiter
 	pauses   atomic.Int32
 	relayCPU atomic.Int64
-	received atomic.Int64
+	traffic  traffic
 	// saved and checker, which is that of the last edition, belong to the running stream, if there is one.
 	saved   target
 	checker *check.Checker
@@ -76,7 +78,7 @@ func New(config Config) *Consumer {
 		config:  config,
 		checker: config.Checker,
 		limiter: rate.NewLimiter(rate.Inf, 1),
-		saved:   target{Pullers: config.Pullers, Name: config.Name, Part: uint32(config.Part), Gateway: config.Gateway},
+		saved:   target{Pullers: config.Pullers, Far: config.Far, Name: config.Name, Part: uint32(config.Part), Gateway: config.Gateway},
 	}
 }
 
@@ -143,7 +145,10 @@ func (c *Consumer) Progress() Progress {
 func (c *Consumer) RelayCPU() time.Duration { return time.Duration(c.relayCPU.Load()) }
 
 // ReceivedBytes is all that the consumer has read from its sockets, over all its streams and processes.
-func (c *Consumer) ReceivedBytes() int64 { return c.received.Load() }
+func (c *Consumer) ReceivedBytes() int64 { return c.traffic.received.Load() }
+
+// CrossedBytes is all that it has read from other zones, or written to them.
+func (c *Consumer) CrossedBytes() int64 { return c.traffic.crossed.Load() }
 
 func (c *Consumer) update(change func(*Progress)) {
 	c.mu.Lock()
@@ -209,9 +214,9 @@ func (c *Consumer) read(ctx context.Context, s source) error {
 
 func (c *Consumer) open(ctx context.Context) (source, error) {
 	if c.config.Relay == nil {
-		return open(ctx, c.saved, &c.received)
+		return open(ctx, c.saved, &c.traffic)
 	}
-	return openRelay(ctx, c.saved, c.config.Relay(), c.config.Confinements, &c.received, func(cpu time.Duration) { c.relayCPU.Add(int64(cpu)) })
+	return openRelay(ctx, c.saved, c.config.Relay(), c.config.Confinements, &c.traffic, func(cpu time.Duration) { c.relayCPU.Add(int64(cpu)) })
 }
 
 func (c *Consumer) process(ctx context.Context, s source, a arrival) {

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,17 +31,17 @@ func init() { gob.Register(new(fairfeedv1.Value_Int)) }
 // The child is sent a target and then positions to acknowledge, as JSON. It
 // answers with relayed events, and at last with a status.
 type relay struct {
-	process  *proc.Process
-	acks     *json.Encoder
-	events   *gob.Decoder
-	pipes    []*os.File
-	unwatch  func() bool
-	received *atomic.Int64
+	process *proc.Process
+	acks    *json.Encoder
+	events  *gob.Decoder
+	pipes   []*os.File
+	unwatch func() bool
+	counts  *traffic
 	// spent is told the child's CPU time.
 	spent func(time.Duration)
 }
 
-func openRelay(ctx context.Context, t target, cmd *exec.Cmd, confinements []proc.Confinement, received *atomic.Int64, spent func(time.Duration)) (source, error) {
+func openRelay(ctx context.Context, t target, cmd *exec.Cmd, confinements []proc.Confinement, counts *traffic, spent func(time.Duration)) (source, error) {
 	childIn, in, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -57,7 +56,7 @@ func openRelay(ctx context.Context, t target, cmd *exec.Cmd, confinements []proc
 	if err := errors.Join(err, childIn.Close(), childOut.Close()); err != nil {
 		return nil, errors.Join(err, in.Close(), out.Close())
 	}
-	r := &relay{process: process, acks: json.NewEncoder(in), events: gob.NewDecoder(out), pipes: []*os.File{in, out}, received: received, spent: spent}
+	r := &relay{process: process, acks: json.NewEncoder(in), events: gob.NewDecoder(out), pipes: []*os.File{in, out}, counts: counts, spent: spent}
 	r.unwatch = context.AfterFunc(ctx, process.Kill)
 	if err := r.acks.Encode(t); err != nil {
 		r.close()
@@ -71,7 +70,8 @@ func (r *relay) next() (event, error) {
 	if err := r.events.Decode(&m); err != nil {
 		return event{}, fmt.Errorf("the consumer's process ended: %w", err)
 	}
-	r.received.Add(m.ReceivedBytes)
+	r.counts.received.Add(m.ReceivedBytes)
+	r.counts.crossed.Add(m.CrossedBytes)
 	return event{m.Event, m.changes, m.Keys}, status.Error(m.Code, m.Failure)
 }
 
@@ -100,8 +100,8 @@ func ServeRelay(ctx context.Context, in io.Reader, out io.Writer) error {
 }
 
 func forward(ctx context.Context, t target, acks *json.Decoder, out *gob.Encoder) error {
-	var received atomic.Int64
-	s, err := open(ctx, t, &received)
+	var counts traffic
+	s, err := open(ctx, t, &counts)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func forward(ctx context.Context, t target, acks *json.Decoder, out *gob.Encoder
 		if err != nil {
 			return err
 		}
-		m.ReceivedBytes = received.Swap(0)
+		m.ReceivedBytes, m.CrossedBytes = counts.received.Swap(0), counts.crossed.Swap(0)
 		if err := out.Encode(m.set(e)); err != nil {
 			return err
 		}
@@ -135,10 +135,10 @@ type relayed struct {
 	// Data is each change's key and value, and Numbers their lengths, its timestamp and its operation.
 	Data    []byte
 	Numbers []uint64
-	// ReceivedBytes is what the process has read from its sockets since the last event.
-	ReceivedBytes int64
-	Code          codes.Code
-	Failure       string
+	// ReceivedBytes and CrossedBytes are the process's traffic since the last event.
+	ReceivedBytes, CrossedBytes int64
+	Code                        codes.Code
+	Failure                     string
 }
 
 func (m *relayed) set(e event) *relayed {

@@ -3,7 +3,6 @@ package consumer
 import (
 	"context"
 	"iter"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -14,10 +13,10 @@ import (
 // target says what to read, and from where.
 type target struct {
 	// Pullers are tried in this order.
-	Pullers []string
-	Name    string
-	Part    uint32
-	Gateway bool
+	Pullers, Far []string
+	Name         string
+	Part         uint32
+	Gateway      bool
 	// Position and Watermark are the last that the consumer saved.
 	Position  []byte
 	Watermark uint64
@@ -41,12 +40,12 @@ type source interface {
 	close()
 }
 
-// open returns a source that adds the bytes that it reads from its sockets to received.
-func open(ctx context.Context, t target, received *atomic.Int64) (source, error) {
+// open returns a source that counts the bytes on its sockets.
+func open(ctx context.Context, t target, counts *traffic) (source, error) {
 	if t.Gateway {
-		return openGateway(ctx, t, metered(received))
+		return openGateway(ctx, t, metered(counts, t.Far))
 	}
-	return openDirect(ctx, t, metered(received))
+	return openDirect(ctx, t, metered(counts, t.Far))
 }
 
 // direct reads through the Go client.

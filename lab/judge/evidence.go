@@ -27,6 +27,8 @@ type Evidence struct {
 	ColdStartS              float64
 	// LabPeakRSSBytes adds up the peaks of the store's processes and of the consumers' own.
 	LabPeakRSSBytes int64
+	// Crossings is since time 0.
+	Crossings Crossings
 	// Invalid lists what went wrong with the lab itself.
 	Invalid []string
 }
@@ -42,6 +44,7 @@ func (e *Evidence) Add(other Evidence) {
 	e.StoreCPUS += other.StoreCPUS
 	e.ConsumerCPUS += other.ConsumerCPUS
 	e.LabPeakRSSBytes += other.LabPeakRSSBytes
+	e.Crossings = Crossings{e.Crossings.Store + other.Crossings.Store, e.Crossings.Peers + other.Crossings.Peers}
 	e.ColdStartS = max(e.ColdStartS, other.ColdStartS)
 	if other.Store != nil {
 		e.Store = other.Store
@@ -66,6 +69,8 @@ type Store struct {
 	// Planned and Computed count background changes between time 0 and duration_s.
 	Planned, Computed float64
 	TransactionRows   int64
+	// ChangeBytes adds up the keys and values of all changes since time 0, if the scenario measures zones.
+	ChangeBytes int64
 	// FollowedChanges counts, once each, the changes that any subscription followed.
 	FollowedChanges int64
 	// Outages are the times when a puller was out of reach for a reason outside the run.
@@ -149,11 +154,11 @@ type Trace struct {
 	Error   string
 	ErrorAt float64
 
-	// ReceivedBytes is all that it read from its sockets.
-	ReceivedBytes int64
-	Tally         check.Tally
-	Samples       []Sample
-	Statuses      []Status
+	// ReceivedBytes is all that it read from its sockets, and CrossedBytes what went between it and other zones since time 0.
+	ReceivedBytes, CrossedBytes int64
+	Tally                       check.Tally
+	Samples                     []Sample
+	Statuses                    []Status
 	// Latencies holds the row latency in each window that a check or figure needs.
 	Latencies  map[Window]Latency
 	ScanFloorS float64

@@ -61,6 +61,7 @@ func (j *judge) figures() map[string]float64 {
 	j.burdenFigures(f)
 	j.linkFigures(f)
 	j.coreFigures(f)
+	j.zoneFigures(f)
 	j.amplificationFigures(f)
 	j.messageFigures(f)
 	f["snapshot_repeats"] = float64(repeats)

@@ -46,6 +46,8 @@ var rules = map[string]func(*judge, scenario.Check) report.Check{
 	"drained":            (*judge).drained,
 	"puller_limits":      (*judge).pullerLimits,
 	"cold_start":         (*judge).coldStart,
+	"zone_crossings":     (*judge).zoneCrossings,
+	"page_crossings":     (*judge).pageCrossings,
 	"flat":               (*judge).flat,
 }
 

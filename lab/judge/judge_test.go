@@ -92,7 +92,7 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 	neverLive := func(e *Evidence) {
 		change(&e.Traces[1], Window{1, 35}, func(s *Sample) { s.Watermark, s.SnapshotRows = 0, min(s.SnapshotRows, 1) })
 	}
-	tested := map[string]bool{"spread": true} // it needs parts, and has a test of its own
+	tested := map[string]bool{"spread": true, "zone_crossings": true, "page_crossings": true} // They need parts or zones, and have tests of their own.
 	for check, damage := range map[string]func(*Evidence){
 		"safety":                          func(e *Evidence) { e.Traces[1].Tally.Violate("lost") },
 		"lag, subs: standing, under_s: 1": lagAt(Window{5, 5.45}),

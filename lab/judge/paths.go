@@ -71,7 +71,7 @@ func pathFull(p *Puller, direction int, far farEnd, period Window) bool {
 
 // endOfNode returns the hub for a node that has no link.
 func (j *judge) endOfNode(node int) farEnd {
-	end := farEnd{host: shaper.HubHost, proxied: len(j.during(nil, scenario.Partition, scenario.IsolatePuller)) > 0}
+	end := farEnd{host: shaper.HubHost, proxied: j.scenario.MeasuresZones() || len(j.during(nil, scenario.Partition, scenario.IsolatePuller)) > 0}
 	for _, m := range j.Machines {
 		if m.Nodes.Contains(node) && m.Host != "" {
 			end.host, end.link = m.Host, m.Link

@@ -42,6 +42,8 @@ type Network struct {
 	running sync.WaitGroup
 	// drags is a set of *dragged.
 	drags sync.Map
+	// carried has an *atomic.Int64 of bytes for each [2]Endpoint.
+	carried sync.Map
 
 	mu struct {
 		sync.Mutex
@@ -77,6 +79,15 @@ func (n *Network) Stall(cut Cut) (heal func()) {
 		close(n.mu.healed)
 		n.mu.healed = make(chan struct{})
 	}
+}
+
+// Carried returns the bytes that have passed so far from one endpoint to another.
+func (n *Network) Carried() map[[2]Endpoint]int64 {
+	carried := map[[2]Endpoint]int64{}
+	for ends, bytes := range n.carried.Range {
+		carried[ends.([2]Endpoint)] = bytes.(*atomic.Int64).Load()
+	}
+	return carried
 }
 
 // Forward relays the connections of listener, which it takes over, to the
@@ -156,11 +167,13 @@ func (r *nodeReader) Read(p []byte) (int, error) {
 // pump copies one direction. The end of the connection waits behind a cut too.
 func (n *Network) pump(ctx context.Context, src io.Reader, dst net.Conn, from, to Endpoint) {
 	buffer := make([]byte, 64<<10)
+	carried, _ := n.carried.LoadOrStore([2]Endpoint{from, to}, new(atomic.Int64))
 	for {
 		size, readErr := src.Read(buffer)
 		if n.drag(ctx, from, to, size); !n.await(ctx, from, to) || readErr != nil {
 			return
 		}
+		carried.(*atomic.Int64).Add(int64(size))
 		if _, err := dst.Write(buffer[:size]); err != nil {
 			n.await(ctx, to, from)
 			return

@@ -65,6 +65,7 @@ func (r *consumerRole) start(ctx context.Context) (err error) {
 		r.stopReading()
 		_ = r.api.Close()
 	})
+	r.workload.Tables() // The lab builds them at their first use, which must not count in the cold start.
 	began := time.Now()
 	creating, ctx := errgroup.WithContext(ctx)
 	creating.SetLimit(callsAtOnce)
@@ -167,6 +168,11 @@ func (r *consumerRole) consumerFault(e scenario.Event, c *reader) (do, undo func
 
 // observe samples until every consumer has drained or the time for that is up.
 func (r *consumerRole) observe(ctx context.Context) {
+	for _, c := range r.readers() {
+		if c.trace.Standing {
+			c.crossedBefore = c.consumer.CrossedBytes()
+		}
+	}
 	var side sync.WaitGroup
 	sideCtx, stop := context.WithCancel(ctx)
 	side.Go(func() { clock.Every(sideCtx, time.Second, func() { r.pollStatuses(sideCtx) }) })

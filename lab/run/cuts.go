@@ -45,6 +45,9 @@ func (m *machine) refuseUnsupported() error {
 	}
 	// A proxy tells a puller's callers apart by their processes, or else by their hosts.
 	callersUnclear := m.Role == Puller && m.Of > 1 && (m.Of < m.scenario.MaxPullers() || isLoopback(m.Host))
+	if callersUnclear && m.scenario.MeasuresZones() {
+		return errors.New("counting bytes by zone needs all pullers on one machine, or each on its own")
+	}
 	for _, e := range m.events {
 		if m.BareReader && slices.Contains(shakesStore, e.Do) {
 			return fmt.Errorf("the bare reader measures a steady store, but the timeline has %s", e.Do)
@@ -74,10 +77,9 @@ func (m *machine) everCut(server proxy.Endpoint, clients ...proxy.Endpoint) bool
 	})
 }
 
-// expose returns where a server that is reached at address should listen. If
-// the timeline cuts it off from any of its clients, a proxy takes the address.
+// expose returns where a server that is reached at address should listen. If it needs a proxy, that takes the address.
 func (m *machine) expose(address string, server proxy.Endpoint, caller func(net.Conn) proxy.Endpoint, clients ...proxy.Endpoint) (string, error) {
-	if !m.everCut(server, clients...) {
+	if !m.proxied(server, clients...) {
 		return listenAddress(address), vacant(address)
 	}
 	behind, err := m.ports.free(loopback)
@@ -91,7 +93,7 @@ func (m *machine) expose(address string, server proxy.Endpoint, caller func(net.
 func (m *machine) exposeBehind(l *link, address string, server proxy.Endpoint, caller func(net.Conn) proxy.Endpoint, clients ...proxy.Endpoint) (store.Endpoint, error) {
 	_, port, _ := net.SplitHostPort(address)
 	direct := net.JoinHostPort(l.Host, port)
-	if !m.everCut(server, clients...) {
+	if !m.proxied(server, clients...) {
 		return store.Endpoint{Listen: listenAddress(direct), Advertise: direct}, nil
 	}
 	return store.Endpoint{Listen: listenAddress(direct), Advertise: address}, m.forward(address, direct, server, caller)

@@ -69,7 +69,7 @@ func (r *pullerRole) putBehindLink(p *puller, server proxy.Endpoint, clients []p
 	}
 	r.machineAt[p.link.Host] = server.Index
 	p.direct = net.JoinHostPort(p.link.Host, strconv.Itoa(firstPullerPort))
-	if !r.everCut(server, clients...) {
+	if !r.proxied(server, clients...) {
 		p.address = p.direct
 		return listenAddress(p.direct), nil
 	}

@@ -165,30 +165,42 @@ func (r *placementRole) finish(ctx context.Context, evidence *judge.Evidence) er
 		return fmt.Errorf("reading the store's record: %w", err)
 	}
 	from, to := account.Zero, r.timestamp(r.scenario.Duration)
-	account.Planned, account.Computed = r.workload.Planned(from, to), float64(countBackground(r.workload, from, to))
+	changes, bytes := countBackground(r.workload, from, to, r.scenario.MeasuresZones())
+	account.Planned, account.Computed, account.ChangeBytes = r.workload.Planned(from, to), float64(changes), bytes
 	for _, run := range r.workload.Runs() {
 		if run.Commits() {
 			account.TransactionRows += run.Keys
+			for i := int64(0); i < run.Keys && r.scenario.MeasuresZones(); i++ {
+				history := run.History(i)
+				account.ChangeBytes += int64(len(history.AppendKey(nil)) + history.Value(run.Writes()).Size)
+			}
 		}
 	}
 	return nil
 }
 
-// countBackground counts the background changes in (from, to], on every core.
-func countBackground(w *workload.Workload, from, to uint64) int64 {
-	var total atomic.Int64
+// countBackground counts the background changes in (from, to], on every core. Their keys and values take longer to add up.
+func countBackground(w *workload.Workload, from, to uint64, withBytes bool) (changes, bytes int64) {
 	var counting sync.WaitGroup
 	shares := workload.Row(runtime.GOMAXPROCS(0))
 	for share := range shares {
 		counting.Go(func() {
-			var n int64
+			var n, size int64
+			var key []byte
 			for row := w.Rows() * share / shares; row < w.Rows()*(share+1)/shares; row++ {
 				history := w.History(row)
-				n += history.At(to) - history.At(from)
+				first, last := history.At(from), history.At(to)
+				if n += last - first; !withBytes || last == first {
+					continue
+				}
+				for key = history.AppendKey(key[:0]); last > first; last-- {
+					size += int64(len(key) + history.Value(last).Size)
+				}
 			}
-			total.Add(n)
+			atomic.AddInt64(&changes, n)
+			atomic.AddInt64(&bytes, size)
 		})
 	}
 	counting.Wait()
-	return total.Load()
+	return changes, bytes
 }

@@ -34,6 +34,8 @@ type reader struct {
 	latencies *latencies
 
 	wentLive bool
+	// crossedBefore is its bytes that had crossed zones by time 0.
+	crossedBefore int64
 	// percentScanned is the product's own word, for showing progress.
 	percentScanned float64
 	// deleted is also set when a change takes its part away, and down while the timeline has it killed.
@@ -90,7 +92,7 @@ func (r *consumerRole) conclude(ctx context.Context, s *subscription, c *reader,
 		c.checker.Violate("%s", violation)
 	}
 	c.checker.Finish(record)
-	t.StartTS, t.ReceivedBytes = c.startTS, c.receivedBytes()
+	t.StartTS, t.ReceivedBytes, t.CrossedBytes = c.startTS, c.receivedBytes(), c.consumer.CrossedBytes()-c.crossedBefore
 	t.Tally, t.Latencies = c.checker.Tally, c.latencies.summary()
 	if err := r.addStoreLag(ctx, t); err != nil || !t.Snapshot {
 		return err

@@ -149,6 +149,7 @@ func (m *machine) play(ctx context.Context) (evidence judge.Evidence, err error)
 		return evidence, fmt.Errorf("waiting for the standing subscriptions to go live: %w", err)
 	}
 
+	crossedBefore := m.crossings(judge.Crossings{})
 	timeline, stop := context.WithCancel(ctx)
 	var playing sync.WaitGroup
 	for _, e := range m.events {
@@ -171,7 +172,7 @@ func (m *machine) play(ctx context.Context) (evidence judge.Evidence, err error)
 	if err != nil {
 		return evidence, fmt.Errorf("taking back the pullers' cores: %w", err)
 	}
-	evidence.Cores = []judge.Cores{cores}
+	evidence.Cores, evidence.Crossings = []judge.Cores{cores}, m.crossings(crossedBefore)
 
 	for _, name := range roles {
 		if err := all[name].finish(ctx, &evidence); err != nil {
@@ -184,6 +185,11 @@ func (m *machine) play(ctx context.Context) (evidence judge.Evidence, err error)
 	commits, err := m.store.Commits(ctx, 0)
 	if err != nil {
 		return evidence, fmt.Errorf("reading the clients' commits: %w", err)
+	}
+	for _, c := range commits {
+		if c.CommitTS > m.workload.Zero() {
+			evidence.Store.ChangeBytes += int64(len(c.Key) + len(c.Value))
+		}
 	}
 	evidence.Store.FollowedChanges = newFollowed(m.workload.Zero(), evidence.Traces).countChanges(m.workload, commits)
 	return evidence, nil

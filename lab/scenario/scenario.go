@@ -190,5 +190,7 @@ var checkFields = map[string]fields{
 	"drained":            {"", "subs"},
 	"puller_limits":      {"", ""},
 	"cold_start":         {"under_s", ""},
+	"zone_crossings":     {"under", ""},
+	"page_crossings":     {"max_share", "window_s"},
 	"flat":               {"under", "window_s"},
 }

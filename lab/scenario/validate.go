@@ -76,6 +76,7 @@ func (s *Scenario) validate() error {
 		}
 	}
 	v.machines()
+	v.crossings()
 	for _, e := range s.Timeline {
 		v.event(e)
 	}

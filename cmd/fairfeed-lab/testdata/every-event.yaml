@@ -1,4 +1,4 @@
-# Every event but random_faults, and every check, once each on a tiny store.
+# Most events and checks, once each on a tiny store. Those of links, slow machines and zones have tests of their own.
 name: every-event
 seed: 1
 duration_s: 20
