@@ -24,15 +24,22 @@ func (m *machine) selectionOf(member scenario.Member) (s selection) {
 	if !member.ByName {
 		return selection{keys: m.keyRanges(member.Ranges)}
 	}
+	tables := m.workload.Tables()
+	firstFrom := func(position float64) int {
+		return sort.Search(len(tables), func(i int) bool { return scenario.BeginsFrom(tables[i].Schemas[0].Physicals[0].Range, position) })
+	}
+	for _, r := range member.Ranges {
+		s.tables = append(s.tables, tables[firstFrom(r[0]):firstFrom(r[1])]...)
+	}
+	var physicals []*workload.Physical
+	for _, t := range s.tables {
+		for _, schema := range t.Schemas {
+			physicals = append(physicals, schema.Physicals...)
+		}
+	}
+	slices.SortFunc(physicals, func(a, b *workload.Physical) int { return cmp.Compare(a.Lo, b.Lo) })
 	var last *workload.Physical
-	for _, p := range m.workload.Physicals() {
-		first := p.Table.Schemas[0].Physicals[0]
-		if !member.Picks(first.Range[0]) {
-			continue
-		}
-		if p == first {
-			s.tables = append(s.tables, p.Table)
-		}
+	for _, p := range slices.Compact(physicals) {
 		// Neighbours share a range, so that no work for a row or a stream grows with the number of tables.
 		// The keys between them are no rows, and the checker refuses those wherever they lie.
 		if last == nil || last.Hi != p.Lo {

@@ -223,11 +223,8 @@ func (v *validator) tableKeys() {
 
 const positionRounding = 1e-6
 
-// Picks reports whether a subscription by name follows the table that begins at a position.
-func (m Member) Picks(position float64) bool {
-	position += positionRounding
-	return slices.ContainsFunc(m.Ranges, func(r Range) bool { return r[0] <= position && position < r[1] })
-}
+// BeginsFrom reports whether a table begins at or after a position. A subscription by name follows those that begin in its ranges.
+func BeginsFrom(table Range, position float64) bool { return table[0]+positionRounding >= position }
 
 func (m Member) picksAny(t Table) bool {
 	return slices.ContainsFunc(m.Ranges, func(r Range) bool {
