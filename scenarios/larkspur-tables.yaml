@@ -1,5 +1,9 @@
 # The main job as 500 of TiDB's tables, followed by name, at TiKV's resolved interval.
 # In the middle of the scan a column is added, a table truncated and a partition added.
+#
+# The store resolves once a second, so no lag p99 is under 1 s. The scan's floor is 450,000 x 80 ms / 360 slots = 100 s.
+# A row need not wait for that: it takes 8 ms in a node's batch, 20 ms in a puller's block, and a round trip to
+# learn that its definition still holds.
 name: larkspur-tables
 seed: 1
 duration_s: 170
@@ -59,3 +63,6 @@ pass:
   - {check: puller_limits, basis: derived}
   - {check: lag, subs: standing, window_s: [10, 130], stat: p99, under_s: 1.5, basis: goal}
   - {check: go_live_ratio, subs: [analyst], under: 1.2, basis: goal}
+  - {check: go_live_ratio, subs: [analyst], under: 1.1, basis: goal}
+  - {check: row_latency, subs: standing, under_s: 0.15, basis: goal}
+  - {check: row_latency, subs: standing, under_s: 0.06, basis: goal}
