@@ -152,8 +152,8 @@ func TestSlowMachines(t *testing.T) {
 
 func TestBytesThatCrossZonesAreCounted(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "zones.json")
-	lab(t, 0, "run", "testdata/tiny.yaml", "--report", path, "--only", "safety,drained", "--set", "store.zones=2",
-		"--set", "pullers={count: 2, zones: 2}", "--set", "writes.0.changes_per_s=2000")
+	lab(t, 0, "run", "testdata/tiny.yaml", "--report", path, "--only", "safety,drained", "--set", "store.zones=3", "--set", "store.nodes=3",
+		"--set", "pullers={count: 3, zones: 3}", "--set", "writes.0.changes_per_s=2000")
 	var r report.Report
 	if err := json.Unmarshal(must(os.ReadFile(path)), &r); err != nil {
 		t.Fatal(err)
