@@ -224,7 +224,10 @@ func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 func (p *Puller) assemble(now uint64) {
 	config := &p.config
 	disk := scratch.Open(config.DataDir, config.DiskLimit/64*63) // the file system's own records take some
-	p.slots = slots.New(slots.Config{Self: config.Advertise, Cap: config.ScanCap, Dial: p.peers.Conn, Probe: p.store.Probe, Logger: config.Logger, Metrics: config.Metrics})
+	p.slots = slots.New(slots.Config{
+		Self: config.Advertise, Cap: config.ScanCap, Dial: p.peers.Conn, Probe: p.store.Probe, ReadThreads: p.store.ReadThreads,
+		Logger: config.Logger, Metrics: config.Metrics,
+	})
 	p.log = changelog.New(changelog.Config{
 		Disk: disk, MemoryBytes: min(p.bufferShare(logShare), maxLogMemoryBytes), Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -264,7 +267,8 @@ func (p *Puller) assemble(now uint64) {
 	p.consumers = consumers{p.legs, p.catalog, leases}
 	p.gateway = newGateway(p, admin.New(admin.Config{
 		Sinks: adminSinks{p.sinks}, AwaitHeard: leases.AwaitHeard, CheckStreams: p.checkStreamsFit, Tables: p.tables, FirstRow: p.backfill.FirstRow,
-		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: config.ScanCap, Logger: config.Logger, Metrics: config.Metrics,
+		Catalog: p.catalog, Store: p.store, Member: p.member, Peers: p.peers, ScanCap: config.ScanCap, PageCap: p.slots.PageCap,
+		Logger: config.Logger, Metrics: config.Metrics,
 	}))
 
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -19,6 +19,9 @@ const MaxLookup = 2048
 // requestSource labels our reads in the store's metrics, in the form ORIGIN_TYPE that it expects.
 const requestSource = "external_fairfeed"
 
+// pageSource ends in a type of task, to which TiKV applies an operator's limit for background work.
+const pageSource = requestSource + "_background"
+
 // Route says where a shard was last known to be led. It may be stale.
 type Route struct {
 	Range keys.Range

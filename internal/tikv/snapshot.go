@@ -46,6 +46,7 @@ func (s *Store) ReadPage(ctx context.Context, r PageRequest) (Page, error) {
 	}
 	request.Context.ResolvedLocks, request.Context.CommittedLocks = r.Bypass.later, r.Bypass.committed
 	s.giveWayToTransactions(request.Context)
+	request.Context.RequestSource = pageSource
 	if r.Route.RoundedEnd && r.Span.End == r.Route.Range.End { // A node refuses an end past the shard's.
 		switch last, isStorable := keyBefore(r.Span.End); {
 		case !tidbKeys.Contains(last) || last < r.Span.Start:

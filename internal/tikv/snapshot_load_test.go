@@ -27,7 +27,7 @@ func TestPagesGiveWayToTheDatabasesOwnReads(t *testing.T) {
 		}
 		got := <-asked
 		if got.Priority != kvrpcpb.CommandPri_Low || !got.NotFillCache || got.BusyThresholdMs == 0 ||
-			got.RequestSource != "external_fairfeed" || got.GetResourceControlContext().GetResourceGroupName() != group {
+			got.RequestSource != "external_fairfeed_background" || got.GetResourceControlContext().GetResourceGroupName() != group {
 			t.Errorf("with resource group %q the node was asked %v", group, got)
 		}
 	}

@@ -92,6 +92,20 @@ func (t *Locks) Drop(s *Shard) {
 	}
 }
 
+// DropPassed forgets the locks that came before ts, which the shard is resolved past, and reports whether there were any.
+// Their rollbacks were silent. If one commits after all, that is a commit with no prewrite.
+func (t *Locks) DropPassed(s *Shard, ts uint64) (dropped bool) {
+	for l := s.locks; l != nil; {
+		next := l.next
+		if l.seenTS < ts {
+			t.remove(s, l)
+			dropped = true
+		}
+		l = next
+	}
+	return dropped
+}
+
 func (t *Locks) link(s *Shard, id lockID) *lock {
 	var l *lock
 	if last := len(t.finished) - 1; last >= 0 {

@@ -7,7 +7,9 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/capture/assembly"
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -25,6 +27,7 @@ func (n *node) apply(batch *tikv.Batch) error {
 	}
 	if n.transit.commitTS > commitTS {
 		n.drain.reached(n.transit.commitTS, n.feed.estimatedNow())
+		n.limitBacklogLocked(max(n.transit.commitTS, n.pulse.highTS))
 	}
 	if len(batch.Resolved.Shards) > 0 {
 		n.resolvedLocked(&batch.Resolved)
@@ -248,7 +251,7 @@ func (n *node) raiseLocked(s *shard, ts uint64) {
 		return
 	}
 	s.resolved = ts
-	if s.rows.Forget(ts) {
+	if dropped := n.locks.DropPassed(&s.rows, tso.Add(ts, -locks.Lifetime)); s.rows.Forget(ts) || dropped {
 		n.recountLocked(s)
 	}
 }

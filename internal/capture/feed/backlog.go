@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// maxBacklogBytes is how much a node may have to keep for this puller's stream. All the feeds of a TiKV share
-	// 512 MiB, and once that is used up it ends every client's registrations. A shard has at most two pullers,
-	// so this leaves a quarter to other clients even if both are slow.
-	maxBacklogBytes = 192 << 20
+	// maxBacklogBytes is how much a node may have to keep for all pullers' streams together. All the feeds of a TiKV share
+	// 512 MiB, and once that is used up it ends every client's registrations. The rest is for other clients and for locks.
+	maxBacklogBytes = 320 << 20
+	// No one puller may have more than maxOwnBacklogBytes of that, so that a second has room when it comes.
+	maxOwnBacklogBytes = 192 << 20
 	// rowFramingBytes is about what a row takes in the node's queue beside its key and values.
 	rowFramingBytes = 32
 )
@@ -28,22 +29,60 @@ type backlog struct {
 	// rates is the bytes for each second of the store's time, in the latest periods. The lowest
 	// counts, since one large transaction says nothing about what has been queued behind it.
 	rates [3]float64
+	// reachedTS is how far the stream has come.
+	reachedTS uint64
+	// perShard is the last rate that was measured, over the shards registered then. It outlasts the stream: a slow
+	// puller takes many times three seconds to measure its next, and the node would queue its changes all the while.
+	perShard float64
+	periods  int
 }
 
-// reached notes that the stream has brought all that the node had produced at ts, and estimates the rest as of now.
-func (b *backlog) reached(ts, now uint64) (queuedBytes float64) {
-	if period := tso.Sub(ts, b.sinceTS); period >= time.Second {
-		copy(b.rates[1:], b.rates[:])
-		b.rates[0] = float64(b.bytes) / period.Seconds()
-		b.bytes, b.sinceTS = 0, ts
+// reached notes that the stream has brought all that the node had produced at ts, with so many shards registered.
+func (b *backlog) reached(ts uint64, shards int) {
+	b.reachedTS = max(b.reachedTS, ts)
+	period := tso.Sub(b.reachedTS, b.sinceTS)
+	if period < time.Second {
+		return
 	}
-	return slices.Min(b.rates[:]) * tso.Sub(now, ts).Seconds()
+	copy(b.rates[1:], b.rates[:])
+	b.rates[0] = float64(b.bytes) / period.Seconds()
+	b.bytes, b.sinceTS = 0, b.reachedTS
+	if b.periods++; b.measured() {
+		b.perShard = slices.Min(b.rates[:]) / float64(max(shards, 1))
+	}
+}
+
+// measured reports whether all of the rates are this stream's own. Its first period has no beginning.
+func (b *backlog) measured() bool { return b.periods > len(b.rates) }
+
+// rate returns the bytes that the node produces each second for so many shards.
+func (b *backlog) rate(shards int) float64 {
+	if b.measured() {
+		return slices.Min(b.rates[:])
+	}
+	return b.perShard * float64(shards)
 }
 
 // limitBacklogLocked ends a stream that has reached only ts, if that is so far behind as to endanger the node's
 // other clients. The node then drops what it had queued, and its catch-ups bring that at this puller's own pace.
 func (n *node) limitBacklogLocked(ts uint64) {
-	if reasonToEnd(queuedAtNode{n.backlog.reached(ts, n.feed.Now())}) == endBacklog {
+	n.backlog.reached(ts, n.shards.count())
+	rate := n.backlog.rate(n.shards.count())
+	queued := queuedAtNode{bytes: rate * tso.Sub(n.feed.Now(), n.backlog.reachedTS).Seconds(), share: n.feed.slots.FeedShare(n.id, rate)}
+	if reasonToEnd(queued) == endBacklog {
 		n.cancel(errBacklog)
 	}
+}
+
+// shareRates tells the other pullers what each node produces for this one.
+func (f *Feed) shareRates() {
+	rates := make(map[uint64]uint64)
+	for _, n := range f.allNodes() {
+		n.mu.Lock()
+		if n.shards.count() > 0 {
+			rates[n.id] = uint64(n.backlog.rate(n.shards.count()))
+		}
+		n.mu.Unlock()
+	}
+	f.slots.SetFeedRates(rates)
 }

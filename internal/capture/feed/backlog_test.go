@@ -17,7 +17,7 @@ func TestStreamIsEndedBeforeItsBacklogHarmsTheNodesOtherClients(t *testing.T) {
 		// In each of its seconds the node writes so many MiB, and the puller takes readIn to read them.
 		mibAt  func(second int) int
 		readIn time.Duration
-		// wantEndAt is the second at which the node holds over maxBacklogBytes, or 0.
+		// wantEndAt is the second at which the node holds over maxOwnBacklogBytes, or 0.
 		wantEndAt int
 	}{
 		"a puller that keeps up":        {func(int) int { return 4 }, time.Second, 0},
@@ -49,4 +49,21 @@ func TestStreamIsEndedBeforeItsBacklogHarmsTheNodesOtherClients(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A slow puller takes long to read the three seconds by which it measures a stream's rate.
+func TestANewStreamIsJudgedByTheRateOfTheLast(t *testing.T) {
+	var b backlog
+	for second := range 5 {
+		b.bytes += 1000
+		b.reached(tso.Add(100, time.Duration(second)*time.Second), 10)
+	}
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		r.nodes[1].backlog = b
+		r.crash(1)
+		if rate := r.nodes[1].backlog.rate(5); rate != 500 {
+			r.t.Errorf("half of the shards are taken to bring %v bytes a second", rate)
+		}
+	})
 }

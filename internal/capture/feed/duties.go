@@ -1,6 +1,13 @@
 package feed
 
-import "github.com/fairfeed/fairfeed/internal/model/keys"
+import (
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// inheritFor is long enough to look up the shards of a puller that has failed.
+const inheritFor = 30 * time.Second
 
 // duties is what the layout asks of this puller. It never changes.
 type duties struct {
@@ -8,6 +15,9 @@ type duties struct {
 	unread keys.Set
 	// awaited is the keys that are being handed over to this one.
 	awaited keys.Set
+	// inherited is the keys that came from another puller with no hand-over, up to inheritFor before inheritedUntil.
+	inherited      keys.Set
+	inheritedUntil time.Time
 }
 
 // SetDuties says which keys this puller owns, and which it is to take over. Until the first call it owns all.
@@ -19,7 +29,14 @@ func (f *Feed) SetDuties(owned, awaited keys.Set) {
 }
 
 func (f *Feed) setDutiesLocked(next duties) (changed keys.Set) {
-	old := f.duties.Swap(&next)
+	old, now := f.duties.Load(), time.Now()
+	if now.Before(old.inheritedUntil) {
+		next.inherited, next.inheritedUntil = old.inherited, old.inheritedUntil
+	}
+	if gained := old.unread.Subtract(next.unread).Subtract(old.awaited); len(gained) > 0 {
+		next.inherited, next.inheritedUntil = next.inherited.Union(gained), now.Add(inheritFor)
+	}
+	f.duties.Store(&next)
 	return inOnlyOne(old.unread, next.unread).Union(inOnlyOne(old.awaited, next.awaited))
 }
 

@@ -74,3 +74,34 @@ func TestAReaderThatComesAsAStaleCopyBeginsAfreshHearsOfTheGap(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyRegistrationsThatNoFailureHasCausedArePaced(t *testing.T) {
+	all := keys.Set{keys.Everything}
+	for name, c := range map[string]struct {
+		owned, awaited keys.Set
+		later          time.Duration
+		paced          bool
+	}{
+		"a start":                       {owned: all, paced: true},
+		"a hand-over":                   {awaited: all, paced: true},
+		"a takeover":                    {},
+		"a start long after a takeover": {later: 2 * inheritFor, paced: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, plentyOfMemory, func(r *rig) {
+				r.SetDuties(c.owned, c.awaited)
+				r.SetDuties(all, nil)
+				r.pass(c.later)
+				var routes []tikv.Route
+				for i := range uint64(600) {
+					routes = append(routes, route(i+1, 1, 1, fmt.Sprintf("a%03d", i), fmt.Sprintf("a%03d", i+1)))
+				}
+				r.start(routes...)
+				r.initializeAll()
+				if queued := r.Count(all).Queued; queued > 0 != c.paced {
+					r.t.Errorf("%d registrations wait", queued)
+				}
+			})
+		})
+	}
+}

@@ -24,11 +24,13 @@ const (
 	endMissedRound
 	endHeldByTransaction
 	endHeldByGroup
+	endStaleLock
 )
 
 // What the feed observes, for reasonToEnd. A shard is barred while it may not be registered again: see barredFor.
 type (
-	queuedAtNode struct{ bytes float64 }
+	// queuedAtNode has this puller's share of what all may have queued.
+	queuedAtNode struct{ bytes, share float64 }
 	nodeSilence  struct {
 		unresolvedTicks, patience int
 		up                        bool
@@ -57,13 +59,15 @@ type (
 		// heldUpTicks is how long only other shards of its group have held it.
 		heldUpTicks, roundTicks int
 	}
+	// lockless is a shard in which a scan has found no lock that is old enough to hold it.
+	lockless struct{ stillHeld, roundSince bool }
 )
 
 // reasonToEnd holds every rule by which the feed ends registrations. It takes no lock and reads no clock.
-func reasonToEnd[T queuedAtNode | nodeSilence | departure | growingCatchUp | quietCatchUpFor | unheardShard | passedShard | heldShard](observed T) ending {
+func reasonToEnd[T queuedAtNode | nodeSilence | departure | growingCatchUp | quietCatchUpFor | unheardShard | passedShard | heldShard | lockless](observed T) ending {
 	switch o := any(observed).(type) {
 	case queuedAtNode:
-		return endBacklog.when(o.bytes > maxBacklogBytes)
+		return endBacklog.when(o.bytes > min(o.share*maxBacklogBytes, maxOwnBacklogBytes))
 	case nodeSilence:
 		if o.unresolvedTicks > max(unresolvedTicks, o.patience) {
 			return endUnresolved
@@ -80,6 +84,8 @@ func reasonToEnd[T queuedAtNode | nodeSilence | departure | growingCatchUp | qui
 	case passedShard:
 		// A shard that could not advance by it is left alone, or it would be registered again before every round.
 		return endMissedRound.when(o.gainTS > o.worthTS && !o.barred)
+	case lockless:
+		return endStaleLock.when(o.stillHeld && o.roundSince)
 	case heldShard:
 		switch {
 		case o.lockAge >= regroupAfter:

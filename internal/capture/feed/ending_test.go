@@ -10,8 +10,10 @@ import (
 func TestWhenTheFeedEndsARegistration(t *testing.T) {
 	const liveLock = locks.Lifetime + time.Second
 	for name, c := range map[string]struct{ got, want ending }{
-		"a backlog at the limit":        {reasonToEnd(queuedAtNode{192 << 20}), keep},
-		"a backlog past it":             {reasonToEnd(queuedAtNode{193 << 20}), endBacklog},
+		"a backlog at the limit":        {reasonToEnd(queuedAtNode{192 << 20, 1}), keep},
+		"a backlog past it":             {reasonToEnd(queuedAtNode{193 << 20, 1}), endBacklog},
+		"a backlog at its share":        {reasonToEnd(queuedAtNode{80 << 20, 0.25}), keep},
+		"a backlog past its share":      {reasonToEnd(queuedAtNode{81 << 20, 0.25}), endBacklog},
 		"a brief silence":               {reasonToEnd(nodeSilence{50, 50, true}), keep},
 		"a longer one":                  {reasonToEnd(nodeSilence{51, 50, true}), endToTestNode},
 		"a node that is being tested":   {reasonToEnd(nodeSilence{200, 50, false}), keep},

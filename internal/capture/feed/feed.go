@@ -156,12 +156,12 @@ func New(config Config) *Feed {
 		pollMemory: budget.New(config.MemoryBytes / 4), lost: config.Lost, suspects: make(map[tikv.Route]bool), wakeDetector: wait.NewSignal(),
 		onNodeLost: config.OnNodeLost, logger: config.Logger, metrics: newMetrics(config.Metrics),
 		wakeRouter: wait.NewSignal(), wakeChecker: wait.NewSignal(),
-		resolver: locks.NewResolver(locks.Config{Store: config.Store, Slots: config.Slots, Owner: heldShards, Logger: config.Logger}),
-		table:    keyspace.New(&shard{resolved: never, route: tikv.Route{Range: keys.Everything}}),
-		nodes:    make(map[uint64]*node),
-		backoff:  retryBackoff,
-		watches:  make(map[*Watch]struct{}),
+		table:   keyspace.New(&shard{resolved: never, route: tikv.Route{Range: keys.Everything}}),
+		nodes:   make(map[uint64]*node),
+		backoff: retryBackoff,
+		watches: make(map[*Watch]struct{}),
 	}
+	f.resolver = locks.NewResolver(locks.Config{Store: config.Store, Slots: config.Slots, Owner: heldShards, NoLocks: f.noteNoLocks, Logger: config.Logger})
 	f.life, f.stop = context.WithCancel(context.Background())
 	f.output.drained.L, f.output.slices = &f.mu, []keys.Range{keys.Everything}
 	f.backoff.Random = rand.New(rand.NewPCG(config.Now, 0))

@@ -71,6 +71,7 @@ type node struct {
 	// unverified lists the shards whose catch-ups await a check of the safepoint; some may have moved on.
 	unverified []*shard
 	unlisted   []unlistedShard
+	staleLocks staleLocks
 	// Polls do not use the stream, and a node may have only those.
 	longestRegistration, longestPoll longestCatchUp
 	// commits counts the logged changes, so that one in changesPerSample is sampled for load.
@@ -239,5 +240,5 @@ func (n *node) markDown(cause error) {
 		n.unparkLocked(len(n.parked))
 	}
 	clear(n.retired)
-	n.conn, n.outbox, n.pulse, n.backlog, n.drain = nil, nil, newPulse(), backlog{}, drain{}
+	n.conn, n.outbox, n.pulse, n.backlog, n.drain = nil, nil, newPulse(), backlog{perShard: n.backlog.perShard}, drain{}
 }

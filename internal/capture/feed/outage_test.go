@@ -130,7 +130,9 @@ func withSilentNode(t *testing.T, shards int, test func(*silentNode)) {
 			r.routerTurn(tikv.MaxLookup)
 		}
 		n := &silentNode{rig: r}
-		n.registered(1)
+		for left := shards - n.registered(1); left > 0; left -= n.registered(1) {
+			r.pass(tickInterval) // First registrations are paced.
+		}
 		r.nodes[1].markUp(idleStream{}, func(err error) { n.cause = err })
 		n.ticks(r.nodes[1].pulse.patience() + 5)
 		if nodes := r.Nodes("self"); n.cause != nil || len(nodes[0].UnreachableFrom) == 0 {

@@ -118,7 +118,7 @@ func (n *node) pollPeriodLocked() time.Duration {
 // restLocked schedules the next poll of s.
 func (n *node) restLocked(s *shard, request poll.Request, result poll.Result) {
 	f, a, period := n.feed, s.attempt, n.pollPeriodLocked()
-	next := attempt{hinted: true, pollUntil: a.pollUntil, polledAhead: result.Ahead, parallel: request.Parallel}
+	next := attempt{hinted: true, pollUntil: a.pollUntil, staleLock: a.staleLock, polledAhead: result.Ahead, parallel: request.Parallel}
 	switch {
 	case max(result.To, request.From) < request.Goal:
 		isOld := func(ts uint64) bool { return tso.Sub(request.Goal, ts) >= locks.Lifetime || f.agedUnseen(ts) }

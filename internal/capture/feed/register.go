@@ -35,7 +35,7 @@ func (f *Feed) enqueueLocked(s *shard) {
 	if a.cause != missedARound { // which is no new error
 		s.flapping = s.recovered && tso.Sub(f.Now(), s.liveAt) < flapWindow
 	}
-	task := slots.Task{Node: s.route.Node, Since: a.began}
+	task := slots.Task{Node: s.route.Node, Since: a.began, Wakes: f.wakes(s)}
 	task.Class, task.Due = f.urgency(s)
 	switch {
 	case a.long:

@@ -92,6 +92,8 @@ type attempt struct {
 	// Until pollUntil it is polled rather than registered. stopPoll ends the poll that is under way.
 	pollUntil time.Time
 	stopPoll  context.CancelFunc
+	// staleLock says that it is polled because its node counts a lock that is gone.
+	staleLock bool
 	// idlePolls stretches the time between polls. It is 0 after a change, and rises with each catch-up that finds none.
 	idlePolls int
 	// polledAhead is what polls have logged beyond a lock.

@@ -109,6 +109,9 @@ func (f *Feed) waitingForLocked(s *shard) string {
 		if s.attempt.cause == heldByTransaction {
 			return fmt.Sprintf("a transaction, open for at least %s", tso.Sub(f.Now(), s.checkpoint()).Round(time.Second))
 		}
+		if s.attempt.staleLock {
+			return "its next poll: " + heldByStaleLock + " (" + staleLockRemedy + ")"
+		}
 		return `its next poll: the store's feed does not carry the writes of a shard with keys that begin with "r"`
 	case catchingUp:
 		what = "its catch-up scan"

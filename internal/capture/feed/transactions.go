@@ -29,8 +29,6 @@ const (
 	// A new registration joins a transaction's group if that is namedAfter old. It starts the five seconds if its catch-up finds
 	// a lock that is behindLockAfter old. The second age is higher, or a shard could be put in sharedGroup and then be barred from leaving.
 	namedAfter, behindLockAfter = regroupAfter / 4, 3 * regroupAfter / 4
-	// hiddenLockAfter is how far a shard with no known lock may trail before one is looked for.
-	hiddenLockAfter = 30 * time.Second
 	// reregisterAfter is the least time between registrations behind a lock: five seconds, and a margin for the feed's clock.
 	reregisterAfter = 5500 * time.Millisecond
 	// leaveAfter is how long a shard that may not be registered again yet can hold sharedGroup back. If its lock
@@ -86,10 +84,6 @@ func (n *node) examineLocksLocked(s *shard) {
 		// Its own locks have gone, or went to the other half of a split. If the whole transaction is over, the next round will say so.
 		held.heldUpTicks = int(s.heldUpSweeps) * ticksPerSweep
 		s.heldUpSweeps++
-	case s.rows.OldestLock() == never && behind >= hiddenLockAfter && n.heldForLocked(s.liveAt) >= locks.Lifetime:
-		// The store sends no prewrites for imports and some DDL, but their locks hold the shard all the same.
-		// A shard that has only just gone live is left out: after a slow start, millions are that far behind.
-		f.resolver.Report(s.route, s.checkpoint())
 	}
 	switch reasonToEnd(held) {
 	case endHeldByTransaction:

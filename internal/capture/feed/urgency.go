@@ -81,9 +81,16 @@ func (f *Feed) urgency(s *shard) (_ queue.Class, due time.Time) {
 	}
 }
 
+// wakes reports whether a registration of s is paced, since it may wake a hibernated shard. One that recovers from a failure is not.
+func (f *Feed) wakes(s *shard) bool {
+	d := f.duties.Load()
+	inherited := time.Now().Before(d.inheritedUntil) && d.inherited.Overlaps(s.Span())
+	return s.attempt.cause == "" && s.State() != polled && !s.polls() && !inherited
+}
+
 func (f *Feed) reclassifyLocked(s *shard) {
 	if (s.State() == queued || s.State() == polled) && s.attempt.ticket != nil {
 		class, due := f.urgency(s)
-		f.slots.Reclassify(s.attempt.ticket, class, due)
+		f.slots.Reclassify(s.attempt.ticket, class, due, f.wakes(s))
 	}
 }

@@ -65,6 +65,9 @@ func (f *Feed) guard(ctx context.Context) {
 		}
 		f.countLostNodes()
 		f.measureDelay()
+		if tick%uint64(ticksPerSecond) == 0 {
+			f.shareRates()
+		}
 		if period := time.Since(sampled); period >= samplePeriod {
 			f.sampleLoad(period)
 			sampled = time.Now()
@@ -194,7 +197,10 @@ func (n *node) sweepLocked() {
 		f.metrics.retries.WithLabelValues("silent").Inc()
 		f.failLocked(s, "it went silent")
 	}
+	n.reportHiddenLocksLocked(held)
 	for _, s := range held {
-		n.examineLocksLocked(s)
+		if !n.leaveStaleLockLocked(s) {
+			n.examineLocksLocked(s)
+		}
 	}
 }

@@ -45,8 +45,10 @@ type Config struct {
 	Store Store
 	Slots *slots.Broker
 	// Owner is whom its scans take turns for at the scheduler.
-	Owner  uint64
-	Logger *slog.Logger
+	Owner uint64
+	// NoLocks, if set, is told of each reported shard that has no lock at or below startTS.
+	NoLocks func(route tikv.Route, startTS uint64)
+	Logger  *slog.Logger
 }
 
 // Resolver does not retry: a shard that is still blocked is reported again, with the feed's latest route. It is safe for concurrent use.
@@ -154,12 +156,17 @@ func (r *Resolver) resolve(ctx context.Context, startTS uint64, routes []tikv.Ro
 func (r *Resolver) clearShard(ctx context.Context, route tikv.Route, startTS uint64, timeout time.Duration) (alive time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	whole, found := route, false
 	for err == nil && alive == 0 && !route.Range.Empty() {
 		var locks []*tikv.Lock
 		locks, err = r.nextLocks(ctx, &route, startTS)
 		if len(locks) > 0 {
+			found = true
 			alive, err = r.config.Store.ClearLocks(ctx, locks, startTS)
 		}
+	}
+	if err == nil && !found && r.config.NoLocks != nil {
+		r.config.NoLocks(whole, startTS)
 	}
 	return alive, err
 }

@@ -166,15 +166,21 @@ func (c *Config) findFilled(ctx context.Context, r Record, others []*Record) (Re
 // firstRows returns the first key as of ts of each id that has rows, but for the skipped ones. It has read all ids below unreadID.
 func (c *Config) firstRows(ctx context.Context, ts uint64, skipped []int64) (first map[int64]string, unreadID int64, _ error) {
 	first = make(map[int64]string)
-	for id := int64(leastID); id <= schema.MaxGivenID; {
+	unreadID, err := c.addFirstRows(ctx, first, ts, leastID, schema.MaxGivenID, skipped)
+	return first, unreadID, err
+}
+
+// addFirstRows is firstRows for the ids from one to another.
+func (c *Config) addFirstRows(ctx context.Context, first map[int64]string, ts uint64, from, to int64, skipped []int64) (unreadID int64, _ error) {
+	for id := from; id <= to; {
 		for has(skipped, id) {
 			id++
 		}
-		span := schema.IDKeys(id, schema.MaxGivenID)
+		span := schema.IDKeys(id, to)
 		span.Start = row.Range(id).Start
 		key, _, err := c.FirstRow(ctx, span, ts, true)
 		if err != nil {
-			return first, id, err
+			return id, err
 		}
 		if key == nil {
 			break
@@ -187,7 +193,7 @@ func (c *Config) firstRows(ctx context.Context, ts uint64, skipped []int64) (fir
 			id++
 		}
 	}
-	return first, math.MaxInt64, nil
+	return math.MaxInt64, nil
 }
 
 // lastID returns the last id that TiDB had given out at ts. If the store no longer says, every table is newer than the result.

@@ -12,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -57,7 +58,7 @@ func (w *Watcher) findWitnesses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rows, unreadID, unread := w.config.firstRows(ctx, now, nil)
+	rows, unreadID, unread := w.config.someRows(ctx, now, *w.witnesses.Load())
 	homes, err := w.config.homes(ctx, now)
 	if err != nil {
 		rows, unreadID, unread = nil, leastID, err
@@ -79,6 +80,26 @@ func (w *Watcher) findWitnesses(ctx context.Context) error {
 	}
 	w.witnesses.Store(&next)
 	return unread
+}
+
+// someRows is firstRows, but reads on from each table's former witness. The store steps over
+// every deleted row before the first, and the head of a queue or of a table with a TTL has millions.
+func (c *Config) someRows(ctx context.Context, ts uint64, former map[int64]witness) (rows map[int64]string, unreadID int64, err error) {
+	rows, from := make(map[int64]string, len(former)), int64(leastID)
+	for _, id := range slices.Sorted(maps.Keys(former)) {
+		if unreadID, err = c.addFirstRows(ctx, rows, ts, from, id-1, nil); err != nil {
+			return rows, unreadID, err
+		}
+		key, _, err := c.FirstRow(ctx, keys.Range{Start: former[id].key, End: row.Range(id).End}, ts, true)
+		if err != nil {
+			return rows, id, err
+		}
+		if from = id; key != nil { // Otherwise it may still have earlier rows.
+			rows[id], from = string(key), id+1
+		}
+	}
+	unreadID, err = c.addFirstRows(ctx, rows, ts, from, schema.MaxGivenID, nil)
+	return rows, unreadID, err
 }
 
 // homes reads the definitions as of ts.

@@ -137,6 +137,7 @@ func (l *leg) forecast() admission.Forecast {
 	spent += time.Since(s.scanBegan(sub))
 	pool, ticket := s.config.Backfill, s.config.Catalog.TicketLeft(sub)
 	return admission.Scan{
-		Census: sub.Census, Left: float64(ticket.Left), Spent: spent, Rivals: s.config.Catalog.Rivals(ticket), Costs: pool.Costs.ByNode(), Cap: pool.Slots.Cap(),
+		Census: sub.Census, Left: float64(ticket.Left), Spent: spent, Rivals: s.config.Catalog.Rivals(ticket), Costs: pool.Costs.ByNode(),
+		Cap: pool.Slots.PageCap(pool.Slots.Cap()),
 	}.Forecast()
 }

@@ -65,7 +65,7 @@ func (s *Service) refreshReports(ctx context.Context, census admission.Census) {
 
 func (s *Service) scanPlan(ticket admission.Ticket, census admission.Census, left float64, spent time.Duration) admission.Scan {
 	return admission.Scan{
-		Census: census, Left: left, Spent: spent, Rivals: s.cfg.Catalog.Rivals(ticket), Costs: s.reports.scanCosts(), Cap: s.scanCap(),
+		Census: census, Left: left, Spent: spent, Rivals: s.cfg.Catalog.Rivals(ticket), Costs: s.reports.scanCosts(), Cap: s.pageCap(),
 	}
 }
 

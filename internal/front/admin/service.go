@@ -55,6 +55,8 @@ type Config struct {
 	CheckStreams func(spec *fairfeedv1.SubscriptionSpec, ranges int) error
 	// ScanCap is this puller's own, which applies while the catalog sets none.
 	ScanCap int
+	// PageCap, if set, is slots.Broker.PageCap.
+	PageCap func(slots int) int
 	Logger  *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
@@ -103,3 +105,10 @@ func (s *Service) refuse(err error) error {
 
 // scanCap asks the catalog first, so that a reply reflects an update just made.
 func (s *Service) scanCap() int { return cmp.Or(s.cfg.Catalog.ScanCap(), s.cfg.ScanCap) }
+
+func (s *Service) pageCap() int {
+	if s.cfg.PageCap == nil {
+		return s.scanCap()
+	}
+	return s.cfg.PageCap(s.scanCap())
+}

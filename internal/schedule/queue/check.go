@@ -29,7 +29,7 @@ func (n *Node[T]) CheckSlots(held int) error {
 		return fmt.Errorf("%d slots are taken but %d are held", running+n.aside.Held(), held)
 	case running > n.cap+n.excess:
 		return fmt.Errorf("%d tasks run on %d slots", running, n.cap)
-	case running < n.cap && len(n.claims) > 0:
+	case n.startable():
 		return errors.New("a slot is free while a task waits")
 	}
 	return nil

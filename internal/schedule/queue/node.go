@@ -2,6 +2,7 @@ package queue
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -10,6 +11,8 @@ import (
 // Time changes the order of claims but never whether one may start, so there is no wake-up to lose.
 type Node[T any] struct {
 	cap int
+	// pageCap is how many of the slots pages may hold.
+	pageCap int
 	// excess is how many tasks run beyond the cap because it was lowered or
 	// they were adopted. Running() <= cap + excess.
 	excess int
@@ -61,7 +64,7 @@ func (c *Claim[T]) Waiting() bool { return c.waiting }
 
 // NewNode returns an empty queue with the given number of slots.
 func NewNode[T any](slots int) *Node[T] {
-	return &Node[T]{cap: slots, laneTurns: make(map[Lane]laneTurn)}
+	return &Node[T]{cap: slots, pageCap: math.MaxInt, laneTurns: make(map[Lane]laneTurn)}
 }
 
 // SetCap changes the number of slots. Running tasks are never interrupted: after
@@ -69,6 +72,19 @@ func NewNode[T any](slots int) *Node[T] {
 func (n *Node[T]) SetCap(slots int) {
 	n.cap = slots
 	n.excess = max(0, n.Running()-n.cap)
+}
+
+// SetPageCap keeps the slots beyond so many from pages.
+func (n *Node[T]) SetPageCap(slots int) { n.pageCap = slots }
+
+// capped reports whether a claim must wait though a slot is free.
+func (n *Node[T]) capped(c *Claim[T]) bool {
+	return c.Class == Page && n.all.running[Page] >= n.pageCap
+}
+
+// startable reports whether Next has anything to return.
+func (n *Node[T]) startable() bool {
+	return n.Running() < n.cap && slices.ContainsFunc(n.claims, func(c *Claim[T]) bool { return !n.capped(c) })
 }
 
 // Running returns the number of slots in use.
@@ -94,7 +110,7 @@ func (n *Node[T]) Remove(c *Claim[T]) {
 
 // Next gives a free slot to a claim, which it removes and returns. It returns nil if no slot is free or nothing waits.
 func (n *Node[T]) Next(now time.Duration) *Claim[T] {
-	if n.Running() >= n.cap || len(n.claims) == 0 {
+	if !n.startable() {
 		return nil
 	}
 	c := n.pick(now)
@@ -122,12 +138,15 @@ func (n *Node[T]) pick(now time.Duration) *Claim[T] {
 	for _, c := range n.claims {
 		overdue[c.Class] = overdue[c.Class] || c.Due <= now
 	}
-	share := func(class Class) float64 {
-		return float64(n.all.running[class]) / float64(class.weight(overdue[class]))
+	share := func(c *Claim[T]) float64 {
+		if n.capped(c) {
+			return math.Inf(1)
+		}
+		return float64(n.all.running[c.Class]) / float64(c.Class.weight(overdue[c.Class]))
 	}
 	return slices.MinFunc(n.claims, func(a, b *Claim[T]) int {
 		return cmp.Or(
-			cmp.Compare(share(a.Class), share(b.Class)),
+			cmp.Compare(share(a), share(b)),
 			cmp.Compare(n.classTurns[a.Class], n.classTurns[b.Class]),
 			cmp.Compare(a.Class, b.Class),
 			n.streaks[a.Class].compare(a.Priority, b.Priority),

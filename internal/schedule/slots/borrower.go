@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
@@ -27,6 +28,10 @@ type borrower struct {
 	links        map[string]*link // to every member, and always to self
 	starting     []*Ticket        // have a slot, and await the call of Start
 	standbysHeld bool
+	feedRates    map[uint64]uint64
+	// loadsMessage has loads for the other pullers. It is replaced, never changed.
+	loads        map[uint64]load
+	loadsMessage *peerv1.NodeLoads
 }
 
 // backlog is the borrower's work on one storage node.
@@ -47,12 +52,14 @@ type backlog struct {
 	registration time.Duration
 	home         *link // nil until members are known
 	probe        probe
+	wakes        wakes
+	readPool     readPool
 	// changed is set while the home has not heard the latest. The backlog is then in home.changed.
 	changed bool
 }
 
 func newBorrower(self string, now func() time.Duration) *borrower {
-	b := &borrower{self: self, now: now, wake: wait.NewSignal(), nodes: make(map[uint64]*backlog)}
+	b := &borrower{self: self, now: now, wake: wait.NewSignal(), nodes: make(map[uint64]*backlog), loadsMessage: &peerv1.NodeLoads{}}
 	b.links = map[string]*link{self: {addr: self, wake: b.wake, reachable: true}}
 	return b
 }
@@ -63,6 +70,9 @@ func (b *borrower) submit(node uint64, t *Ticket) {
 	n := b.nodes[node]
 	if n == nil {
 		n = &backlog{borrower: b, id: node, home: b.links[homeOf(node, b.homes)]}
+		for range savedTicks {
+			n.wakes.refill(0, len(b.members))
+		}
 		b.nodes[node] = n
 	}
 	t.node = n
@@ -73,6 +83,7 @@ func (b *borrower) submit(node uint64, t *Ticket) {
 		n.took[class] = 0
 	}
 	n.waiting.Add(&t.task)
+	n.wakes.note(t, +1)
 	n.fillWindow()
 	if t.task.Waiting() {
 		n.touch()
@@ -86,6 +97,7 @@ func (b *borrower) release(t *Ticket, served bool) {
 	n, class := t.node, t.task.Class
 	if t.task.Waiting() {
 		n.waiting.Remove(&t.task)
+		n.wakes.note(t, -1)
 		n.touch()
 		return
 	}
@@ -174,7 +186,7 @@ func (n *backlog) handOn(finished *Ticket, now time.Duration) {
 
 // holds reports whether a class's tasks must wait, whatever is free.
 func (n *backlog) holds(class queue.Class) bool {
-	return class == queue.Standby && n.borrower.standbysHeld
+	return class == queue.Standby && n.borrower.standbysHeld || n.paced(class)
 }
 
 // use starts a lane's first task on a slot that the home granted. If it cannot, the next report gives the slot back.
@@ -191,6 +203,9 @@ func (n *backlog) use(lane queue.Lane, termEnd time.Duration) (started bool) {
 
 func (n *backlog) start(t *queue.Task[*Ticket]) {
 	n.waiting.Take(t)
+	if n.wakes.note(t.Value, -1); t.Value.wakes {
+		n.wakes.allowed = max(n.wakes.allowed-1, 0)
+	}
 	t.Value.startedAt, t.Value.outstanding = n.borrower.now(), uint16(min(n.registrations(), math.MaxUint16))
 	t.Value.crowded = (n.window.Used() > 1 || t.Class == queue.Standby) && t.Owner != LongOwner
 	n.borrower.starting = append(n.borrower.starting, t.Value)

@@ -36,6 +36,8 @@ type Config struct {
 	// Probe returns once a storage node has answered this puller, or refused it.
 	// If it is nil, nodes are taken to answer.
 	Probe func(ctx context.Context, node uint64)
+	// ReadThreads returns the size of a storage node's read pool. If it is nil, pages may take every slot.
+	ReadThreads func(ctx context.Context, node uint64) (uint32, error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Metrics may be nil.
@@ -47,6 +49,7 @@ type Config struct {
 type Broker struct {
 	dial         func(addr string) grpc.ClientConnInterface
 	probe        func(ctx context.Context, node uint64)
+	readThreads  func(ctx context.Context, node uint64) (uint32, error)
 	logger       *slog.Logger
 	origin       time.Time
 	borrower     *borrower
@@ -57,6 +60,7 @@ type Broker struct {
 	members        atomic.Pointer[[]string]
 	membersChanged wait.Signal
 	unanswered     atomic.Pointer[[]uint64]
+	others         atomic.Pointer[others]
 }
 
 // New returns a broker. It starts nothing before Run, and only registrations
@@ -65,6 +69,7 @@ func New(cfg Config) *Broker {
 	b := &Broker{
 		dial:           cfg.Dial,
 		probe:          cfg.Probe,
+		readThreads:    cfg.ReadThreads,
 		logger:         cmp.Or(cfg.Logger, slog.Default()),
 		origin:         time.Now(),
 		violationLog:   rate.Sometimes{Interval: time.Minute},
@@ -72,6 +77,8 @@ func New(cfg Config) *Broker {
 		membersChanged: wait.NewSignal(),
 	}
 	b.unanswered.Store(new([]uint64))
+	b.others.Store(new(others))
+	b.lender.sparesThreads = cfg.ReadThreads != nil
 	b.borrower = newBorrower(cfg.Self, b.now)
 	b.SetCap(cfg.Cap)
 	b.metrics = newMetrics(b, cfg.Metrics)
@@ -108,7 +115,7 @@ func (b *Broker) SetMembers(addrs []string) {
 // Submit queues a task. It never blocks and never calls Start itself, so it may
 // be called under the caller's mutex or from a Start.
 func (b *Broker) Submit(task Task) *Ticket {
-	t := &Ticket{start: task.Start}
+	t := &Ticket{start: task.Start, wakes: task.Wakes}
 	t.task = queue.Task[*Ticket]{
 		Order: queue.Order{Lane: queue.Lane{Class: task.Class, Priority: task.Priority, Owner: task.Owner}, Rank: task.Rank, Due: b.offset(task.Due)},
 		Since: b.offset(task.Since),
@@ -212,6 +219,8 @@ func (b *Broker) keepLeases(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for wait.Sleep(ctx, tick) {
+		b.others.Store(b.lender.others())
+		b.borrower.share(b.others.Load())
 		for _, addr := range b.borrower.tick() {
 			b.logLost(addr, errSilent)
 		}
@@ -226,6 +235,11 @@ func (b *Broker) keepLeases(ctx context.Context) {
 					b.probe(ctx, node)
 					b.borrower.probed(node)
 				})
+			}
+		}
+		if b.readThreads != nil {
+			for _, node := range b.borrower.nodesToSize() {
+				probes.Go(func() { b.sizeNode(ctx, node) })
 			}
 		}
 		audits.Do(b.audit)

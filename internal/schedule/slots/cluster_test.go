@@ -61,7 +61,7 @@ func (l gatedListener) Accept() (net.Conn, error) {
 	return gatedConn{conn, l.gate}, err
 }
 
-func startPuller(t testing.TB, slotsPerNode int) *puller {
+func startPuller(t testing.TB, slotsPerNode int, options ...func(*slots.Config)) *puller {
 	t.Helper()
 	listener := testtool.Listen(t)
 	p := &puller{addr: listener.Addr().String(), registry: prometheus.NewRegistry()}
@@ -69,10 +69,14 @@ func startPuller(t testing.TB, slotsPerNode int) *puller {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 		return gatedConn{conn, &p.network}, err
 	}))
-	p.Broker = slots.New(slots.Config{
+	config := slots.Config{
 		Self: p.addr, Cap: slotsPerNode, Dial: pool.Conn,
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), Metrics: p.registry,
-	})
+	}
+	for _, set := range options {
+		set(&config)
+	}
+	p.Broker = slots.New(config)
 	server := grpc.NewServer()
 	p.Register(server)
 
@@ -94,11 +98,11 @@ func startPuller(t testing.TB, slotsPerNode int) *puller {
 	return p
 }
 
-func startCluster(t testing.TB, size, slotsPerNode int) []*puller {
+func startCluster(t testing.TB, size, slotsPerNode int, options ...func(*slots.Config)) []*puller {
 	t.Helper()
 	pullers := make([]*puller, size)
 	for i := range pullers {
-		pullers[i] = startPuller(t, slotsPerNode)
+		pullers[i] = startPuller(t, slotsPerNode, options...)
 	}
 	announce(pullers, 0)
 	return pullers

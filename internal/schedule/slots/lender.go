@@ -1,6 +1,7 @@
 package slots
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ var (
 // Every method leaves no slot free that it could grant.
 type lender struct {
 	self string
+	// sparesThreads keeps pages to half of each node's read pool.
+	sparesThreads bool
 
 	mu       sync.Mutex // guards the rest, and every session and pool
 	cap      int
@@ -98,6 +101,7 @@ func (l *lender) receive(s *session, req *peerv1.BorrowRequest, now time.Duratio
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	s.leaseEnd, s.echo = leaseEnd(req.Stamp, now), req.Stamp.GetSentNanos()
+	s.loads = cmp.Or(req.Loads, s.loads)
 	touched := s.settle(int(req.GrantsSeen - s.settled))
 	if req.View != nil {
 		s.homes = req.View.Homes
@@ -110,7 +114,11 @@ func (l *lender) receive(s *session, req *peerv1.BorrowRequest, now time.Duratio
 		if a := p.accounts[s]; a != nil {
 			wasUnanswered := a.unanswered
 			a.update(usage, now)
-			if wasUnanswered || !a.eligible() { // what it holds bears on the others' limit
+			resized := usage.ReadThreads != 0 && usage.ReadThreads != p.readThreads
+			if resized {
+				p.readThreads = usage.ReadThreads
+			}
+			if resized || wasUnanswered || !a.eligible() { // what it holds bears on the others' limit
 				l.tallyLocked(p)
 			}
 			touched = append(touched, p)
@@ -238,7 +246,11 @@ func (l *lender) tallyLocked(p *pool) {
 			shares++
 		}
 	}
-	p.tally(l.sessions, shares, l.cap)
+	pages := l.cap
+	if l.sparesThreads {
+		pages = min(pages, pagesFor(p.readThreads))
+	}
+	p.tally(l.sessions, shares, l.cap, pages)
 }
 
 // noteLapsesLocked reports whether any lease has run out or been restored.

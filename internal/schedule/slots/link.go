@@ -19,10 +19,11 @@ type link struct {
 	silence   int    // ticks since the lender last spoke in time
 	hangUp    func() // ends the current stream; nil between streams
 
-	grantsSeen uint64     // on the current stream
-	echo       int64      // its last stamp
-	resync     bool       // the next report must be a whole one
-	changed    []*backlog // otherwise it covers these
+	grantsSeen uint64            // on the current stream
+	echo       int64             // its last stamp
+	resync     bool              // the next report must be a whole one
+	changed    []*backlog        // otherwise it covers these
+	loads      *peerv1.NodeLoads // the last that were sent
 }
 
 // setMembers returns the links that must now be run. Those to former members
@@ -139,6 +140,9 @@ func (b *borrower) report(l *link, now time.Duration) *peerv1.BorrowRequest {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	req := &peerv1.BorrowRequest{GrantsSeen: l.grantsSeen, Stamp: &peerv1.Stamp{SentNanos: int64(now), EchoNanos: l.echo}}
+	if l.resync || l.loads != b.loadsMessage {
+		req.Loads, l.loads = b.loadsMessage, b.loadsMessage
+	}
 	if l.resync {
 		req.View = &peerv1.BorrowerView{Address: b.self, Homes: b.homes}
 		l.resync = false
@@ -157,7 +161,9 @@ func (b *borrower) report(l *link, now time.Duration) *peerv1.BorrowRequest {
 
 // usage is all that the borrower runs on the node's slots, and all that could start there.
 func (n *backlog) usage(now time.Duration) *peerv1.NodeUsage {
-	usage := &peerv1.NodeUsage{NodeId: n.id, Running: slices.Clone(n.borrowed[:]), Unanswered: n.probe.unanswered, WideWindow: n.wide}
+	usage := &peerv1.NodeUsage{
+		NodeId: n.id, Running: slices.Clone(n.borrowed[:]), Unanswered: n.probe.unanswered, WideWindow: n.wide, ReadThreads: n.readPool.threads,
+	}
 	for lane := range n.waiting.Lanes() {
 		if n.holds(lane.Class) {
 			continue

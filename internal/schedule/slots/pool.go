@@ -10,10 +10,12 @@ import (
 // pool is one storage node's slots, at its home. The queue's running tasks are those that the
 // accounts report plus the grants still on their way. Those of a borrower that is away are set aside.
 type pool struct {
-	id       uint64
-	slots    int
-	queue    *queue.Node[*claim]
-	accounts map[*session]*account // of the borrowers that name this puller as the home
+	id    uint64
+	slots int
+	// readThreads is the node's, or 0 until a borrower has said.
+	readThreads uint32
+	queue       *queue.Node[*claim]
+	accounts    map[*session]*account // of the borrowers that name this puller as the home
 	// disputed is set while only some borrowers have an account. The others may
 	// run tasks that are not counted here.
 	disputed     bool
@@ -62,7 +64,7 @@ func (p *pool) suspended() bool { return p.disputed && p.disputeTicks <= patienc
 // tally starts or ends a dispute over the home, and sets how many of the node's slots are lent.
 // That is only the share of the borrowers who are certain to use no other home. So
 // pullers that lose sight of each other split the slots instead of each taking all.
-func (p *pool) tally(sessions map[string]*session, shares, slots int) {
+func (p *pool) tally(sessions map[string]*session, shares, slots, pages int) {
 	// present and dissenting count the prompt borrowers that do and do not name this puller as the home. kept is the
 	// slots of those that lapsed lately, cutOff of those that the node does not answer, and answered the others' work.
 	var present, dissenting, answered, kept, cutOff, registering int
@@ -100,6 +102,10 @@ func (p *pool) tally(sessions map[string]*session, shares, slots int) {
 		lent = 1
 	}
 	p.queue.SetCap(lent)
+	if pages < slots {
+		pages = max(1, pages*present/max(1, shares))
+	}
+	p.queue.SetPageCap(pages)
 	for _, a := range p.accounts {
 		p.queue.SetAside(&a.holder, a.away())
 		a.requeue()

@@ -14,10 +14,11 @@ import (
 // that may be running tasks, so it lasts however silent the stream, and outlives it a little.
 type session struct {
 	addr  string
-	homes []string      // the borrower's view; empty for a member not heard from yet
-	wake  wait.Signal   // raised when there is something to send
-	ended chan struct{} // closed when the lender has forgotten the session
-	echo  int64         // the borrower's last stamp
+	homes []string          // the borrower's view; empty for a member not heard from yet
+	wake  wait.Signal       // raised when there is something to send
+	ended chan struct{}     // closed when the lender has forgotten the session
+	loads *peerv1.NodeLoads // nil until it has told them
+	echo  int64             // the borrower's last stamp
 
 	// lapsed is set from leaseEnd on. A lapsed borrower gets no grants, and may be borrowing elsewhere.
 	leaseEnd    time.Duration

@@ -31,6 +31,8 @@ type Task struct {
 	Owner, Rank uint64
 	// Since is when the wait began, and Due when the task becomes urgent. The zero time means now.
 	Since, Due time.Time
+	// Wakes marks a registration that may wake a hibernated shard, and that no established stream waits for. Those are paced.
+	Wakes bool
 	// Start is called once the task has a slot, from the broker's goroutine
 	// with no lock held. It must not block for long and may race with Release.
 	Start func(*Ticket)
@@ -49,6 +51,7 @@ type Ticket struct {
 	outstanding uint16
 	// inWindow says that it started without a slot, and crowded is as in Crowded.
 	inWindow, crowded bool
+	wakes             bool
 	released          atomic.Bool
 }
 
@@ -96,8 +99,8 @@ func (t *Ticket) reopen(left time.Duration) {
 	})
 }
 
-// Reclassify gives a task that is still waiting another class and due time. It never blocks.
-func (b *Broker) Reclassify(t *Ticket, class queue.Class, due time.Time) {
+// Reclassify gives a task that is still waiting another class, due time and Wakes. It never blocks.
+func (b *Broker) Reclassify(t *Ticket, class queue.Class, due time.Time, wakes bool) {
 	b.borrower.mu.Lock()
 	defer b.borrower.mu.Unlock()
 	if !t.task.Waiting() {
@@ -105,7 +108,9 @@ func (b *Broker) Reclassify(t *Ticket, class queue.Class, due time.Time) {
 	}
 	n := t.node
 	n.waiting.Remove(&t.task)
-	t.task.Class, t.task.Due = class, b.offset(due)
+	n.wakes.note(t, -1)
+	t.task.Class, t.task.Due, t.wakes = class, b.offset(due), wakes
 	n.waiting.Add(&t.task)
+	n.wakes.note(t, +1)
 	n.touch()
 }

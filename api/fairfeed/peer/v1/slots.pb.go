@@ -32,9 +32,11 @@ type BorrowRequest struct {
 	View *BorrowerView `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	// How many of this stream's grants the request accounts for. One that is not
 	// among the running tasks has been given back.
-	GrantsSeen    uint64       `protobuf:"varint,2,opt,name=grants_seen,json=grantsSeen,proto3" json:"grants_seen,omitempty"`
-	Nodes         []*NodeUsage `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Stamp         *Stamp       `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	GrantsSeen uint64       `protobuf:"varint,2,opt,name=grants_seen,json=grantsSeen,proto3" json:"grants_seen,omitempty"`
+	Nodes      []*NodeUsage `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Stamp      *Stamp       `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Set in the first request and whenever it changes.
+	Loads         *NodeLoads `protobuf:"bytes,5,opt,name=loads,proto3" json:"loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,120 @@ func (x *BorrowRequest) GetStamp() *Stamp {
 	return nil
 }
 
+func (x *BorrowRequest) GetLoads() *NodeLoads {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
+// What a puller takes of the limits that a storage node has for all of its clients. Every other puller hears of every node.
+type NodeLoads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*NodeLoad            `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeLoads) Reset() {
+	*x = NodeLoads{}
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeLoads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeLoads) ProtoMessage() {}
+
+func (x *NodeLoads) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeLoads.ProtoReflect.Descriptor instead.
+func (*NodeLoads) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NodeLoads) GetNodes() []*NodeLoad {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type NodeLoad struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The live rows that the node produces for this puller.
+	FeedBytesPerSecond uint64 `protobuf:"varint,2,opt,name=feed_bytes_per_second,json=feedBytesPerSecond,proto3" json:"feed_bytes_per_second,omitempty"`
+	// It has registrations waiting that may wake their shards.
+	Waking        bool `protobuf:"varint,3,opt,name=waking,proto3" json:"waking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeLoad) Reset() {
+	*x = NodeLoad{}
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeLoad) ProtoMessage() {}
+
+func (x *NodeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeLoad.ProtoReflect.Descriptor instead.
+func (*NodeLoad) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeLoad) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetFeedBytesPerSecond() uint64 {
+	if x != nil {
+		return x.FeedBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetWaking() bool {
+	if x != nil {
+		return x.Waking
+	}
+	return false
+}
+
 // Lets the receiver tell a late message by its own clock. A message that echoes
 // nothing counts as prompt.
 type Stamp struct {
@@ -111,7 +227,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +239,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +252,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stamp) GetSentNanos() int64 {
@@ -165,7 +281,7 @@ type BorrowerView struct {
 
 func (x *BorrowerView) Reset() {
 	*x = BorrowerView{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +293,7 @@ func (x *BorrowerView) String() string {
 func (*BorrowerView) ProtoMessage() {}
 
 func (x *BorrowerView) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +306,7 @@ func (x *BorrowerView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowerView.ProtoReflect.Descriptor instead.
 func (*BorrowerView) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BorrowerView) GetAddress() string {
@@ -217,14 +333,16 @@ type NodeUsage struct {
 	// The node has not answered the borrower's probe, so a slot is of no use to it.
 	Unanswered bool `protobuf:"varint,4,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	// Its window may hold more than one registration.
-	WideWindow    bool `protobuf:"varint,5,opt,name=wide_window,json=wideWindow,proto3" json:"wide_window,omitempty"`
+	WideWindow bool `protobuf:"varint,5,opt,name=wide_window,json=wideWindow,proto3" json:"wide_window,omitempty"`
+	// The size of the node's read pool, or 0 if the borrower does not know it.
+	ReadThreads   uint32 `protobuf:"varint,6,opt,name=read_threads,json=readThreads,proto3" json:"read_threads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +354,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +367,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeUsage) GetNodeId() uint64 {
@@ -287,6 +405,13 @@ func (x *NodeUsage) GetWideWindow() bool {
 	return false
 }
 
+func (x *NodeUsage) GetReadThreads() uint32 {
+	if x != nil {
+		return x.ReadThreads
+	}
+	return 0
+}
+
 // The waiting tasks of one class, priority and owner.
 type SlotDemand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +434,7 @@ type SlotDemand struct {
 
 func (x *SlotDemand) Reset() {
 	*x = SlotDemand{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +446,7 @@ func (x *SlotDemand) String() string {
 func (*SlotDemand) ProtoMessage() {}
 
 func (x *SlotDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +459,7 @@ func (x *SlotDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotDemand.ProtoReflect.Descriptor instead.
 func (*SlotDemand) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlotDemand) GetClass() uint32 {
@@ -403,7 +528,7 @@ type BorrowResponse struct {
 
 func (x *BorrowResponse) Reset() {
 	*x = BorrowResponse{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +540,7 @@ func (x *BorrowResponse) String() string {
 func (*BorrowResponse) ProtoMessage() {}
 
 func (x *BorrowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +553,7 @@ func (x *BorrowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BorrowResponse.ProtoReflect.Descriptor instead.
 func (*BorrowResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BorrowResponse) GetGrants() []*SlotGrant {
@@ -460,7 +585,7 @@ type SlotGrant struct {
 
 func (x *SlotGrant) Reset() {
 	*x = SlotGrant{}
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +597,7 @@ func (x *SlotGrant) String() string {
 func (*SlotGrant) ProtoMessage() {}
 
 func (x *SlotGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_slots_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +610,7 @@ func (x *SlotGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotGrant.ProtoReflect.Descriptor instead.
 func (*SlotGrant) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_peer_v1_slots_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SlotGrant) GetNodeId() uint64 {
@@ -527,13 +652,20 @@ var File_fairfeed_peer_v1_slots_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfairfeed/peer/v1/slots.proto\x12\x10fairfeed.peer.v1\"\xc6\x01\n" +
+	"\x1cfairfeed/peer/v1/slots.proto\x12\x10fairfeed.peer.v1\"\xf9\x01\n" +
 	"\rBorrowRequest\x122\n" +
 	"\x04view\x18\x01 \x01(\v2\x1e.fairfeed.peer.v1.BorrowerViewR\x04view\x12\x1f\n" +
 	"\vgrants_seen\x18\x02 \x01(\x04R\n" +
 	"grantsSeen\x121\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1b.fairfeed.peer.v1.NodeUsageR\x05nodes\x12-\n" +
-	"\x05stamp\x18\x04 \x01(\v2\x17.fairfeed.peer.v1.StampR\x05stamp\"E\n" +
+	"\x05stamp\x18\x04 \x01(\v2\x17.fairfeed.peer.v1.StampR\x05stamp\x121\n" +
+	"\x05loads\x18\x05 \x01(\v2\x1b.fairfeed.peer.v1.NodeLoadsR\x05loads\"=\n" +
+	"\tNodeLoads\x120\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1a.fairfeed.peer.v1.NodeLoadR\x05nodes\"n\n" +
+	"\bNodeLoad\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x121\n" +
+	"\x15feed_bytes_per_second\x18\x02 \x01(\x04R\x12feedBytesPerSecond\x12\x16\n" +
+	"\x06waking\x18\x03 \x01(\bR\x06waking\"E\n" +
 	"\x05Stamp\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x01 \x01(\x03R\tsentNanos\x12\x1d\n" +
@@ -541,7 +673,7 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"echo_nanos\x18\x02 \x01(\x03R\techoNanos\">\n" +
 	"\fBorrowerView\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05homes\x18\x02 \x03(\tR\x05homes\"\xb7\x01\n" +
+	"\x05homes\x18\x02 \x03(\tR\x05homes\"\xda\x01\n" +
 	"\tNodeUsage\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\arunning\x18\x02 \x03(\rR\arunning\x126\n" +
@@ -550,7 +682,8 @@ const file_fairfeed_peer_v1_slots_proto_rawDesc = "" +
 	"unanswered\x18\x04 \x01(\bR\n" +
 	"unanswered\x12\x1f\n" +
 	"\vwide_window\x18\x05 \x01(\bR\n" +
-	"wideWindow\"\xdf\x01\n" +
+	"wideWindow\x12!\n" +
+	"\fread_threads\x18\x06 \x01(\rR\vreadThreads\"\xdf\x01\n" +
 	"\n" +
 	"SlotDemand\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\rR\x05class\x12\x14\n" +
@@ -587,30 +720,34 @@ func file_fairfeed_peer_v1_slots_proto_rawDescGZIP() []byte {
 	return file_fairfeed_peer_v1_slots_proto_rawDescData
 }
 
-var file_fairfeed_peer_v1_slots_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fairfeed_peer_v1_slots_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fairfeed_peer_v1_slots_proto_goTypes = []any{
 	(*BorrowRequest)(nil),  // 0: fairfeed.peer.v1.BorrowRequest
-	(*Stamp)(nil),          // 1: fairfeed.peer.v1.Stamp
-	(*BorrowerView)(nil),   // 2: fairfeed.peer.v1.BorrowerView
-	(*NodeUsage)(nil),      // 3: fairfeed.peer.v1.NodeUsage
-	(*SlotDemand)(nil),     // 4: fairfeed.peer.v1.SlotDemand
-	(*BorrowResponse)(nil), // 5: fairfeed.peer.v1.BorrowResponse
-	(*SlotGrant)(nil),      // 6: fairfeed.peer.v1.SlotGrant
+	(*NodeLoads)(nil),      // 1: fairfeed.peer.v1.NodeLoads
+	(*NodeLoad)(nil),       // 2: fairfeed.peer.v1.NodeLoad
+	(*Stamp)(nil),          // 3: fairfeed.peer.v1.Stamp
+	(*BorrowerView)(nil),   // 4: fairfeed.peer.v1.BorrowerView
+	(*NodeUsage)(nil),      // 5: fairfeed.peer.v1.NodeUsage
+	(*SlotDemand)(nil),     // 6: fairfeed.peer.v1.SlotDemand
+	(*BorrowResponse)(nil), // 7: fairfeed.peer.v1.BorrowResponse
+	(*SlotGrant)(nil),      // 8: fairfeed.peer.v1.SlotGrant
 }
 var file_fairfeed_peer_v1_slots_proto_depIdxs = []int32{
-	2, // 0: fairfeed.peer.v1.BorrowRequest.view:type_name -> fairfeed.peer.v1.BorrowerView
-	3, // 1: fairfeed.peer.v1.BorrowRequest.nodes:type_name -> fairfeed.peer.v1.NodeUsage
-	1, // 2: fairfeed.peer.v1.BorrowRequest.stamp:type_name -> fairfeed.peer.v1.Stamp
-	4, // 3: fairfeed.peer.v1.NodeUsage.demands:type_name -> fairfeed.peer.v1.SlotDemand
-	6, // 4: fairfeed.peer.v1.BorrowResponse.grants:type_name -> fairfeed.peer.v1.SlotGrant
-	1, // 5: fairfeed.peer.v1.BorrowResponse.stamp:type_name -> fairfeed.peer.v1.Stamp
-	0, // 6: fairfeed.peer.v1.Slots.Borrow:input_type -> fairfeed.peer.v1.BorrowRequest
-	5, // 7: fairfeed.peer.v1.Slots.Borrow:output_type -> fairfeed.peer.v1.BorrowResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: fairfeed.peer.v1.BorrowRequest.view:type_name -> fairfeed.peer.v1.BorrowerView
+	5, // 1: fairfeed.peer.v1.BorrowRequest.nodes:type_name -> fairfeed.peer.v1.NodeUsage
+	3, // 2: fairfeed.peer.v1.BorrowRequest.stamp:type_name -> fairfeed.peer.v1.Stamp
+	1, // 3: fairfeed.peer.v1.BorrowRequest.loads:type_name -> fairfeed.peer.v1.NodeLoads
+	2, // 4: fairfeed.peer.v1.NodeLoads.nodes:type_name -> fairfeed.peer.v1.NodeLoad
+	6, // 5: fairfeed.peer.v1.NodeUsage.demands:type_name -> fairfeed.peer.v1.SlotDemand
+	8, // 6: fairfeed.peer.v1.BorrowResponse.grants:type_name -> fairfeed.peer.v1.SlotGrant
+	3, // 7: fairfeed.peer.v1.BorrowResponse.stamp:type_name -> fairfeed.peer.v1.Stamp
+	0, // 8: fairfeed.peer.v1.Slots.Borrow:input_type -> fairfeed.peer.v1.BorrowRequest
+	7, // 9: fairfeed.peer.v1.Slots.Borrow:output_type -> fairfeed.peer.v1.BorrowResponse
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_slots_proto_init() }
@@ -624,7 +761,7 @@ func file_fairfeed_peer_v1_slots_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_slots_proto_rawDesc), len(file_fairfeed_peer_v1_slots_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
