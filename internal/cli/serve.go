@@ -60,6 +60,7 @@ Ctrl-C the puller hands its work to the others, and exits when they have it.`,
 	flags.StringVar(&o.puller.DataDir, "data-dir", "", "`directory` for the change log, which is only a cache, and the notes that show a restore of PD (default: in the user's cache directory)")
 	flags.IntVar(&o.puller.ScanCap, "scan-cap", 6, "concurrent scans per storage node, for the whole cluster")
 	flags.StringVar(&o.puller.ResourceGroup, "resource-group", "", "`name` of the store's resource group whose priority snapshot reads get")
+	flags.StringSliceVar(&o.puller.AllowedReleases, "allow-tikv-release", nil, allowReleaseUsage)
 	flags.Var((*byteSize)(&o.puller.MemoryLimit), "memory-limit", "memory to stay within")
 	flags.Var((*byteSize)(&o.puller.DiskLimit), "disk-limit", "disk space to stay within")
 	flags.Var((*linkSpeed)(&o.puller.LinkSpeed), "link-speed", "what this machine's network link carries each way, such as 10Gbit, so that the cluster's size can be checked")
@@ -89,6 +90,8 @@ func (o *serveOptions) parseStandby(text string) error {
 }
 
 const maxZoneBytes = 128
+
+const allowReleaseUsage = "`releases` of TiKV, such as 8.5.4, to follow although their change feed can crash them"
 
 func (o *serveOptions) validate() error {
 	store := o.puller.StoreTLS

@@ -2,6 +2,7 @@ package puller
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -91,8 +92,12 @@ func (p *Puller) dial(ctx context.Context) (err error) {
 	}
 	if p.store, err = tikv.Connect(ctx, tikv.Config{
 		PD: config.PD, Last: last.PD.behind(config.PD), TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, Dial: p.sockets.Dial,
-		Room: duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes())),
+		AllowedReleases: config.AllowedReleases, Room: duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes())),
 	}); err != nil {
+		return err
+	}
+	nodes, err := p.store.Nodes(ctx)
+	if err = cmp.Or(err, p.store.CheckReleases(nodes...)); err != nil {
 		return err
 	}
 	if p.pdEtcd, err = p.newEtcdClient(config.PD, p.store.PlacementMembers(), p.store.DialPlacement); err != nil {

@@ -80,6 +80,7 @@ type Config struct {
 	PD, Etcd                    []string
 	StoreTLS                    tikv.TLSFiles
 	ResourceGroup               string
+	AllowedReleases             []string
 	Advertise, DataDir, Version string
 	Zone                        string
 	// ScanCap applies until the cluster's is set.

@@ -173,7 +173,7 @@ func (m scriptedMessages) receive(batch *Batch) error { return batch.decode(m.ne
 func TestAStreamLetsGoOfItsLastMessageBeforeItWaitsForTheNext(t *testing.T) {
 	var first weak.Pointer[byte]
 	received := 0
-	stream := feedStream{stream: scriptedMessages{next: func() []byte {
+	stream := feedStream{ctx: t.Context(), checkRelease: func() error { return nil }, stream: scriptedMessages{next: func() []byte {
 		if received++; received > 1 {
 			if runtime.GC(); first.Value() != nil {
 				t.Errorf("the first message is held during the wait for message %d", received)

@@ -21,6 +21,10 @@ func (s *Store) dialStream(ctx context.Context, node uint64) (*feedStream, error
 	if err != nil {
 		return nil, err
 	}
+	return s.newFeedStream(ctx, node, func(life context.Context) (messages, error) { return s.dialDuplex(life, node, address) })
+}
+
+func (s *Store) dialDuplex(ctx context.Context, node uint64, address string) (messages, error) {
 	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	plain, err := s.config.Dial(connecting, address)
@@ -37,10 +41,7 @@ func (s *Store) dialStream(ctx context.Context, node uint64) (*feedStream, error
 		Authority: address, Method: "/cdcpb.ChangeData/EventFeedV2", Secure: s.config.TLS.CA != "",
 		Metadata: feedFeatures, MaxMessageBytes: keptRowBytes, Abridge: abridge, Pacer: &s.pacer, Socket: socket, Room: s.config.Room,
 	})
-	if err != nil {
-		return nil, err
-	}
-	return s.newFeedStream(duplexMessages{stream}), nil
+	return duplexMessages{stream}, err
 }
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {

@@ -53,6 +53,10 @@ type fakeStore struct {
 	compresses, secure bool
 	// nodeMoved ends nodeAddress.
 	nodeMoved atomic.Bool
+	// release, if set, is the node's.
+	release atomic.Pointer[string]
+	// unknown, if set, serves the calls that kvproto lacks.
+	unknown grpc.StreamHandler
 	// failsOnce makes the node fail the next question about a transaction.
 	failsOnce atomic.Bool
 	feed      func(cdcpb.ChangeData_EventFeedV2Server) error
@@ -87,7 +91,11 @@ func connect(t testing.TB, fake *fakeStore) *Store {
 		config.TLS, credentials = selfSigned(t)
 	}
 	anyPings := keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}
-	server := grpc.NewServer(grpc.Creds(credentials), grpc.KeepaliveEnforcementPolicy(anyPings))
+	options := []grpc.ServerOption{grpc.Creds(credentials), grpc.KeepaliveEnforcementPolicy(anyPings)}
+	if fake.unknown != nil {
+		options = append(options, grpc.UnknownServiceHandler(fake.unknown))
+	}
+	server := grpc.NewServer(options...)
 	healthv1.RegisterHealthServer(server, health.NewServer())
 	pdpb.RegisterPDServer(server, fake)
 	etcdserverpb.RegisterKVServer(server, &fake.etcd)
@@ -160,6 +168,7 @@ func (f *fakeStore) GetGCSafePoint(context.Context, *pdpb.GetGCSafePointRequest)
 
 func (f *fakeStore) node(id uint64) *metapb.Store {
 	store := &metapb.Store{Id: id, Address: cmp.Or(f.nodeAddress, f.address), NodeState: metapb.NodeState_Serving}
+	store.Version = *cmp.Or(f.release.Load(), new(AdvisedRelease))
 	if f.nodeMoved.Load() {
 		store.Address = f.address
 	}

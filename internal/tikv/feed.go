@@ -1,7 +1,9 @@
 package tikv
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -9,14 +11,13 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/util/codec"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 )
 
 // protocolVersion is what TiKV must hear before it sends batched resolved timestamps.
 const protocolVersion = "8.5.0"
 
-// finishGrace is how long a node has to act on a half-close.
-const finishGrace = time.Second
+// finishGrace is how long a node has to end a stream that was half-closed.
+const finishGrace = 500 * time.Millisecond
 
 var feedFeatures = map[string]string{"features": "stream-multiplexing"}
 
@@ -71,14 +72,24 @@ func (m grpcMessages) Send(requests ...[]byte) (err error) {
 	return err
 }
 
+// feedStream is half-closed when its context ends, upon which the node ends its registrations and the stream.
+// Hanging up at once could fail one of the node's sends, and that ends the shard's registrations for every client.
 type feedStream struct {
-	stream messages
-	header *cdcpb.Header
-	batch  Batch
+	ctx    context.Context
+	hangUp func()
+	// checkRelease fails once the node is known to run a release that its feed can crash.
+	checkRelease func() error
+	stream       messages
+	header       *cdcpb.Header
+	batch        Batch
+
+	// sending guards used, and keeps requests from following the half-close.
+	sending sync.Mutex
+	used    bool
 }
 
 // OpenStream connects afresh, so success means that the node is answering, and is this store's.
-// The stream and its connection end with ctx.
+// The stream and its connection end within half a second of ctx.
 func (s *Store) OpenStream(ctx context.Context, node uint64) (_ Stream, err error) {
 	defer func() { s.sleepers.doubt(node, err != nil) }()
 	stream, err := s.dialStream(ctx, node)
@@ -99,17 +110,44 @@ func (s *Store) OpenStream(ctx context.Context, node uint64) (_ Stream, err erro
 	return stream, nil
 }
 
-func (s *Store) openStream(ctx context.Context, conn *grpc.ClientConn, maxBytes int) (*feedStream, error) {
-	ctx = metadata.NewOutgoingContext(ctx, metadata.New(feedFeatures))
-	stream, err := cdcpb.NewChangeDataClient(conn).EventFeedV2(ctx, grpc.ForceCodecV2(feedCodec{}), grpc.MaxCallRecvMsgSize(maxBytes))
+// newFeedStream calls open with the context that cuts the transport off.
+func (s *Store) newFeedStream(ctx context.Context, node uint64, open func(life context.Context) (messages, error)) (*feedStream, error) {
+	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
+	stream := &feedStream{
+		ctx: ctx, hangUp: func() { end(context.Cause(ctx)) }, checkRelease: s.releaseOf(node).check,
+		header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion},
+	}
+	err := stream.checkRelease()
+	if err == nil {
+		context.AfterFunc(ctx, stream.finish)
+		stream.stream, err = open(life)
+	}
 	if err != nil {
+		stream.hangUp()
 		return nil, err
 	}
-	return s.newFeedStream(grpcMessages{stream}), nil
+	return stream, nil
 }
 
-func (s *Store) newFeedStream(stream messages) *feedStream {
-	return &feedStream{stream: stream, header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion}}
+func (s *feedStream) finish() {
+	time.AfterFunc(finishGrace, s.hangUp) // This also ends a Send that waits for the node.
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	if !s.used {
+		s.hangUp()
+		return
+	}
+	s.stream.Hurry(true)
+	_ = s.stream.CloseSend() // It fails only if the stream has ended.
+}
+
+// drain discards what arrives until the stream ends.
+func (s *feedStream) drain() {
+	for s.batch.empty(); s.stream.receive(&s.batch) == nil; {
+		s.batch.empty()
+	}
+	s.batch.empty()
+	s.hangUp()
 }
 
 // Send fills in one message again and again, since a cold start sends millions.
@@ -121,14 +159,13 @@ func (s *feedStream) Send(requests ...Request) (err error) {
 			return err
 		}
 	}
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	if err := context.Cause(s.ctx); err != nil {
+		return err
+	}
+	s.used = true
 	return s.stream.Send(encoded...)
-}
-
-// finish half-closes the stream, upon which the node ends its registrations. Hanging up at once could instead fail
-// one of the node's sends, and that ends the shard's registrations for every client.
-func (s *feedStream) finish(hangUp func()) {
-	_ = s.stream.CloseSend() // It fails only if the stream has ended.
-	time.AfterFunc(finishGrace, hangUp)
 }
 
 func (s *feedStream) Unanswered() time.Duration { return s.stream.Unanswered() }
@@ -161,7 +198,14 @@ func (s *requestSpace) message(header *cdcpb.Header, r Request) *cdcpb.ChangeDat
 func (s *feedStream) Recv() (*Batch, error) {
 	s.batch.empty() // The next may be long in coming, or wait for the room that this one had.
 	err := s.stream.receive(&s.batch)
-	if err != nil {
+	if s.ctx.Err() != nil {
+		if err == nil {
+			s.drain()
+		}
+		s.hangUp()
+		return nil, context.Cause(s.ctx)
+	}
+	if err = cmp.Or(err, s.checkRelease()); err != nil {
 		return nil, err
 	}
 	s.batch.rename()

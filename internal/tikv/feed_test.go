@@ -153,25 +153,49 @@ func TestHistoryThatIsCutShortAwaitsNoSecondError(t *testing.T) {
 }
 
 // A node that fails to send to a client ends the shard's registrations for all the others too.
-func TestAReadOfHistoryEndsWithAHalfClose(t *testing.T) {
-	for _, long := range []bool{false, true} {
+func TestEveryStreamEndsWithAHalfClose(t *testing.T) {
+	history := func(long, cancelled bool) func(context.Context, func(), *Store) error {
+		return func(ctx context.Context, cancel func(), store *Store) error {
+			request := someHistory
+			if request.Long = long; cancelled {
+				request.Heard = cancel
+			}
+			return store.History(ctx, request, func(*Row) bool { return true })
+		}
+	}
+	for name, test := range map[string]struct {
+		use  func(ctx context.Context, cancel func(), store *Store) error
+		want error
+	}{
+		"history": {history(false, false), nil}, "long history": {history(true, false), nil},
+		"cancelled history": {history(false, true), context.Canceled}, "cancelled long history": {history(true, true), context.Canceled},
+		"feed": {func(ctx context.Context, cancel func(), store *Store) error {
+			stream, err := store.OpenStream(ctx, 1)
+			if err != nil {
+				return err
+			}
+			for err = stream.Send(Request{Route: wholeRoute}); err == nil; cancel() {
+				_, err = stream.Recv()
+			}
+			return err
+		}, context.Canceled},
+	} {
 		ended := make(chan error, 1)
 		store := connect(t, &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
 			_, err := stream.Recv()
-			initialized := rowsMessage(&cdcpb.Event_Row{Type: Initialized})
-			initialized.Events[0].RequestId = 1
-			err = errors.Join(err, stream.Send(initialized))
+			for _, message := range []*cdcpb.ChangeDataEvent{rowsMessage(), rowsMessage(&cdcpb.Event_Row{Type: Initialized})} {
+				message.Events[0].RequestId = 1
+				err = errors.Join(err, stream.Send(message))
+			}
 			_, end := stream.Recv()
 			ended <- errors.Join(err, end, stream.Context().Err())
 			return nil
 		}})
 		ctx, cancel := context.WithCancel(t.Context())
-		request := someHistory
-		request.Long = long
-		err := store.History(ctx, request, func(*Row) bool { return true })
+		err := test.use(ctx, cancel, store)
 		cancel()
-		if end := <-ended; err != nil || end.Error() != io.EOF.Error() {
-			t.Errorf("long %v: the read ended with %v, and the node saw %v", long, err, end)
+		if end := <-ended; !errors.Is(err, test.want) || end.Error() != io.EOF.Error() {
+			t.Errorf("%s ended with %v, and the node saw %v", name, err, end)
 		}
 	}
 }

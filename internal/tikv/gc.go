@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/tikv/client-go/v2/tikv"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
@@ -73,13 +72,8 @@ func (s *Store) readSafepoint(ctx context.Context) (uint64, error) {
 		announced, err = readAnnouncedSafepoint(ctx, conn)
 		return err
 	})
-	group.Go(func() error {
-		// The placement client has no method for this call.
-		response, err := pdpb.NewPDClient(conn).GetGCSafePoint(ctx, &pdpb.GetGCSafePointRequest{Header: &pdpb.RequestHeader{ClusterId: s.clusterID}})
-		if refusal := response.GetHeader().GetError(); refusal != nil {
-			return errors.New(refusal.String())
-		}
-		published = response.GetSafePoint()
+	group.Go(func() (err error) {
+		published, err = s.readPublishedSafepoint(ctx, conn)
 		return err
 	})
 	if err := group.Wait(); err != nil {

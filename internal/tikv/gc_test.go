@@ -2,6 +2,7 @@ package tikv
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,10 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 func TestSafepointIsNotZeroWhenUnknown(t *testing.T) {
@@ -20,6 +25,32 @@ func TestSafepointIsNotZeroWhenUnknown(t *testing.T) {
 	refused := &pdpb.GetGCSafePointResponse{Header: &pdpb.ResponseHeader{Error: &pdpb.Error{Type: pdpb.ErrorType_NOT_BOOTSTRAPPED}}}
 	if got, err := connect(t, &fakeStore{safepoint: refused}).Safepoint(t.Context()); err == nil {
 		t.Errorf("a refusal was read as %d", got)
+	}
+}
+
+// The messages are spelled out in bytes, by the field numbers of PD's own definitions.
+func TestAPlacementServerThatHasGetGCStateIsNotAskedTheOldWay(t *testing.T) {
+	for answer, want := range map[string]uint64{
+		"\x0a\x02\x08\x07\x12\x04\x18\x6e\x20\x64": 110, // txn_safe_point 110, gc_safe_point 100
+		"\x0a\x02\x08\x07\x12\x02\x20\x64":         100,
+		"\x0a\x06\x08\x07\x12\x02\x08\x01":         0, // an error in the header
+	} {
+		store := connect(t, &fakeStore{
+			safepoint: &pdpb.GetGCSafePointResponse{Header: fakeHeader, SafePoint: 5},
+			unknown: func(_ any, stream grpc.ServerStream) error {
+				var request, response emptypb.Empty
+				method, _ := grpc.MethodFromServerStream(stream)
+				err := stream.RecvMsg(&request)
+				if got := string(request.ProtoReflect().GetUnknown()); method != "/pdpb.PD/GetGCState" || got != "\x0a\x02\x08\x07\x18\x01" {
+					return status.Errorf(codes.Unimplemented, "%s, with %q", method, got)
+				}
+				response.ProtoReflect().SetUnknown([]byte(answer))
+				return errors.Join(err, stream.SendMsg(&response))
+			},
+		})
+		if got, err := store.Safepoint(t.Context()); got != want || (err != nil) != (want == 0) {
+			t.Errorf("%q was read as %d, with error %v", answer, got, err)
+		}
 	}
 }
 

@@ -10,7 +10,10 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -102,23 +105,21 @@ func (s *Store) History(ctx context.Context, request HistoryRequest, visit func(
 
 // readHistory goes on with read, on a new stream.
 func (s *Store) readHistory(ctx context.Context, read *historyRead, open func(context.Context, uint64) (*feedStream, error)) error {
-	// ctx ends the stream only during the read, since a finished stream lingers.
-	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
-	hangUp := func() { end(context.Cause(ctx)) }
-	defer context.AfterFunc(ctx, hangUp)()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	request := read.HistoryRequest
-	stream, err := open(life, request.Route.Node)
+	stream, err := open(ctx, request.Route.Node)
 	if err != nil {
-		hangUp()
 		return err
 	}
-	defer stream.finish(hangUp)
 	spare := historyBatches.Get().(*Batch)
 	stream.batch = *spare
 	defer func() {
-		stream.batch.empty()
-		*spare = stream.batch
-		historyBatches.Put(spare)
+		go func() { // The caller need not wait for the node to end the stream.
+			stream.drain()
+			*spare = stream.batch
+			historyBatches.Put(spare)
+		}()
 	}()
 
 	read.stream = stream
@@ -205,7 +206,12 @@ func (s *Store) openReadStream(ctx context.Context, node uint64, maxBytes int) (
 	if err != nil {
 		return nil, err
 	}
-	return s.openStream(ctx, conn, maxBytes)
+	return s.newFeedStream(ctx, node, func(life context.Context) (messages, error) {
+		life = metadata.NewOutgoingContext(life, metadata.New(feedFeatures))
+		stream, err := cdcpb.NewChangeDataClient(conn).EventFeedV2(life,
+			grpc.ForceCodecV2(feedCodec{}), grpc.MaxCallRecvMsgSize(maxBytes))
+		return grpcMessages{stream}, err
+	})
 }
 
 // withdraw ends a history read's registration and waits until the node has, which

@@ -38,6 +38,8 @@ const (
 type Node struct {
 	ID      uint64
 	Address string
+	// Release is TiKV's, such as 8.5.8.
+	Release string
 }
 
 // Nodes lists the storage nodes.
@@ -49,7 +51,7 @@ func (s *Store) Nodes(ctx context.Context) ([]Node, error) {
 	var nodes []Node
 	for _, store := range stores {
 		if !slices.ContainsFunc(store.GetLabels(), marksTiFlash) {
-			nodes = append(nodes, Node{ID: store.GetId(), Address: store.GetAddress()})
+			nodes = append(nodes, Node{ID: store.GetId(), Address: store.GetAddress(), Release: store.GetVersion()})
 		}
 	}
 	return nodes, nil
@@ -63,6 +65,7 @@ func marksTiFlash(label *metapb.StoreLabel) bool {
 // nodeClient is guarded by Store.mu.
 type nodeClient struct {
 	address string
+	release releaseVerdict
 	// pages carries those of snapshots, and reads all other reads, such as of old history.
 	// The live feed has a connection of its own, so that it never queues behind them.
 	pages *unary.Conn
@@ -79,11 +82,13 @@ func (n *nodeClient) disconnect() {
 	n.pages, n.reads = nil, nil
 }
 
-func (n *nodeClient) moveTo(address string) {
-	if n.address != address {
+// updateLocked takes the placement server's latest word on a node.
+func (s *Store) updateLocked(n *nodeClient, node Node) {
+	if n.address != node.Address {
 		n.disconnect()
-		n.address = address
+		n.address = node.Address
 	}
+	n.release.Store(new(s.CheckReleases(node)))
 }
 
 // Address returns the node's last known address, or "".
@@ -102,12 +107,12 @@ func (s *Store) Disconnect(node uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := s.mu.nodes[node]; n != nil {
-		time.AfterFunc(readGrace, new(*n).disconnect)
+		time.AfterFunc(readGrace, (&nodeClient{pages: n.pages, reads: n.reads}).disconnect)
 		n.pages, n.reads = nil, nil
 	}
 }
 
-// locate asks for the node's address, since nodes move. While the placement
+// locate asks for the node's address and release, since both change. While the placement
 // server is away the last known one serves.
 func (s *Store) locate(ctx context.Context, node uint64) (string, error) {
 	store, err := s.pd.GetStore(ctx, node)
@@ -116,27 +121,27 @@ func (s *Store) locate(ctx context.Context, node uint64) (string, error) {
 	n := s.mu.nodes[node]
 	switch {
 	case err != nil && n != nil:
+		return n.address, nil
 	case err != nil:
 		return "", fmt.Errorf("looking up storage node %d: %w", node, err)
 	case store == nil:
 		return "", fmt.Errorf("storage node %d has been removed", node)
 	case n == nil:
-		n = &nodeClient{address: store.GetAddress()}
+		n = new(nodeClient)
 		s.mu.nodes[node] = n
-	default:
-		n.moveTo(store.GetAddress())
 	}
+	s.updateLocked(n, Node{ID: node, Address: store.GetAddress(), Release: store.GetVersion()})
 	return n.address, nil
 }
 
-// followMoves keeps the addresses of reads up to date, until ctx ends. A puller may read from a node on which it opens no feed.
+// followMoves keeps addresses and releases up to date, until ctx ends. A puller may read from a node on which it opens no feed.
 func (s *Store) followMoves(ctx context.Context) {
 	for wait.Sleep(ctx, addressInterval) {
 		nodes, _ := s.Nodes(ctx) // While the placement server is away, the last known ones serve.
 		s.mu.Lock()
 		for _, node := range nodes {
 			if n := s.mu.nodes[node.ID]; n != nil {
-				n.moveTo(node.Address)
+				s.updateLocked(n, node)
 			}
 		}
 		s.mu.Unlock()

@@ -66,6 +66,8 @@ type Config struct {
 	// ResourceGroup, if set, is the store's resource group whose priority snapshot pages get. Its quota is
 	// enforced by the official client, which pages do not go through.
 	ResourceGroup string
+	// AllowedReleases are releases of TiKV that are followed although CheckReleases would refuse them.
+	AllowedReleases []string
 	// Dial, if set, makes the connections to storage nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Room, if set, bounds the large messages that all feeds hold at once.
@@ -84,6 +86,8 @@ type Store struct {
 	pacer       duplex.Pacer
 	ticker      duplex.Ticker
 	stop        context.CancelFunc
+	// lackedGCState is when the placement server last did not know GetGCState, or nil.
+	lackedGCState atomic.Pointer[time.Time]
 	// hasKeyspaces is nil until a node has said whether it runs API v2.
 	hasKeyspaces atomic.Pointer[bool]
 

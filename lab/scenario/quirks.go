@@ -45,9 +45,11 @@ type Quirks struct {
 	// CollectorIgnoresHolds stands for an application that sets the GC safepoint itself, with no TiDB.
 	CollectorIgnoresHolds bool `yaml:"collector_ignores_holds"`
 
-	Version    string `yaml:"version"`
-	APIVersion int    `yaml:"api_version"`
-	TiFlash    bool   `yaml:"tiflash"`
+	// Version is placement's release. See NodeVersion for TiKVVersion.
+	Version     string `yaml:"version"`
+	TiKVVersion string `yaml:"tikv_version"`
+	APIVersion  int    `yaml:"api_version"`
+	TiFlash     bool   `yaml:"tiflash"`
 	// UnencodedBoundary is the initial shard whose start key cannot be decoded, or 0.
 	UnencodedBoundary int `yaml:"unencoded_boundary"`
 	// CompressPages makes nodes gzip snapshot pages.
@@ -70,10 +72,13 @@ const (
 	ReplacePlacement = "replace_placement"
 )
 
+const latestRelease = "8.5.8"
+
 func defaultQuirks() Quirks {
 	return Quirks{
-		RKeyWrites: Mixed, EtcdHistory: 60, EtcdQuotaMiB: 8 << 10, Version: "8.5.8", APIVersion: 1,
+		RKeyWrites: Mixed, EtcdHistory: 60, EtcdQuotaMiB: 8 << 10, Version: latestRelease, APIVersion: 1,
 		RoundTime: 10, FullCatchupAfter: 3600,
+		LateSettingsAcks: true, StreamTimeout: 3, FailedSendEndsShard: true,
 	}
 }
 
@@ -83,14 +88,17 @@ func (s *Store) Cores() int { return cmp.Or(s.CoresPerNode, max(16, (5*s.ScanSlo
 // ReadThreads returns the size of a node's read pool, by TiKV's default.
 func (s *Store) ReadThreads() int { return max(4, s.Cores()*4/5) }
 
-// AtLeast reports whether the store claims to be a given release, or a later one.
-func (q *Quirks) AtLeast(parts ...int) bool {
-	release, _ := q.release()
+// NodeVersion returns the release that the nodes claim.
+func (q *Quirks) NodeVersion() string { return cmp.Or(q.TiKVVersion, latestRelease) }
+
+// AtLeast reports whether version is a given release, or a later one.
+func AtLeast(version string, parts ...int) bool {
+	release, _ := parseRelease(version)
 	return slices.Compare(release[:], parts) >= 0
 }
 
-func (q *Quirks) release() (r [3]int, err error) {
-	_, err = fmt.Sscanf(q.Version, "%d.%d.%d", &r[0], &r[1], &r[2])
+func parseRelease(version string) (r [3]int, err error) {
+	_, err = fmt.Sscanf(version, "%d.%d.%d", &r[0], &r[1], &r[2])
 	return r, err
 }
 
@@ -104,8 +112,10 @@ func (v *validator) quirks() {
 	v.require(q.EtcdHistory >= 1 && q.EtcdQuotaMiB > 0, "etcd_history_s must be at least 1, and etcd_quota_mib positive")
 	const maxTimeoutS = 24 * 3600
 	v.require(q.StreamTimeout <= maxTimeoutS, "stream_timeout_s is at most %d", maxTimeoutS)
-	_, err := q.release()
-	v.require(err == nil, "version is %q, not a release such as 8.5.0", q.Version)
+	for field, version := range map[string]string{"version": q.Version, "tikv_version": q.NodeVersion()} {
+		_, err := parseRelease(version)
+		v.require(err == nil, "%s is %q, not a release such as 8.5.0", field, version)
+	}
 	v.require(q.APIVersion == 1 || q.APIVersion == 2, "api_version is 1 or 2")
 	v.require(q.UnencodedBoundary < max(v.Store.Shards, 1), "unencoded_boundary is not one of the store's %d shards", v.Store.Shards)
 	for _, w := range v.Writes {

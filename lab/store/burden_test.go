@@ -129,7 +129,7 @@ func TestASilentRollbackHoldsItsShardUntilTheKeyIsLockedAgain(t *testing.T) {
 }
 
 func TestBeforeItsFixABrokenStreamStaysUntilAWriteEndsTheShardForAll(t *testing.T) {
-	c := newCluster(t, append(quietNode, "store.version=8.5.1")...)
+	c := newCluster(t, append(quietNode, "store.tikv_version=8.5.1")...)
 	region := c.regionAt(23)
 	bystander, _ := c.register(region, c.now())
 	closed, _ := c.register(region, c.now())

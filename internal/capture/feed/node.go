@@ -85,6 +85,8 @@ type node struct {
 	state   nodeState
 	probing bool
 	cancel  context.CancelCauseFunc
+	// refusal is set while the node is down only because of its release.
+	refusal *tikv.ReleaseError
 
 	// Feed.mu guards these.
 	registrations int
@@ -207,7 +209,7 @@ func (n *node) markUp(conn tikv.Stream, cancel context.CancelCauseFunc) {
 	if n.state == nodeDown {
 		n.feed.logger.Info("storage node is back", "node", n.id)
 	}
-	n.conn, n.cancel, n.state, n.departuresNeeded = conn, cancel, nodeUp, 0
+	n.conn, n.cancel, n.state, n.departuresNeeded, n.refusal = conn, cancel, nodeUp, 0, nil
 	n.returned, n.departedSince = slices.Clone(n.parked), 0
 	n.unparkLocked(len(n.parked))
 	n.wakeSender.Raise()
@@ -217,10 +219,14 @@ func (n *node) markUp(conn tikv.Stream, cancel context.CancelCauseFunc) {
 func (n *node) markDown(cause error) {
 	n.lock()
 	defer n.unlock()
-	if n.state == nodeDown {
+	f := n.feed
+	refusal, _ := errors.AsType[*tikv.ReleaseError](cause)
+	if refusal != nil && n.refusal == nil {
+		f.logger.Error("not following a storage node", "node", n.id, "error", refusal)
+	}
+	if n.refusal = refusal; n.state == nodeDown {
 		return
 	}
-	f := n.feed
 	f.logger.Warn("lost a storage node", "node", n.id, "shards", n.shards.count(), "error", cause)
 	reason, why := "node_down", fmt.Sprintf("node %d went down", n.id)
 	if errors.Is(cause, errBacklog) {

@@ -121,6 +121,9 @@ func (f *Feed) waitingForLocked(s *shard) string {
 			what = "its catch-up scan"
 		}
 	case parked:
+		if n := f.nodes[s.route.Node]; n != nil && n.refusal != nil {
+			return "an upgrade: " + n.refusal.Error()
+		}
 		what = "its node to return or a new leader"
 	default:
 		what = "a route"

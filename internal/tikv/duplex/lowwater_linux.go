@@ -17,3 +17,11 @@ func setLowWater(conn net.Conn, bytes int) {
 		_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes) })
 	}
 }
+
+// growReceiveBuffer makes room for so many unread bytes. TiKV resets a connection whose buffer stays full for three
+// seconds, so a reader may pause only if its whole window fits. Linux grows the buffer to hold a low-water mark, and
+// keeps it so. SO_RCVBUF would instead be cut to net.core.rmem_max, which is 208 KiB on most machines.
+func growReceiveBuffer(conn net.Conn, bytes int) {
+	setLowWater(conn, bytes)
+	setLowWater(conn, 1)
+}

@@ -163,13 +163,8 @@ func (s *Stream) Send(messages ...[]byte) error {
 	return nil
 }
 
-// CloseSend tells the server that no more messages will come. The caller will receive no more either, so the last
-// message's room is given back.
+// CloseSend tells the server that no more messages will come. It must follow the last Send.
 func (s *Stream) CloseSend() error {
-	s.giveRoomBack()
-	if err := s.begin(); err != nil {
-		return err
-	}
 	return s.write(func() error { return s.framer.WriteData(streamID, true, nil) })
 }
 

@@ -66,6 +66,7 @@ func (t *Ticker) Join(conn net.Conn) *Socket {
 	if raw, ok := s.Conn.(*rawconn.Conn); ok {
 		raw.OnEmpty = func() { s.endTurn(true) }
 	}
+	growReceiveBuffer(s.Conn, 2*windowBytes)
 	return s
 }
 

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
@@ -148,7 +149,7 @@ func (n *node) closeLocked(st *stream, broken bool) {
 		n.advanceLocked()
 	}
 	for _, reg := range st.registrations {
-		if broken && reg.phase == live && !n.config.AtLeast(8, 5, 2) {
+		if broken && reg.phase == live && !scenario.AtLeast(n.config.NodeVersion(), 8, 5, 2) {
 			continue
 		}
 		n.withdrawLocked(reg)

@@ -84,7 +84,7 @@ func (p *pd) stores(ctx context.Context, members []*member) (stores []*metapb.St
 	for _, m := range members {
 		if m.Incarnation != 0 {
 			stores = append(stores, &metapb.Store{
-				Id: m.Node.StoreID(), Address: m.Addresses[listen.Index(ctx)], Version: p.config.Version,
+				Id: m.Node.StoreID(), Address: m.Addresses[listen.Index(ctx)], Version: p.config.NodeVersion(),
 				NodeState: metapb.NodeState_Serving, LastHeartbeat: workload.Time(m.lastSeen).UnixNano(), Labels: p.labels(m.Node),
 			})
 		}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
@@ -145,7 +146,7 @@ func (p *pd) ScanRegions(_ context.Context, r *pdpb.ScanRegionsRequest) (*pdpb.S
 }
 
 func (p *pd) BatchScanRegions(_ context.Context, r *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
-	if !p.config.AtLeast(8, 2) {
+	if !scenario.AtLeast(p.config.Version, 8, 2) {
 		return nil, status.Error(codes.Unimplemented, "unknown method BatchScanRegions for service pdpb.PD")
 	}
 	var shards []topology.Shard
