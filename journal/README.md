@@ -28,7 +28,7 @@ Every design that is not named above stands.
 
 | Topic | Pages |
 |---|---|
-| Following the store | [Delivery at commit](deliver-at-commit.md), [gaps](gaps.md), [the feed's mutexes](feed-concurrency.md), [start and resolved](start-and-resolved.md), [silent nodes](silent-nodes.md), [keys that begin with `r`](r-keys.md), [latency](latency.md), [missed rounds](missed-rounds.md), [pipelined transactions](pipelined.md), [pacing the feeds](pacing.md), [reading once a tick](ticks.md), [the cost of a round](rounds.md), [a puller that reads too slowly](slow-readers.md), [long transactions](long-transactions.md), [previous values](previous-values.md) |
+| Following the store | [Delivery at commit](deliver-at-commit.md), [gaps](gaps.md), [the feed's mutexes](feed-concurrency.md), [start and resolved](start-and-resolved.md), [silent nodes](silent-nodes.md), [keys that begin with `r`](r-keys.md), [latency](latency.md), [missed rounds](missed-rounds.md), [what pullers cost the store](cost-to-the-store.md), [pipelined transactions](pipelined.md), [pacing the feeds](pacing.md), [reading once a tick](ticks.md), [the cost of a round](rounds.md), [a puller that reads too slowly](slow-readers.md), [long transactions](long-transactions.md), [previous values](previous-values.md) |
 | The log, and catching up | [Progress by key range](range-progress.md), [the log's storage](log-storage.md), [what a full disk keeps](log-by-slice.md), [replay after a scan](replay-after-scan.md), [shared history](shared-history.md), [catch-up that keeps its progress](catch-up.md), [a catch-up of minutes](long-catch-up.md), [reading history once](reading-history-once.md) |
 | Snapshots | [Rolling snapshots](rolling-snapshots.md), [shared scans](shared-scans.md), [admission](admission.md), [counting shards](census.md), [progress](progress.md), [shards of real size](real-size.md), [passed-over shards, large shards and slow pullers](idle-slots.md), [the tail of a snapshot](snapshot-tail.md), [priority among backfills](backfill-priority.md) |
 | Who waits | [The first rule](scheduler.md), [small scans](newcomers.md), [one order](one-order.md), [the scan cap](scan-cap.md), [windows of registrations](registration-window.md), [headroom](headroom.md), [steering by the outcome](paths.md), [no CPU to spare](overload.md), [crowding](crowding.md), [what streams share](shared-resources.md), [what fails without each mechanism](mechanisms.md) |

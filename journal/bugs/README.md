@@ -89,6 +89,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Following the store
 
+- [A silent rollback held a watermark without end](silent-rollback-holds-watermark.md)
+- [Three slow pullers filled a node's quota](slow-pullers-fill-the-quota.md)
 - [Under API v2, a snapshot could not pass a boundary that is not an encoded key](api-v2-refuses-page-at-odd-boundary.md)
 - [Ending a read of history could end other registrations](first-catch-up-ends-others.md)
 - [Hibernating shards of a dead node stayed leaderless](hibernating-shards-stay-leaderless.md)

@@ -93,7 +93,7 @@ func TestOnlyRegistrationsThatNoFailureHasCausedArePaced(t *testing.T) {
 				r.SetDuties(all, nil)
 				r.pass(c.later)
 				var routes []tikv.Route
-				for i := range uint64(600) {
+				for i := range uint64(900) {
 					routes = append(routes, route(i+1, 1, 1, fmt.Sprintf("a%03d", i), fmt.Sprintf("a%03d", i+1)))
 				}
 				r.start(routes...)

@@ -71,7 +71,7 @@ func (b *borrower) submit(node uint64, t *Ticket) {
 	if n == nil {
 		n = &backlog{borrower: b, id: node, home: b.links[homeOf(node, b.homes)]}
 		for range savedTicks {
-			n.wakes.refill(0, len(b.members))
+			n.wakes.refill(0, 0, len(b.members))
 		}
 		b.nodes[node] = n
 	}

@@ -74,7 +74,7 @@ func (b *borrower) share(o *others) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for id, n := range b.nodes {
-		if n.wakes.refill(o.nodes[id].waking, len(b.members)); n.wakes.ticks > 0 {
+		if n.wakes.refill(n.readPool.threads, o.nodes[id].waking, len(b.members)); n.wakes.ticks > 0 {
 			n.touch()
 		}
 	}

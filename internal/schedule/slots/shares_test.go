@@ -30,9 +30,9 @@ func TestAPullerThatHasSaidNothingIsTakenToBeAsBusy(t *testing.T) {
 	await(t, "half of the node's memory", func() bool { return p.FeedShare(1, 1000) == 0.5 })
 }
 
-func TestPullersTogetherWakeAThousandShardsASecond(t *testing.T) {
+func TestPullersTogetherKeepToOneRateOfWakes(t *testing.T) {
 	t.Parallel()
-	const node, each, perSecond, saved = 1, 900, 1000, 400
+	const node, each, perSecond, saved = 1, 1400, 1500, 600
 	pullers := startCluster(t, 3, 6)
 	time.Sleep(time.Second / 2) // until each knows the members
 	var started atomic.Int64

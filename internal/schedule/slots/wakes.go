@@ -1,16 +1,13 @@
 package slots
 
-import (
-	"time"
-
-	"github.com/fairfeed/fairfeed/internal/schedule/queue"
-)
+import "github.com/fairfeed/fairfeed/internal/schedule/queue"
 
 const (
 	// wakesPerSecond is how many registrations that may wake a shard all pullers together send to one node. Each is a Raft read
-	// on three nodes, and about five lines of log. TiKV queues 10,000 lines, and drops the rest, its own errors among them.
-	wakesPerSecond = 1000
-	wakesPerTick   = float64(wakesPerSecond*tick) / float64(time.Second)
+	// on three nodes, and up to six lines of log. A second's worth must fit the 10,240 lines that TiKV queues: it drops the rest.
+	wakesPerSecond = 1500
+	// A node of over 16 cores gets more, in proportion to its read threads.
+	wakesPerThread = wakesPerSecond / 12
 	// savedTicks is how many ticks' wakes a puller may save up.
 	savedTicks = 2
 	// heardAfterTicks is how soon the pullers that begin together have heard of each other.
@@ -35,7 +32,7 @@ func (w *wakes) note(t *Ticket, change int) {
 }
 
 // refill adds a tick's wakes. They are divided among the pullers that want any, or among all until that is known.
-func (w *wakes) refill(othersWaking, members int) {
+func (w *wakes) refill(readThreads uint32, othersWaking, members int) {
 	if w.ticks++; w.waiting == [queue.Classes]int{} {
 		w.ticks = 0
 	}
@@ -43,7 +40,7 @@ func (w *wakes) refill(othersWaking, members int) {
 	if w.ticks > heardAfterTicks {
 		sharers = 1 + othersWaking
 	}
-	share := wakesPerTick / float64(sharers)
+	share := max(wakesPerSecond, wakesPerThread*float64(readThreads)) * tick.Seconds() / float64(sharers)
 	w.allowed = min(w.allowed+share, max(savedTicks*share, 1))
 }
 

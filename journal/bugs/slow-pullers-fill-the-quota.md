@@ -1,0 +1,13 @@
+# Three slow pullers filled a node's quota
+
+**Found by** a model's reading of TiKV's source.
+
+**How it showed.** With four slow pullers of five, the stand-in ended 194 and 328 shards' registrations for every client.
+
+**Cause.** Each puller allowed itself 192 MiB, because a shard has two pullers. But the 512 MiB are a node's, and every puller has a stream there. A puller that had started over also knew no rate until it had read three more seconds, which on its slow link took most of a minute.
+
+**Fix.** The pullers [divide 320 MiB](../cost-to-the-store.md#the-quota), and a new stream is judged by the last one's rate for each shard.
+
+**Not covered.** A frozen puller cannot close its stream. A burst that is many times the last three seconds' rate is noticed late, since it cannot be told from one large transaction.
+
+**Tests.** `slots.TestSharesOfANodesMemoryFollowTheRatesAndAddUpToOne`, `feed.TestANewStreamIsJudgedByTheRateOfTheLast`, and `scenarios/store/slow-pullers.yaml`.
