@@ -1,0 +1,57 @@
+# What pullers cost the store
+
+A reading of TiKV's source found four costs that the stand-in did not have, and that nothing in the product bounded. The stand-in now has them, and counts each. None has been seen on a running TiKV.
+
+## The quota
+
+A node keeps 512 MiB for all of its feeds, and each puller [allowed itself 192](bugs/slow-pullers-fill-the-quota.md).
+
+| Option | Verdict |
+|---|---|
+| 320 MiB over the number of pullers | With 32 pullers that is 10 MiB, a tenth of a second of one hot shard |
+| The node's home divides it | A home that is slow or has moved is just when the limit matters |
+| By rate alone | Every puller may then be equally late, so one with a trickle is cut off at 0.8 s beside another's 400 MB/s |
+| **A fifth evenly, and the rest by rate. Each tells all others its rates, on the streams that carry slots** | Chosen. It is ten bytes for each node and peer, once a second |
+
+A puller that has said nothing, as one of an earlier release, counts as equally busy.
+
+| `slow-pullers.yaml`, one run each | Shards ended by the quota |
+|---|---|
+| Before: four slow pullers of five | 213 |
+| After | 0 |
+| After: nine slow of ten, at 1.5 times the writes | 0 |
+
+The streams' lag is 40 s before and 45 s after, since the slow links carry a thirteenth of their changes either way.
+
+## Read threads
+
+A scan keeps its thread of the read pool whatever its priority, so six pages can take all six of an 8-core node's.
+
+| Option | Verdict |
+|---|---|
+| A default cap of three | It halves every snapshot, though TiKV's recommended 16 cores have twelve threads |
+| Read the pool's size from the status port | It is exact, but pullers need not reach that port, so it would need a fallback |
+| Lower all of a small node's slots | Catch-ups have threads of their own, so recovery would slow for nothing |
+| **Ask the node for its cores over gRPC, and give pages half of the default pool** | Chosen. An operator who has made the pool smaller must lower the cap |
+
+The stand-in's nodes have 16 cores unless a scenario says otherwise, so the main job's six slots and its floor are as they were. On 8 cores a snapshot takes twice its floor, which counts slots.
+
+## Wakes
+
+Each registration is a Raft read, which wakes a hibernated shard and logs up to six lines. No client can tell which shards hibernate, so all first registrations are paced.
+
+- **The rate.** I began with 1,000 a second. That would have taken the main job's start from 4.3 s to over 8.3, and had no better reason than being round. 1,500 is what fits a second into TiKV's queue of 10,240 log lines.
+- **Large nodes** get 100 for each core. That is a guess about TiKV, and was prompted by `five-million-shards.yaml`, whose six nodes stand for hundreds: at a flat rate it would start in nine minutes.
+- **Who shares it.** Dividing by all pullers would give one slice a thirty-second of the rate, so only those that have registrations waiting count.
+- **Recoveries and takeovers** are not paced. A restart of every puller is, since it is the largest wake of all.
+
+Pacing bounds the burst, and not how many shards are awake. They stay so for 20 s, so a node of 8,333 still has them all awake together. Preventing that would take a start of minutes.
+
+## Deleted rows
+
+Every puller read each table's first row twice a minute, and so walked the deleted head of every queue. It now reads on from the row that it last found, and scans only the ids between those tables.
+A table that has no row is still walked whole. The rest of 50 times each pass bounds that to a fiftieth of one thread for each puller. Reading steady tables less often would spare wakes too, but an older row is a weaker [proof](proving-imports.md).
+
+## Old checkpoints
+
+TiKV skips the files that are older than a catch-up's checkpoint, until compactions have left none. The stand-in makes that a step: from `full_catchup_after_s` on, a catch-up reads its whole range.
