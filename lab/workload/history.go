@@ -55,7 +55,7 @@ func (w *Workload) History(row Row) (h History) {
 func (w *Workload) load(h *History, row Row) {
 	z := w.zoneOf(row)
 	w.enter(h, z)
-	h.moveTo(z, row)
+	h.moveTo(z, row, z.share(row))
 }
 
 // enter sets what all the rows of a zone share.
@@ -67,8 +67,8 @@ func (w *Workload) enter(h *History, z *zone) {
 	}
 }
 
-// moveTo makes h that of a row in the zone that it has entered.
-func (h *History) moveTo(z *zone, row Row) {
+// moveTo makes h that of a row, which has that share, in the zone that h has entered.
+func (h *History) moveTo(z *zone, row Row, share float64) {
 	w := h.w
 	h.Row, h.seed, h.absent, h.stream, h.definition, h.skip = row, Hash(w.seed, uint64(row)), z.segment.empty, nil, nil, 0
 	if z.stream == nil {
@@ -77,11 +77,10 @@ func (h *History) moveTo(z *zone, row Row) {
 		}
 		return
 	}
-	h.share = z.stream.share(z.first + uint64(row-z.Lo))
-	if h.share == 0 {
+	if h.share = share; share == 0 {
 		return
 	}
-	h.stream, h.shift = z.stream, -1-unit(h.seed)
+	h.stream, h.shift = z.stream, shiftOf(h.seed)
 	h.skip = oneIf(h.periods(1) <= 0)
 }
 
@@ -108,10 +107,15 @@ func (h *History) AppendKey(dst []byte) []byte {
 // draw returns the random bits of version n. The low half is its jitter.
 func (h *History) draw(n int64) uint64 { return Hash(h.seed, uint64(n+h.skip)) }
 
-// periods keeps the jitter off both ends of the period, so that commits are
+// periods returns how many of the row's have passed when version n commits.
+func (h *History) periods(n int64) float64 { return periodsTo(h.seed, h.shift, n+h.skip) }
+
+func shiftOf(seed uint64) float64 { return -1 - unit(seed) }
+
+// periodsTo keeps the jitter off both ends of the period, so that commits are
 // distinct and At is safe from rounding.
-func (h *History) periods(n int64) float64 {
-	return float64(n+h.skip) + h.shift + 0.1 + float64(0.8*unit(h.draw(n)))
+func periodsTo(seed uint64, shift float64, period int64) float64 {
+	return float64(period) + shift + 0.1 + float64(0.8*unit(Hash(seed, uint64(period))))
 }
 
 // CommitTS returns when version n commits, or Never.

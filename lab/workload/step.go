@@ -1,6 +1,9 @@
 package workload
 
-import "iter"
+import (
+	"iter"
+	"math/bits"
+)
 
 // StepKind is what a step does to its key.
 type StepKind uint8
@@ -39,7 +42,8 @@ func (h *History) Quiet(from, to uint64) bool {
 	if h.stream == nil {
 		return h.puts == nil
 	}
-	return h.quietDuring(h.clock.around(h.stream, from, to))
+	first, last := h.clock.around(h.stream, from, to)
+	return disturbs(h.seed, first*h.share, last*h.share) == 0
 }
 
 // around returns the stream's work at the first and last moments at which a commit could disturb [from, to].
@@ -48,17 +52,19 @@ func (c clock) around(s *stream, from, to uint64) (first, last float64) {
 	return c.work(max(from, margin) - margin), c.work(to + 2*s.open + margin)
 }
 
-func (h *History) quietDuring(firstWork, lastWork float64) bool {
-	first, last := firstWork*h.share, lastWork*h.share
-	n := int64(first-h.shift) - h.skip
-	commit := h.periods(n)
-	return int64(last-h.shift)-h.skip == n && oneIf(commit < first)|oneIf(commit > last) == 1
+// disturbs is 1 if a row may commit between two numbers of its periods, and otherwise 0. It has no branch.
+func disturbs(seed uint64, first, last float64) int64 {
+	shift := shiftOf(seed)
+	n := int64(first - shift)
+	commit := periodsTo(seed, shift, n)
+	return 1 ^ oneIf(int64(last-shift) == n)&(oneIf(commit < first)|oneIf(commit > last))
 }
 
 // ActiveRows yields the background rows of a span that are not Quiet in [from, to]. The History is reused.
 func (w *Workload) ActiveRows(rows Span, from, to uint64) iter.Seq[*History] {
 	return func(yield func(*History) bool) {
 		var h History
+		var block [blockRows]float64
 		for row := rows.Lo; row < rows.Hi; {
 			z := w.zoneOf(row)
 			end := min(rows.Hi, z.Hi)
@@ -70,9 +76,17 @@ func (w *Workload) ActiveRows(rows Span, from, to uint64) iter.Seq[*History] {
 				continue
 			}
 			w.enter(&h, z)
-			for first, last := h.clock.around(z.stream, from, to); row < end; row++ {
-				if h.moveTo(z, row); h.stream != nil && !h.quietDuring(first, last) && !yield(&h) {
-					return
+			first, last := h.clock.around(z.stream, from, to)
+			for ; row < end; row = min(row+blockRows, end) {
+				var active uint64
+				for i, share := range z.shares(&block, row, end) {
+					active |= uint64(disturbs(Hash(w.seed, uint64(row)+uint64(i)), first*share, last*share)) << (i % blockRows)
+				}
+				for ; active != 0; active &= active - 1 {
+					i := bits.TrailingZeros64(active)
+					if h.moveTo(z, row+Row(i), block[i]); h.stream != nil && !yield(&h) {
+						return
+					}
 				}
 			}
 		}
@@ -97,24 +111,39 @@ func (h *History) Next(after uint64) Step {
 	if commit == Never {
 		return Step{At: Never}
 	}
-	v, held := h.Value(n+1), h.held(previous, commit)
-	luck := Hash(h.draw(n+1), 0)
-	// A doomed transaction runs just before the real one, in the first half of the gap.
-	if rollback := commit - held - held/4; after < rollback && held >= 8 && unit(luck>>32) < h.stream.RollbackShare {
-		v.StartTS, v.CommitTS, v.seed = rollback-held/2, Never, ^v.seed
+	v, t := h.Value(n+1), h.transaction(n+1, previous, commit)
+	if t.doomedTS != Never && after < t.rollbackAt {
+		v.StartTS, v.CommitTS, v.seed = t.doomedTS, Never, ^v.seed
 		if after < v.StartTS {
 			return Step{v.StartTS, Prewrite, v}
 		}
-		return Step{rollback, Rollback, v}
+		return Step{t.rollbackAt, Rollback, v}
 	}
-	v.StartTS, v.CommitTS = commit-held, commit
+	v.StartTS, v.CommitTS = t.startTS, commit
 	switch {
-	case luck%onePhaseOneIn == 0:
+	case t.onePhase:
 		return Step{commit, OnePhase, v}
 	case after < v.StartTS:
 		return Step{v.StartTS, Prewrite, v}
 	}
 	return Step{h.applied(n+1, commit, h.CommitTS(n+2)), Commit, v}
+}
+
+// transaction is how a version of a background row is written.
+type transaction struct {
+	startTS  uint64
+	onePhase bool
+	// A doomed transaction may run just before the real one, in the first half of the gap. If none does, doomedTS is Never.
+	doomedTS, rollbackAt uint64
+}
+
+func (h *History) transaction(n int64, previous, commit uint64) transaction {
+	held, luck := h.held(previous, commit), Hash(h.draw(n), 0)
+	t := transaction{startTS: commit - held, onePhase: luck%onePhaseOneIn == 0, doomedTS: Never, rollbackAt: commit - held - held/4}
+	if held >= 8 && unit(luck>>32) < h.stream.RollbackShare {
+		t.doomedTS = t.rollbackAt - held/2
+	}
+	return t
 }
 
 // applied returns when version n's commit is applied, which is before any step of the next version.

@@ -18,6 +18,8 @@ type stream struct {
 	open   uint64 // txn_ms
 	rows   uint64
 	hot    uint64
+	// mask has the bits of a rank, and half is just over half their number.
+	mask, half uint64
 	// hotShare is the share of each hot key, and shares that of each row in a band of ranks.
 	hotShare float64
 	shares   []float64
@@ -96,6 +98,23 @@ func (w *Workload) Written(s Span) bool {
 	return len(w.DDL) > 0 && !w.defining.Intersect(s).Empty()
 }
 
+// MeanGap returns the time between the changes of an average row of the stream that writes a row,
+// at its fastest in [from, to], or Never.
+func (w *Workload) MeanGap(row Row, from, to uint64) uint64 {
+	z := w.zoneOf(row)
+	if z.stream == nil {
+		return Never
+	}
+	var rate float64
+	legs := w.plan.Load().clocks[z.clock]
+	for i, l := range legs {
+		if l.from <= to && (i+1 == len(legs) || legs[i+1].from > from) {
+			rate = max(rate, l.rate)
+		}
+	}
+	return uint64(min(float64(z.stream.rows)/rate, 1<<62))
+}
+
 // Ranks that agree in their first bandBits bits form a band and have one
 // share, which replaces a power per row by a look-up and is within 1% of Zipf's law.
 const bandBits = 7
@@ -108,6 +127,8 @@ func band(rank uint64) (index int, width uint64) {
 
 // deal works out the shares, which add up to one.
 func (s *stream) deal() {
+	width := uint64(bits.Len64(s.rows - 1))
+	s.mask, s.half = 1<<width-1, width/2+1
 	s.hot = min(uint64(s.HotKeys), s.rows)
 	others, rest := s.rows-s.hot, 1.0
 	if s.hot > 0 {
@@ -133,12 +154,58 @@ func (s *stream) deal() {
 	}
 }
 
-// share returns the part of the stream's changes that its n-th row gets.
-func (s *stream) share(n uint64) float64 {
-	if s.hot == 0 && s.ZipfS == 0 {
+// share returns the part of its stream's changes that a row gets.
+func (z *zone) share(row Row) float64 {
+	s := z.stream
+	if s == nil {
+		return 0
+	}
+	if s.uniform() {
 		return s.shares[1]
 	}
-	rank := s.scatter(n)
+	rank := s.scatter(z.first + uint64(row-z.Lo))
+	for rank >= s.rows {
+		rank = s.scatter(rank)
+	}
+	return s.shareOf(rank)
+}
+
+// blockRows is how many rows are examined at once.
+const blockRows = 64
+
+// shares returns those of the first rows of [lo, hi), as many as fit the block.
+// It is share without the branches that no processor can predict.
+func (z *zone) shares(block *[blockRows]float64, lo, hi Row) []float64 {
+	s, shares := z.stream, block[:min(hi-lo, blockRows)]
+	if s == nil || s.uniform() {
+		for i, share := 0, z.share(lo); i < len(shares); i++ {
+			shares[i] = share
+		}
+		return shares
+	}
+	var ranks [blockRows]uint64
+	var left [blockRows]uint8
+	for i := range shares {
+		ranks[i], left[i] = z.first+uint64(lo-z.Lo)+uint64(i), uint8(i)
+	}
+	for count := int64(len(shares)); count > 0; {
+		again := left[:count]
+		count = 0
+		for _, i := range again {
+			ranks[i] = s.scatter(ranks[i])
+			left[count] = i
+			count += oneIf(ranks[i] >= s.rows)
+		}
+	}
+	for i := range shares {
+		shares[i] = s.shareOf(ranks[i])
+	}
+	return shares
+}
+
+func (s *stream) uniform() bool { return s.hot == 0 && s.ZipfS == 0 }
+
+func (s *stream) shareOf(rank uint64) float64 {
 	if rank < s.hot {
 		return s.hotShare
 	}
@@ -146,19 +213,13 @@ func (s *stream) share(n uint64) float64 {
 	return s.shares[index]
 }
 
-// scatter permutes [0, rows): it permutes the enclosing power of two until the result is in range.
+// scatter permutes the power of two that encloses [0, rows). Repeated until the result is in range, it gives a row's rank.
 func (s *stream) scatter(n uint64) uint64 {
-	width := bits.Len64(s.rows - 1)
-	mask, half := uint64(1)<<width-1, width/2+1
-	for {
-		n = (n*golden + s.seed) & mask
-		n = ((n ^ n>>half) * 0xbf58476d1ce4e5b9) & mask
-		n = ((n ^ n>>half) * 0x94d049bb133111eb) & mask
-		n ^= n >> half
-		if n < s.rows {
-			return n
-		}
-	}
+	mask, half := s.mask, s.half%64
+	n = (n*golden + s.seed) & mask
+	n = ((n ^ n>>half) * 0xbf58476d1ce4e5b9) & mask
+	n = ((n ^ n>>half) * 0x94d049bb133111eb) & mask
+	return n ^ n>>half
 }
 
 // clock maps time to a stream's work, the number of changes planned so far.
@@ -238,5 +299,5 @@ func (c clock) when(work float64) uint64 {
 	if ticks > 1<<60 {
 		return Never
 	}
-	return c[i].from + 1 + uint64(ticks)
+	return c[i].from + 1 + uint64(int64(ticks))
 }

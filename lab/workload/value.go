@@ -100,10 +100,12 @@ func newSizes(pairs [][2]float64) (s sizes) {
 }
 
 func (s *sizes) pick(hash uint64) int {
-	for i, below := range s.below {
-		if unit(hash) < below || i == len(s.below)-1 {
-			return s.bytes[i]
-		}
+	if len(s.bytes) == 0 {
+		return 0
 	}
-	return 0
+	var i int64
+	for _, below := range s.below[:len(s.below)-1] {
+		i += oneIf(unit(hash) >= below)
+	}
+	return s.bytes[i]
 }

@@ -134,8 +134,8 @@ func (w *Workload) Planned(from, to uint64) float64 {
 	for _, i := range w.switched {
 		z := &w.zones[i]
 		idle := work(z.stream.number) - work(z.clock)
-		for row := range uint64(z.Hi - z.Lo) {
-			n -= idle * z.stream.share(z.first+row)
+		for row := range z.Hi - z.Lo {
+			n -= idle * z.share(z.Lo+row)
 		}
 	}
 	return n
@@ -160,12 +160,15 @@ func (w *Workload) Histories(start, end []byte) iter.Seq[*History] {
 	rows := w.RowsIn(start, end)
 	return w.withTransactions(start, end, func(yield func(*History) bool) {
 		var h History
+		var block [blockRows]float64
 		for row := rows.Lo; row < rows.Hi; {
 			z := w.zoneOf(row)
-			for w.enter(&h, z); row < min(rows.Hi, z.Hi); row++ {
-				if h.moveTo(z, row); !h.absent && !yield(&h) {
+			w.enter(&h, z)
+			for _, share := range z.shares(&block, row, min(rows.Hi, z.Hi)) {
+				if h.moveTo(z, row, share); !h.absent && !yield(&h) {
 					return
 				}
+				row++
 			}
 		}
 	})

@@ -16,8 +16,12 @@ const (
 	// Each step costs a write to every stream, and those are half of a node's CPU.
 	stepGap = 8 * time.Millisecond
 	idleGap = 50 * time.Millisecond
-	// lookAhead trades the memory of a shard's agenda against how often all its rows are examined.
-	lookAhead = 24 * workload.Second
+	// maxStep cuts up the time that a node has to make good after a pause.
+	maxStep = 250 * workload.Millisecond
+	// maxLookAhead trades the memory of the tape against how often all of a shard's rows are examined.
+	maxLookAhead = 24 * workload.Second
+	// lookFurther is the kind of an entry of the tape that is no step: it is time to plan more of its shard's.
+	lookFurther workload.StepKind = 0
 	// tooLate is the delay past which a change counts as not achieved.
 	tooLate = workload.Second
 )
@@ -31,7 +35,7 @@ func (n *node) keepTime(ctx context.Context) error {
 			n.advanceLocked()
 			// A short catch-up must not slip between the writes to keys that look raw.
 			watched := n.recorder.Registrations > 0 || !n.layout.Raw().Empty()
-			if watched && n.due.dueBy(n.frontier+workload.Ticks(gap)) || n.transactionsDueLocked(gap) {
+			if watched && n.tape.dueBy(n.frontier+workload.Ticks(gap)) || n.transactionsDueLocked(gap) {
 				gap = stepGap
 			}
 		}
@@ -54,90 +58,120 @@ func (n *node) advanceLocked() {
 		lateBefore = now - tooLate
 	}
 	n.behind = now > n.frontier+tooLate
-	n.dueNow = n.due.take(n.dueNow, now)
-	for shards := range slices.Chunk(n.dueNow, prefetched) {
-		prefetchRows(shards)
-		prefetchRegistrations(shards)
-		for _, s := range shards {
-			if !s.dropped {
-				n.due.add(n.advanceShardLocked(s, now, lateBefore), s)
-			}
-		}
+	for n.frontier < now {
+		next := min(now, n.frontier+maxStep)
+		n.playLocked(next, lateBefore)
+		n.advanceTransactionsLocked(next)
+		n.frontier = next
 	}
-	n.advanceTransactionsLocked(now)
-	n.frontier = now
 }
 
-// scheduleLocked spreads the first horizons, so that shards do not all look ahead at once.
+// scheduleLocked works out a new shard's locks and first steps.
+// It spreads the first horizons, so that shards do not all look ahead at once.
 func (n *node) scheduleLocked(s *shard) {
-	if n.workload.Written(s.Span) {
-		n.planLocked(s, n.frontier+workload.Second+workload.Hash(s.ID, 0)%lookAhead)
-		n.due.add(s.next(), s)
+	if !n.workload.Written(s.Span) {
+		return
 	}
+	if s.number == 0 {
+		s.number, n.written = uint32(len(n.written)), append(n.written, s)
+	}
+	s.locks = s.fewLocks[:0]
+	for h := range n.workload.ActiveRows(n.layout.Background(s.Span), n.frontier, n.frontier) {
+		if step := h.Next(n.frontier); step.Holds() {
+			s.locks = append(s.locks, rowLock{h.Row, step.Version.StartTS})
+		}
+	}
+	s.horizon = n.frontier
+	n.planLocked(s, 2*maxStep+workload.Hash(s.ID, 0)%n.lookAhead(s))
 }
 
 // replanLocked forgets what was worked out before time 0 was known.
 func (n *node) replanLocked() {
-	n.due = calendar{taken: n.frontier}
+	n.tape = tape{taken: n.frontier}
 	for _, s := range n.shards.Values() {
 		n.scheduleLocked(s)
 	}
 }
 
-// planLocked works out a shard's locks at the frontier, and its rows with steps up to horizon.
-func (n *node) planLocked(s *shard, horizon uint64) {
-	s.rows, s.locks, s.horizon = s.rows[:0], s.locks[:0], horizon
-	for h := range n.workload.ActiveRows(n.layout.Background(s.Span), n.frontier, horizon) {
-		step := h.Next(n.frontier)
-		if step.At <= horizon {
-			s.rows.add(step.At, h.Row)
-		}
-		if step.Holds() {
-			s.locks = append(s.locks, rowLock{h.Row, step.Version.StartTS})
-		}
-	}
+// lookAhead returns about the time in which a quarter of a shard's rows change. So examining them all costs each
+// change the same in a hot shard as in a cool one, and the tape holds no more of it than of any other of its size.
+func (n *node) lookAhead(s *shard) uint64 {
+	gap := n.workload.MeanGap(s.Span.Lo, s.horizon, s.horizon+maxLookAhead)
+	return min(max(gap/4, 2*maxStep), maxLookAhead)
 }
 
-func (s *shard) next() uint64 {
-	if len(s.rows) > 0 {
-		return s.rows[0].at
+// planLocked adds so much more of a shard's time to the tape.
+func (n *node) planLocked(s *shard, ahead uint64) {
+	from := s.horizon
+	s.horizon += ahead
+	for h := range n.workload.ActiveRows(n.layout.Background(s.Span), from, s.horizon) {
+		n.planned = h.AppendSteps(n.planned[:0], from, s.horizon)
+		for i := range n.planned {
+			n.planned[i].Owner = s.number
+			n.tape.add(&n.planned[i])
+		}
 	}
-	return s.horizon + 1
+	// The step of time that meets this entry ends before the horizon.
+	n.tape.add(&workload.PackedStep{At: s.horizon - maxStep, Kind: lookFurther, Owner: s.number})
 }
 
-// advanceShardLocked returns when the shard is next due.
-func (n *node) advanceShardLocked(s *shard, now, lateBefore uint64) uint64 {
-	if s.horizon < now {
-		n.planLocked(s, now+lookAhead)
+// playLocked applies the tape up to now. As in TiKV, each shard's writes go together.
+func (n *node) playLocked(now, lateBefore uint64) {
+	steps, order := n.tape.take(now)
+	n.following = append(n.following[:0], make([]int32, len(steps))...)
+	n.dueNow = n.dueNow[:0]
+	// Most shards are cold whenever they are visited. This loop's cache misses overlap.
+	for _, i := range slices.Backward(order) {
+		if s := n.written[steps[i].Owner]; s != nil && steps[i].Kind != lookFurther {
+			n.following[i], s.firstDue = s.firstDue, i+1
+			n.dueNow = append(n.dueNow, s)
+		}
 	}
-	for s.rows.dueBy(now) {
-		s.activeAt = now
-		h := n.workload.History(s.rows[0].row)
-		step := h.Next(s.rows[0].at - 1)
-		for ; step.At <= now; step = h.Next(step.At) {
-			if step.At < lateBefore && (step.Kind == workload.Commit || step.Kind == workload.OnePhase) {
-				n.recorder.Late++
+	prefetchRegistrations(n.dueNow)
+	for _, first := range order {
+		s := n.written[steps[first].Owner]
+		switch {
+		case s == nil:
+		case steps[first].Kind == lookFurther:
+			n.planLocked(s, n.lookAhead(s))
+		case s.firstDue != 0:
+			for ; s.firstDue != 0; s.firstDue = n.following[s.firstDue-1] {
+				n.applyLocked(s, &steps[s.firstDue-1], lateBefore)
 			}
-			s.trackLock(h.Row, step)
-			if s.inversion == nil || !n.invertLocked(s, &h, step) {
-				n.emitStepLocked(s, &h, step.Kind, step.Version)
-			}
-		}
-		if step.At <= s.horizon {
-			s.rows.postponeFirst(step.At)
-		} else {
-			s.rows.dropFirst()
+			s.activeAt = now
+			n.deliverLocked(s)
 		}
 	}
-	n.deliverLocked(s)
-	return s.next()
 }
 
-func (s *shard) trackLock(row workload.Row, step workload.Step) {
-	if step.Kind == workload.Prewrite {
-		s.locks = append(s.locks, rowLock{row, step.Version.StartTS})
-	} else if step.Holds() {
-		s.locks = slices.DeleteFunc(s.locks, func(l rowLock) bool { return l.row == row })
+func (n *node) applyLocked(s *shard, step *workload.PackedStep, lateBefore uint64) {
+	switch step.Kind {
+	case workload.Prewrite:
+		s.locks = append(s.locks, rowLock{step.Row, step.StartTS})
+	case workload.Commit, workload.Rollback:
+		s.unlockRow(step.Row)
+	}
+	if step.At < lateBefore && (step.Kind == workload.Commit || step.Kind == workload.OnePhase) {
+		n.recorder.Late++
+	}
+	if s.inversion != nil && n.invertLocked(s, step) || !n.feedsLocked(s, step.Row, step.Kind, step.StartTS) {
+		return
+	}
+	n.emitComputedLocked(s, n.encoder.rowOf(n.workload, step), origin{step.Row, step.At})
+}
+
+// unlockRow looks from both ends, since in a hot shard's long list most locks are near the oldest, and the rest near the newest.
+func (s *shard) unlockRow(row workload.Row) {
+	locks := s.locks
+	for first, last := 0, len(locks)-1; first <= last; first, last = first+1, last-1 {
+		if locks[last].row == row {
+			locks[last], s.locks = locks[len(locks)-1], locks[:len(locks)-1]
+			return
+		}
+		if locks[first].row == row {
+			locks[first], s.locks = locks[0], locks[1:]
+			return
+		}
 	}
 }
 
@@ -148,12 +182,33 @@ var logTypes = [...]cdcpb.Event_LogType{
 	workload.OnePhase: cdcpb.Event_COMMITTED,
 }
 
-func (n *node) emitStepLocked(s *shard, h *workload.History, kind workload.StepKind, v workload.Version) {
-	if len(s.registrations) == 0 {
-		return
+// stepEncoder makes rows of the feed from steps.
+type stepEncoder struct {
+	row row
+	key []byte
+}
+
+// rowOf returns a row that is valid until the next call.
+func (e *stepEncoder) rowOf(w *workload.Workload, step *workload.PackedStep) *row {
+	r := &e.row
+	e.key = w.AppendKey(e.key[:0], step.Row)
+	w.Unpack(step, &r.value.computed, &r.old.computed)
+	r.kind, r.key, r.startTS, r.commitTS, r.deletes = logTypes[step.Kind], e.key, step.StartTS, step.CommitTS, r.value.computed.Delete
+	return r
+}
+
+// feedsLocked reports whether a write to a computed key is to be sent.
+func (n *node) feedsLocked(s *shard, anchor workload.Row, kind workload.StepKind, startTS uint64) bool {
+	if len(s.registrations) > 0 && n.layout.Raw().Contains(anchor) {
+		n.rawWriteLocked(s, kind, startTS)
+		return false
 	}
-	if n.layout.Raw().Contains(h.Row) {
-		n.rawWriteLocked(s, kind, v.StartTS)
+	return len(s.registrations) > 0
+}
+
+// emitStepLocked is for the writes to computed keys that are not on the tape.
+func (n *node) emitStepLocked(s *shard, h *workload.History, kind workload.StepKind, v workload.Version) {
+	if !n.feedsLocked(s, h.Row, kind, v.StartTS) {
 		return
 	}
 	var key [64]byte
@@ -161,8 +216,11 @@ func (n *node) emitStepLocked(s *shard, h *workload.History, kind workload.StepK
 	if r.hasOldValue() {
 		r.old.computed = h.Value(v.N - 1)
 	}
-	n.emitLocked(&r)
-	if len(n.batch.rows) >= maxBatchBytes {
+	n.emitComputedLocked(s, &r, origin{})
+}
+
+func (n *node) emitComputedLocked(s *shard, r *row, from origin) {
+	if n.emitLocked(r, from); len(n.batch.rows) >= maxBatchBytes {
 		n.deliverLocked(s)
 	}
 }
@@ -240,7 +298,7 @@ func (n *node) writeLocked(writes []mvcc.Write) {
 		if w.Kind == workload.Prewrite && before.Lock.Writes() && before.Lock.Generation == w.Lock.Generation && r.value.size() > maxShortValue {
 			r.value = value{} // a heartbeat rewrites only the lock
 		}
-		n.emitLocked(&r)
+		n.emitLocked(&r, origin{})
 	}
 	n.deliverLocked(s)
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
+	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
 // batch holds one shard's live rows, encoded once for all its registrations.
@@ -18,18 +19,25 @@ type batch struct {
 type mark struct {
 	keyAt, keyEnd, end int
 	commit             bool
+	origin
+}
+
+// origin is all that it takes to compute a row again. It is zero for a row that is not a step of the tape.
+type origin struct {
+	row workload.Row
+	at  uint64
 }
 
 // maxBatchBytes cuts up computed writes. As in TiKV, a client's command is one event, however large its old values.
 const maxBatchBytes = 256 << 10
 
 // emitLocked adds a live row. Call deliverLocked before turning to another shard.
-func (n *node) emitLocked(r *row) {
+func (n *node) emitLocked(r *row, from origin) {
 	b := &n.batch
 	var keyAt int
 	b.rows, keyAt = appendRow(b.rows, r)
 	commit := r.kind == cdcpb.Event_COMMIT || r.kind == cdcpb.Event_COMMITTED
-	b.marks = append(b.marks, mark{keyAt, keyAt + len(r.key), len(b.rows), commit})
+	b.marks = append(b.marks, mark{keyAt, keyAt + len(r.key), len(b.rows), commit, from})
 	if commit {
 		b.commits++
 	}

@@ -76,11 +76,18 @@ type node struct {
 	// pinned holds the locks whose end the feed does not see: those on raw-looking keys that a shard's first
 	// registration found, and those that were rolled back in silence. They last as long as any registration does.
 	pinned map[*shard][]storedLock
-	due    calendar
-	dueNow []*shard // scratch
-	data   mvcc.Store
+	tape   tape
+	// written holds the shards that own entries of the tape, from 1 up. One that has been dropped leaves nil.
+	written []*shard
+	data    mvcc.Store
 	// frozen is a copy of data that snapshots share until the next update, or nil.
 	frozen *mvcc.Store
+
+	// These are scratch.
+	planned   []workload.PackedStep
+	dueNow    []*shard
+	following []int32
+	encoder   stepEncoder
 
 	streams  map[*stream]struct{}
 	unsealed []*stream
@@ -103,7 +110,7 @@ func newNode(s *scenario.Scenario, number topology.Node) *node {
 		scenario: s, config: &s.Store, layout: workload.NewLayout(s), number: number, sharedSpeed: newSharedSpeed(&s.Store),
 		wantTick: make(chan struct{}, 1), ticked: make(chan struct{}), clock: clock{started: time.Now()},
 		byID: map[uint64]*shard{}, successors: map[uint64]topology.Node{}, pinned: map[*shard][]storedLock{},
-		streams: map[*stream]struct{}{}, awaiting: map[uint64]chan *link.Command{},
+		written: []*shard{nil}, streams: map[*stream]struct{}{}, awaiting: map[uint64]chan *link.Command{},
 	}
 	n.slots = newSlots(s, &n.recorder)
 	return n

@@ -6,17 +6,6 @@ import "github.com/fairfeed/fairfeed/lab/workload"
 const prefetched = 64
 
 //go:noinline
-func prefetchRows(shards []*shard) (junk uint64) {
-	for _, s := range shards {
-		junk += s.horizon + s.ID
-		for i := 0; i < min(len(s.rows), 16); i += 4 {
-			junk += s.rows[i].at
-		}
-	}
-	return junk
-}
-
-//go:noinline
 func prefetchRegistrations(shards []*shard) (junk uint64) { //nolint:unparam // the result keeps the reads
 	for _, s := range shards {
 		junk += uint64(len(s.registrations)) + s.ID

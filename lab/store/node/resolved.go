@@ -125,7 +125,7 @@ func oldestOf(locks []storedLock, keys *keyRange) uint64 {
 func (n *node) publishLocked(tick uint64) {
 	round := link.Round{At: n.clock.now(), TS: tick}
 	holds := n.holdsLocked(nil, nil)
-	idle := n.recorder.Registrations+n.due.len+len(holds.stored)+len(holds.runs) == 0
+	idle := n.recorder.Registrations+len(n.written)-1+len(holds.stored)+len(holds.runs) == 0
 	// elsewhere is whether there are locks that a shard does not list itself.
 	elsewhere := len(holds.stored)+len(holds.runs)+len(n.pinned) > 0
 	for s := range n.eachShard {

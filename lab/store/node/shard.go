@@ -18,14 +18,12 @@ import (
 // shard is one term of leadership. Any change to the topology makes a new one.
 type shard struct {
 	// The fields are in the order of use, since on a cold shard cache misses are most of a row's cost.
-	due     uint64
-	nextDue *shard
-	// rows holds the background rows that have a step before horizon.
-	rows    agenda
-	horizon uint64
+	// firstDue is one more than the place of its first step among those being played, or 0.
+	firstDue int32
+	// number is its place in node.written, or 0.
+	number uint32
 	// activeAt is the time of its last write or wake.
 	activeAt uint64
-	dropped  bool
 
 	// The first few registrations and locks are kept inline.
 	fewLocks         [1]rowLock
@@ -36,6 +34,8 @@ type shard struct {
 	inversion *inversion
 
 	topology.Shard
+	// horizon is the time up to which its steps are on the tape.
+	horizon uint64
 	// nextRound is the round that will list it, if listing is late.
 	nextRound uint64
 	// paged lists the latest snapshots that have had a page here.
@@ -179,7 +179,7 @@ func (n *node) dropLocked(drop link.Drop) {
 
 func (n *node) removeLocked(s *shard, err *errorpb.Error) {
 	n.failAllLocked(s, feedError(err))
-	s.dropped, s.rows = true, nil
+	n.written[s.number] = nil
 	n.shards.Delete(s.Span.Lo)
 	delete(n.byID, s.ID)
 	n.data.Forget(n.layout.Bounds(s.Span))

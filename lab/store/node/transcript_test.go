@@ -43,13 +43,13 @@ timeline:
 func TestANodeSendsTheSameBytesAtTheSameTimes(t *testing.T) {
 	for name, c := range map[string]struct{ sets, want []string }{
 		"raw keys": {nil, []string{
-			"3372 messages, 31488223 bytes, d2b2ed5a70bddda3", "2976 messages, 14145699 bytes, 288840dd62603258", "60 messages, 1311814 bytes, b7173f5f7d0a0a95",
+			"3375 messages, 31488243 bytes, 688d9428ca88df9f", "2976 messages, 14145699 bytes, 04bc55eba2b0c8c4", "60 messages, 1311814 bytes, b7173f5f7d0a0a95",
 		}},
 		"quirks": {[]string{"store.late_first_listing=true", "store.r_keys=[100, 110]", "store.resolved_interval_ms=1000"}, []string{
-			"2847 messages, 30820773 bytes, 554ff32e1f90b476", "2577 messages, 13467400 bytes, 41770bbf7acb0619", "60 messages, 1311814 bytes, 44a9a9666fdcc68b",
+			"2849 messages, 30820775 bytes, c81bf5b46bced140", "2577 messages, 13467391 bytes, 72c1f9cc05430445", "60 messages, 1311814 bytes, 44a9a9666fdcc68b",
 		}},
 		"tables": {[]string{"tables=[{name: shop.items, range: [1, 200]}]", "timeline.1={at_s: 2, do: add_column, table: shop.items}"}, []string{
-			"3391 messages, 33959107 bytes, edcfb49eb3370603", "2965 messages, 15478984 bytes, b879aea157d8337a", "60 messages, 1401542 bytes, b6efa21f3739e9f7",
+			"3393 messages, 33959511 bytes, bcef059bb1e1cc1a", "2967 messages, 15479042 bytes, 5e0fb1cef4e5fd23", "60 messages, 1401542 bytes, b6efa21f3739e9f7",
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -69,11 +69,12 @@ func (n *node) emitTransactionLocked(s *shard, h *workload.History, v workload.V
 }
 
 // invertLocked reports whether it has dealt with the step.
-func (n *node) invertLocked(s *shard, h *workload.History, step workload.Step) bool {
-	kept := s.inversion.version
-	if h.Row != s.inversion.row || step.Version.CommitTS == workload.Never || step.Version.N < kept.N {
+func (n *node) invertLocked(s *shard, packed *workload.PackedStep) bool {
+	if packed.Row != s.inversion.row || packed.CommitTS == workload.Never {
 		return false
 	}
+	h := n.workload.History(packed.Row)
+	kept, step := s.inversion.version, h.Next(packed.At-1)
 	if step.Version.N == kept.N+1 && step.Kind != workload.Prewrite {
 		// In a message of its own, so that a puller has passed the successor on by then.
 		time.AfterFunc(inversionDelay, func() {
