@@ -35,7 +35,7 @@ func (n *node) keepTime(ctx context.Context) error {
 			n.advanceLocked()
 			// A short catch-up must not slip between the writes to keys that look raw.
 			watched := n.recorder.Registrations > 0 || !n.layout.Raw().Empty()
-			if watched && n.tape.dueBy(n.frontier+workload.Ticks(gap)) || n.transactionsDueLocked(gap) {
+			if watched && n.stepsDueLocked(gap) || n.transactionsDueLocked(gap) {
 				gap = stepGap
 			}
 		}
@@ -87,7 +87,7 @@ func (n *node) scheduleLocked(s *shard) {
 
 // replanLocked forgets what was worked out before time 0 was known.
 func (n *node) replanLocked() {
-	n.tape = tape{taken: n.frontier}
+	n.tape = newTape(n.frontier)
 	for _, s := range n.shards.Values() {
 		n.scheduleLocked(s)
 	}
@@ -104,35 +104,42 @@ func (n *node) lookAhead(s *shard) uint64 {
 func (n *node) planLocked(s *shard, ahead uint64) {
 	from := s.horizon
 	s.horizon += ahead
-	for h := range n.workload.ActiveRows(n.layout.Background(s.Span), from, s.horizon) {
-		n.planned = h.AppendSteps(n.planned[:0], from, s.horizon)
+	// The step of time that meets this entry ends before the horizon.
+	n.planned = append(n.planned[:0], workload.PackedStep{At: s.horizon - maxStep, Kind: lookFurther})
+	flush := func() {
 		for i := range n.planned {
 			n.planned[i].Owner = s.number
-			n.tape.add(&n.planned[i])
+		}
+		n.tape.add(n.planned)
+		n.planned = n.planned[:0]
+	}
+	for h := range n.workload.ActiveRows(n.layout.Background(s.Span), from, s.horizon) {
+		if n.planned = h.AppendSteps(n.planned, from, s.horizon); len(n.planned) >= prefetched {
+			flush()
 		}
 	}
-	// The step of time that meets this entry ends before the horizon.
-	n.tape.add(&workload.PackedStep{At: s.horizon - maxStep, Kind: lookFurther, Owner: s.number})
+	flush()
 }
 
 // playLocked applies the tape up to now. As in TiKV, each shard's writes go together.
 func (n *node) playLocked(now, lateBefore uint64) {
-	steps, order := n.tape.take(now)
-	n.following = append(n.following[:0], make([]int32, len(steps))...)
-	n.dueNow = n.dueNow[:0]
-	// Most shards are cold whenever they are visited. This loop's cache misses overlap.
-	for _, i := range slices.Backward(order) {
-		if s := n.written[steps[i].Owner]; s != nil && steps[i].Kind != lookFurther {
-			n.following[i], s.firstDue = s.firstDue, i+1
+	steps := n.tape.take(now)
+	n.following, n.dueNow = append(n.following[:0], make([]int32, len(steps))...), n.dueNow[:0]
+	for i := range steps {
+		if s := n.written[steps[i].Owner]; s != nil {
 			n.dueNow = append(n.dueNow, s)
 		}
 	}
 	prefetchRegistrations(n.dueNow)
-	for _, first := range order {
-		s := n.written[steps[first].Owner]
-		switch {
+	for i := len(steps) - 1; i >= 0; i-- {
+		if s := n.written[steps[i].Owner]; s != nil && steps[i].Kind != lookFurther {
+			n.following[i], s.firstDue = s.firstDue, int32(i)+1
+		}
+	}
+	for i := range steps {
+		switch s := n.written[steps[i].Owner]; {
 		case s == nil:
-		case steps[first].Kind == lookFurther:
+		case steps[i].Kind == lookFurther:
 			n.planLocked(s, n.lookAhead(s))
 		case s.firstDue != 0:
 			for ; s.firstDue != 0; s.firstDue = n.following[s.firstDue-1] {
@@ -223,6 +230,11 @@ func (n *node) emitComputedLocked(s *shard, r *row, from origin) {
 	if n.emitLocked(r, from); len(n.batch.rows) >= maxBatchBytes {
 		n.deliverLocked(s)
 	}
+}
+
+// stepsDueLocked reports whether a background row has a step within a time.
+func (n *node) stepsDueLocked(within time.Duration) bool {
+	return n.tape.has(n.frontier+workload.Ticks(within), func(step *workload.PackedStep) bool { return step.Kind != lookFurther })
 }
 
 // transactionsDueLocked reports whether a transaction event has steps to make within a time.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fairfeed/fairfeed/lab/proc"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
@@ -56,6 +57,7 @@ func (n *node) step() {
 
 // BenchmarkSteps is the cost of computing changes with warm caches, and with no socket.
 func BenchmarkSteps(b *testing.B) {
+	proc.AdviseHugeHeap(256 << 20)
 	for name, sets := range map[string][]string{
 		"small": nil,
 		"wide": {"store.shards=1000", "store.data.0={range: [0, 1000], rows_per_shard: 500, value_bytes: [[1024, 1]]}",

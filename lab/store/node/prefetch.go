@@ -6,6 +6,14 @@ import "github.com/fairfeed/fairfeed/lab/workload"
 const prefetched = 64
 
 //go:noinline
+func prefetchSteps(steps []*workload.PackedStep) (junk uint64) { //nolint:unparam // the result keeps the reads
+	for _, step := range steps {
+		junk += step.At
+	}
+	return junk
+}
+
+//go:noinline
 func prefetchRegistrations(shards []*shard) (junk uint64) { //nolint:unparam // the result keeps the reads
 	for _, s := range shards {
 		junk += uint64(len(s.registrations)) + s.ID

@@ -165,7 +165,7 @@ func (u *uplink) apply(update *link.Update) error {
 	if update.Origin != 0 {
 		if n.workload == nil {
 			n.workload, n.frontier = workload.New(n.scenario, update.Origin), update.Tick.TS
-			n.tape.taken = n.frontier
+			n.tape = newTape(n.frontier)
 			n.clusterID.Store(link.ClusterID(update.Origin))
 		} else if n.workload.Origin() != update.Origin {
 			return errOtherStore

@@ -108,41 +108,74 @@ func bytesSize(length int) int { return numberSize(uint64(length)) + length }
 
 // appendNumber appends a number, or the length that precedes some bytes, unless it is 0.
 func appendNumber(b []byte, tag byte, v uint64) []byte {
-	if v == 0 {
-		return b
-	}
-	return binary.AppendUvarint(append(b, tag), v)
+	b = slices.Grow(b, numberRoom)
+	return b[:putNumber(b[:cap(b)], len(b), tag, v)]
 }
+
+const numberRoom = 1 + binary.MaxVarintLen64
+
+// putNumber is appendNumber at a place that has numberRoom, and returns the next place.
+// It writes eight bytes at once, since a loop over them is most of what a small row costs.
+func putNumber(b []byte, at int, tag byte, v uint64) int {
+	if v == 0 {
+		return at
+	}
+	room, size := b[at:at+numberRoom], protowire.SizeVarint(v)
+	x := v&0xfffffff | v<<4&0xfffffff00000000
+	x = x&0x3fff00003fff | x<<2&0x3fff00003fff0000
+	x = x&0x7f007f007f007f | x<<1&0x7f007f007f007f00
+	binary.LittleEndian.PutUint64(room[1:], x|0x8080808080808080)
+	room[0], room[9], room[10] = tag, byte(v>>56)|0x80, 1
+	room[size] &= 0x7f
+	return at + 1 + size
+}
+
+// rowRoom is more than writing a row or a pair needs beyond its size.
+const rowRoom = 6 * numberRoom
 
 // appendRow appends one of Event.Entries, and returns where its key is.
 func appendRow(b []byte, r *row) (_ []byte, keyAt int) {
 	op := r.trim()
+	valueSize, oldSize := r.value.size(), r.old.size()
 	size := numberSize(r.startTS) + numberSize(r.commitTS) + numberSize(uint64(r.kind)) + numberSize(uint64(op)) +
-		bytesSize(len(r.key)) + bytesSize(r.value.size()) + bytesSize(r.old.size())
-	b = appendNumber(b, tagRow, uint64(size))
-	b = appendNumber(b, tagStartTS, r.startTS)
-	b = appendNumber(b, tagCommitTS, r.commitTS)
-	b = appendNumber(b, tagType, uint64(r.kind))
-	b = appendNumber(b, tagOp, uint64(op))
-	b = appendNumber(b, tagKey, uint64(len(r.key)))
-	keyAt, b = len(b), append(b, r.key...)
-	b = r.value.appendTo(appendNumber(b, tagValue, uint64(r.value.size())))
-	return r.old.appendTo(appendNumber(b, tagOldValue, uint64(r.old.size()))), keyAt
+		bytesSize(len(r.key)) + bytesSize(valueSize) + bytesSize(oldSize)
+	at := len(b)
+	b = slices.Grow(b, size+rowRoom)
+	b = b[:cap(b)]
+	at = putNumber(b, at, tagRow, uint64(size))
+	at = putNumber(b, at, tagStartTS, r.startTS)
+	at = putNumber(b, at, tagCommitTS, r.commitTS)
+	at = putNumber(b, at, tagType, uint64(r.kind))
+	at = putNumber(b, at, tagOp, uint64(op))
+	keyAt = putNumber(b, at, tagKey, uint64(len(r.key)))
+	b = append(b[:keyAt], r.key...)
+	if valueSize > 0 {
+		b = r.value.appendTo(appendNumber(b, tagValue, uint64(valueSize)))
+	}
+	if oldSize > 0 {
+		b = r.old.appendTo(appendNumber(b, tagOldValue, uint64(oldSize)))
+	}
+	return b, keyAt
 }
 
 // appendEvent appends one of ChangeDataEvent.Events, holding encoded entries or an encoded error.
 func appendEvent(b []byte, id identity, tag byte, body []byte) []byte {
-	return append(appendNumber(appendEventHead(b, id, bytesSize(len(body))), tag, uint64(len(body))), body...)
+	return append(appendEventHead(b, id, tag, uint64(len(body)), len(body)), body...)
 }
 
-func appendEventHead(b []byte, id identity, restSize int) []byte {
-	b = appendNumber(b, tagEvents, uint64(numberSize(id.region)+numberSize(id.request)+restSize))
-	return appendNumber(appendNumber(b, tagRegionID, id.region), tagRequestID, id.request)
+// appendEventHead ends with the number of the event's last field, after which so many bytes are to follow.
+func appendEventHead(b []byte, id identity, tag byte, v uint64, rest int) []byte {
+	b = slices.Grow(b, eventRoom)
+	room := b[:cap(b)]
+	at := putNumber(room, len(b), tagEvents, uint64(numberSize(id.region)+numberSize(id.request)+numberSize(v)+rest))
+	at = putNumber(room, at, tagRegionID, id.region)
+	at = putNumber(room, at, tagRequestID, id.request)
+	return b[:putNumber(room, at, tag, v)]
 }
 
 // appendOldStyleResolved appends the deprecated event that clients before 4.0.8 get.
 func appendOldStyleResolved(b []byte, id identity, ts uint64) []byte {
-	return appendNumber(appendEventHead(b, id, numberSize(ts)), tagOldStyleResolved, ts)
+	return appendEventHead(b, id, tagOldStyleResolved, ts, 0)
 }
 
 // appendResolved appends a whole ChangeDataEvent.
@@ -164,7 +197,7 @@ func appendResolved(b []byte, request, ts uint64, regions []uint64) []byte {
 // appendPair appends one of ScanResponse.Pairs to a buffer from reserve.
 func appendPair(b, key []byte, v *value) []byte {
 	size := bytesSize(len(key)) + bytesSize(v.size())
-	b = appendNumber(reserve(b, bytesSize(size)), tagPairs, uint64(size))
+	b = appendNumber(reserve(b, size+rowRoom), tagPairs, uint64(size))
 	b = append(appendNumber(b, tagPairKey, uint64(len(key))), key...)
 	return v.appendTo(appendNumber(b, tagPairValue, uint64(v.size())))
 }
