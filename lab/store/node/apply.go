@@ -26,9 +26,11 @@ const (
 	tooLate = workload.Second
 )
 
-func (n *node) keepTime(ctx context.Context) error {
+func (n *node) keepTime(ctx context.Context, sleep func(time.Duration) error) error {
 	for gap := stepGap; ctx.Err() == nil; {
-		time.Sleep(gap)
+		if err := sleep(gap); err != nil {
+			return err
+		}
 		n.mu.Lock()
 		gap = idleGap
 		if n.workload != nil {

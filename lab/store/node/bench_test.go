@@ -33,11 +33,7 @@ func followedNode(t testing.TB, text string, sets ...string) (*node, []*stream) 
 	n.grantLocked(slices.Collect(topology.NewTable(&s.Store, n.layout).Over(workload.Span{Hi: n.layout.End()})), nil)
 	var streams []*stream
 	for i := range 3 {
-		streams = append(streams, &stream{
-			node: n, endpoint: i + 1, multiplexed: true, ctx: context.Background(),
-			chunks: make(chan chunk, maxQueuedChunks), wake: make(chan struct{}, 1),
-			registrations: map[identity]*registration{}, requests: map[uint64]*request{},
-		})
+		streams = append(streams, n.newStream(context.Background(), i+1, true))
 	}
 	for i, s := range n.shards.Values() {
 		for _, st := range []*stream{streams[i%3], streams[(i+1)%3]} {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -15,29 +16,19 @@ import (
 func (n *node) startCatchUpLocked(reg *registration, keys keyRange) {
 	n.noteLocked(link.Served, reg.shard, reg.stream.endpoint)
 	n.wakeLocked(reg.shard, reg.stream.endpoint)
-	ctx, cancel := context.WithCancel(context.Background())
-	snap := n.snapshotLocked(reg.shard)
-	n.pinLocked(reg.shard, snap, keys)
+	c := reg.stream.idleScan()
+	c.snapshot = n.snapshotLocked(reg.shard)
+	n.pinLocked(reg.shard, &c.snapshot, keys)
 	reg.first = !reg.shard.observed()
-	reg.phase, reg.cancelScan = scanning, cancel
+	reg.phase, reg.scan = scanning, c
 	if reg.keys != nil {
 		keys = *reg.keys
 	}
-	setup := n.config.CatchupSetup.Duration()
-	c := &catchUp{registration: reg, pace: n.pace(setup), walkBytes: n.walkLocked(reg, keys)}
-	if !n.config.CatchupWaitsForBacklog {
-		go c.run(ctx, snap, keys)
-		return
+	c.keys, c.pace, c.walkBytes, c.backlogSent = keys, n.pace(n.config.CatchupSetup.Duration()), n.walkLocked(reg, keys), nil
+	if n.config.CatchupWaitsForBacklog {
+		c.backlogSent = reg.stream.barrier()
 	}
-	backlogSent := reg.stream.barrier()
-	go func() {
-		select {
-		case <-ctx.Done():
-		case <-backlogSent:
-			c.pace = n.pace(setup)
-			c.run(ctx, snap, keys)
-		}
-	}()
+	c.next <- reg
 }
 
 // walkLocked returns the bytes that a catch-up reads beside its changes. TiKV skips the files that are older than
@@ -47,11 +38,11 @@ func (n *node) walkLocked(reg *registration, keys keyRange) int {
 	if age == 0 || reg.checkpoint+age > n.frontier || reg.checkpoint < n.workload.BaseTS() { // The last sends every row anyway.
 		return 0
 	}
-	bytes := int(n.workload.Bytes(n.workload.RowsIn(keys.start, keys.end)))
+	size := int(n.workload.Bytes(n.workload.RowsIn(keys.start, keys.end)))
 	if reg.stream.endpoint > 0 {
-		n.recorder.Usage.WalkedBytes += int64(bytes)
+		n.recorder.Usage.WalkedBytes += int64(size)
 	}
-	return bytes
+	return size
 }
 
 // initialized frees the slot just before INITIALIZED is sent, so a client that
@@ -59,21 +50,75 @@ func (n *node) walkLocked(reg *registration, keys keyRange) int {
 func (n *node) initialized(reg *registration) {
 	n.mu.Lock()
 	defer n.unlock()
-	reg.cancelScan()
-	reg.phase, reg.cancelScan = live, func() {}
+	reg.phase = live
 	n.slots.release(&reg.ticket)
 }
 
+// catchUp is a goroutine that reads for one registration of its stream after another, until one is cancelled.
+// A cold start has millions, and a new stack and context for each would be a sixth of their cost.
 type catchUp struct {
+	next   chan *registration
+	cancel context.CancelFunc
+
+	// These are set for each registration.
+	snapshot    snapshot
+	keys        keyRange
+	pace        pace
+	walkBytes   int
+	backlogSent <-chan struct{} // or nil
+
 	registration *registration
-	pace         pace
-	walkBytes    int
 	rows         []byte
 	readBytes    int // of the keys and values in rows
 }
 
+// idleScan and dismissScans need the node's lock.
+func (st *stream) idleScan() *catchUp {
+	if last := len(st.idleScans) - 1; last >= 0 {
+		c := st.idleScans[last]
+		st.idleScans = st.idleScans[:last]
+		return c
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &catchUp{next: make(chan *registration, 1), cancel: cancel}
+	go c.serve(ctx, st)
+	return c
+}
+
+func (st *stream) dismissScans() {
+	for _, c := range st.idleScans {
+		close(c.next)
+	}
+	st.idleScans = nil
+}
+
+func (c *catchUp) serve(ctx context.Context, st *stream) {
+	defer c.cancel()
+	n := st.node
+	for c.registration = range c.next {
+		if c.backlogSent != nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-c.backlogSent:
+				c.pace = n.pace(n.config.CatchupSetup.Duration())
+			}
+		}
+		c.run(ctx)
+		n.mu.Lock()
+		reusable := ctx.Err() == nil && !st.closed
+		if c.registration.scan = nil; reusable {
+			st.idleScans = append(st.idleScans, c)
+		}
+		if n.unlock(); !reusable {
+			return
+		}
+	}
+}
+
 // run sends, for each key, its lock and then its versions above the checkpoint, newest first.
-func (c *catchUp) run(ctx context.Context, snap *snapshot, keys keyRange) {
+func (c *catchUp) run(ctx context.Context) {
+	snap, keys := &c.snapshot, c.keys
 	if c.walkBytes > 0 {
 		c.registration.ticket.readBytes.Add(int64(c.walkBytes))
 		if !c.pace.read(ctx, c.walkBytes) {
@@ -123,17 +168,18 @@ func (c *catchUp) flush(ctx context.Context, last bool) bool {
 	if c.pace.read(patience, c.readBytes); ctx.Err() != nil {
 		return false
 	}
-	next := chunk{c.registration, c.rows, last}
-	c.rows, c.readBytes = nil, 0
+	st, next := c.registration.stream, chunk{c.registration, bytes.Clone(c.rows), last}
+	c.rows, c.readBytes = c.rows[:0], 0
+	defer st.signal()
 	select {
-	case c.registration.stream.chunks <- next: // without making ctx a channel
+	case st.chunks <- next: // without making ctx a channel
 		return true
 	default:
 	}
 	select {
 	case <-ctx.Done():
 		return false
-	case c.registration.stream.chunks <- next:
+	case st.chunks <- next:
 		return true
 	}
 }

@@ -9,10 +9,10 @@ import (
 
 // batch holds one shard's live rows, encoded once for all its registrations.
 type batch struct {
-	rows     []byte
-	marks    []mark
-	commits  int64
-	filtered []byte // scratch
+	rows    []byte
+	marks   []mark
+	commits int64
+	part    *batch // scratch
 }
 
 // mark locates a row in a batch.
@@ -43,24 +43,29 @@ func (n *node) emitLocked(r *row, from origin) {
 	}
 }
 
-// within returns the encoded rows that a registration covers, and how many are commits.
-func (b *batch) within(keys *keyRange) (rows []byte, commits int64) {
+// within returns the part of the batch that a registration covers. Of its marks, only the origins count.
+func (b *batch) within(keys *keyRange) *batch {
 	if keys == nil {
-		return b.rows, b.commits
+		return b
 	}
-	b.filtered = b.filtered[:0]
-	start := 0
+	if b.part == nil {
+		b.part = &batch{}
+	}
+	part, start := b.part, 0
+	part.reset()
 	for _, m := range b.marks {
 		if keys.contains(b.rows[m.keyAt:m.keyEnd]) {
-			b.filtered = append(b.filtered, b.rows[start:m.end]...)
+			part.rows, part.marks = append(part.rows, b.rows[start:m.end]...), append(part.marks, m)
 			if m.commit {
-				commits++
+				part.commits++
 			}
 		}
 		start = m.end
 	}
-	return b.filtered, commits
+	return part
 }
+
+func (b *batch) reset() { b.rows, b.marks, b.commits = b.rows[:0], b.marks[:0], 0 }
 
 func (n *node) quota() int64 { return int64(n.config.SendQuotaMiB * (1 << 20)) }
 
@@ -77,24 +82,24 @@ func (n *node) deliverLocked(s *shard) {
 		if reg.phase == waiting || reg.silent.Load() {
 			continue
 		}
-		rows, commits := b.within(reg.keys)
-		if len(rows) == 0 {
+		part := b.within(reg.keys)
+		if len(part.rows) == 0 {
 			continue
 		}
 		if reg.stream.closed {
 			n.failSendLocked(s)
 			break
 		}
-		if n.unsentLocked()+int64(len(rows)) > n.quota() {
+		if n.unsentLocked()+int64(len(part.rows)) > n.quota() {
 			n.recorder.Congested++
 			n.noteLocked(link.Failed, s, 0)
 			n.failAllLocked(s, &cdcpb.Error{Congested: &cdcpb.Congested{RegionId: s.ID}})
 			break
 		}
-		reg.stream.add(reg.identity, tagEntries, rows)
+		reg.stream.addRows(reg.identity, part)
 		if reg.stream.endpoint > 0 {
-			n.recorder.Usage.LiveChanges += commits
+			n.recorder.Usage.LiveChanges += part.commits
 		}
 	}
-	b.rows, b.marks, b.commits = b.rows[:0], b.marks[:0], 0
+	b.reset()
 }

@@ -50,7 +50,8 @@ type registration struct {
 	shard      *shard
 	checkpoint uint64
 	ticket     ticket
-	cancelScan context.CancelFunc
+	// scan is nil unless a catch-up is reading for it.
+	scan *catchUp
 	// first says that its catch-up also builds the shard's table of locks.
 	first bool
 }
@@ -110,12 +111,8 @@ func (f feeds) EventFeedV2(call cdcpb.ChangeData_EventFeedV2Server) error {
 }
 
 func (n *node) serve(call grpc.ServerStream, multiplexed bool) error {
-	ctx, abort := context.WithCancelCause(call.Context())
-	st := &stream{
-		node: n, endpoint: listen.Index(ctx), multiplexed: multiplexed, ctx: ctx, abort: abort,
-		chunks: make(chan chunk, maxQueuedChunks), wake: make(chan struct{}, 1),
-		registrations: map[identity]*registration{}, requests: map[uint64]*request{},
-	}
+	st := n.newStream(call.Context(), listen.Index(call.Context()), multiplexed)
+	ctx, abort := st.ctx, st.abort
 	n.charge(ctx, control.Usage{Feeds: 1})
 	n.mu.Lock()
 	n.streams[st] = struct{}{}
@@ -129,9 +126,7 @@ func (n *node) serve(call grpc.ServerStream, multiplexed bool) error {
 	n.mu.Lock()
 	n.closeLocked(st, !errors.Is(context.Cause(ctx), io.EOF))
 	n.unlock()
-	for message := st.takeLive(); message != nil; message = st.takeLive() {
-		message.Free()
-	}
+	st.discardLive()
 	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -145,6 +140,7 @@ func (n *node) serve(call grpc.ServerStream, multiplexed bool) error {
 func (n *node) closeLocked(st *stream, broken bool) {
 	st.closed = true
 	delete(n.streams, st)
+	st.dismissScans()
 	if broken && n.config.FailedSendEndsShard && len(st.registrations) > 0 {
 		n.advanceLocked()
 	}
@@ -275,8 +271,8 @@ func (n *node) failAllLocked(s *shard, err *cdcpb.Error) {
 
 func (n *node) endLocked(reg *registration) {
 	reg.ended.Store(true)
-	if reg.cancelScan != nil {
-		reg.cancelScan()
+	if reg.scan != nil {
+		reg.scan.cancel()
 	}
 	n.slots.release(&reg.ticket)
 	delete(reg.stream.registrations, reg.identity)

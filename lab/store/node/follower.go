@@ -64,7 +64,7 @@ func (n *node) openReplica(replica *link.Replica, c *kvrpcpb.Context, ts uint64,
 	}
 	n.mu.Lock()
 	defer n.unlock()
-	snap := &snapshot{n.workload, data, max(n.frontier, replica.SafeTS), n.tick.SafePoint, s.LostAt}
+	snap := snapshot{n.workload, data, max(n.frontier, replica.SafeTS), n.tick.SafePoint, s.LostAt}
 	return &reader{snapshot: snap, shard: s, ts: ts, request: c}, nil
 }
 

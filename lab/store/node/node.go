@@ -31,6 +31,7 @@ import (
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
 	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
+	"github.com/fairfeed/fairfeed/lab/store/internal/rawio"
 	"github.com/fairfeed/fairfeed/lab/store/internal/rpc"
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
 	"github.com/fairfeed/fairfeed/lab/workload"
@@ -133,6 +134,12 @@ func Run(ctx context.Context, config store.Config) error {
 	}
 	defer conn.Close()
 
+	timer, err := rawio.NewTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
+
 	n := newNode(config.Scenario, topology.Node(config.Node))
 	alive, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -155,7 +162,7 @@ func Run(ctx context.Context, config store.Config) error {
 	hello := &link.Hello{Node: n.number, Incarnation: uint64(time.Now().UnixNano()), Addresses: endpoints.Addresses}
 	group.Go(func() error { return endpoints.Serve(running, server, nil) })
 	group.Go(func() error { return n.stayLinked(running, conn, hello) })
-	group.Go(func() error { return n.keepTime(running) })
+	group.Go(func() error { return n.keepTime(running, timer.Sleep) })
 	if config.Ready != nil {
 		config.Ready(endpoints.Addresses)
 	}

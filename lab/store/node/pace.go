@@ -12,10 +12,10 @@ import (
 // turnBytes is how much one scan reads before the node's other scans get a turn.
 const turnBytes = 256 << 10
 
-// newSharedSpeed returns the reading speed that all of a node's slots share.
+// newSharedSpeed returns the reading speed that all of a node's slots share, or nil if there is no such limit.
 func newSharedSpeed(config *scenario.Store) *rate.Limiter {
 	if config.ScanMiBPerNode == 0 {
-		return rate.NewLimiter(rate.Inf, 0)
+		return nil
 	}
 	return rate.NewLimiter(rate.Limit(config.ScanMiBPerNode*(1<<20)), turnBytes)
 }
@@ -39,7 +39,7 @@ func (p *pace) read(ctx context.Context, bytes int) bool {
 		p.ready = earliest
 	}
 	p.ready = p.ready.Add(time.Duration(float64(bytes) / p.bytesPerS * float64(time.Second)))
-	for left := bytes; left > 0; left -= turnBytes {
+	for left := bytes; left > 0 && p.shared != nil; left -= turnBytes {
 		if !sleep(ctx, p.shared.ReserveN(time.Now(), min(left, turnBytes)).Delay()) {
 			return false
 		}

@@ -25,7 +25,7 @@ import (
 
 // reader reads one shard at one timestamp.
 type reader struct {
-	*snapshot
+	snapshot
 	shard   *shard
 	ts      uint64
 	request *kvrpcpb.Context

@@ -17,11 +17,11 @@ type snapshot struct {
 	lostAt    uint64
 }
 
-func (n *node) snapshotLocked(s *shard) *snapshot {
+func (n *node) snapshotLocked(s *shard) snapshot {
 	if n.frozen == nil {
 		n.frozen = n.data.Snapshot()
 	}
-	return &snapshot{n.workload, n.frozen, n.frontier, n.tick.SafePoint, s.LostAt}
+	return snapshot{n.workload, n.frozen, n.frontier, n.tick.SafePoint, s.LostAt}
 }
 
 // history is a computed or a stored key. Versions count from 0, the state before any write.

@@ -3,7 +3,8 @@ package node
 import (
 	"context"
 	"encoding/binary"
-	"sync"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -25,6 +26,9 @@ const (
 // eventRoom is enough for all of an event but its body.
 const eventRoom = 48
 
+// maxUsualBytes is the most room that a message gets in advance.
+const maxUsualBytes = 256 << 10
+
 // stream is one EventFeed call. Live rows, errors and resolved timestamps share
 // a queue that only the node's quota bounds. Catch-ups have a short queue of their own.
 type stream struct {
@@ -39,26 +43,32 @@ type stream struct {
 	blockedSince atomic.Uint64
 	// These are the sender's: the local times of its last message of each kind.
 	lastRows, lastResolved uint64
+	filler                 filler
 
 	// The node's lock guards these.
 	version       clientVersion
 	use           *streamUse
 	registrations map[identity]*registration
 	requests      map[uint64]*request
-	open          []byte // the message being built
+	open          []byte  // the message being built
+	outline       outline // the events that open lacks
+	behind        bool    // whether the reader was, at the last message
 	openEvents    int
+	idleScans     []*catchUp
 	usualBytes    int  // the size of recent messages, for which a new one gets room
 	listed        bool // in node.unsealed
 	closed        bool
 
-	mu   sync.Mutex
-	live []queued
+	live backlog
 }
 
-// queued is a live message, or a barrier that is closed when all before it has been sent.
-type queued struct {
-	message mem.Buffer
-	barrier chan struct{}
+func (n *node) newStream(ctx context.Context, endpoint int, multiplexed bool) *stream {
+	st := &stream{
+		node: n, endpoint: endpoint, multiplexed: multiplexed, chunks: make(chan chunk, maxQueuedChunks), wake: make(chan struct{}, 1),
+		registrations: map[identity]*registration{}, requests: map[uint64]*request{},
+	}
+	st.ctx, st.abort = context.WithCancelCause(ctx)
+	return st
 }
 
 // chunk is some of a catch-up's rows. The last ends with INITIALIZED.
@@ -73,6 +83,17 @@ func (st *stream) add(id identity, tag byte, body []byte) {
 	st.extend(appendEvent(st.room(len(body)), id, tag, body))
 }
 
+func (st *stream) addRows(id identity, b *batch) {
+	if !st.behind || slices.ContainsFunc(b.marks, func(m mark) bool { return m.origin == origin{} }) {
+		st.add(id, tagEntries, b.rows)
+		return
+	}
+	size := eventSize(id, len(b.rows))
+	st.outline.add(len(st.open), id, b.marks, size)
+	st.node.unsealedBytes += int64(size)
+	st.extend(st.open)
+}
+
 // room returns the open message, with space for an event whose body is at most that long.
 func (st *stream) room(body int) []byte {
 	st.open = reserve(st.open, max(eventRoom+body, st.usualBytes-len(st.open)))
@@ -83,7 +104,7 @@ func (st *stream) extend(longer []byte) {
 	st.node.unsealedBytes += int64(len(longer) - len(st.open))
 	st.open = longer
 	st.openEvents++
-	if st.openEvents == maxMessageEvents || len(st.open) >= maxMessageBytes {
+	if st.openEvents == maxMessageEvents || len(st.open)+st.outline.size >= maxMessageBytes {
 		st.seal()
 	} else if !st.listed {
 		st.listed, st.node.unsealed = true, append(st.node.unsealed, st)
@@ -107,19 +128,24 @@ func (st *stream) addResolved(request, ts uint64, regions []uint64) {
 
 // seal queues the open message.
 func (st *stream) seal() {
-	if len(st.open) == 0 {
+	size := int64(len(st.open) + st.outline.size)
+	if size == 0 {
 		return
 	}
-	size := int64(len(st.open))
 	st.node.unsealedBytes -= size
 	st.node.queuedBytes.Add(size)
 	if st.endpoint > 0 {
 		st.node.recorder.Usage.LiveBytes += size
 	}
-	st.usualBytes = min(max(len(st.open), st.usualBytes-st.usualBytes/8), chunkBytes)
-	message := handOver(st.open)
-	st.open, st.openEvents = nil, 0
-	st.enqueue(queued{message: message})
+	st.openEvents = 0
+	if st.behind {
+		st.enqueue(queued{outline: st.outline.finish(st.open)})
+		st.open = st.open[:0]
+		return
+	}
+	st.usualBytes = min(max(len(st.open), st.usualBytes-st.usualBytes/8), maxUsualBytes)
+	st.enqueue(queued{message: handOver(st.open)})
+	st.open = nil
 }
 
 // barrier returns a channel that is closed once every live row so far has been sent. It needs the node's lock.
@@ -131,9 +157,8 @@ func (st *stream) barrier() <-chan struct{} {
 }
 
 func (st *stream) enqueue(q queued) {
-	st.mu.Lock()
-	st.live = append(st.live, q)
-	st.mu.Unlock()
+	q.at = st.node.frontier
+	st.behind = st.live.add(q)
 	st.signal()
 }
 
@@ -144,40 +169,38 @@ func (st *stream) signal() {
 	}
 }
 
-// takeLive passes the barriers at the head of the queue, and returns the oldest live message or nil.
+// takeLive returns the oldest live message, or nil.
 func (st *stream) takeLive() mem.Buffer {
-	st.mu.Lock()
-	defer st.mu.Unlock()
-	for ; len(st.live) > 0 && st.live[0].barrier != nil; st.live = st.live[1:] {
-		close(st.live[0].barrier)
+	q, size := st.live.take()
+	if st.node.queuedBytes.Add(-int64(size)); q.outline != nil {
+		return st.filler.fill(st.node.workload, q.outline)
 	}
-	if len(st.live) == 0 {
-		return nil
+	return q.message
+}
+
+// discardLive gives the quota back what a closed stream had queued.
+func (st *stream) discardLive() {
+	for _, size := st.live.take(); size > 0; _, size = st.live.take() {
+		st.node.queuedBytes.Add(-int64(size))
 	}
-	message := st.live[0].message
-	st.live[0], st.live = queued{}, st.live[1:]
-	if len(st.live) > 0 {
-		st.signal()
-	}
-	st.node.queuedBytes.Add(-int64(message.Len()))
-	return message
 }
 
 // pump sends until the stream ends, merging the two queues at random.
 func (st *stream) pump(out grpc.ServerStream) error {
+	defer context.AfterFunc(st.ctx, st.signal)()
 	var scratch []byte
-	for {
+	for st.ctx.Err() == nil {
 		var message mem.Buffer
 		catchupBytes := 0
-		select {
-		case <-st.ctx.Done():
-			return context.Cause(st.ctx)
-		case <-st.wake:
+		switch live, chunks := !st.live.empty(), len(st.chunks) > 0; {
+		case live && (!chunks || rand.IntN(2) == 0):
 			message = st.takeLive()
-		case c := <-st.chunks:
-			if scratch, catchupBytes = st.appendChunks(scratch[:0], c); len(scratch) > 0 {
+		case chunks:
+			if scratch, catchupBytes = st.appendChunks(scratch[:0], <-st.chunks); len(scratch) > 0 {
 				message = mem.Copy(scratch, &buffers)
 			}
+		default:
+			<-st.wake
 		}
 		if message == nil {
 			continue
@@ -192,6 +215,7 @@ func (st *stream) pump(out grpc.ServerStream) error {
 		}
 		st.blockedSince.Store(0)
 	}
+	return context.Cause(st.ctx)
 }
 
 // count records a message that is about to be sent.

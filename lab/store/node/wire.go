@@ -145,8 +145,9 @@ func appendRow(b []byte, r *row) (_ []byte, keyAt int) {
 	at = putNumber(b, at, tagRow, uint64(size))
 	at = putNumber(b, at, tagStartTS, r.startTS)
 	at = putNumber(b, at, tagCommitTS, r.commitTS)
-	at = putNumber(b, at, tagType, uint64(r.kind))
-	at = putNumber(b, at, tagOp, uint64(op))
+	if b[at], b[at+1], at = tagType, byte(r.kind), at+2; op != cdcpb.Event_Row_UNKNOWN {
+		b[at], b[at+1], at = tagOp, byte(op), at+2
+	}
 	keyAt = putNumber(b, at, tagKey, uint64(len(r.key)))
 	b = append(b[:keyAt], r.key...)
 	if valueSize > 0 {
@@ -161,6 +162,10 @@ func appendRow(b []byte, r *row) (_ []byte, keyAt int) {
 // appendEvent appends one of ChangeDataEvent.Events, holding encoded entries or an encoded error.
 func appendEvent(b []byte, id identity, tag byte, body []byte) []byte {
 	return append(appendEventHead(b, id, tag, uint64(len(body)), len(body)), body...)
+}
+
+func eventSize(id identity, body int) int {
+	return bytesSize(numberSize(id.region) + numberSize(id.request) + bytesSize(body))
 }
 
 // appendEventHead ends with the number of the event's last field, after which so many bytes are to follow.
