@@ -2,6 +2,7 @@ package workload
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -85,34 +86,49 @@ func (w *Workload) zonesFrom(row Row) []zone {
 	return w.zones[sort.Search(len(w.zones)-1, func(i int) bool { return w.zones[i].Hi > row }):]
 }
 
+// writtenZones yields the zones that overlap s and have a stream.
+func (w *Workload) writtenZones(s Span) iter.Seq[*zone] {
+	return func(yield func(*zone) bool) {
+		for zones := w.zonesFrom(s.Lo); len(zones) > 0 && !zones[0].Intersect(s).Empty(); zones = zones[1:] {
+			if zones[0].stream != nil && !yield(&zones[0]) {
+				return
+			}
+		}
+	}
+}
+
 // Written reports whether a background stream or a DDL writes to any row of s.
 func (w *Workload) Written(s Span) bool {
-	for _, z := range w.zonesFrom(s.Lo) {
-		if z.Intersect(s).Empty() {
-			break
-		}
-		if z.stream != nil {
-			return true
-		}
+	for range w.writtenZones(s) {
+		return true
 	}
 	return len(w.DDL) > 0 && !w.defining.Intersect(s).Empty()
 }
 
-// MeanGap returns the time between the changes of an average row of the stream that writes a row,
-// at its fastest in [from, to], or Never.
-func (w *Workload) MeanGap(row Row, from, to uint64) uint64 {
-	z := w.zoneOf(row)
-	if z.stream == nil {
-		return Never
-	}
-	var rate float64
-	legs := w.plan.Load().clocks[z.clock]
-	for i, l := range legs {
-		if l.from <= to && (i+1 == len(legs) || legs[i+1].from > from) {
-			rate = max(rate, l.rate)
+// Share adds up what the rows of s get of their streams' changes.
+func (w *Workload) Share(s Span) (sum float64) {
+	var block [blockRows]float64
+	for z := range w.writtenZones(s) {
+		for rows := z.Intersect(s); !rows.Empty(); rows.Lo += blockRows {
+			for _, share := range z.shares(&block, rows.Lo, rows.Hi) {
+				sum += share
+			}
 		}
 	}
-	return uint64(min(float64(z.stream.rows)/rate, 1<<62))
+	return sum
+}
+
+// PeakRate returns the most changes a second that any stream of s makes in [from, to], over all its rows.
+func (w *Workload) PeakRate(s Span, from, to uint64) (rate float64) {
+	for z := range w.writtenZones(s) {
+		legs := w.plan.Load().clocks[z.clock]
+		for i, l := range legs {
+			if l.from <= to && (i+1 == len(legs) || legs[i+1].from > from) {
+				rate = max(rate, l.rate*Second)
+			}
+		}
+	}
+	return rate
 }
 
 // Ranks that agree in their first bandBits bits form a band and have one

@@ -75,7 +75,7 @@ func (n *node) scheduleLocked(s *shard) {
 		return
 	}
 	if s.number == 0 {
-		s.number, n.written = uint32(len(n.written)), append(n.written, s)
+		s.number, n.written, s.share = uint32(len(n.written)), append(n.written, s), n.workload.Share(s.Span)
 	}
 	s.locks = s.fewLocks[:0]
 	for h := range n.workload.ActiveRows(n.layout.Background(s.Span), n.frontier, n.frontier) {
@@ -95,11 +95,14 @@ func (n *node) replanLocked() {
 	}
 }
 
-// lookAhead returns about the time in which a quarter of a shard's rows change. So examining them all costs each
-// change the same in a hot shard as in a cool one, and the tape holds no more of it than of any other of its size.
+// lookAhead returns the time in which a shard has a change for every four rows, or a few. Examining all its rows then
+// costs each change little, and a hot shard takes no more of the tape than a cool one of its size.
 func (n *node) lookAhead(s *shard) uint64 {
-	gap := n.workload.MeanGap(s.Span.Lo, s.horizon, s.horizon+maxLookAhead)
-	return min(max(gap/4, 2*maxStep), maxLookAhead)
+	const fewChanges = 16
+	rows := n.layout.Background(s.Span)
+	rate := s.share * n.workload.PeakRate(rows, s.horizon, s.horizon+maxLookAhead)
+	seconds := float64(max((rows.Hi-rows.Lo)/4, fewChanges)) / rate
+	return uint64(min(max(seconds*workload.Second, 2*maxStep), maxLookAhead))
 }
 
 // planLocked adds so much more of a shard's time to the tape.

@@ -37,7 +37,9 @@ func followedNode(t testing.TB, text string, sets ...string) (*node, []*stream) 
 	}
 	for i, s := range n.shards.Values() {
 		for _, st := range []*stream{streams[i%3], streams[(i+1)%3]} {
-			s.registrations = append(s.registrations, &registration{identity: identity{1, s.ID}, stream: st, shard: s, phase: live})
+			reg := &registration{identity: identity{1, s.ID}, stream: st, shard: s, phase: live}
+			st.join(reg)
+			s.registrations = append(s.registrations, reg)
 		}
 	}
 	return n, streams

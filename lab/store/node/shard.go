@@ -36,6 +36,8 @@ type shard struct {
 	topology.Shard
 	// horizon is the time up to which its steps are on the tape.
 	horizon uint64
+	// share is its part of the changes of the streams that write it.
+	share float64
 	// nextRound is the round that will list it, if listing is late.
 	nextRound uint64
 	// paged lists the latest snapshots that have had a page here.
