@@ -109,6 +109,14 @@ groups:
         annotations:
           summary: "{{ $labels.subscription }} is held, and gets no rows. `fairfeed subscription describe` says why, and what frees it."
 
+      # The delay lets a table be named just after it was made, and an audit mend what it has found.
+      - alert: FairfeedSubscriptionIncomplete
+        expr: max without (instance) (fairfeed_subscription_incomplete) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The copy of {{ $labels.subscription }} is incomplete. `fairfeed subscription describe` says what it lacks, and the remedy."
+
   - name: fairfeed-cluster
     rules:
       - alert: FairfeedPullerDown

@@ -74,6 +74,7 @@ func (in *invocation) create(spec *fairfeedv1.SubscriptionSpec, claim, wait bool
 		} else if !wait {
 			p.linef("Read it with: fairfeed consume %s", spec.GetName())
 		}
+		p.lacks(sub.GetLacks(), sub.GetLackCount())
 	})
 }
 

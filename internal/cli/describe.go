@@ -44,6 +44,7 @@ func newDescribeCommand() *cobra.Command {
 				p.parts(sub)
 			}
 			p.sink(sub)
+			p.lacks(sub.GetLacks(), sub.GetLackCount())
 			if len(sub.GetSlowestShards()) > 0 {
 				p.row()
 				p.row("Slowest shards:")
@@ -184,6 +185,22 @@ func (p page) progress(sub *fairfeedv1.Subscription) {
 	}
 }
 
+// lacks gives each remedy a line of its own, to be copied.
+func (p page) lacks(lacks []*fairfeedv1.Lack, count uint32) {
+	if count > 0 {
+		p.row()
+	}
+	for _, lack := range lacks {
+		p.row("Lacks:", monitor.LackText(lack))
+		if lack.GetRemedy() != "" {
+			p.row("Remedy:", lack.GetRemedy())
+		}
+	}
+	if more := int(count) - len(lacks); more > 0 {
+		p.row("Lacks:", fmt.Sprintf("%d more", more))
+	}
+}
+
 func (p page) parts(sub *fairfeedv1.Subscription) {
 	p.row("PART", "CONNECTED", "LAG", "KEYS")
 	for i, part := range sub.GetParts() {
@@ -211,7 +228,7 @@ func (p page) shards(sub *fairfeedv1.Subscription) {
 }
 
 func state(sub *fairfeedv1.Subscription) string {
-	return monitor.Subscription{Subscription: sub}.StateName()
+	return monitor.Subscription{Subscription: sub}.StateLabel()
 }
 
 func scanRate(spec *fairfeedv1.SubscriptionSpec) string {

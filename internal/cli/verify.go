@@ -22,7 +22,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify NAME",
 		Short: "Compare a sink's tables or files with the store",
 		Long: "Compare a sink's tables or files with the store.\n\n" +
-			"Both are read as of the copy's watermark, while changes go on. The exit status is 1 if any row differs.",
+			"Both are read as of the copy's watermark, while changes go on. The exit status is 1 if any row differs, or the subscription is incomplete.",
 		Example: "  fairfeed subscription verify shop\n  fairfeed subscription verify shop --repair",
 	}
 	repair := cmd.Flags().Bool("repair", false, "delete the extra rows, send the missing and changed ones again, and compare once more")
@@ -34,6 +34,8 @@ func newVerifyCommand() *cobra.Command {
 		switch {
 		case err != nil || outcome.Equal:
 			return err
+		case isOnlyIncomplete(outcome):
+			return errors.New("the copy is incomplete")
 		case *repair || outcome.MoreDifferences:
 			return fmt.Errorf("the copy differs from the store; `fairfeed subscription seek %s --to now --snapshot=rolling` sends every row again", args[0])
 		}
@@ -81,8 +83,15 @@ func (p page) verification(v *fairfeedv1.Verification) {
 	switch {
 	case v.MoreDifferences:
 		verdict = "differs from the store in these rows and more"
+	case isOnlyIncomplete(v):
+		verdict = "is incomplete, though no row of it differs"
 	case !v.Equal:
 		verdict = "differs from the store in these rows"
 	}
 	p.linef("As of %s the copy %s: %s.", notation.Timestamp(v.Watermark), verdict, rowCounts(v))
+	p.lacks(v.Lacks, v.LackCount)
+}
+
+func isOnlyIncomplete(v *fairfeedv1.Verification) bool {
+	return v.LackCount > 0 && len(v.Differences) == 0 && !v.MoreDifferences
 }

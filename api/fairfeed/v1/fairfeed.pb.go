@@ -306,7 +306,7 @@ func (x SinkStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkStatus_State.Descriptor instead.
 func (SinkStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // What bounds a snapshot's speed.
@@ -378,7 +378,7 @@ func (x ScanStatus_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanStatus_Limit.Descriptor instead.
 func (ScanStatus_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Difference_Kind int32
@@ -432,7 +432,7 @@ func (x Difference_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Difference_Kind.Descriptor instead.
 func (Difference_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Whose rows the new rules bring, besides those that a topic's readers find under another key.
@@ -488,7 +488,7 @@ func (x Edit_Brings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Brings.Descriptor instead.
 func (Edit_Brings) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Change_Op int32
@@ -541,7 +541,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Row_Op int32
@@ -597,7 +597,7 @@ func (x Row_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Row_Op.Descriptor instead.
 func (Row_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49, 0}
 }
 
 // What follows the table's or partition's id in a row's key.
@@ -650,7 +650,7 @@ func (x Table_Handle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Table_Handle.Descriptor instead.
 func (Table_Handle) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54, 0}
 }
 
 type Column_Type int32
@@ -784,7 +784,7 @@ func (x Column_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Column_Type.Descriptor instead.
 func (Column_Type) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type Partitioning_Method int32
@@ -839,7 +839,7 @@ func (x Partitioning_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partitioning_Method.Descriptor instead.
 func (Partitioning_Method) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
 }
 
 type LossForecast_Verdict int32
@@ -889,7 +889,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -1291,6 +1291,10 @@ type Subscription struct {
 	// An import or a restore is filling one of its tables, or some part has yet to acknowledge the end of one. A scan follows.
 	// DescribeSubscription also sets it while the puller cannot tell, as just after its start.
 	AwaitsImport bool `protobuf:"varint,60,opt,name=awaits_import,json=awaitsImport,proto3" json:"awaits_import,omitempty"`
+	// What its copy lacks until somebody acts. With any, it is incomplete, whatever its state. At most 100 are listed.
+	Lacks []*Lack `protobuf:"bytes,61,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	// How many there are in all.
+	LackCount uint32 `protobuf:"varint,62,opt,name=lack_count,json=lackCount,proto3" json:"lack_count,omitempty"`
 	// The pullers that own some of its keys and did not answer. Their shards and streams are missing from
 	// the counts. In resolved_ts and watermark_ts, their keys count as far as they are acknowledged.
 	SilentPullers []string `protobuf:"bytes,30,rep,name=silent_pullers,json=silentPullers,proto3" json:"silent_pullers,omitempty"`
@@ -1474,6 +1478,20 @@ func (x *Subscription) GetAwaitsImport() bool {
 	return false
 }
 
+func (x *Subscription) GetLacks() []*Lack {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
+func (x *Subscription) GetLackCount() uint32 {
+	if x != nil {
+		return x.LackCount
+	}
+	return 0
+}
+
 func (x *Subscription) GetSilentPullers() []string {
 	if x != nil {
 		return x.SilentPullers
@@ -1502,6 +1520,77 @@ func (x *Subscription) GetTableCount() uint32 {
 	return 0
 }
 
+// Something that a subscription's rules ask for, and that its watermark does not cover.
+type Lack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the sink reports it. The reason then names the tables, and has the remedy too.
+	Database string `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	Table    string `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// Both are for people.
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Remedy        string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lack) Reset() {
+	*x = Lack{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lack) ProtoMessage() {}
+
+func (x *Lack) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lack.ProtoReflect.Descriptor instead.
+func (*Lack) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Lack) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Lack) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Lack) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Lack) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
 // One consumer's share of a subscription. A key stays in its part until the parts are divided again.
 type Part struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1522,7 +1611,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1623,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1636,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetRanges() []*KeyRange {
@@ -1614,7 +1703,7 @@ type SinkStatus struct {
 
 func (x *SinkStatus) Reset() {
 	*x = SinkStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1715,7 @@ func (x *SinkStatus) String() string {
 func (*SinkStatus) ProtoMessage() {}
 
 func (x *SinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1728,7 @@ func (x *SinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkStatus.ProtoReflect.Descriptor instead.
 func (*SinkStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SinkStatus) GetState() SinkStatus_State {
@@ -1682,7 +1771,7 @@ type PassedKey struct {
 
 func (x *PassedKey) Reset() {
 	*x = PassedKey{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1783,7 @@ func (x *PassedKey) String() string {
 func (*PassedKey) ProtoMessage() {}
 
 func (x *PassedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1796,7 @@ func (x *PassedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedKey.ProtoReflect.Descriptor instead.
 func (*PassedKey) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PassedKey) GetKey() []byte {
@@ -1762,7 +1851,7 @@ type ScanStatus struct {
 
 func (x *ScanStatus) Reset() {
 	*x = ScanStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1863,7 @@ func (x *ScanStatus) String() string {
 func (*ScanStatus) ProtoMessage() {}
 
 func (x *ScanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1876,7 @@ func (x *ScanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanStatus.ProtoReflect.Descriptor instead.
 func (*ScanStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanStatus) GetShardsTotal() uint64 {
@@ -1941,7 +2030,7 @@ type Pacing struct {
 
 func (x *Pacing) Reset() {
 	*x = Pacing{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2042,7 @@ func (x *Pacing) String() string {
 func (*Pacing) ProtoMessage() {}
 
 func (x *Pacing) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2055,7 @@ func (x *Pacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pacing.ProtoReflect.Descriptor instead.
 func (*Pacing) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pacing) GetReason() string {
@@ -2006,7 +2095,7 @@ type ShardCounts struct {
 
 func (x *ShardCounts) Reset() {
 	*x = ShardCounts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2107,7 @@ func (x *ShardCounts) String() string {
 func (*ShardCounts) ProtoMessage() {}
 
 func (x *ShardCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2120,7 @@ func (x *ShardCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCounts.ProtoReflect.Descriptor instead.
 func (*ShardCounts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardCounts) GetTotal() uint64 {
@@ -2081,7 +2170,7 @@ type Protection struct {
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2182,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2195,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Protection) GetUnprotectedShards() uint64 {
@@ -2138,7 +2227,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2239,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2252,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardStatus) GetShardId() uint64 {
@@ -2226,7 +2315,7 @@ type VerifySubscriptionRequest struct {
 
 func (x *VerifySubscriptionRequest) Reset() {
 	*x = VerifySubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2327,7 @@ func (x *VerifySubscriptionRequest) String() string {
 func (*VerifySubscriptionRequest) ProtoMessage() {}
 
 func (x *VerifySubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2340,7 @@ func (x *VerifySubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifySubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*VerifySubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VerifySubscriptionRequest) GetName() string {
@@ -2278,7 +2367,8 @@ type Verification struct {
 	StoreRows uint64 `protobuf:"varint,3,opt,name=store_rows,json=storeRows,proto3" json:"store_rows,omitempty"`
 	CopyRows  uint64 `protobuf:"varint,4,opt,name=copy_rows,json=copyRows,proto3" json:"copy_rows,omitempty"`
 	// The other fields are set only in the outcome.
-	Done  bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	Done bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	// No row differs, and the subscription lacks nothing.
 	Equal bool `protobuf:"varint,6,opt,name=equal,proto3" json:"equal,omitempty"`
 	// Up to 10,000 of them. With more_differences, there are others.
 	Differences     []*Difference `protobuf:"bytes,7,rep,name=differences,proto3" json:"differences,omitempty"`
@@ -2286,14 +2376,17 @@ type Verification struct {
 	// What a repair found, before the comparison that the other fields describe.
 	Repaired []*Difference `protobuf:"bytes,9,rep,name=repaired,proto3" json:"repaired,omitempty"`
 	// Set only between pullers: the keys whose rescan mends the copy.
-	Rescan        []*KeyRange `protobuf:"bytes,10,rep,name=rescan,proto3" json:"rescan,omitempty"`
+	Rescan []*KeyRange `protobuf:"bytes,10,rep,name=rescan,proto3" json:"rescan,omitempty"`
+	// As in Subscription. The rows of a table that is not sent are not compared.
+	Lacks         []*Lack `protobuf:"bytes,20,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	LackCount     uint32  `protobuf:"varint,21,opt,name=lack_count,json=lackCount,proto3" json:"lack_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2398,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2411,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Verification) GetActivity() string {
@@ -2391,6 +2484,20 @@ func (x *Verification) GetRescan() []*KeyRange {
 	return nil
 }
 
+func (x *Verification) GetLacks() []*Lack {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
+func (x *Verification) GetLackCount() uint32 {
+	if x != nil {
+		return x.LackCount
+	}
+	return 0
+}
+
 type Difference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Difference_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=fairfeed.v1.Difference_Kind" json:"kind,omitempty"`
@@ -2407,7 +2514,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2526,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2539,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Difference) GetKind() Difference_Kind {
@@ -2480,7 +2587,7 @@ type ClaimSubscriptionsRequest struct {
 
 func (x *ClaimSubscriptionsRequest) Reset() {
 	*x = ClaimSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2599,7 @@ func (x *ClaimSubscriptionsRequest) String() string {
 func (*ClaimSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ClaimSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2612,7 @@ func (x *ClaimSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ClaimSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClaimSubscriptionsRequest) GetNames() []string {
@@ -2526,7 +2633,7 @@ type CreateSubscriptionRequest struct {
 
 func (x *CreateSubscriptionRequest) Reset() {
 	*x = CreateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2645,7 @@ func (x *CreateSubscriptionRequest) String() string {
 func (*CreateSubscriptionRequest) ProtoMessage() {}
 
 func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2658,7 @@ func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*CreateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateSubscriptionRequest) GetSpec() *SubscriptionSpec {
@@ -2576,7 +2683,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2695,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2708,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
 }
 
 // A listing leaves out key ranges and slowest shards; describe has them.
@@ -2614,7 +2721,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2733,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2746,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -2662,7 +2769,7 @@ type DescribeSubscriptionRequest struct {
 
 func (x *DescribeSubscriptionRequest) Reset() {
 	*x = DescribeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2781,7 @@ func (x *DescribeSubscriptionRequest) String() string {
 func (*DescribeSubscriptionRequest) ProtoMessage() {}
 
 func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2794,7 @@ func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DescribeSubscriptionRequest) GetName() string {
@@ -2736,7 +2843,7 @@ type UpdateSubscriptionRequest struct {
 
 func (x *UpdateSubscriptionRequest) Reset() {
 	*x = UpdateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2855,7 @@ func (x *UpdateSubscriptionRequest) String() string {
 func (*UpdateSubscriptionRequest) ProtoMessage() {}
 
 func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2868,7 @@ func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateSubscriptionRequest) GetName() string {
@@ -2865,7 +2972,7 @@ type ChangeSubscriptionRequest struct {
 
 func (x *ChangeSubscriptionRequest) Reset() {
 	*x = ChangeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2984,7 @@ func (x *ChangeSubscriptionRequest) String() string {
 func (*ChangeSubscriptionRequest) ProtoMessage() {}
 
 func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2997,7 @@ func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeSubscriptionRequest) GetName() string {
@@ -2986,7 +3093,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3105,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3118,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rules) GetRules() []string {
@@ -3040,7 +3147,7 @@ type SeekSubscriptionRequest struct {
 
 func (x *SeekSubscriptionRequest) Reset() {
 	*x = SeekSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3159,7 @@ func (x *SeekSubscriptionRequest) String() string {
 func (*SeekSubscriptionRequest) ProtoMessage() {}
 
 func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3172,7 @@ func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SeekSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SeekSubscriptionRequest) GetName() string {
@@ -3114,7 +3221,7 @@ type DeleteSubscriptionRequest struct {
 
 func (x *DeleteSubscriptionRequest) Reset() {
 	*x = DeleteSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3233,7 @@ func (x *DeleteSubscriptionRequest) String() string {
 func (*DeleteSubscriptionRequest) ProtoMessage() {}
 
 func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3246,7 @@ func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeleteSubscriptionRequest) GetName() string {
@@ -3164,7 +3271,7 @@ type DeleteSubscriptionResponse struct {
 
 func (x *DeleteSubscriptionResponse) Reset() {
 	*x = DeleteSubscriptionResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3283,7 @@ func (x *DeleteSubscriptionResponse) String() string {
 func (*DeleteSubscriptionResponse) ProtoMessage() {}
 
 func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3296,7 @@ func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 type ExportSubscriptionsRequest struct {
@@ -3203,7 +3310,7 @@ type ExportSubscriptionsRequest struct {
 
 func (x *ExportSubscriptionsRequest) Reset() {
 	*x = ExportSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3322,7 @@ func (x *ExportSubscriptionsRequest) String() string {
 func (*ExportSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3335,7 @@ func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportSubscriptionsRequest) GetAfter() string {
@@ -3263,7 +3370,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3382,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3395,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Export) GetFormatVersion() uint32 {
@@ -3437,7 +3544,7 @@ type ExportedSubscription struct {
 
 func (x *ExportedSubscription) Reset() {
 	*x = ExportedSubscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3556,7 @@ func (x *ExportedSubscription) String() string {
 func (*ExportedSubscription) ProtoMessage() {}
 
 func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3569,7 @@ func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedSubscription.ProtoReflect.Descriptor instead.
 func (*ExportedSubscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportedSubscription) GetSpec() *SubscriptionSpec {
@@ -3746,7 +3853,7 @@ type SinkReceipts struct {
 
 func (x *SinkReceipts) Reset() {
 	*x = SinkReceipts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3865,7 @@ func (x *SinkReceipts) String() string {
 func (*SinkReceipts) ProtoMessage() {}
 
 func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3878,7 @@ func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
 func (*SinkReceipts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SinkReceipts) GetParts() []*SinkReceipt {
@@ -3814,7 +3921,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3933,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3946,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SinkReceipt) GetEpoch() uint64 {
@@ -3903,7 +4010,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4022,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4035,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -4006,7 +4113,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4125,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4138,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -4155,7 +4262,7 @@ type FormerDivision struct {
 
 func (x *FormerDivision) Reset() {
 	*x = FormerDivision{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4274,7 @@ func (x *FormerDivision) String() string {
 func (*FormerDivision) ProtoMessage() {}
 
 func (x *FormerDivision) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4287,7 @@ func (x *FormerDivision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
 func (*FormerDivision) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FormerDivision) GetDivision() uint64 {
@@ -4231,7 +4338,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4350,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4363,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -4344,7 +4451,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4463,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4476,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -4473,7 +4580,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +4592,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4605,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -4743,7 +4850,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4755,7 +4862,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4768,7 +4875,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -4850,7 +4957,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +4969,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +4982,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -4902,7 +5009,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4914,7 +5021,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4927,7 +5034,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Change) GetKey() []byte {
@@ -4981,7 +5088,7 @@ type Transactions struct {
 
 func (x *Transactions) Reset() {
 	*x = Transactions{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4993,7 +5100,7 @@ func (x *Transactions) String() string {
 func (*Transactions) ProtoMessage() {}
 
 func (x *Transactions) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5006,7 +5113,7 @@ func (x *Transactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
 func (*Transactions) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Transactions) GetTransactions() []*Transaction {
@@ -5031,7 +5138,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5043,7 +5150,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5056,7 +5163,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Transaction) GetChanges() []*Change {
@@ -5110,7 +5217,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5122,7 +5229,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5135,7 +5242,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -5168,7 +5275,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5180,7 +5287,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5193,7 +5300,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -5214,7 +5321,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5333,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5346,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -5266,7 +5373,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5278,7 +5385,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5291,7 +5398,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -5310,7 +5417,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5322,7 +5429,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5335,7 +5442,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Rows) GetRows() []*Row {
@@ -5367,7 +5474,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5379,7 +5486,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5392,7 +5499,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Row) GetTableId() int64 {
@@ -5469,7 +5576,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5481,7 +5588,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5494,7 +5601,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -5613,7 +5720,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5625,7 +5732,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5638,7 +5745,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Tables) GetTables() []*Table {
@@ -5669,7 +5776,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5681,7 +5788,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5694,7 +5801,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SchemaChange) GetTs() uint64 {
@@ -5739,7 +5846,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5751,7 +5858,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5764,7 +5871,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TableChange) GetBefore() *Table {
@@ -5840,7 +5947,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5852,7 +5959,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5865,7 +5972,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Table) GetId() int64 {
@@ -5983,7 +6090,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5995,7 +6102,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6008,7 +6115,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Column) GetId() int64 {
@@ -6172,7 +6279,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6184,7 +6291,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6197,7 +6304,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Index) GetName() string {
@@ -6248,7 +6355,7 @@ type Partitioning struct {
 
 func (x *Partitioning) Reset() {
 	*x = Partitioning{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6260,7 +6367,7 @@ func (x *Partitioning) String() string {
 func (*Partitioning) ProtoMessage() {}
 
 func (x *Partitioning) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6273,7 +6380,7 @@ func (x *Partitioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning.ProtoReflect.Descriptor instead.
 func (*Partitioning) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Partitioning) GetMethod() Partitioning_Method {
@@ -6314,7 +6421,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6326,7 +6433,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6339,7 +6446,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AckRequest) GetName() string {
@@ -6364,7 +6471,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6376,7 +6483,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6389,7 +6496,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
 }
 
 type GetClusterStatusRequest struct {
@@ -6403,7 +6510,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6415,7 +6522,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6428,7 +6535,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -6448,7 +6555,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6460,7 +6567,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6473,7 +6580,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -6510,7 +6617,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6522,7 +6629,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6535,7 +6642,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -6649,7 +6756,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6661,7 +6768,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6674,7 +6781,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -6728,7 +6835,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6740,7 +6847,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6753,7 +6860,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -6882,7 +6989,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6894,7 +7001,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6907,7 +7014,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -6942,7 +7049,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6954,7 +7061,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6967,7 +7074,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -6999,7 +7106,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7011,7 +7118,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7024,7 +7131,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -7081,7 +7188,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7093,7 +7200,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7106,7 +7213,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -7149,7 +7256,7 @@ type FormerDivision_Acknowledged struct {
 
 func (x *FormerDivision_Acknowledged) Reset() {
 	*x = FormerDivision_Acknowledged{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7161,7 +7268,7 @@ func (x *FormerDivision_Acknowledged) String() string {
 func (*FormerDivision_Acknowledged) ProtoMessage() {}
 
 func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7174,7 +7281,7 @@ func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision_Acknowledged.ProtoReflect.Descriptor instead.
 func (*FormerDivision_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *FormerDivision_Acknowledged) GetTs() uint64 {
@@ -7211,7 +7318,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7223,7 +7330,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7236,7 +7343,7 @@ func (x *Index_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index_Part.ProtoReflect.Descriptor instead.
 func (*Index_Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
 }
 
 func (x *Index_Part) GetColumn() string {
@@ -7272,7 +7379,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7284,7 +7391,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7297,7 +7404,7 @@ func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning_Partition.ProtoReflect.Descriptor instead.
 func (*Partitioning_Partition) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *Partitioning_Partition) GetId() int64 {
@@ -7345,7 +7452,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7357,7 +7464,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7370,7 +7477,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -7478,7 +7585,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10COPY_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWN\x10\x01\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x02\"\x9c\t\n" +
+	"\x06SHARED\x10\x02\"\xe4\t\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -7505,7 +7612,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\rover_capacity\x18\x14 \x01(\tR\foverCapacity\x127\n" +
 	"\vpassed_keys\x18( \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12#\n" +
-	"\rawaits_import\x18< \x01(\bR\fawaitsImport\x12%\n" +
+	"\rawaits_import\x18< \x01(\bR\fawaitsImport\x12'\n" +
+	"\x05lacks\x18= \x03(\v2\x11.fairfeed.v1.LackR\x05lacks\x12\x1d\n" +
+	"\n" +
+	"lack_count\x18> \x01(\rR\tlackCount\x12%\n" +
 	"\x0esilent_pullers\x18\x1e \x03(\tR\rsilentPullers\x12\x1d\n" +
 	"\n" +
 	"etcd_error\x18$ \x01(\tR\tetcdError\x127\n" +
@@ -7524,7 +7634,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x05\x12\b\n" +
 	"\x04HELD\x10\x06B\x0e\n" +
-	"\f_table_count\"\xb1\x02\n" +
+	"\f_table_count\"h\n" +
+	"\x04Lack\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xb1\x02\n" +
 	"\x04Part\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12:\n" +
 	"\rhashed_ranges\x18\v \x03(\v2\x15.fairfeed.v1.KeyRangeR\fhashedRanges\x12#\n" +
@@ -7615,7 +7730,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06puller\x18\a \x01(\tR\x06puller\"G\n" +
 	"\x19VerifySubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06repair\x18\x02 \x01(\bR\x06repair\"\xf8\x02\n" +
+	"\x06repair\x18\x02 \x01(\bR\x06repair\"\xc0\x03\n" +
 	"\fVerification\x12\x1a\n" +
 	"\bactivity\x18\x01 \x01(\tR\bactivity\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1d\n" +
@@ -7628,7 +7743,10 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10more_differences\x18\b \x01(\bR\x0fmoreDifferences\x123\n" +
 	"\brepaired\x18\t \x03(\v2\x17.fairfeed.v1.DifferenceR\brepaired\x12-\n" +
 	"\x06rescan\x18\n" +
-	" \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06rescan\"\xd7\x01\n" +
+	" \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06rescan\x12'\n" +
+	"\x05lacks\x18\x14 \x03(\v2\x11.fairfeed.v1.LackR\x05lacks\x12\x1d\n" +
+	"\n" +
+	"lack_count\x18\x15 \x01(\rR\tlackCount\"\xd7\x01\n" +
 	"\n" +
 	"Difference\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.fairfeed.v1.Difference.KindR\x04kind\x12\x1a\n" +
@@ -8201,7 +8319,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
 	(SubscriptionSpec_Priority)(0),      // 1: fairfeed.v1.SubscriptionSpec.Priority
@@ -8222,74 +8340,75 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*PartKeys)(nil),                    // 16: fairfeed.v1.PartKeys
 	(*SubscriptionSpec)(nil),            // 17: fairfeed.v1.SubscriptionSpec
 	(*Subscription)(nil),                // 18: fairfeed.v1.Subscription
-	(*Part)(nil),                        // 19: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 20: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 21: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 22: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 23: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 24: fairfeed.v1.ShardCounts
-	(*Protection)(nil),                  // 25: fairfeed.v1.Protection
-	(*ShardStatus)(nil),                 // 26: fairfeed.v1.ShardStatus
-	(*VerifySubscriptionRequest)(nil),   // 27: fairfeed.v1.VerifySubscriptionRequest
-	(*Verification)(nil),                // 28: fairfeed.v1.Verification
-	(*Difference)(nil),                  // 29: fairfeed.v1.Difference
-	(*ClaimSubscriptionsRequest)(nil),   // 30: fairfeed.v1.ClaimSubscriptionsRequest
-	(*CreateSubscriptionRequest)(nil),   // 31: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 32: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 33: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 34: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 35: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 36: fairfeed.v1.ChangeSubscriptionRequest
-	(*Rules)(nil),                       // 37: fairfeed.v1.Rules
-	(*SeekSubscriptionRequest)(nil),     // 38: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 39: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 40: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 41: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 42: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 43: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 44: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 45: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 46: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 47: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 48: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 49: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 50: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 51: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 52: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 53: fairfeed.v1.Changes
-	(*Change)(nil),                      // 54: fairfeed.v1.Change
-	(*Transactions)(nil),                // 55: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 56: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 57: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 58: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 59: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 60: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 61: fairfeed.v1.Rows
-	(*Row)(nil),                         // 62: fairfeed.v1.Row
-	(*Value)(nil),                       // 63: fairfeed.v1.Value
-	(*Tables)(nil),                      // 64: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 65: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 66: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 67: fairfeed.v1.Table
-	(*Column)(nil),                      // 68: fairfeed.v1.Column
-	(*Index)(nil),                       // 69: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 70: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 71: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 72: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 73: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 74: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 75: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 76: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 77: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 78: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 79: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 80: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 81: fairfeed.v1.QueueStatus
-	(*FormerDivision_Acknowledged)(nil), // 82: fairfeed.v1.FormerDivision.Acknowledged
-	(*Index_Part)(nil),                  // 83: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 84: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 85: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 86: google.protobuf.Timestamp
+	(*Lack)(nil),                        // 19: fairfeed.v1.Lack
+	(*Part)(nil),                        // 20: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 21: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 22: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 23: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 24: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 25: fairfeed.v1.ShardCounts
+	(*Protection)(nil),                  // 26: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 27: fairfeed.v1.ShardStatus
+	(*VerifySubscriptionRequest)(nil),   // 28: fairfeed.v1.VerifySubscriptionRequest
+	(*Verification)(nil),                // 29: fairfeed.v1.Verification
+	(*Difference)(nil),                  // 30: fairfeed.v1.Difference
+	(*ClaimSubscriptionsRequest)(nil),   // 31: fairfeed.v1.ClaimSubscriptionsRequest
+	(*CreateSubscriptionRequest)(nil),   // 32: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 33: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 34: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 35: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 36: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 37: fairfeed.v1.ChangeSubscriptionRequest
+	(*Rules)(nil),                       // 38: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 39: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 40: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 41: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 42: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 43: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 44: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 45: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 46: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 47: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 48: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 49: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 50: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 51: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 52: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 53: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 54: fairfeed.v1.Changes
+	(*Change)(nil),                      // 55: fairfeed.v1.Change
+	(*Transactions)(nil),                // 56: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 57: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 58: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 59: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 60: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 61: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 62: fairfeed.v1.Rows
+	(*Row)(nil),                         // 63: fairfeed.v1.Row
+	(*Value)(nil),                       // 64: fairfeed.v1.Value
+	(*Tables)(nil),                      // 65: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 66: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 67: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 68: fairfeed.v1.Table
+	(*Column)(nil),                      // 69: fairfeed.v1.Column
+	(*Index)(nil),                       // 70: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 71: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 72: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 73: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 74: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 75: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 76: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 77: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 78: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 79: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 80: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 81: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 82: fairfeed.v1.QueueStatus
+	(*FormerDivision_Acknowledged)(nil), // 83: fairfeed.v1.FormerDivision.Acknowledged
+	(*Index_Part)(nil),                  // 84: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 85: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 86: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 87: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	14,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -8300,147 +8419,149 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	2,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	1,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
 	17,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	86,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	87,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	3,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	19,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	22,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	24,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	26,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	86,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	21,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	25,  // 16: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
-	14,  // 17: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	14,  // 18: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	20,  // 19: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	4,   // 20: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	86,  // 21: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	23,  // 22: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	5,   // 23: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	14,  // 24: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	14,  // 25: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	29,  // 26: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
-	29,  // 27: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
-	14,  // 28: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
-	6,   // 29: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
-	17,  // 30: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	18,  // 31: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	2,   // 32: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	1,   // 33: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	15,  // 34: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	15,  // 35: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	15,  // 36: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	37,  // 37: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	37,  // 38: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	43,  // 39: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	17,  // 40: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	86,  // 41: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	49,  // 42: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	47,  // 43: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	46,  // 44: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	21,  // 45: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	46,  // 46: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	14,  // 47: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	14,  // 48: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	1,   // 49: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	14,  // 50: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
-	44,  // 51: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	45,  // 52: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	7,   // 53: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	14,  // 54: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	14,  // 55: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	14,  // 56: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	14,  // 57: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	14,  // 58: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	48,  // 59: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	15,  // 60: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	82,  // 61: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	14,  // 62: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	14,  // 63: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	52,  // 64: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	53,  // 65: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	57,  // 66: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	58,  // 67: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	59,  // 68: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	60,  // 69: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	16,  // 70: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	16,  // 71: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	16,  // 72: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	61,  // 73: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	64,  // 74: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	65,  // 75: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	55,  // 76: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	16,  // 77: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	54,  // 78: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	8,   // 79: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	56,  // 80: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	54,  // 81: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	62,  // 82: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	14,  // 83: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	62,  // 84: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	9,   // 85: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	63,  // 86: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	63,  // 87: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	67,  // 88: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	66,  // 89: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	67,  // 90: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	67,  // 91: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	68,  // 92: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	68,  // 93: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	69,  // 94: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	10,  // 95: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	70,  // 96: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	11,  // 97: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	63,  // 98: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	83,  // 99: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	12,  // 100: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	84,  // 101: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	77,  // 102: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	79,  // 103: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	80,  // 104: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	81,  // 105: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	76,  // 106: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	13,  // 107: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	24,  // 108: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	78,  // 109: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	25,  // 110: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	24,  // 111: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	85,  // 112: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	14,  // 113: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	31,  // 114: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	32,  // 115: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	34,  // 116: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	35,  // 117: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	36,  // 118: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	38,  // 119: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	27,  // 120: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	39,  // 121: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	41,  // 122: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	42,  // 123: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	30,  // 124: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	50,  // 125: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	71,  // 126: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	73,  // 127: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	74,  // 128: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	18,  // 129: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	33,  // 130: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	18,  // 131: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 132: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 133: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 134: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	28,  // 135: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	40,  // 136: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	42,  // 137: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	33,  // 138: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	33,  // 139: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	51,  // 140: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	72,  // 141: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	75,  // 142: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	75,  // 143: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	129, // [129:144] is the sub-list for method output_type
-	114, // [114:129] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	20,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	23,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	25,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	27,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	87,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	22,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	19,  // 16: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
+	26,  // 17: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	14,  // 18: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 19: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	21,  // 20: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	4,   // 21: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	87,  // 22: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	24,  // 23: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	5,   // 24: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	14,  // 25: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	14,  // 26: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	30,  // 27: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
+	30,  // 28: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
+	14,  // 29: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
+	19,  // 30: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
+	6,   // 31: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
+	17,  // 32: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	18,  // 33: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	2,   // 34: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	1,   // 35: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	15,  // 36: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	15,  // 37: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	15,  // 38: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	38,  // 39: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	38,  // 40: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	44,  // 41: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	17,  // 42: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	87,  // 43: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	50,  // 44: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	48,  // 45: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	47,  // 46: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	22,  // 47: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	47,  // 48: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	14,  // 49: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	14,  // 50: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	1,   // 51: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	14,  // 52: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
+	45,  // 53: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	46,  // 54: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	7,   // 55: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	14,  // 56: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	14,  // 57: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	14,  // 58: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	14,  // 59: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	14,  // 60: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	49,  // 61: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	15,  // 62: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	83,  // 63: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	14,  // 64: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	14,  // 65: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	53,  // 66: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	54,  // 67: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	58,  // 68: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	59,  // 69: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	60,  // 70: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	61,  // 71: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	16,  // 72: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	16,  // 73: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	16,  // 74: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	62,  // 75: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	65,  // 76: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	66,  // 77: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	56,  // 78: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	16,  // 79: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	55,  // 80: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	8,   // 81: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	57,  // 82: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	55,  // 83: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	63,  // 84: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	14,  // 85: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	63,  // 86: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	9,   // 87: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	64,  // 88: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	64,  // 89: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	68,  // 90: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	67,  // 91: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	68,  // 92: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	68,  // 93: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	69,  // 94: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	69,  // 95: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	70,  // 96: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	10,  // 97: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	71,  // 98: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	11,  // 99: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	64,  // 100: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	84,  // 101: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	12,  // 102: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	85,  // 103: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	78,  // 104: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	80,  // 105: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	81,  // 106: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	82,  // 107: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	77,  // 108: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	13,  // 109: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	25,  // 110: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	79,  // 111: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	26,  // 112: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	25,  // 113: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	86,  // 114: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	14,  // 115: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	32,  // 116: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	33,  // 117: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	35,  // 118: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	36,  // 119: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	37,  // 120: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	39,  // 121: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	28,  // 122: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	40,  // 123: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	42,  // 124: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	43,  // 125: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	31,  // 126: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	51,  // 127: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	72,  // 128: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	74,  // 129: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	75,  // 130: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	18,  // 131: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	34,  // 132: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	18,  // 133: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 134: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 135: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	18,  // 136: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	29,  // 137: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	41,  // 138: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	43,  // 139: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	34,  // 140: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	34,  // 141: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	52,  // 142: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	73,  // 143: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	76,  // 144: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	76,  // 145: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	131, // [131:146] is the sub-list for method output_type
+	116, // [116:131] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -8449,15 +8570,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		return
 	}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[4].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[21].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[22].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[24].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[25].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[27].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[26].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[28].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[29].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[36].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[37].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[30].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[37].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[38].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -8472,7 +8593,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_SchemaChange)(nil),
 		(*SubscribeResponse_Transactions)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[49].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[50].OneofWrappers = []any{
 		(*Value_Int)(nil),
 		(*Value_Uint)(nil),
 		(*Value_Float)(nil),
@@ -8480,15 +8601,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*Value_Text)(nil),
 		(*Value_Binary)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[54].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[60].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[55].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      14,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

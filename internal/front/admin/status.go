@@ -228,6 +228,7 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 	if in.placementErr != nil {
 		out.StateReason = join(out.StateReason, "no answer from "+catalog.Placement)
 	}
+	out.StateReason = join(lackSummary(out), out.StateReason)
 	return out
 }
 

@@ -13,8 +13,33 @@ import (
 // unreadAfter lets a consumer restart unremarked.
 const unreadAfter = 30 * time.Second
 
-// StateName returns the state as it is shown to people.
+// StateName returns the API's state, as metrics have it.
 func (s Subscription) StateName() string { return strings.ToLower(s.GetState().String()) }
+
+// Incomplete reports whether its copy lacks something that its rules ask for.
+func (s Subscription) Incomplete() bool { return s.GetLackCount() > 0 }
+
+// StateLabel returns the state as it is shown to people, who must never read "running" of an incomplete copy.
+func (s Subscription) StateLabel() string {
+	switch {
+	case !s.Incomplete():
+		return s.StateName()
+	case s.GetState() == fairfeedv1.Subscription_RUNNING:
+		return "incomplete"
+	}
+	return s.StateName() + ", incomplete"
+}
+
+// UnlistedLacks counts those for which the status had no room.
+func (s Subscription) UnlistedLacks() int { return int(s.GetLackCount()) - len(s.GetLacks()) }
+
+// LackText says what is lacking, and why.
+func LackText(lack *fairfeedv1.Lack) string {
+	if lack.GetTable() == "" {
+		return lack.GetReason()
+	}
+	return lack.GetDatabase() + "." + lack.GetTable() + ": " + lack.GetReason()
+}
 
 // Consumers counts the parts that have one.
 func (s Subscription) Consumers() (n int) {
@@ -114,6 +139,7 @@ const (
 	scanning
 	troubled
 	late
+	incomplete
 	failed
 )
 
@@ -126,6 +152,8 @@ func (s Subscription) urgency() int {
 	switch {
 	case s.GetState() == fairfeedv1.Subscription_FAILED || s.GetState() == fairfeedv1.Subscription_HELD:
 		return failed
+	case s.Incomplete():
+		return incomplete
 	case s.Late() || s.SinkFailing() || s.Stalled():
 		return late
 	case s.Trouble() != "" || s.holdExpiresSoon():

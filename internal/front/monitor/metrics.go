@@ -32,6 +32,7 @@ var (
 	unlabelled    = describe("subscriptions_unlabelled", "Subscriptions past the limit of those with series of their own.")
 
 	subscriptionState  = describe("subscription_state", "1 for the state that it is in.", "subscription", "state")
+	lacks              = describe("subscription_incomplete", "How many tables and other things its copy lacks, or 0. Describe lists them.", "subscription")
 	consumers          = describe("connected_consumers", "Parts that have a consumer.", "subscription")
 	parts              = describe("parts", "Its parts, each of which needs a consumer.", "subscription")
 	consumerDelay      = describe("consumer_delay_seconds", "The longest that a connected consumer has left what was sent unread or unacknowledged.", "subscription")
@@ -149,6 +150,7 @@ func (g gauges) puller(p *fairfeedv1.PullerStatus) {
 func (g gauges) subscription(s Subscription) {
 	name := s.GetSpec().GetName()
 	g.set(subscriptionState, 1, name, s.StateName())
+	g.set(lacks, float64(s.GetLackCount()), name)
 	g.sink(s)
 	g.set(consumers, float64(s.Consumers()), name)
 	g.set(parts, float64(len(s.GetParts())), name)

@@ -98,7 +98,7 @@ type overview struct {
 	Rows                 []monitor.Subscription
 	Matches, Page, Pages int
 
-	Late, ConsumersInTrouble, Failed, Scanning int
+	Late, ConsumersInTrouble, Incomplete, Failed, Scanning int
 	// WorstLag is negative if unknown.
 	WorstLag         float64
 	ChangesPerSecond float64
@@ -111,7 +111,7 @@ func newOverview(sample monitor.Sample, filter string, page int) *overview {
 	wanted := strings.ToLower(o.Filter)
 	for _, s := range sample.Subscriptions {
 		o.count(s)
-		if strings.Contains(strings.ToLower(s.GetSpec().GetName()), wanted) || s.StateName() == wanted || s.Trouble() == wanted {
+		if strings.Contains(strings.ToLower(s.GetSpec().GetName()), wanted) || slices.Contains(labels(s), wanted) {
 			o.Rows = append(o.Rows, s)
 		}
 	}
@@ -129,6 +129,11 @@ func newOverview(sample monitor.Sample, filter string, page int) *overview {
 	return o
 }
 
+// labels returns the words that the page shows as the state of s.
+func labels(s monitor.Subscription) []string {
+	return append(strings.Split(s.StateLabel(), ", "), s.Trouble())
+}
+
 func (o *overview) count(s monitor.Subscription) {
 	switch s.GetState() {
 	case fairfeedv1.Subscription_FAILED, fairfeedv1.Subscription_HELD:
@@ -139,6 +144,9 @@ func (o *overview) count(s monitor.Subscription) {
 	o.WorstLag = max(o.WorstLag, s.Lag())
 	if s.Late() {
 		o.Late++
+	}
+	if s.Incomplete() {
+		o.Incomplete++
 	}
 	if s.ConsumerInTrouble() {
 		o.ConsumersInTrouble++

@@ -42,7 +42,8 @@ func scanning() *fairfeedv1.Subscription {
 	return &fairfeedv1.Subscription{
 		Spec: &fairfeedv1.SubscriptionSpec{Name: "the-analyst"}, State: fairfeedv1.Subscription_SCANNING, StateReason: markup,
 		NowTs: now, CheckpointTs: tso.Add(now, -5*time.Minute), HoldExpireTime: timestamppb.New(tso.Time(now)), Shards: &fairfeedv1.ShardCounts{Total: 450_000, Live: 449_000},
-		Scan: &fairfeedv1.ScanStatus{ShardsTotal: 450_000, ShardsDone: 90_000, ShareDone: 0.2, Rows: 9_000_000, RowsEstimate: 45_000_000, SecondsLeftEstimate: 80, Pacing: &fairfeedv1.Pacing{Reason: "node 7 is slow"}},
+		Scan:  &fairfeedv1.ScanStatus{ShardsTotal: 450_000, ShardsDone: 90_000, ShareDone: 0.2, Rows: 9_000_000, RowsEstimate: 45_000_000, SecondsLeftEstimate: 80, Pacing: &fairfeedv1.Pacing{Reason: "node 7 is slow"}},
+		Lacks: []*fairfeedv1.Lack{{Database: "shop", Table: markup, Reason: "it is new", Remedy: "name it"}, {Reason: "a row differs"}}, LackCount: 9,
 		SlowestShards: []*fairfeedv1.ShardStatus{
 			{ShardId: 12345, WaitingFor: "a transaction", Range: &fairfeedv1.KeyRange{Start: []byte("\xff" + markup)}},
 		},
@@ -82,6 +83,8 @@ func TestPagesOfALargeCluster(t *testing.T) {
 		{"/?page=999", 200, 1, []string{"s4999"}},
 		{"/?page=x&filter=S001", 200, 10, []string{"s0019"}},
 		{"/?filter=scanning", 200, 1, []string{"the-analyst"}},
+		{"/?filter=incomplete", 200, 1, []string{`troubled">scanning, incomplete`, `Incomplete</dt><dd class="bad">1`}},
+		{"/?subscription=the-analyst", 200, 0, []string{"shop.&lt;img", "it is new", "name it", "a row differs", "And 7 more"}},
 		{"/?filter=<img>", 200, 0, []string{"Show all"}},
 		{"/?subscription=the-analyst", 200, 0, []string{"12345", "a transaction", `\xff&lt;img`, "449,000 of 450,000", "held until 2027-01-15"}},
 		{"/?subscription=<img>", 404, 0, []string{"no subscription &lt;img&gt;"}},
