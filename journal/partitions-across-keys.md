@@ -17,7 +17,7 @@ Only the last two were built, and none was timed.
 | Hash by the old columns for good | Once they are no key, an update can move the row |
 | One partition for each table, as TiCDC does | Always right, but not for topics that exist, and one large table gets one reader. `partition-num=1` gives it |
 | Trim the old records | Does nothing for a reader that is running |
-| Stop at such a DDL | `ADD PRIMARY KEY` is ordinary SQL |
+| Stop at such a DDL | Rejected at first, since `ADD PRIMARY KEY` is ordinary SQL. It is [now the default](bugs/replaced-key-repeats-rows-in-partitions.md), and the last way must be asked for |
 | Hash by the first key, as it was written then | Chosen while the present key includes it. Equal keys then have equal hashes, and no existing key moves |
 | Write each record to every partition | Chosen otherwise. With no state for each row, nothing else reaches its earlier records |
 

@@ -56,8 +56,9 @@ func newUpdateCommand() *cobra.Command {
 	copyFlag(cmd.Flags(), &copyKind)
 	sink := cmd.Flags().String("sink", "", sinkHelp+"; '' removes the sink. Another destination than before gets the existing rows too")
 	changesOnly := cmd.Flags().Bool("changes-only", false, "with --sink, send another destination only the changes from the position on")
+	snapshot := cmd.Flags().Bool("snapshot", false, "with --sink, send another destination every row as of the position, even if the subscription has had no snapshot")
 	return remote(cmd, func(in *invocation, args []string) error {
-		request := &fairfeedv1.UpdateSubscriptionRequest{Name: args[0], ChangesOnly: *changesOnly, Priority: priority, Copy: copyKind}
+		request := &fairfeedv1.UpdateSubscriptionRequest{Name: args[0], ChangesOnly: *changesOnly, Snapshot: *snapshot, Priority: priority, Copy: copyKind}
 		if cmd.Flags().Changed("scan-rate") {
 			request.ScanRowsPerSecond = rate
 		}

@@ -8,13 +8,14 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // Guide steers a stream whose keys depend on its position.
 type Guide interface {
 	// Next is called after every message and checkpoint, and when News receives. Its first Course must restart.
-	// inExactSnapshot says that rows as of ts are still to come.
-	Next(ts uint64, inExactSnapshot bool) (Course, error)
+	// inExactSnapshot says that rows as of the position are still to come.
+	Next(at position.Position, inExactSnapshot bool) (Course, error)
 	News() <-chan struct{}
 	// HoldsUp returns nil if a piece that has come as far as ts may go on, and otherwise
 	// a channel that is closed when it should ask again. It is called on that piece's goroutine.
@@ -41,7 +42,7 @@ type Course struct {
 // steer takes the guide's course, for as long as that lets the position move.
 func (m *merger) steer(ctx context.Context) error {
 	for m.Guide != nil {
-		course, err := m.Guide.Next(m.at.TS, m.inSnapshot && !m.Plan.Rolling)
+		course, err := m.Guide.Next(m.at, m.inSnapshot && !m.Plan.Rolling)
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 const ddlTS, lastTS = 3, 8
@@ -25,7 +26,8 @@ type ddlGuide struct {
 	limit  uint64
 }
 
-func (g *ddlGuide) Next(ts uint64, _ bool) (Course, error) {
+func (g *ddlGuide) Next(at position.Position, _ bool) (Course, error) {
+	ts := at.TS
 	first := g.limit == 0
 	if first {
 		g.limit = ddlTS

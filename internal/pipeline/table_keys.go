@@ -9,6 +9,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -37,7 +38,8 @@ type keyStream struct {
 	lastID int64
 }
 
-func (k *keyStream) Next(ts uint64, inExactSnapshot bool) (merge.Course, error) {
+func (k *keyStream) Next(at position.Position, inExactSnapshot bool) (merge.Course, error) {
+	ts := at.TS
 	course, due, err := k.plot(ts, inExactSnapshot)
 	if due != nil {
 		hidden, scanned := k.apply(k.pop())

@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -58,11 +59,13 @@ type tableStream struct {
 	leaving   []int64
 }
 
-func (t *tableStream) Next(ts uint64, inExactSnapshot bool) (merge.Course, error) {
+func (t *tableStream) Next(at position.Position, inExactSnapshot bool) (merge.Course, error) {
+	ts := at.TS
 	course, due, err := t.plot(ts, inExactSnapshot)
 	if due != nil {
-		if scanned := scannedBy(due); len(scanned) > 0 {
-			course.Restart, course.Scan = true, row.Ranges(scanned).Intersect(t.part)
+		if len(scannedBy(due)) > 0 {
+			spareOldRows(due, at.Unscanned)
+			course.Restart, course.Scan = true, row.Ranges(scannedBy(due)).Intersect(t.part)
 		}
 		if course.Restart || due.ts <= t.selection.ToTs {
 			err = t.passSchemaChange()
@@ -88,10 +91,26 @@ func scannedBy(c *schemaChange) (ids []int64) {
 	return ids
 }
 
+// spareOldRows drops the scans that would only repeat rows, unless the stream still owes some of the tables concerned.
+func spareOldRows(c *schemaChange, owed keys.Set) {
+	for _, table := range c.tables {
+		if len(owed.Intersect(row.Ranges(slices.Concat(schema.PhysicalIDs(table.Before), schema.PhysicalIDs(table.After))))) > 0 {
+			return
+		}
+	}
+	for _, table := range c.tables {
+		table.Snapshot = table.Snapshot && !table.OldRows
+	}
+}
+
 func renewedBy(c *schemaChange) map[int64]bool {
 	ids := make(map[int64]bool)
 	for _, table := range c.tables {
-		for _, id := range schema.Scanned(table) {
+		renewed := schema.Scanned(table)
+		if table.Replaced { // even if its scan is spared
+			renewed = schema.PhysicalIDs(table.After)
+		}
+		for _, id := range renewed {
 			ids[id] = true
 		}
 		for _, id := range schema.PhysicalIDs(table.Before) {

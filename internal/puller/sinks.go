@@ -133,8 +133,8 @@ func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.S
 		return destination.Scope{}, err
 	}
 	return destination.Scope{
-		Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Conditional: len(sub.Rules().Where) > 0, Epoch: sub.Epoch,
-		LeftUnscannedTS: c.LeftUnscanned(sub), FormerPlace: c.FormerPlace(sub),
+		Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Epoch: sub.Epoch,
+		UnseenRemedy: c.UnseenRemedy(sub),
 	}, nil
 }
 
@@ -143,8 +143,12 @@ func (c sinkCatalog) Rescan(ctx context.Context, s sink.Sink, part int, session 
 		return err
 	}
 	uncounted := func(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
-	_, err := c.Change(ctx, catalog.Change{Name: s.Name, Rescan: set}, uncounted)
+	_, err := c.Change(ctx, catalog.Change{Name: s.Name, Rescan: set, ForSink: true}, uncounted)
 	return err
+}
+
+func (c sinkCatalog) NoteAllSeen(ctx context.Context, s sink.Sink, part int, session uint64) error {
+	return c.Catalog.NoteAllSeen(ctx, s.Name, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
 }
 
 func (c sinkCatalog) Standing(s sink.Sink, part int, session uint64) (sink.Standing, error) {

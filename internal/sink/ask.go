@@ -3,7 +3,6 @@ package sink
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"slices"
 
@@ -49,25 +48,4 @@ func (a asker) findOwed(ctx context.Context) (owed keys.Set, err error) {
 		return err
 	})
 	return owed, err
-}
-
-func (a asker) readDelivered(ctx context.Context, request *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	request.Leader = a.leader
-	var refusal error // It is no reason to try another puller.
-	err := a.ask(ctx, func(puller peerv1.SinkTablesClient) error {
-		stream, err := puller.ReadDelivered(ctx, request)
-		for err == nil && refusal == nil {
-			var message *peerv1.ReadDeliveredResponse
-			if message, err = stream.Recv(); err == nil {
-				refusal = take(message)
-			}
-		}
-		return err
-	})
-	if err == nil || errors.Is(err, io.EOF) {
-		return refusal
-	}
-	return err
 }

@@ -140,7 +140,7 @@ func (d *delivery) newPart(turn Turn, refuse func(*change.Change, error) error) 
 			TakenUnscanned: func(ctx context.Context) (keys.Set, error) { return catalog.TakenUnscanned(ctx, d.Sink, d.part) },
 			Scope:          func() (destination.Scope, error) { return catalog.Scope(d.Sink, d.part, turn.Session) },
 			Owed:           asker.findOwed,
-			ReadDelivered:  asker.readDelivered,
+			NoteAllSeen:    func(ctx context.Context) error { return catalog.NoteAllSeen(ctx, d.Sink, d.part, turn.Session) },
 			Rescan: func(ctx context.Context, set keys.Set) error {
 				return catalog.Rescan(ctx, d.Sink, d.part, turn.Session, set)
 			},

@@ -56,6 +56,8 @@ type Catalog interface {
 	Scope(sink Sink, part int, session uint64) (destination.Scope, error)
 	// Rescan is a destination.Part's.
 	Rescan(ctx context.Context, sink Sink, part int, session uint64, set keys.Set) error
+	// NoteAllSeen is a destination.Part's.
+	NoteAllSeen(ctx context.Context, sink Sink, part int, session uint64) error
 	// Knows is a destination.Part's.
 	Knows(ctx context.Context, name string, id uint64) (bool, error)
 	// Standing returns, from a cache, how far every part has come. It fails with ABORTED unless session owns the part.

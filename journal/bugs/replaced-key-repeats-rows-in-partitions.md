@@ -6,8 +6,8 @@
 
 **Cause.** Readers that go by values, as Flink does, see one row across the change. They end right only if every partition that has a record of it ends with its last state, and the sink keeps no state for each row.
 
-**Why the fix stays.** The old bug lost rows in silence, for the readers that the manual names. [The design](../partitions-across-keys.md) has the options. Nothing has been built that serves both kinds.
+**Fix.** [No layout](../partitions-across-keys.md) serves both kinds without a state for each row, so the operator chooses. The sink stops at that DDL, before it deletes anything, unless the topic has one partition, the table has had no record, or the URI has `replaced-key=broadcast`. A topic that already broadcasts goes on.
 
-**Left to try.** Remember the partition of each row that was there at the change, and hash only later rows by the new key.
+The first draft stopped where the new key is entered, which is after the purge. Readers would then have had an empty table for as long as nobody chose.
 
-**Test.** `kafka.TestARowLivesInOnePartitionAfterItsKeyIsReplaced` is expected to fail.
+**Tests.** `kafka.TestAReplacedKeyStopsTheSinkBeforeItDeletesAnything`, and `tables.TestNewTopicsTakeATableWhoseKeyWasReplaced` for the other remedy.

@@ -1,6 +1,6 @@
 # A topic's readers keep earlier rows that neither it nor the store shows
 
-**Open.** It is what the fixes for [topics with no snapshot](unsnapshotted-topic-keeps-truncated-rows.md) and for [skipped changes](skipped-changes-hide-inherited-rows.md) have left.
+**Fixed,** by [a rule](../only-what-it-wrote.md) that prevents each case below. It is what the fixes for [topics with no snapshot](unsnapshotted-topic-keeps-truncated-rows.md) and for [skipped changes](skipped-changes-hide-inherited-rows.md) have left.
 
 **Found by** the model that wrote the first, and reproduced by an independent model-run review.
 
@@ -27,4 +27,15 @@ By reading, no list has the skipped deletes of a table that the former topics ha
 **Rows that new rules drop before the sink has first run, if their topic does not exist yet.** A fix [was built and undone](unrun-topic-keeps-rows.md): it made the topic and sent the deletes, which published the keys of a table that was removed to keep it out.
 The sink cannot tell that from readers who have the rows and wait for the topic.
 
-**Expected failures.** `kafka.TestRowsThatRulesDropBeforeTheirTopicExistsDoNotStayInSilence`, `TestAMoveToOtherBrokersCarriesTheRowsWhoseDeletesWereSkipped`, `TestInheritedRowsWhoseHistoryIsGoneDoNotStayInSilence`, `TestAKeylessRowThatRulesWithholdDoesNotStayInSilence` and `TestDebeziumsKeysWhoseDeletesWereSkippedDoNotStayInSilence`.
+**Fix.** A topic for copies gets every row once, so the sink needs no row from the store.
+
+| Case | Now |
+|---|---|
+| History that is gone, and raw keys whose deletes were skipped | The topic has those rows, and a purge or a clear finds them |
+| A keyless row whose values are withheld | Its delete repeats the topic's own record, so nothing new gets out |
+| A move with `--changes-only` | It is refused, for `--snapshot` |
+| Rules that change before the sink has run | They are refused until the snapshot is delivered |
+
+An earlier release's topic stops or refuses in each of them. If its rows are no longer in the store, the only remedies are new topics and `readers=events`.
+
+**Tests.** `test/tables/unseen_rows_test.go`, `catalog.TestNoRequestPassesOverAnUnseenRow` and `internal/sink/kafka/unseen_test.go`.

@@ -19,7 +19,8 @@ func TestAClearDeletesTheKeysThatReadersHadBeforeTheirTopic(t *testing.T) {
 	}
 	r.create("moved", kafka.uri("before", params), "--parts", "2")
 	r.awaitDelivery("moved")
-	r.run("subscription", "update", "moved", "--sink", kafka.uri("after", params), "--changes-only")
+	r.fails("readers=events", "subscription", "update", "moved", "--sink", kafka.uri("after", params), "--changes-only")
+	r.run("subscription", "update", "moved", "--sink", kafka.uri("after", params), "--snapshot")
 	expect := func(step string) {
 		t.Helper()
 		r.awaitDelivery("moved")

@@ -25,14 +25,10 @@ func TestARequestIsRefusedIfItsClearWouldStopTheSink(t *testing.T) {
 	r.fails(remedy, "subscription", "seek", "aged", "--to", "now", "--snapshot", "--force")
 
 	// These clear nothing.
-	r.create("new", uri, "--snapshot=no")
-	r.run("subscription", "update", "other", "--sink", uri, "--changes-only")
-	r.run("subscription", "change", "aged", "--add-prefix", "added/", "--changes-only")
-	r.awaitDelivery("aged")
 	r.run("subscription", "change", "aged", "--parts", "2", "--changes-only", "--force")
 	r.awaitDelivery("aged")
 	r.run("subscription", "seek", "aged", "--to", "now", "--force")
-	r.awaitDelivery("aged", "new", "other")
+	r.awaitDelivery("aged", "other")
 
 	// While the brokers are down, only the sink can tell.
 	restart := kafka.fail()

@@ -121,7 +121,7 @@ func TestASuccessorKeepsItsTopicsSchemaNameAcrossARestartAndAnImport(t *testing.
 
 func TestASinkStopsAtAnotherNamesRowsOfKeysThatAreAddedWithNoScan(t *testing.T) {
 	r, kafka := startTopics(t)
-	uri := kafka.uri("shop", quickFiles+"&protocol=debezium&schemas=true")
+	uri := kafka.uri("shop", quickFiles+"&protocol=debezium&schemas=true&readers=events")
 	r.put("first/1", "v")
 	r.create("first", uri)
 	r.create("second", uri)

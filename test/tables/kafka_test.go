@@ -50,7 +50,7 @@ func TestTopicsEqualMySQLsOwnSelect(t *testing.T) {
 		playing.Go(func() error {
 			t.Run(name, func(t *testing.T) {
 				s := k.createDatabase(t, name)
-				k.create(s, name, []string{"all", "{schema}.{table}"}[i%2]+"?protocol=canal-json")
+				k.create(s, name, []string{"all", "{schema}.{table}"}[i%2]+"?protocol=canal-json&replaced-key=broadcast")
 				for paragraph := range strings.SplitSeq(string(must(os.ReadFile(file))), "\n\n") {
 					t.Logf("playing %.60q", paragraph)
 					s.run(paragraph)
@@ -71,8 +71,8 @@ func TestTopicsEqualMySQLAfterRandomSQLAndFailures(t *testing.T) {
 	s, random := k.createDatabase(t, "shop"), rand.New(rand.NewPCG(*seed, 1))
 	s.run("CREATE DATABASE elsewhere; SET sql_mode = ''")
 	s.run("CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id; CREATE TABLE u SELECT * FROM t; CREATE TABLE elsewhere.v LIKE t")
-	k.create(s, "each", "{table}")
-	k.create(s, "one", "topic")
+	k.create(s, "each", "{table}?replaced-key=broadcast")
+	k.create(s, "one", "topic?replaced-key=broadcast")
 	for i := 1; i <= *statements && !t.Failed(); i++ {
 		statement := expand("{statement}", random)
 		_, err := s.conn.ExecContext(t.Context(), statement)
@@ -155,5 +155,27 @@ func TestTopicsStayRightThroughEveryOperation(t *testing.T) {
 			compareLines(t, "the successor", canalCopy(t, k.records(t, name+".")), s.canalRows())
 			k.expect(t, fmt.Sprintf("! fairfeed subscription create rival --timeout 2m --table '%s.a' --sink %s", name, k.uri(name+"."+topic)), "heir-"+name)
 		})
+	}
+}
+
+func TestNewTopicsTakeATableWhoseKeyWasReplaced(t *testing.T) {
+	t.Parallel()
+	k := startTopics(t)
+	c := refillCase{k, k.createDatabase(t, "shop")}
+	c.run("CREATE TABLE a (id INT NOT NULL, n INT); INSERT a" + thirtyRows)
+	k.create(c.session, "shop", "{table}")
+	c.same()
+	c.run("ALTER TABLE a ADD UNIQUE (id)")
+	if stop := c.stopOrDelivery(); !strings.Contains(stop, "give it new topics") {
+		t.Fatalf("it says %q", stop)
+	}
+	c.ask("pause", "")
+	c.ask("update", "--sink "+k.uri("new.{table}"))
+	c.ask("seek", "--force --to now --snapshot")
+	c.ask("resume", "")
+	k.awaitSink(t, "shop", must(k.store.GetTimestamp(t.Context())))
+	records := k.records(t, "new.")
+	if compareLines(t, "the new topic", canalCopy(t, records), c.canalRows()); len(records) != 30 {
+		t.Errorf("30 rows took %d records", len(records))
 	}
 }

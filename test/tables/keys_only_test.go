@@ -109,7 +109,7 @@ func TestKeysOnlyFollowsAPrimaryKeyThatComesAndGoes(t *testing.T) {
 		fairfeed subscription seek bare --to now --snapshot --force; fairfeed subscription describe bare`, "drop it and list", "Keys only:")
 	protocols := []string{"canal-json", "debezium"}
 	for _, protocol := range protocols {
-		k.create(s, protocol, "all?protocol="+protocol, "--keys-only")
+		k.create(s, protocol, "all?replaced-key=broadcast&protocol="+protocol, "--keys-only")
 	}
 	copied := k.openCopy(t, "bare", client.Options{})
 	for _, step := range [][2]string{

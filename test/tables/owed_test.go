@@ -79,7 +79,7 @@ func (k topics) changeTheKey(t *testing.T) {
 	s := k.createDatabase(t, "rekeyed")
 	s.run("CREATE TABLE users (email VARCHAR(9), n INT NOT NULL, PRIMARY KEY (email) /*T![clustered_index] NONCLUSTERED */)")
 	s.landed()
-	k.create(s, "rekeyed", "all", "--snapshot=no --columns '!email'")
+	k.create(s, "rekeyed", "all?replaced-key=broadcast", "--columns '!email'")
 	s.run("INSERT users VALUES ('a', 1), ('b', 2); ALTER TABLE users ADD UNIQUE INDEX (n)")
 	k.awaitSink(t, "rekeyed", s.landed())
 	if rows := canalCopy(t, k.records(t, "rekeyed.")); len(rows) != 2 {

@@ -45,7 +45,7 @@ func TestNoPurgeGoesWithoutItsScan(t *testing.T) {
 			c.ask("delete", "--force")
 			c.run("ALTER TABLE a PARTITION BY HASH (id) PARTITIONS 2; RENAME TABLE b TO c")
 			c.landed()
-			c.create(c.session, c.database, "{table}", "--snapshot=no --parts 2")
+			c.create(c.session, c.database, "{table}", "--parts 2")
 			c.same()
 		},
 		"events": func(_ *testing.T, c refillCase) {

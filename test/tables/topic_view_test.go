@@ -25,7 +25,7 @@ func TestATopicGoesByWhatItsReadersSee(t *testing.T) {
 			s := k.createDatabase(t, name)
 			s.run("CREATE TABLE t (id INT NOT NULL, a INT, b INT, PRIMARY KEY " + c.key + "); INSERT t VALUES (1, 1, 3), (2, 2, 2), (3, 3, 1)")
 			s.landed()
-			k.create(s, name, "all", c.flags)
+			k.create(s, name, "all"+map[string]string{"indexed": "?replaced-key=broadcast"}[name], c.flags)
 			k.awaitSink(t, name, s.landed())
 			s.run("ALTER TABLE t " + c.ddl)
 			k.awaitSink(t, name, s.landed())

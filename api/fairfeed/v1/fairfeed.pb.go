@@ -24,6 +24,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Whether the readers of a sink's destination may hold rows that it has never had.
+type UnseenRows int32
+
+const (
+	// An earlier release kept no record.
+	UnseenRows_UNSEEN_ROWS_UNSPECIFIED UnseenRows = 0
+	UnseenRows_UNSEEN_ROWS_NONE        UnseenRows = 1
+	// They may, and an exact snapshot as of the position would have them all.
+	UnseenRows_UNSEEN_ROWS_PENDING UnseenRows = 2
+	// Such a snapshot has been asked for.
+	UnseenRows_UNSEEN_ROWS_SCANNING UnseenRows = 3
+	// They may, and the store no longer has them all.
+	UnseenRows_UNSEEN_ROWS_GONE UnseenRows = 4
+)
+
+// Enum value maps for UnseenRows.
+var (
+	UnseenRows_name = map[int32]string{
+		0: "UNSEEN_ROWS_UNSPECIFIED",
+		1: "UNSEEN_ROWS_NONE",
+		2: "UNSEEN_ROWS_PENDING",
+		3: "UNSEEN_ROWS_SCANNING",
+		4: "UNSEEN_ROWS_GONE",
+	}
+	UnseenRows_value = map[string]int32{
+		"UNSEEN_ROWS_UNSPECIFIED": 0,
+		"UNSEEN_ROWS_NONE":        1,
+		"UNSEEN_ROWS_PENDING":     2,
+		"UNSEEN_ROWS_SCANNING":    3,
+		"UNSEEN_ROWS_GONE":        4,
+	}
+)
+
+func (x UnseenRows) Enum() *UnseenRows {
+	p := new(UnseenRows)
+	*p = x
+	return p
+}
+
+func (x UnseenRows) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UnseenRows) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[0].Descriptor()
+}
+
+func (UnseenRows) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[0]
+}
+
+func (x UnseenRows) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UnseenRows.Descriptor instead.
+func (UnseenRows) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{0}
+}
+
 type SubscriptionSpec_Start int32
 
 const (
@@ -65,11 +125,11 @@ func (x SubscriptionSpec_Start) String() string {
 }
 
 func (SubscriptionSpec_Start) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[0].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[1].Descriptor()
 }
 
 func (SubscriptionSpec_Start) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[0]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[1]
 }
 
 func (x SubscriptionSpec_Start) Number() protoreflect.EnumNumber {
@@ -115,11 +175,11 @@ func (x SubscriptionSpec_Priority) String() string {
 }
 
 func (SubscriptionSpec_Priority) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[1].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[2].Descriptor()
 }
 
 func (SubscriptionSpec_Priority) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[1]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[2]
 }
 
 func (x SubscriptionSpec_Priority) Number() protoreflect.EnumNumber {
@@ -168,11 +228,11 @@ func (x SubscriptionSpec_Copy) String() string {
 }
 
 func (SubscriptionSpec_Copy) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[2].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[3].Descriptor()
 }
 
 func (SubscriptionSpec_Copy) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[2]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[3]
 }
 
 func (x SubscriptionSpec_Copy) Number() protoreflect.EnumNumber {
@@ -231,11 +291,11 @@ func (x Subscription_State) String() string {
 }
 
 func (Subscription_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[3].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[4].Descriptor()
 }
 
 func (Subscription_State) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[3]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[4]
 }
 
 func (x Subscription_State) Number() protoreflect.EnumNumber {
@@ -293,11 +353,11 @@ func (x SinkStatus_State) String() string {
 }
 
 func (SinkStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[4].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
 }
 
 func (SinkStatus_State) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[4]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
 }
 
 func (x SinkStatus_State) Number() protoreflect.EnumNumber {
@@ -365,11 +425,11 @@ func (x ScanStatus_Limit) String() string {
 }
 
 func (ScanStatus_Limit) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
 }
 
 func (ScanStatus_Limit) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
 }
 
 func (x ScanStatus_Limit) Number() protoreflect.EnumNumber {
@@ -419,11 +479,11 @@ func (x Difference_Kind) String() string {
 }
 
 func (Difference_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
 }
 
 func (Difference_Kind) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
 }
 
 func (x Difference_Kind) Number() protoreflect.EnumNumber {
@@ -475,11 +535,11 @@ func (x Edit_Brings) String() string {
 }
 
 func (Edit_Brings) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
 }
 
 func (Edit_Brings) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
 }
 
 func (x Edit_Brings) Number() protoreflect.EnumNumber {
@@ -528,11 +588,11 @@ func (x Change_Op) String() string {
 }
 
 func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
 }
 
 func (Change_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
 }
 
 func (x Change_Op) Number() protoreflect.EnumNumber {
@@ -584,11 +644,11 @@ func (x Row_Op) String() string {
 }
 
 func (Row_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
 }
 
 func (Row_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
 }
 
 func (x Row_Op) Number() protoreflect.EnumNumber {
@@ -637,11 +697,11 @@ func (x Table_Handle) String() string {
 }
 
 func (Table_Handle) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[11].Descriptor()
 }
 
 func (Table_Handle) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[11]
 }
 
 func (x Table_Handle) Number() protoreflect.EnumNumber {
@@ -771,11 +831,11 @@ func (x Column_Type) String() string {
 }
 
 func (Column_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[11].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[12].Descriptor()
 }
 
 func (Column_Type) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[11]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[12]
 }
 
 func (x Column_Type) Number() protoreflect.EnumNumber {
@@ -826,11 +886,11 @@ func (x Partitioning_Method) String() string {
 }
 
 func (Partitioning_Method) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[12].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[13].Descriptor()
 }
 
 func (Partitioning_Method) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[12]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[13]
 }
 
 func (x Partitioning_Method) Number() protoreflect.EnumNumber {
@@ -876,11 +936,11 @@ func (x LossForecast_Verdict) String() string {
 }
 
 func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[13].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[14].Descriptor()
 }
 
 func (LossForecast_Verdict) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[13]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[14]
 }
 
 func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
@@ -2828,6 +2888,8 @@ type UpdateSubscriptionRequest struct {
 	Sink *string `protobuf:"bytes,4,opt,name=sink,proto3,oneof" json:"sink,omitempty"`
 	// With sink: another destination gets no snapshot, because it has the rows or needs none.
 	ChangesOnly bool `protobuf:"varint,5,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	// With sink: another destination gets every row as of the position, even if the subscription has had no snapshot.
+	Snapshot bool `protobuf:"varint,31,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Lets the sink go on without the rows of this key that its destination has refused.
 	PassKey []byte `protobuf:"bytes,6,opt,name=pass_key,json=passKey,proto3" json:"pass_key,omitempty"`
 	// Unless unspecified, replaces the spec's.
@@ -2902,6 +2964,13 @@ func (x *UpdateSubscriptionRequest) GetSink() string {
 func (x *UpdateSubscriptionRequest) GetChangesOnly() bool {
 	if x != nil {
 		return x.ChangesOnly
+	}
+	return false
+}
+
+func (x *UpdateSubscriptionRequest) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
 	}
 	return false
 }
@@ -3534,8 +3603,10 @@ type ExportedSubscription struct {
 	Lineage []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The secret that hides the keys of withheld rows in its positions.
 	PositionKey []byte `protobuf:"bytes,121,opt,name=position_key,json=positionKey,proto3" json:"position_key,omitempty"`
-	// Where a seek has left the readers of its Kafka sink, if that has not run since. It is opaque.
+	// Only formats 4 and 5 have this, if a seek was still to be acknowledged by a Kafka sink.
 	Departure []byte `protobuf:"bytes,130,opt,name=departure,proto3" json:"departure,omitempty"`
+	// Unspecified stands for PENDING if it has skipped rows or had no snapshot, and otherwise for NONE.
+	UnseenRows UnseenRows `protobuf:"varint,131,opt,name=unseen_rows,json=unseenRows,proto3,enum=fairfeed.v1.UnseenRows" json:"unseen_rows,omitempty"`
 	// Set for a sink of files or PostgreSQL, once it has acknowledged.
 	SinkReceipts  *SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3829,6 +3900,13 @@ func (x *ExportedSubscription) GetDeparture() []byte {
 		return x.Departure
 	}
 	return nil
+}
+
+func (x *ExportedSubscription) GetUnseenRows() UnseenRows {
+	if x != nil {
+		return x.UnseenRows
+	}
+	return UnseenRows_UNSEEN_ROWS_UNSPECIFIED
 }
 
 func (x *ExportedSubscription) GetSinkReceipts() *SinkReceipts {
@@ -5839,7 +5917,9 @@ type TableChange struct {
 	// Only for a Kafka sink: each row that is emptied comes again with the same key, and so needs no delete.
 	Overwritten bool `protobuf:"varint,6,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	// A flashback or a restore has put another version of the table in its place. It is emptied, and the snapshot stands in for that commit's changes.
-	Replaced      bool `protobuf:"varint,7,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced bool `protobuf:"varint,7,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// Only for a Kafka sink with readers=events: its snapshot has no new rows, and is left out unless some were still to come.
+	OldRows       bool `protobuf:"varint,8,opt,name=old_rows,json=oldRows,proto3" json:"old_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5919,6 +5999,13 @@ func (x *TableChange) GetOverwritten() bool {
 func (x *TableChange) GetReplaced() bool {
 	if x != nil {
 		return x.Replaced
+	}
+	return false
+}
+
+func (x *TableChange) GetOldRows() bool {
+	if x != nil {
+		return x.OldRows
 	}
 	return false
 }
@@ -7770,13 +7857,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x1bDescribeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\x12!\n" +
-	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xf7\x03\n" +
+	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\x93\x04\n" +
 	"\x19UpdateSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x124\n" +
 	"\x14scan_rows_per_second\x18\x03 \x01(\x04H\x01R\x11scanRowsPerSecond\x88\x01\x01\x12\x17\n" +
 	"\x04sink\x18\x04 \x01(\tH\x02R\x04sink\x88\x01\x01\x12!\n" +
-	"\fchanges_only\x18\x05 \x01(\bR\vchangesOnly\x12\x19\n" +
+	"\fchanges_only\x18\x05 \x01(\bR\vchangesOnly\x12\x1a\n" +
+	"\bsnapshot\x18\x1f \x01(\bR\bsnapshot\x12\x19\n" +
 	"\bpass_key\x18\x06 \x01(\fR\apassKey\x126\n" +
 	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12\x1e\n" +
 	"\bif_epoch\x18\a \x01(\x04H\x03R\aifEpoch\x88\x01\x01\x12$\n" +
@@ -7838,7 +7926,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xdf\f\n" +
+	"\x11_old_cluster_gone\"\x9a\r\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -7885,7 +7973,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"split_keys\x18i \x03(\v2\x15.fairfeed.v1.KeyRangeR\tsplitKeys\x12\x18\n" +
 	"\alineage\x18x \x01(\fR\alineage\x12!\n" +
 	"\fposition_key\x18y \x01(\fR\vpositionKey\x12\x1d\n" +
-	"\tdeparture\x18\x82\x01 \x01(\fR\tdeparture\x12>\n" +
+	"\tdeparture\x18\x82\x01 \x01(\fR\tdeparture\x129\n" +
+	"\vunseen_rows\x18\x83\x01 \x01(\x0e2\x17.fairfeed.v1.UnseenRowsR\n" +
+	"unseenRows\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
 	"\x11_created_priority\"o\n" +
@@ -8073,7 +8163,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSchemaChange\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x06R\x02ts\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.fairfeed.v1.TableChangeR\x06tables\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x86\x02\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xa1\x02\n" +
 	"\vTableChange\x12*\n" +
 	"\x06before\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x06before\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.fairfeed.v1.TableR\x05after\x12\x18\n" +
@@ -8081,7 +8171,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x12emptied_partitions\x18\x04 \x03(\x03R\x11emptiedPartitions\x12\x1a\n" +
 	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\x12 \n" +
 	"\voverwritten\x18\x06 \x01(\bR\voverwritten\x12\x1a\n" +
-	"\breplaced\x18\a \x01(\bR\breplaced\"\xd5\x03\n" +
+	"\breplaced\x18\a \x01(\bR\breplaced\x12\x19\n" +
+	"\bold_rows\x18\b \x01(\bR\aoldRows\"\xd5\x03\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -8287,7 +8378,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x04R\x06queued\x12\x18\n" +
 	"\arunning\x18\x03 \x01(\x04R\arunning\x12.\n" +
-	"\x13oldest_wait_seconds\x18\x04 \x01(\x01R\x11oldestWaitSeconds2\xaa\n" +
+	"\x13oldest_wait_seconds\x18\x04 \x01(\x01R\x11oldestWaitSeconds*\x88\x01\n" +
+	"\n" +
+	"UnseenRows\x12\x1b\n" +
+	"\x17UNSEEN_ROWS_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10UNSEEN_ROWS_NONE\x10\x01\x12\x17\n" +
+	"\x13UNSEEN_ROWS_PENDING\x10\x02\x12\x18\n" +
+	"\x14UNSEEN_ROWS_SCANNING\x10\x03\x12\x14\n" +
+	"\x10UNSEEN_ROWS_GONE\x10\x042\xaa\n" +
 	"\n" +
 	"\bFairfeed\x12W\n" +
 	"\x12CreateSubscription\x12&.fairfeed.v1.CreateSubscriptionRequest\x1a\x19.fairfeed.v1.Subscription\x12b\n" +
@@ -8318,250 +8416,252 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 15)
 var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
-	(SubscriptionSpec_Start)(0),         // 0: fairfeed.v1.SubscriptionSpec.Start
-	(SubscriptionSpec_Priority)(0),      // 1: fairfeed.v1.SubscriptionSpec.Priority
-	(SubscriptionSpec_Copy)(0),          // 2: fairfeed.v1.SubscriptionSpec.Copy
-	(Subscription_State)(0),             // 3: fairfeed.v1.Subscription.State
-	(SinkStatus_State)(0),               // 4: fairfeed.v1.SinkStatus.State
-	(ScanStatus_Limit)(0),               // 5: fairfeed.v1.ScanStatus.Limit
-	(Difference_Kind)(0),                // 6: fairfeed.v1.Difference.Kind
-	(Edit_Brings)(0),                    // 7: fairfeed.v1.Edit.Brings
-	(Change_Op)(0),                      // 8: fairfeed.v1.Change.Op
-	(Row_Op)(0),                         // 9: fairfeed.v1.Row.Op
-	(Table_Handle)(0),                   // 10: fairfeed.v1.Table.Handle
-	(Column_Type)(0),                    // 11: fairfeed.v1.Column.Type
-	(Partitioning_Method)(0),            // 12: fairfeed.v1.Partitioning.Method
-	(LossForecast_Verdict)(0),           // 13: fairfeed.v1.LossForecast.Verdict
-	(*KeyRange)(nil),                    // 14: fairfeed.v1.KeyRange
-	(*Keys)(nil),                        // 15: fairfeed.v1.Keys
-	(*PartKeys)(nil),                    // 16: fairfeed.v1.PartKeys
-	(*SubscriptionSpec)(nil),            // 17: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 18: fairfeed.v1.Subscription
-	(*Lack)(nil),                        // 19: fairfeed.v1.Lack
-	(*Part)(nil),                        // 20: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 21: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 22: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 23: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 24: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 25: fairfeed.v1.ShardCounts
-	(*Protection)(nil),                  // 26: fairfeed.v1.Protection
-	(*ShardStatus)(nil),                 // 27: fairfeed.v1.ShardStatus
-	(*VerifySubscriptionRequest)(nil),   // 28: fairfeed.v1.VerifySubscriptionRequest
-	(*Verification)(nil),                // 29: fairfeed.v1.Verification
-	(*Difference)(nil),                  // 30: fairfeed.v1.Difference
-	(*ClaimSubscriptionsRequest)(nil),   // 31: fairfeed.v1.ClaimSubscriptionsRequest
-	(*CreateSubscriptionRequest)(nil),   // 32: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 33: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 34: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 35: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 36: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 37: fairfeed.v1.ChangeSubscriptionRequest
-	(*Rules)(nil),                       // 38: fairfeed.v1.Rules
-	(*SeekSubscriptionRequest)(nil),     // 39: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 40: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 41: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 42: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 43: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 44: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 45: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 46: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 47: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 48: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 49: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 50: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 51: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 52: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 53: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 54: fairfeed.v1.Changes
-	(*Change)(nil),                      // 55: fairfeed.v1.Change
-	(*Transactions)(nil),                // 56: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 57: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 58: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 59: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 60: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 61: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 62: fairfeed.v1.Rows
-	(*Row)(nil),                         // 63: fairfeed.v1.Row
-	(*Value)(nil),                       // 64: fairfeed.v1.Value
-	(*Tables)(nil),                      // 65: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 66: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 67: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 68: fairfeed.v1.Table
-	(*Column)(nil),                      // 69: fairfeed.v1.Column
-	(*Index)(nil),                       // 70: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 71: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 72: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 73: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 74: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 75: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 76: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 77: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 78: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 79: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 80: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 81: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 82: fairfeed.v1.QueueStatus
-	(*FormerDivision_Acknowledged)(nil), // 83: fairfeed.v1.FormerDivision.Acknowledged
-	(*Index_Part)(nil),                  // 84: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 85: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 86: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 87: google.protobuf.Timestamp
+	(UnseenRows)(0),                     // 0: fairfeed.v1.UnseenRows
+	(SubscriptionSpec_Start)(0),         // 1: fairfeed.v1.SubscriptionSpec.Start
+	(SubscriptionSpec_Priority)(0),      // 2: fairfeed.v1.SubscriptionSpec.Priority
+	(SubscriptionSpec_Copy)(0),          // 3: fairfeed.v1.SubscriptionSpec.Copy
+	(Subscription_State)(0),             // 4: fairfeed.v1.Subscription.State
+	(SinkStatus_State)(0),               // 5: fairfeed.v1.SinkStatus.State
+	(ScanStatus_Limit)(0),               // 6: fairfeed.v1.ScanStatus.Limit
+	(Difference_Kind)(0),                // 7: fairfeed.v1.Difference.Kind
+	(Edit_Brings)(0),                    // 8: fairfeed.v1.Edit.Brings
+	(Change_Op)(0),                      // 9: fairfeed.v1.Change.Op
+	(Row_Op)(0),                         // 10: fairfeed.v1.Row.Op
+	(Table_Handle)(0),                   // 11: fairfeed.v1.Table.Handle
+	(Column_Type)(0),                    // 12: fairfeed.v1.Column.Type
+	(Partitioning_Method)(0),            // 13: fairfeed.v1.Partitioning.Method
+	(LossForecast_Verdict)(0),           // 14: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 15: fairfeed.v1.KeyRange
+	(*Keys)(nil),                        // 16: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 17: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 18: fairfeed.v1.SubscriptionSpec
+	(*Subscription)(nil),                // 19: fairfeed.v1.Subscription
+	(*Lack)(nil),                        // 20: fairfeed.v1.Lack
+	(*Part)(nil),                        // 21: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 22: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 23: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 24: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 25: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 26: fairfeed.v1.ShardCounts
+	(*Protection)(nil),                  // 27: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 28: fairfeed.v1.ShardStatus
+	(*VerifySubscriptionRequest)(nil),   // 29: fairfeed.v1.VerifySubscriptionRequest
+	(*Verification)(nil),                // 30: fairfeed.v1.Verification
+	(*Difference)(nil),                  // 31: fairfeed.v1.Difference
+	(*ClaimSubscriptionsRequest)(nil),   // 32: fairfeed.v1.ClaimSubscriptionsRequest
+	(*CreateSubscriptionRequest)(nil),   // 33: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 34: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 35: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 36: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 37: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 38: fairfeed.v1.ChangeSubscriptionRequest
+	(*Rules)(nil),                       // 39: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 40: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 41: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 42: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 43: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 44: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 45: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 46: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 47: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 48: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 49: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 50: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 51: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 52: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 53: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 54: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 55: fairfeed.v1.Changes
+	(*Change)(nil),                      // 56: fairfeed.v1.Change
+	(*Transactions)(nil),                // 57: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 58: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 59: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 60: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 61: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 62: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 63: fairfeed.v1.Rows
+	(*Row)(nil),                         // 64: fairfeed.v1.Row
+	(*Value)(nil),                       // 65: fairfeed.v1.Value
+	(*Tables)(nil),                      // 66: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 67: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 68: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 69: fairfeed.v1.Table
+	(*Column)(nil),                      // 70: fairfeed.v1.Column
+	(*Index)(nil),                       // 71: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 72: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 73: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 74: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 75: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 76: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 77: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 78: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 79: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 80: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 81: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 82: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 83: fairfeed.v1.QueueStatus
+	(*FormerDivision_Acknowledged)(nil), // 84: fairfeed.v1.FormerDivision.Acknowledged
+	(*Index_Part)(nil),                  // 85: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 86: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 87: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 88: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	14,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
-	14,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
-	14,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	14,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
-	0,   // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
-	2,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	1,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	17,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	87,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
-	3,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	20,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	23,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	25,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	27,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	87,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	22,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	19,  // 16: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
-	26,  // 17: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
-	14,  // 18: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	14,  // 19: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	21,  // 20: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	4,   // 21: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	87,  // 22: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	24,  // 23: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	5,   // 24: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	14,  // 25: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	14,  // 26: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	30,  // 27: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
-	30,  // 28: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
-	14,  // 29: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
-	19,  // 30: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
-	6,   // 31: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
-	17,  // 32: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	18,  // 33: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	2,   // 34: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	1,   // 35: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	15,  // 36: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	15,  // 37: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	15,  // 38: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	38,  // 39: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	38,  // 40: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	44,  // 41: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	17,  // 42: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	87,  // 43: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	50,  // 44: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	48,  // 45: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	47,  // 46: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	22,  // 47: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	47,  // 48: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	14,  // 49: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	14,  // 50: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	1,   // 51: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	14,  // 52: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
-	45,  // 53: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	46,  // 54: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	7,   // 55: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	14,  // 56: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	14,  // 57: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	14,  // 58: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	14,  // 59: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	14,  // 60: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	49,  // 61: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	15,  // 62: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	83,  // 63: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	14,  // 64: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	14,  // 65: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	53,  // 66: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	54,  // 67: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	58,  // 68: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	59,  // 69: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	60,  // 70: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	61,  // 71: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	16,  // 72: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	16,  // 73: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	16,  // 74: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	62,  // 75: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	65,  // 76: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	66,  // 77: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	56,  // 78: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	16,  // 79: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	55,  // 80: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	8,   // 81: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	57,  // 82: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	55,  // 83: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	63,  // 84: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	14,  // 85: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	63,  // 86: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	9,   // 87: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	64,  // 88: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	64,  // 89: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	68,  // 90: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	67,  // 91: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	68,  // 92: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	68,  // 93: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	69,  // 94: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	69,  // 95: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	70,  // 96: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	10,  // 97: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	71,  // 98: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	11,  // 99: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	64,  // 100: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	84,  // 101: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	12,  // 102: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	85,  // 103: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	78,  // 104: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	80,  // 105: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	81,  // 106: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	82,  // 107: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	77,  // 108: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	13,  // 109: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	25,  // 110: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	79,  // 111: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	26,  // 112: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	25,  // 113: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	86,  // 114: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	14,  // 115: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	32,  // 116: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	33,  // 117: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	35,  // 118: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	36,  // 119: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	37,  // 120: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	39,  // 121: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	28,  // 122: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	40,  // 123: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	42,  // 124: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	43,  // 125: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	31,  // 126: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	51,  // 127: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	72,  // 128: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	74,  // 129: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	75,  // 130: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	18,  // 131: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	34,  // 132: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	18,  // 133: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 134: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 135: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	18,  // 136: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	29,  // 137: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	41,  // 138: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	43,  // 139: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	34,  // 140: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	34,  // 141: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	52,  // 142: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	73,  // 143: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	76,  // 144: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	76,  // 145: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	131, // [131:146] is the sub-list for method output_type
-	116, // [116:131] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	15,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	15,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	15,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	15,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	1,   // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
+	3,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	2,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	18,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	88,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	4,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
+	21,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	24,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	26,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	28,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	88,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	23,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	20,  // 16: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
+	27,  // 17: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	15,  // 18: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	15,  // 19: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	22,  // 20: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	5,   // 21: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	88,  // 22: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	25,  // 23: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	6,   // 24: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	15,  // 25: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	15,  // 26: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	31,  // 27: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
+	31,  // 28: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
+	15,  // 29: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
+	20,  // 30: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
+	7,   // 31: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
+	18,  // 32: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	19,  // 33: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	3,   // 34: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	2,   // 35: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	16,  // 36: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	16,  // 37: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	16,  // 38: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	39,  // 39: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	39,  // 40: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	45,  // 41: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	18,  // 42: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	88,  // 43: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	51,  // 44: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	49,  // 45: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	48,  // 46: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	23,  // 47: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	48,  // 48: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	15,  // 49: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	15,  // 50: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	2,   // 51: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	15,  // 52: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
+	0,   // 53: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	46,  // 54: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	47,  // 55: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	8,   // 56: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	15,  // 57: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	15,  // 58: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	15,  // 59: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	15,  // 60: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	15,  // 61: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	50,  // 62: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	16,  // 63: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	84,  // 64: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	15,  // 65: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	15,  // 66: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	54,  // 67: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	55,  // 68: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	59,  // 69: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	60,  // 70: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	61,  // 71: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	62,  // 72: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	17,  // 73: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	17,  // 74: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	17,  // 75: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	63,  // 76: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	66,  // 77: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	67,  // 78: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	57,  // 79: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	17,  // 80: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	56,  // 81: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	9,   // 82: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	58,  // 83: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	56,  // 84: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	64,  // 85: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	15,  // 86: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	64,  // 87: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	10,  // 88: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	65,  // 89: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	65,  // 90: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	69,  // 91: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	68,  // 92: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	69,  // 93: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	69,  // 94: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	70,  // 95: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	70,  // 96: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	71,  // 97: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	11,  // 98: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	72,  // 99: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	12,  // 100: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	65,  // 101: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	85,  // 102: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	13,  // 103: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	86,  // 104: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	79,  // 105: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	81,  // 106: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	82,  // 107: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	83,  // 108: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	78,  // 109: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	14,  // 110: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	26,  // 111: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	80,  // 112: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	27,  // 113: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	26,  // 114: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	87,  // 115: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	15,  // 116: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	33,  // 117: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	34,  // 118: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	36,  // 119: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	37,  // 120: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	38,  // 121: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	40,  // 122: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	29,  // 123: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	41,  // 124: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	43,  // 125: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	44,  // 126: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	32,  // 127: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	52,  // 128: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	73,  // 129: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	75,  // 130: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	76,  // 131: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	19,  // 132: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	35,  // 133: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	19,  // 134: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	19,  // 135: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	19,  // 136: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	19,  // 137: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	30,  // 138: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	42,  // 139: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	44,  // 140: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	35,  // 141: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	35,  // 142: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	53,  // 143: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	74,  // 144: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	77,  // 145: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	77,  // 146: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	132, // [132:147] is the sub-list for method output_type
+	117, // [117:132] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -8608,7 +8708,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      14,
+			NumEnums:      15,
 			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -37,6 +37,8 @@ type Change struct {
 	// ChangesOnly scans no key for being added, or changing parts or rules. Failing that, Snapshot scans them all.
 	// With neither, only Subscription.ChangesOnlyKeys go without a scan.
 	ChangesOnly, Snapshot bool
+	// ForSink says that the sink itself asks for the rescan, of tables whose rows it has all seen.
+	ForSink bool
 	// CheckClear, unless nil, may refuse a change that clears keys. It is given the sink's URI, if there is one.
 	CheckClear func(uri string) error
 }
@@ -94,6 +96,9 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		}
 		return c.Change(ctx, change, count)
 	}
+	if _, err := change.unseenAfter(e, edit); err != nil {
+		return nil, err
+	}
 	if change.CheckClear != nil && (len(edit.scan)+len(edit.clear) > 0 || edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED) {
 		if err := change.CheckClear(e.sub.head.Spec.Sink); err != nil {
 			return nil, err
@@ -134,6 +139,9 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	}
 	if changed, err := c.publishOver(ctx, a, e, fits, func(e entry) (err error) {
 		a.head, a.positions = change.head(e, staged, shape, edit), e.carryPositions(shape, edit.divided)
+		if a.head.UnseenRows, err = change.unseenAfter(e, edit); err != nil {
+			return err
+		}
 		if shape.noteScansIn(a.head, a.positions); change.OfRules() {
 			if a.head.Lineage, err = view.InheritLineage(change.Lineage, e.sub.head.Lineage); err != nil {
 				return refused("subscription %q: %v", change.Name, err)

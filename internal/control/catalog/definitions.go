@@ -63,7 +63,7 @@ func (c *Catalog) owedByRules(ctx context.Context, sub *Subscription, edition, t
 			return nil, nil, err
 		}
 		rows, removed = rows.Union(difference.Rekeyed), removed.Union(difference.Removed)
-		if edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED {
+		if edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED && !sub.SinkKind().EventsOnly {
 			rows = rows.Union(difference.Changed)
 		}
 		if edit.brings == fairfeedv1.Edit_BRINGS_ALL {
@@ -121,6 +121,9 @@ func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, request seek, 
 	_, ofRules := e.sub.shape.editions.splitTables(edition)
 	narrows := e.sub.mayNarrowAt(ts) && request.move == nil
 	if !c.hasDefinitions() || ts <= from && len(ofRules) == 0 && !byNames && !narrows {
+		return nil, nil
+	}
+	if e.sub.SinkKind().EventsOnly && len(ofRules) == 0 && len(e.allOwedRows()) == 0 { // It has no copy that DDLs could leave wrong.
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)

@@ -115,9 +115,6 @@ func (e entry) need() gchold.Need {
 		for _, p := range e.progress {
 			need.Positions = append(need.Positions, gchold.Position{TS: p.TS, AdvanceTS: p.advanceTS})
 		}
-		if left := e.departure(); left.GetHeld() {
-			need.Positions = append(need.Positions, gchold.Position{TS: left.Ts, AdvanceTS: e.progress[0].advanceTS})
-		}
 	}
 	return need
 }

@@ -54,6 +54,10 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 	if err := c.checkRoom(shapes{a.shape}, nil); err != nil {
 		return nil, err
 	}
+	var err error
+	if a.head.UnseenRows, err = unseenAtCreate(a.head); err != nil {
+		return nil, err
+	}
 	giveKey(a.head)
 	a.head.SinkPlace = placeFor(spec.Options.Sink, spec.SinkPlace)
 	if err := c.succeed(ctx, a, spec); err != nil {

@@ -144,7 +144,8 @@ func (in *imported) rewind(safepoint uint64) {
 
 // needsRefill reports whether every key is to be scanned again.
 func (in *imported) needsRefill() bool {
-	return in.since.isOutdated && (wantsRows(in.head) || in.since.hadRows || sinkKindOf(in.head).Mirrors)
+	kind := sinkKindOf(in.head)
+	return in.since.isOutdated && !kind.EventsOnly && (wantsRows(in.head) || in.since.hadRows || kind.Mirrors)
 }
 
 // makeGood adds an edit that clears the keys that only a later state followed, and scans every key again if the copy wants rows.

@@ -23,7 +23,7 @@ func (s *Subscription) SinkKind() sinkkind.Kind { return sinkKindOf(s.head) }
 func sinkKindOf(head *catalogv1.Head) sinkkind.Kind {
 	kind, ofTables := sinkkind.Of(head.GetSpec().GetSink()), len(head.GetSpec().GetTables()) > 0
 	kind.Mirrors, kind.ByAddress = kind.Mirrors && ofTables, kind.ByAddress && ofTables
-	kind.SilentClears = kind.SilentClears && !ofTables
+	kind.SilentClears, kind.EventsOnly = kind.SilentClears && !ofTables, kind.EventsOnly && ofTables
 	return kind
 }
 

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -22,9 +21,9 @@ type seek struct {
 	census            admission.Census
 	// move, if set, gives the head another sink. The generation then begins at the acknowledged position, or now if only a snapshot can go on.
 	move func(*catalogv1.Head) error
-	// place is that sink's topic or receiver. toReplica says that it needs whole tables.
-	place     string
-	toReplica bool
+	// place is that sink's topic or receiver. everyRow has its snapshot include the keys that took only changes.
+	place    string
+	everyRow bool
 	// owed is acceptance.alsoOwed, once ts is known.
 	owed keys.Set
 }
@@ -153,7 +152,7 @@ func (e entry) wentBackFrom(earlier entry) bool {
 
 // unscannedKeys returns the keys that go on taking only changes. A move asks for no more rows than the last destination had.
 func (s seek) unscannedKeys(sub *Subscription) keys.Set {
-	if s.snapshot && (s.move == nil || s.toReplica) {
+	if s.snapshot && (s.move == nil || s.everyRow) {
 		return nil
 	}
 	return sub.ChangesOnlyKeys()
@@ -196,7 +195,7 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 			head.Sessions[part]++
 		}
 	}
-	head.SkippedRows, head.Departure = new(s.leavesSkipped(e)), e.depart()
+	head.SkippedRows, head.Departure = new(s.leavesSkipped(e)), nil
 	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
 	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesSnapshot(head)
 	head.Rolling, head.Failure, head.Lost = head.Snapshot && s.rolling, "", false
@@ -208,10 +207,10 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 		if err := s.move(head); err != nil {
 			return err
 		}
-		if head.Departure != nil { // That was said of the last destination's readers.
-			head.Departure.Skipped = false
-			head.Departure.FormerPlace = cmp.Or(head.Departure.FormerPlace, e.sub.SinkIdentity().GetPlace())
-		}
+	}
+	var err error
+	if head.UnseenRows, err = s.unseenAfter(e, head); err != nil {
+		return err
 	}
 	head.NoEmptyValues = s.snapshot && head.Spec.Sink != ""
 	head.HasStrays = e.hasStrays() || s.snapshot && next.rebuildLeavesStrays(head)

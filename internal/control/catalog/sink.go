@@ -46,13 +46,23 @@ func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string
 // MoveSink gives a subscription another destination, and in the same write starts a new generation at the
 // acknowledged position. So the destination gets the whole of a generation, with its snapshot if it has one, and else the rows that are still owed.
 func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, place string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
-	place = placeFor(uri, place)
-	return c.seek(ctx, checked, seek{place: place, toReplica: checked.isReplicaAt(uri), snapshot: snapshot, rolling: rolling, census: census, move: func(head *catalogv1.Head) error {
+	return c.moveSink(ctx, checked, uri, seek{place: place, everyRow: checked.isReplicaAt(uri), snapshot: snapshot, rolling: rolling, census: census})
+}
+
+// MoveSinkWithRows is MoveSink with an exact snapshot of every key, for readers who follow the move with the copies that they have.
+func (c *Catalog) MoveSinkWithRows(ctx context.Context, checked *Subscription, uri, place string, census admission.Census) (*Subscription, error) {
+	return c.moveSink(ctx, checked, uri, seek{place: place, everyRow: true, snapshot: true, census: census})
+}
+
+func (c *Catalog) moveSink(ctx context.Context, checked *Subscription, uri string, request seek) (*Subscription, error) {
+	place := placeFor(uri, request.place)
+	request.place, request.move = place, func(head *catalogv1.Head) error {
 		leaveTopic(head)
 		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // This destination is the latest word.
 		head.SinkIdentity, head.SinkPlace, head.SinkReceipts = nil, place, &fairfeedv1.SinkReceipts{Epoch: head.AcceptTs, MovedAt: head.AcceptTs}
 		return checked.setSink(head, uri)
-	}})
+	}
+	return c.seek(ctx, checked, request)
 }
 
 // WantsRowsAt reports whether a move of s's sink to uri needs a snapshot. A replica may have adopted its rows, and the next has none.

@@ -19,7 +19,6 @@ import (
 //   - Its epoch must be later than the deleted one's, however long the create takes.
 //   - It may write to the deleted one's copy, and so owes the clears that that was owed.
 //   - Its markers must not take numbers that the deleted one has used (receipt.go).
-//   - Its sink may have to delete rows that the deleted one's readers had (departure.go).
 
 const (
 	// tombstoneTTL is far longer than a create takes, or a consumer needs for the rows in its buffer.
@@ -36,17 +35,6 @@ func tombstoneOf(e entry) *catalogv1.Tombstone {
 	}
 	if keyBytes(sub.Ranges)+2*keyBytes(uncleared) <= maxTombstoneBytes {
 		tombstone.Delivered = sub.Ranges.Union(uncleared).Proto()
-	}
-	if left := e.depart(); left != nil {
-		if rules := e.sub.Rules(); len(left.Tables) == 0 {
-			left.Tables, left.Columns, left.Where = rules.Tables, rules.Columns, rules.Where
-		}
-		if left.Skipped = len(sub.Tables) > 0 && e.unscannedSince() != 0; left.Skipped { // Its sink may never have opened the place.
-			tombstone.SinkPlace = sub.place()
-		}
-		if proto.Size(left) <= maxTombstoneBytes {
-			tombstone.Departure = left
-		}
 	}
 	return tombstone
 }
@@ -91,9 +79,6 @@ func (c *Catalog) succeed(ctx context.Context, a *acceptance, spec Spec) error {
 	shape, owed := a.shape, edit{}
 	if deleted.SinkPlace == spec.SinkPlace {
 		owed.clear = keys.SetFromProto(deleted.Uncleared).Subtract(c.followedAt(a.head.SinkPlace, spec.SinkPlace, 0))
-		if left := deleted.Departure; left.GetSkipped() && len(spec.Options.Tables) > 0 { // The register may have no word of it.
-			a.head.Departure, left.Held = left, false
-		}
 	}
 	shape.editions = shape.editions.remembering(former)
 	owed.reassigns = a.head.Snapshot && shape.mayHoldOtherKeys(a.head)

@@ -59,9 +59,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 		out.RestoredEpoch = sub.stateEpoch()
 	}
 	out.Takeovers = marshal(&catalogv1.Tombstone{Ended: sub.ended()})
-	if left := e.departure(); left != nil {
-		out.Departure = marshal(left)
-	}
+	out.UnseenRows = e.exportedUnseen()
 	if created := sub.head.Spec.ScanRowsPerSecond; created != sub.ScanRowsPerSecond {
 		out.CreatedScanRowsPerSecond = &created
 	}
@@ -319,9 +317,6 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	if _, err := rulesIn(in.head).View(); err != nil {
 		return nil, err
 	}
-	if in.head.Departure, err = parseDeparture(exported); err != nil {
-		return nil, err
-	}
 	in.head.ReplayedStamp, in.head.ReplayedFromTs = exported.ReplayedStamp, exported.ReplayedFromTs
 	in.head.LeftTopics = exported.LeftTopics[max(len(exported.LeftTopics)-maxLeftTopics, 0):]
 	if exported.CreatedScanRowsPerSecond != nil {
@@ -334,6 +329,9 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		return nil, err
 	}
 	in.head.SkippedRows, in.head.SkipsChecked = new(exported.SkippedRows || in.epoch == 0), true // Formats 1 and 2 do not say.
+	if in.head.UnseenRows, err = parseUnseen(exported, in.head); err != nil {
+		return nil, err
+	}
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
 	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(in.epoch, in.shape.editions.current(), in.head.StartTs))
 	in.stamp, in.hasStamp, in.head.SinkPlace = max(exported.Stamp, in.epoch, in.head.ExportedEpoch), exported.Stamp != 0, exported.SinkPlace

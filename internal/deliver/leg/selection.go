@@ -2,7 +2,6 @@ package leg
 
 import (
 	"context"
-	"errors"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -110,25 +109,4 @@ func (s *Service) Scan(ctx context.Context, priority catalog.Priority, set keys.
 	defer l.heartbeat.Stop()
 	defer l.lockOut()
 	return l.scanExact(ctx, set)
-}
-
-var errReached = errors.New("the changes have been read")
-
-// Changes gives take those of set above from, with their previous values, until it has had all up to to. It is for no stream.
-// They come in no order, some again, and some from after to.
-func (s *Service) Changes(ctx context.Context, priority catalog.Priority, set keys.Set, from, to uint64, take func(encoded []byte) error) error {
-	sub := &catalog.Subscription{
-		Ranges: set, Parts: []catalog.Part{{Ranges: set}}, Priority: priority, PreviousValues: true, StartTime: tso.Time(s.config.Feed.Now()),
-	}
-	request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Span: set.Span().Proto(), ProgressTs: from}, Remembers: true}
-	err := newLeg(s, sub, request, func(message *pullerv1.ReadResponse) error {
-		if err := take(message.Changes); err != nil || message.ResolvedTs < to {
-			return err
-		}
-		return errReached
-	}).run(ctx)
-	if errors.Is(err, errReached) {
-		return nil
-	}
-	return err
 }

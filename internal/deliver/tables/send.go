@@ -73,7 +73,7 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error {
 	ctx, stop := s.untilNoTables(ctx, sub)
 	defer stop()
-	w := &stepWriter{send: send}
+	w := &stepWriter{send: send, sparesRows: func(ts uint64) bool { return sub.SparesOldRows(s.config.Catalog.Progress(sub), ts) }}
 	rules, err := sub.Rules().View()
 	if err != nil {
 		return err
@@ -144,13 +144,15 @@ func (s *Service) ProbeSchemas(leg *pullerv1.Leg, answer *pullerv1.ProbeResponse
 type stepWriter struct {
 	audience
 	// watched is set if the rules are traced. See filter.Watched.
-	watched   schema.Wanted
-	send      func(*pullerv1.ReadResponse) error
-	importing importing
-	awaited   string
-	ts        uint64
-	encoded   []byte
-	err       error
+	watched schema.Wanted
+	send    func(*pullerv1.ReadResponse) error
+	// sparesRows is catalog.Subscription.SparesOldRows.
+	sparesRows func(ts uint64) bool
+	importing  importing
+	awaited    string
+	ts         uint64
+	encoded    []byte
+	err        error
 }
 
 func (w *stepWriter) addCommit(commit schema.Commit) {
@@ -178,6 +180,7 @@ func (w *stepWriter) addTables(commit schema.Commit) error {
 	effects, err := w.effects(commit)
 	for i := 0; i < len(effects) && err == nil; i++ {
 		kind, table := byte('t'), effects[i].After
+		effects[i].OldRows = effects[i].Snapshot && !commit.Imports(table) && w.sparesRows(commit.TS)
 		if table == nil {
 			kind, table = 'x', effects[i].Before
 		}

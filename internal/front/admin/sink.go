@@ -89,8 +89,11 @@ func (s *Service) validateSinks(export *fairfeedv1.Export) error {
 
 // updateSink changes the sink if req asks for that. To resume a stopped one, it sets it again as it is.
 func (s *Service) updateSink(ctx context.Context, req *fairfeedv1.UpdateSubscriptionRequest) error {
-	if req.ChangesOnly && req.GetSink() == "" {
-		return status.Error(codes.InvalidArgument, "changes_only goes only with a new sink")
+	switch {
+	case req.ChangesOnly && req.Snapshot:
+		return status.Error(codes.InvalidArgument, "an update takes either changes_only or snapshot")
+	case (req.ChangesOnly || req.Snapshot) && req.GetSink() == "":
+		return status.Error(codes.InvalidArgument, "changes_only or snapshot goes only with a new sink")
 	}
 	if len(req.PassKey) > 0 {
 		if _, err := s.cfg.Catalog.PassKey(ctx, req.GetName(), req.PassKey); err != nil {
@@ -106,7 +109,7 @@ func (s *Service) updateSink(ctx context.Context, req *fairfeedv1.UpdateSubscrip
 	switch {
 	case err != nil:
 	case req.GetSink() != "":
-		err = s.replaceSink(ctx, sub, req.GetSink(), req.ChangesOnly)
+		err = s.replaceSink(ctx, sub, req)
 	case req.Sink != nil:
 		_, err = s.cfg.Catalog.SetSink(ctx, sub, "")
 	default:
@@ -126,9 +129,9 @@ func (s *Service) restartSink(ctx context.Context, sub *catalog.Subscription) er
 	return err
 }
 
-// replaceSink goes on where the sink is, if uri leads to the same destination, and otherwise fills the new one.
-func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, uri string, changesOnly bool) error {
-	spec := sub.Options()
+// replaceSink goes on where the sink is, if the new URI leads to the same destination, and otherwise fills the new one.
+func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, req *fairfeedv1.UpdateSubscriptionRequest) error {
+	spec, uri := sub.Options(), req.GetSink()
 	hadSink := spec.Sink != ""
 	spec.Sink = uri
 	found, err := s.cfg.Sinks.Check(ctx, spec, sub.ID)
@@ -148,17 +151,19 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, ur
 	case written != nil && written.Shape != found.Shape:
 		return status.Errorf(codes.FailedPrecondition,
 			"the destination has rows written with %s, and readers could not tell them from rows with %s; choose an empty one", written.Shape, found.Shape)
+	case req.Snapshot && samePlace && hadSink:
+		return status.Error(codes.FailedPrecondition, "the URI leads to the sink's present destination; to send the rows there again, seek with a snapshot")
 	case samePlace && hadSink, found.Delivered && (samePlace || known == nil && !left):
 		// A destination that stores its position can make up for what a consumer took while there was no sink.
 		_, err = afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.SetSink(ctx, sub, uri) })
 		return err
 	case found.Delivered && !present:
 		return status.Error(codes.FailedPrecondition, "the subscription has been delivered elsewhere since it was delivered there, which would leave a hole; choose an empty destination")
-	case (changesOnly || !sub.WantsRowsAt(uri)) && beginsToWrap(sub, found.Shape):
+	case (req.ChangesOnly || req.Snapshot || !sub.WantsRowsAt(uri)) && beginsToWrap(sub, found.Shape):
 		return status.Errorf(codes.FailedPrecondition, "the sink's topics have every digit of a BIGINT UNSIGNED, and new ones would wrap it, so readers' copies would "+
 			"get second keys; leave out %s until the sink delivers there, and then add it again", unsignedMode)
 	}
-	return s.moveSink(ctx, sub, uri, found.Place, changesOnly)
+	return s.moveSink(ctx, sub, req, found.Place)
 }
 
 const unsignedMode = "debezium-bigint-unsigned-handling-mode"
@@ -177,9 +182,10 @@ func (s *Service) wentOnWithout(sub *catalog.Subscription, epoch uint64) bool {
 }
 
 // moveSink gives the new destination the kind of snapshot that the subscription was created with, or has had since.
-func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri, place string, changesOnly bool) error {
-	snapshot := !changesOnly && sub.WantsRowsAt(uri)
-	rolling := snapshot && sub.Options().Start != fairfeedv1.SubscriptionSpec_SNAPSHOT
+func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, req *fairfeedv1.UpdateSubscriptionRequest, place string) error {
+	uri := req.GetSink()
+	snapshot := req.Snapshot || !req.ChangesOnly && sub.WantsRowsAt(uri)
+	rolling := snapshot && !req.Snapshot && sub.Options().Start != fairfeedv1.SubscriptionSpec_SNAPSHOT
 	if err := s.checkClear(ctx, uri, snapshot); err != nil {
 		return err
 	}
@@ -195,6 +201,9 @@ func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, uri, 
 	}
 	if err == nil {
 		sub, err = afterClears(ctx, func() (*catalog.Subscription, error) {
+			if req.Snapshot {
+				return s.cfg.Catalog.MoveSinkWithRows(ctx, sub, uri, place, census)
+			}
 			return s.cfg.Catalog.MoveSink(ctx, sub, uri, place, snapshot, rolling, census)
 		})
 	}

@@ -54,8 +54,7 @@ var callers = map[string]Role{
 	peerv1.Sinks_CheckSink_FullMethodName:   Peer,
 	peerv1.Sinks_CheckClear_FullMethodName:  Peer,
 
-	peerv1.SinkTables_FindOwed_FullMethodName:      Peer,
-	peerv1.SinkTables_ReadDelivered_FullMethodName: Peer,
+	peerv1.SinkTables_FindOwed_FullMethodName: Peer,
 
 	grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName:      AnyRole,
 	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: AnyRole,

@@ -17,6 +17,8 @@ type Kind struct {
 	ByAddress bool
 	// SilentClears says that its readers of keys keep copies and take no notices, so that a clear must name each key.
 	SilentClears bool
+	// EventsOnly says that its readers of tables keep no copy, and would take a row that comes again for a new one.
+	EventsOnly bool
 	// GetsLists says that its readers match a list of the tables to their copy, as a consumer does.
 	GetsLists bool
 	// Nameless says that it cannot say who it is, so any two URIs may lead to it.
@@ -40,11 +42,15 @@ var (
 func Of(uri string) Kind {
 	scheme, _, _ := strings.Cut(uri, ":")
 	kind := byScheme[strings.ToLower(scheme)]
-	kind.ByAddress = kind.ByAddress && !strings.EqualFold(Param(uri, "readers"), "events")
+	kind.EventsOnly = kind.ByAddress && strings.EqualFold(Param(uri, "readers"), "events")
+	kind.ByAddress = kind.ByAddress && !kind.EventsOnly
 	watermarks := strings.EqualFold(cmp.Or(Param(uri, "watermarks"), Param(uri, "enable-tidb-extension")), "true")
 	kind.SilentClears = kind.ByAddress && strings.EqualFold(Param(uri, "protocol"), "debezium") && !watermarks
 	return kind
 }
+
+// NeedsEveryRow reports whether the sink can take from its readers only the rows that it has written.
+func (k Kind) NeedsEveryRow() bool { return k.ByAddress || k.SilentClears }
 
 // Param returns a parameter of a URI that its sink has checked.
 func Param(uri, name string) string {

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -61,8 +60,8 @@ type Catalog struct {
 	// Owed asks a puller for the keys whose rows are all still to come. It is for the leading part of shared tables,
 	// and has none unless the others are waiting for that one.
 	Owed func(context.Context) (keys.Set, error)
-	// ReadDelivered is for that part too, or for keys any, and is peerv1.SinkTablesServer's. It fills in the leader. It may give take rows again, and empty messages while it waits.
-	ReadDelivered func(ctx context.Context, request *peerv1.ReadDeliveredRequest, take func(*peerv1.ReadDeliveredResponse) error) error
+	// NoteAllSeen says that the destination has had every row that its readers hold, whatever Scope.UnseenRemedy supposes.
+	NoteAllSeen func(context.Context) error
 	// Rescan begins an epoch in which some keys are cleared, and their rows come again.
 	Rescan func(context.Context, keys.Set) error
 	// Knows reports whether a subscription is this cluster's, or was until lately.
@@ -91,12 +90,8 @@ type Scope struct {
 	Followed  keys.Set
 	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
 	Skipped bool
-	// LeftUnscannedTS, unless 0, is where a seek, a delete or new rules have left such a subscription's copy, which the sink has yet to look at.
-	LeftUnscannedTS uint64
-	// FormerPlace is the Identity.Place that the sink has just moved from, if any.
-	FormerPlace string
-	// Conditional says that it has conditions on rows.
-	Conditional bool
+	// UnseenRemedy is set if the readers may hold rows that the destination has never had, and says what the operator can do.
+	UnseenRemedy string
 	// Epoch is the subscription's, which the part's stream may have yet to begin.
 	Epoch uint64
 }

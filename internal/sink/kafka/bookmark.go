@@ -14,6 +14,8 @@ type clearing struct {
 	ownOnly bool
 	// topic has the name and the id of one of tables' topics.
 	topic string
+	// stops has the error for each physical id that must have had no record there.
+	stops map[int64]error
 }
 
 // bookmark is how far a clear has come.

@@ -2,8 +2,12 @@ package kafka
 
 import (
 	"crypto/rand"
+	"fmt"
+	"net"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +16,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -135,4 +141,91 @@ func TestARequestIsLittleLargerThanTheTopicsLimit(t *testing.T) {
 	})
 	w := f.begin("compression=none", 8, func(part *destination.Part) { part.Pace.Start(bufferedBytes, bufferedBytes) })
 	must(t, deliver(w, numbered("k%d="+strings.Repeat("x", 10_000), 600)...))
+}
+
+// refuseCreation has the brokers answer with an error whatever request refuses picks.
+func (f fixture) refuseCreation(refuses func(*kmsg.CreateTopicsRequest) bool) {
+	f.ControlKey(kmsg.CreateTopics.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.KeepControl()
+		create, response := request.(*kmsg.CreateTopicsRequest), request.ResponseKind().(*kmsg.CreateTopicsResponse)
+		for _, topic := range create.Topics {
+			response.Topics = append(response.Topics, kmsg.CreateTopicsResponseTopic{Topic: topic.Topic, ErrorCode: kerr.PolicyViolation.Code})
+		}
+		return response, nil, refuses(create)
+	})
+}
+
+func TestTombstonesAreKeptForAsLongAsTheBrokersAllow(t *testing.T) {
+	for name, test := range map[string]struct {
+		params      string
+		limit, want time.Duration
+	}{
+		"Confluent Cloud":   {"", 60_566_400 * time.Second, 90 * day},
+		"two weeks":         {"", 14 * day, 7 * day},
+		"an hour":           {"", time.Hour, 0},
+		"as the URI asks":   {"&delete-retention=8760h", 1000 * day, 365 * day},
+		"no less than that": {"&delete-retention=8760h", 100 * day, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.refuseCreation(func(create *kmsg.CreateTopicsRequest) bool {
+				return slices.ContainsFunc(create.Topics[0].Configs, func(c kmsg.CreateTopicsRequestTopicConfig) bool {
+					millis, _ := strconv.ParseInt(*c.Value, 10, 64)
+					return c.Name == "delete.retention.ms" && millis > test.limit.Milliseconds()
+				})
+			})
+			if test.want == 0 {
+				sinktest.Fails(t, sinktest.Check(t, f.sink(debezium+test.params), noEnv, sinktest.Source), "POLICY_VIOLATION")
+			} else if got := f.begin(debezium+test.params, 8).deleteRetention; got != fmt.Sprint(test.want.Milliseconds()) {
+				t.Errorf("its delete.retention.ms is %s, want %s", got, test.want)
+			}
+		})
+	}
+}
+
+func TestNoRequestCreatesMorePartitionsThanAControllerTakes(t *testing.T) {
+	f := newFixture(t, kfake.NumBrokers(1))
+	f.refuseCreation(func(create *kmsg.CreateTopicsRequest) bool {
+		return len(create.Topics)*int(create.Topics[0].NumPartitions) > entriesPerRequest
+	})
+	w := f.openTables("{table}?")
+	w.partitions = entriesPerRequest / 3
+	must(t, w.list(newDefinition(5, "a"), newDefinition(6, "b"), newDefinition(7, "c"), newDefinition(8, "d")))
+}
+
+func TestManyTopicsShareTheirConnections(t *testing.T) {
+	var accepted atomic.Int32
+	f := newFixture(t, kfake.NumBrokers(1), kfake.ListenFn(func(network, address string) (net.Listener, error) {
+		listener, err := net.Listen(network, address)
+		return countingListener{listener, &accepted}, err
+	}))
+	var tables []*fairfeedv1.Table
+	var inserts []change.Change
+	for id := range int64(100) {
+		tables, inserts = append(tables, newDefinition(id+1, fmt.Sprint("t", id))), append(inserts, edit(id+1, 1, "", "1=a"))
+	}
+	w := f.openTables("{table}?")
+	if must(t, w.list(tables...), w.deliver(inserts...)); accepted.Load() > 20 {
+		t.Errorf("the first rows of 100 topics took %d connections", accepted.Load())
+	}
+}
+
+type countingListener struct {
+	net.Listener
+	accepted *atomic.Int32
+}
+
+func (l countingListener) Accept() (net.Conn, error) {
+	defer l.accepted.Add(1)
+	return l.Listener.Accept()
+}
+
+func TestAPrefixBeginsEveryNameThatTheSinkChooses(t *testing.T) {
+	f := newFixture(t)
+	w := f.openTables("team.{table}?name-prefix=team.")
+	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")))
+	if !strings.HasPrefix(w.topic, "team.") || !strings.HasPrefix(w.transactionalID, "team.") {
+		t.Errorf("it has the register %s and the transactional id %s", w.topic, w.transactionalID)
+	}
+	sinktest.Stops(t, f.openTables("team.{table}?").list(newDefinition(5, "t")), "name-prefix=team.")
 }

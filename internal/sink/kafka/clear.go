@@ -99,19 +99,12 @@ func (s *sweep) run() error {
 	if expired && s.needsEveryKey() {
 		return errRetention
 	}
-	var by surveyor = s
 	if s.needsEveryKey() && !s.ownOnly {
-		scope, err := s.part.Scope()
-		if err != nil {
+		if err := s.checkKeysSeen(); err != nil {
 			return err
 		}
-		if scope.Skipped || scope.LeftUnscannedTS != 0 {
-			seeded := &seededSweep{sweep: s}
-			defer seeded.close()
-			by = seeded
-		}
 	}
-	if err := s.finish(s.reader, by); err != nil || s.isSilent() || s.ownOnly && !expired {
+	if err := s.finish(s.reader, s); err != nil || s.isSilent() || s.ownOnly && !expired {
 		return err
 	}
 	return s.announce()

@@ -310,7 +310,7 @@ func TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear(t *testing.T) {
 	for _, config := range described[0].Configs {
 		got[config.Key] = config.MaybeValue()
 	}
-	if got["cleanup.policy"] != "compact" || got["min.compaction.lag.ms"] != got["retention.ms"] || got["delete.retention.ms"] != "3153600000000" {
+	if got["cleanup.policy"] != "compact" || got["min.compaction.lag.ms"] != got["retention.ms"] || got["delete.retention.ms"] != "7776000000" {
 		t.Errorf("the topic's settings are %v", got)
 	}
 }

@@ -43,10 +43,10 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			return w.matchList(defined)
 		}
 		w.unscanned = nil // A schema change brings the rows of every id that it brings.
-		if err := w.disinheritUntestable(s.Changes); err != nil {
+		if err := w.checkChangesSeen(s); err != nil {
 			return err
 		}
-		if err := w.vacate(append(emptied, w.findDisplaced(defined)...)); err != nil {
+		if err := w.vacate(append(emptied, w.findDisplaced(defined)...), defined); err != nil {
 			return err
 		}
 		if err := w.emptyEventTopics(w.topicsOf(defined), nil); err != nil {
@@ -61,18 +61,23 @@ func (w *tableWriter) matchList(ids []int64) error {
 	if err := w.migrate(); err != nil {
 		return err
 	}
-	if err := w.markInherited(); err != nil {
-		return err
-	}
-	if err := w.enterLeftTables(); err != nil {
+	if err := w.settleUnseen(); err != nil {
 		return err
 	}
 	vacated := w.findUnlisted()
 	vacated = append(vacated, w.findDisplaced(ids)...)
+	owed, err := w.findOwed()
+	if err != nil {
+		return err
+	}
+	cleared := slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return !owed.Overlaps(row.Range(id)) })
+	if err := w.checkSeen(append(cleared, vacated...)); err != nil {
+		return err
+	}
 	if err := w.owe(w.findRefills(vacated)); err != nil {
 		return err
 	}
-	if err := w.vacate(vacated); err != nil {
+	if err := w.vacate(vacated, ids); err != nil {
 		return err
 	}
 	if err := w.rebuildEventTopics(ids); err != nil {
@@ -81,25 +86,17 @@ func (w *tableWriter) matchList(ids []int64) error {
 	if err := w.findLost(); err != nil {
 		return err
 	}
-	owed, err := w.findOwed()
-	if err != nil {
+	if owed, err = w.findOwed(); err != nil {
 		return err
 	}
 	w.unscanned = keys.Set{keys.Everything}.Subtract(owed)
-	// Each part clears those tables, but finds only what the topic has.
-	if err := w.disinherit(slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return w.unscanned.Overlaps(row.Range(id)) })); err != nil {
-		return err
-	}
-	if err := w.keepUnseen(ids); err != nil {
-		return err
-	}
 	if len(w.lost) > 0 {
 		return w.replaceLost(w.unscanned)
 	}
 	if err := w.enter(ids); err != nil {
 		return err
 	}
-	return w.carryUnseen()
+	return w.noteAllSeen()
 }
 
 // follow finds the topics that the leading part has entered. One that has gone since matters only if a row comes for it.
@@ -186,13 +183,13 @@ func (w *tableWriter) findDisplaced(defined []int64) (ids []int64) {
 	return ids
 }
 
-// vacate deletes the rows of some ids, and then their entries.
-func (w *tableWriter) vacate(ids []int64) error {
+// vacate deletes the rows of some ids, and then their entries. Those of defined may take their place.
+func (w *tableWriter) vacate(ids, defined []int64) error {
 	ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id int64) bool { return w.register.tables[id].Topic == "" })
-	if err := w.disinherit(ids); err != nil { // It goes first, so that the purge deletes no row again.
+	if err := w.checkSeen(ids); err != nil {
 		return err
 	}
-	met, err := w.purge(ids, clearing{cleared: keys.Share{Ranges: row.Ranges(ids)}, beforeTS: w.definedTS + 1})
+	met, err := w.purge(ids, clearing{cleared: keys.Share{Ranges: row.Ranges(ids)}, beforeTS: w.definedTS + 1, stops: w.findRekeyed(ids, defined)})
 	if err != nil {
 		return err
 	}
@@ -201,8 +198,8 @@ func (w *tableWriter) vacate(ids []int64) error {
 		if w.isIntact(w.topics[entry.Topic]) {
 			w.register.vacated[entry.Topic] = w.definedTS
 		}
-		if met[id] || w.eventsOnly {
-			if err := w.markUsed(entry); err != nil {
+		if (met[id] || w.eventsOnly) && !w.register.spreads[entry.tableName].Used {
+			if err := w.putSpread(entry.tableName, w.usedSpread(entry)); err != nil {
 				return err
 			}
 		}

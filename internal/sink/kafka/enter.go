@@ -30,7 +30,7 @@ func (w *tableWriter) enter(ids []int64) error {
 		}
 		entry, known := w.register.tables[id]
 		if !known {
-			entry = tableEntry{tableName: t.name(), Address: t.address, Topic: t.topic, From: starts[t.topic], Inherited: new(w.unscanned.Overlaps(row.Range(id)))}
+			entry = tableEntry{tableName: t.name(), Address: t.address, Topic: t.topic, From: starts[t.topic], Unseen: new(w.mayLackRows && w.unscanned.Overlaps(row.Range(id)))}
 		} else if entry.SubscriptionID == w.part.ID {
 			continue
 		}

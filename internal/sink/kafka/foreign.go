@@ -16,7 +16,7 @@ import (
 // A reader takes one encoding, so a topic gets no second. Since no sink mixes them, its first record speaks for the rest.
 // Two sinks may both find a topic empty. So each looks again between its first records and their commit, when at least one sees the other's.
 
-// concurrentReaders bounds the connections that this takes.
+// concurrentReaders bounds the requests that this has under way.
 const concurrentReaders = 8
 
 // confirmEncodings fails if another encoding precedes the open transaction in one of its topics.
@@ -53,6 +53,9 @@ func (w *tableWriter) chooseProtocol() error {
 		w.protocol = unwrapped
 	}
 	w.writtenAs = []byte(w.path + "?" + w.protocol.Shape())
+	if w.prefix != defaultPrefix { // Two registers must not have one topic.
+		w.writtenAs = append(w.writtenAs, "&name-prefix="+w.prefix...)
+	}
 	return nil
 }
 

@@ -45,12 +45,6 @@ func (d *description) place() string {
 	return fmt.Sprintf("topic %s (id %s) of cluster %s", d.name, d.topicID, d.cluster)
 }
 
-// topicAt returns the name in a place, or "".
-func topicAt(place string) (name string) {
-	_, _ = fmt.Sscanf(place, "topic %s", &name)
-	return name
-}
-
 // markAfter returns known, unless the mark that was found shows another topic, or is the first worth keeping.
 func (w *writer) markAfter(known string) string {
 	if w.foundMark == markExpired && known != "" || w.foundMark == markEmpty && known == "" {

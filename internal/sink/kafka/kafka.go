@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	defaultPort = "9092"
+	defaultPort   = "9092"
+	defaultPrefix = "fairfeed-"
 	// maxMessageBytes stays under the 100 MiB that brokers allow a request by default.
 	maxMessageBytes = 64 << 20
 )
@@ -51,11 +52,17 @@ type kafka struct {
 	codec      kgo.CompressionCodec
 	watermarks bool
 	// eventsOnly says that no reader keeps a copy of the rows.
-	eventsOnly      bool
+	eventsOnly bool
+	// broadcasts lets a table whose key was replaced go to every partition.
+	broadcasts      bool
 	maxMessageBytes int
 
 	createTopic          bool
 	partitions, replicas int
+	// askedRetention is the delete.retention.ms of the compacted topics that the sink creates, or 0 if the URI leaves it open.
+	askedRetention time.Duration
+	// prefix begins the transactional ids and the name of the register.
+	prefix string
 
 	enableTLS       bool
 	tls             destination.TLS
@@ -71,6 +78,8 @@ type kafka struct {
 	rivalSearch rivalSearch
 	// ours has, by name, the ids of the topics that are known to have committed records in this encoding.
 	ours sync.Map
+	// unreadSettings warns that the user may not describe the topics' settings.
+	unreadSettings sync.Once
 	// batches sizes those that the brokers take, as the part's pace does transactions.
 	batches destination.Pace
 }
@@ -85,8 +94,11 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		createTopic:     params.Bool("auto-create-topic", true),
 		partitions:      params.Int("partition-num", 3, 10_000),
 		replicas:        params.Int("replication-factor", -1, 100),
+		askedRetention:  params.Duration("delete-retention", 0, mostDeleteRetention),
+		prefix:          cmp.Or(params.Text("name-prefix"), defaultPrefix),
 		maxMessageBytes: params.Size("max-message-bytes", maxMessageBytes, maxMessageBytes),
 		eventsOnly:      params.Choice("readers", "copies", "copies", "events") == "events",
+		broadcasts:      params.Choice("replaced-key", "stop", "stop", "broadcast") == "broadcast",
 		codec:           codecs[params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd")],
 		clientID:        cmp.Or(params.Text("kafka-client-id"), "fairfeed"),
 		tls:             params.TLS(),
@@ -105,6 +117,10 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 	switch {
 	case !k.enableTLS && k.tls != destination.TLS{}:
 		params.Failf("ca, cert and key cannot go with enable-tls=false")
+	case k.askedRetention != 0 && k.askedRetention < leastDeleteRetention:
+		params.Failf("delete-retention must be at least %s", leastDeleteRetention)
+	case !topicName.MatchString(registerName(k.prefix, k.path)):
+		params.Failf("name-prefix must have at most 200 letters, digits, '.', '_' and '-'")
 	case (k.mechanism == "") != (k.user == "") || (k.user == "") != (k.password == ""):
 		params.Failf("sasl-mechanism, sasl-user and sasl-password go together")
 	}
@@ -133,7 +149,7 @@ func (k *kafka) Traits() destination.Traits {
 // Kafka tests the right to write only when a record comes, so it produces one, and aborts it.
 func (k *kafka) Check(ctx context.Context, env destination.Environment, source destination.Source) (destination.Finding, error) {
 	part := destination.Part{Source: source, Pace: new(destination.Pace)}
-	w, err := k.open(ctx, env, part, fmt.Sprintf("fairfeed-%s-check-%s", source.Name, rand.Text()))
+	w, err := k.open(ctx, env, part, fmt.Sprintf("%s%s-check-%s", k.prefix, source.Name, rand.Text()))
 	if err != nil {
 		return destination.Finding{}, err
 	}
@@ -182,7 +198,7 @@ func (k *kafka) shape() string {
 
 // Open fences the part's earlier producers, which share its transactional id.
 func (k *kafka) Open(ctx context.Context, env destination.Environment, part destination.Part) (destination.Writer, error) {
-	w, err := k.open(ctx, env, part, fmt.Sprintf("fairfeed-%s-%d-%d", part.Name, part.ID, part.Number))
+	w, err := k.open(ctx, env, part, fmt.Sprintf("%s%s-%d-%d", k.prefix, part.Name, part.ID, part.Number))
 	if err != nil {
 		return nil, err
 	}

@@ -30,8 +30,7 @@ func (w *tableWriter) lookBack(topic *description, ends []int64, entry *topicEnt
 		from := max(r.starts[partition], r.ends[partition]-searchOffsets)
 		own, foreign := false, from == r.starts[partition]
 		err := r.read(partition, &from, func(record *kgo.Record) {
-			h := readHeaders(record)
-			own, foreign, entry.TakenOver = own || h.writtenAs != nil, true, entry.TakenOver || h.op == ""
+			own, foreign = own || readHeaders(record).writtenAs != nil, true
 		})
 		if err == nil && (own || !foreign) {
 			ends[partition], err = 0, r.read(partition, new(r.starts[partition]), func(record *kgo.Record) { found.note(record, int(partition)) })
@@ -42,6 +41,9 @@ func (w *tableWriter) lookBack(topic *description, ends []int64, entry *topicEnt
 	}
 	entry.Partitions, entry.PlainKeys = found.bestCount(), found.arePlain(w, topic.name)
 	for name, s := range found.spreads(*entry) {
+		if err := w.checkSpread(name, s, *entry); err != nil {
+			return err
+		}
 		if err := w.putSpread(name, s); err != nil {
 			return err
 		}

@@ -48,10 +48,10 @@ func TestAfterALostRegisterEachRowReachesItsEarlierRecords(t *testing.T) {
 		"a key with no rows": {"", renamed, 0, 4, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, uri := newFixture(t), "orders?"+test.params
+			f, uri := newFixture(t), "orders?replaced-key=broadcast&"+test.params
 			must(t, f.CreateTopic("orders", 3, nil), f.openTables(uri).deliverRows(first, 30), f.openTables(uri).deliverRows(test.second, test.rows))
 			_, err := kadm.NewClient(f.client()).UpdatePartitions(t.Context(), test.grown, "orders")
-			must(t, err, f.DeleteTopic(registerName("orders")))
+			must(t, err, f.DeleteTopic(registerName(defaultPrefix, "orders")))
 			w := f.openTables(uri)
 			w.Begin(99)
 			must(t, w.deliverRows(test.second, 30))
@@ -79,7 +79,7 @@ func TestAfterALostRegisterKeysKeepTheirSchemas(t *testing.T) {
 			entry := w.register.topics["orders"]
 			entry.PlainKeys = plain
 			must(t, w.withTimeout(func() error { return w.putTopic("orders", entry) }), w.Flush(nowhere), w.deliverRows(table, 1))
-			must(t, f.DeleteTopic(registerName("orders")), f.openTables(uri).deliverRows(table, 1))
+			must(t, f.DeleteTopic(registerName(defaultPrefix, "orders")), f.openTables(uri).deliverRows(table, 1))
 			if all := f.records(); len(all) != 2 || string(all[0].Key) != string(all[1].Key) {
 				t.Errorf("the key %s was followed by %s, in %d records", all[0].Key, all[1].Key, len(all))
 			}

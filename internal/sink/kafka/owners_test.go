@@ -87,7 +87,7 @@ func (f fixture) writeFirstRegister(shape string, id int64, name, key string, su
 		fmt.Sprint("table/", id): fmt.Sprintf(`{"format":1,"database":"shop","table":%q,"address":%q,"subscription":"orders","subscription_id":"%d","topic":%[1]q}`,
 			name, fmt.Sprintf(`"shop".%q "id" %s`, name, key), subscription),
 	} {
-		must(f, f.client().ProduceSync(f.Context(), &kgo.Record{Topic: registerName("{table}"), Key: []byte(key), Value: []byte(value)}).FirstErr())
+		must(f, f.client().ProduceSync(f.Context(), &kgo.Record{Topic: registerName(defaultPrefix, "{table}"), Key: []byte(key), Value: []byte(value)}).FirstErr())
 	}
 }
 
@@ -215,18 +215,18 @@ func TestATopicWhoseNameCollidesGetsASecond(t *testing.T) {
 
 func TestSettingsThatWouldDropWhatIsNeededAreRefused(t *testing.T) {
 	f, tables := newFixture(t), destination.Source{Name: "s", Tables: true}
-	must(t, f.CreateTopic("brief", 1, map[string]string{"cleanup.policy": "compact", "delete.retention.ms": "1000"}), f.CreateTopic(registerName("plain"), 1, nil))
+	must(t, f.CreateTopic("brief", 1, map[string]string{"cleanup.policy": "compact", "delete.retention.ms": "1000"}), f.CreateTopic(registerName(defaultPrefix, "plain"), 1, nil))
 	sinktest.Fails(t, sinktest.Check(t, f.tableSink("brief?"), noEnv, sinktest.Source), "delete.retention.ms=1000")
 	sinktest.Stops(t, f.openTables("{table}?tombstones=true").list(newDefinition(5, "brief")), "delete.retention.ms=1000")
 	sinktest.Fails(t, sinktest.Check(t, f.tableSink("plain?"), noEnv, tables), "set cleanup.policy=compact")
 	must(t, sinktest.Check(t, f.tableSink("brief?readers=events"), noEnv, sinktest.Source), sinktest.Check(t, f.tableSink("brief?"), noEnv, tables))
 	_, err := kadm.NewClient(f.client()).AlterTopicConfigs(t.Context(),
-		[]kadm.AlterConfig{{Name: "cleanup.policy", Value: new("compact")}, {Name: "delete.retention.ms", Value: new("86400000")}}, "brief", registerName("plain"))
+		[]kadm.AlterConfig{{Name: "cleanup.policy", Value: new("compact")}, {Name: "delete.retention.ms", Value: new("86400000")}}, "brief", registerName(defaultPrefix, "plain"))
 	must(t, err, sinktest.Check(t, f.tableSink("brief?"), noEnv, sinktest.Source), f.openTables("plain?").list(newDefinition(5, "t")))
 
-	f.expireBelow(registerName("plain"), 1)
+	f.expireBelow(registerName(defaultPrefix, "plain"), 1)
 	sinktest.Stops(t, f.openTables("plain?").list(), "retention has dropped records from its register")
-	must(t, f.DeleteTopic(registerName("plain")), f.openTables("plain?").list(newDefinition(5, "t")))
+	must(t, f.DeleteTopic(registerName(defaultPrefix, "plain")), f.openTables("plain?").list(newDefinition(5, "t")))
 }
 
 func TestOnlyItsOwnRecordsMustHaveOutlastedRetention(t *testing.T) {

@@ -81,7 +81,7 @@ func (w *tableWriter) purgeTopic(topic *description, starts []int64, c clearing)
 
 func (p *purge) note(record *kgo.Record) {
 	h := readHeaders(record)
-	if !h.isChange() || isRedacted(record) {
+	if !h.isChange() {
 		return
 	}
 	covered := p.cleared.Contains(h.keyBytes) && !p.isOfOtherStore(h)
@@ -98,6 +98,11 @@ func (p *purge) note(record *kgo.Record) {
 }
 
 func (p *purge) judge(histories map[string]history) error {
+	for id, stop := range p.stops {
+		if p.met[id] {
+			return stop
+		}
+	}
 	for _, h := range histories {
 		if !h.last.has(isRow) {
 			continue

@@ -36,9 +36,9 @@ const (
 // reader reads a topic back, within one call of withTimeout. It makes its own fetches, since the
 // client's consumer unpacks a whole answer at once, and says nothing while it passes aborted records.
 type reader struct {
+	*fetcher
 	w            *writer
 	topic        *description
-	client       *kgo.Client
 	decompressor kgo.Decompressor
 	// starts and ends bound each partition's records, as of when the reader was opened.
 	starts, ends []int64
@@ -53,25 +53,45 @@ type reader struct {
 	// inConvoy says that it shares its fetches, the last of which are in trail.
 	inConvoy bool
 	trail    []fetchPoint
-
-	mu sync.Mutex
-	// deadline is the writer's, and nil once the reader is closed.
-	deadline *time.Timer
 }
 
-func (w *writer) openReader(topic *description) (_ *reader, err error) {
-	r := &reader{w: w, topic: topic, decompressor: kgo.DefaultDecompressor(), deadline: w.deadline, isolation: readCommitted}
-	options := append(slices.Clone(w.connection), kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(longestRequest), kgo.Dialer(r.dial))
-	if !topic.hasID() {
+// fetcher is the client that all of a writer's readers share, since managed brokers ration new connections.
+type fetcher struct {
+	client  *kgo.Client
+	timeout time.Duration
+
+	mu sync.Mutex
+	// deadline is the writer's. It counts only while readers are open.
+	deadline *time.Timer
+	readers  int
+}
+
+func (w *writer) newFetcher() (_ *fetcher, err error) {
+	f := &fetcher{timeout: w.timeout}
+	// A broker sends at least a whole batch, however large, so every byte that arrives renews the deadline.
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := w.dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return watchedConn{conn, f}, nil
+	}
+	options := append(slices.Clone(w.connection), kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(longestRequest), kgo.Dialer(dial))
+	if !w.hasID() {
 		// Brokers that keep an older protocol among themselves offer later fetches, which name a topic only by its id.
 		versions := kversion.Stable()
 		versions.SetMaxKeyVersion(kmsg.Fetch.Int16(), lastFetchByName)
 		options = append(options, kgo.MaxVersions(versions))
 	}
-	r.client, err = kgo.NewClient(options...)
-	if err != nil {
-		return nil, err
-	}
+	f.client, err = kgo.NewClient(options...)
+	return f, err
+}
+
+func (w *writer) openReader(topic *description) (*reader, error) {
+	r := &reader{fetcher: w.fetcher, w: w, topic: topic, decompressor: kgo.DefaultDecompressor(), isolation: readCommitted}
+	r.mu.Lock()
+	r.deadline, r.readers = w.deadline, r.readers+1
+	r.mu.Unlock()
 	admin := kadm.NewClient(r.client)
 	first, firstErr := admin.ListStartOffsets(w.ctx, topic.name)
 	last, lastErr := admin.ListEndOffsets(w.ctx, topic.name)
@@ -87,38 +107,28 @@ func (w *writer) openReader(topic *description) (_ *reader, err error) {
 
 func (r *reader) close() {
 	r.mu.Lock()
-	r.deadline = nil
-	r.mu.Unlock()
-	r.client.Close()
-}
-
-// A broker sends at least a whole batch, however large, so every byte that arrives renews the deadline.
-func (r *reader) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := r.w.dial(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return watchedConn{conn, r}, nil
+	defer r.mu.Unlock()
+	r.readers--
 }
 
 type watchedConn struct {
 	net.Conn
-	reader *reader
+	fetcher *fetcher
 }
 
 func (c watchedConn) Read(data []byte) (int, error) {
 	n, err := c.Conn.Read(data)
 	if n > 0 {
-		c.reader.renewDeadline()
+		c.fetcher.renewDeadline()
 	}
 	return n, err
 }
 
-func (r *reader) renewDeadline() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.deadline != nil {
-		r.deadline.Reset(r.w.timeout)
+func (f *fetcher) renewDeadline() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.readers > 0 {
+		f.deadline.Reset(f.timeout)
 	}
 }
 

@@ -16,7 +16,8 @@ const (
 	registerFormat = 2
 	registerOp     = "register"
 
-	// The keys are topic/NAME, table/STORE/ID, spread/STORE/NAMES and rows/STORE/ID/HASH. Format 1 has topic/NAME and table/ID.
+	// The keys are topic/NAME, table/STORE/ID and spread/STORE/NAMES. Format 1 has topic/NAME and table/ID.
+	// Those of rowsKind are an earlier release's lists of the rows that tableEntry.Skipped stands for, and are not read.
 	topicKind, tableKind, spreadKind, rowsKind = "topic", "table", "spread", "rows"
 )
 
@@ -32,8 +33,6 @@ type register struct {
 	tables   map[int64]tableEntry
 	tablesIn map[string]int
 	spreads  map[tableName]spread
-	// lists has the keys of this store's records of unseen rows, as of the last reading.
-	lists map[string]bool
 	// others has, by key, the entries of tables that are not known to be this store's.
 	others map[string]tableEntry
 
@@ -53,8 +52,6 @@ type topicEntry struct {
 	Partitions int `json:"partitions"`
 	// PlainKeys says that its keys' schemas have no Decimal, as under format 1.
 	PlainKeys bool `json:"plain_keys,omitempty"`
-	// TakenOver says that another program's records came before the sink's.
-	TakenOver bool `json:"taken_over,omitempty"`
 	// EventsBy is the id of the last subscription to write it for readers of events, or 0. It may then hold rows of any id that are gone.
 	EventsBy uint64 `json:"events_by,omitempty,string"`
 }
@@ -75,17 +72,18 @@ type tableEntry struct {
 	Topic          string `json:"topic"`
 	// From has, for each partition, an offset below which it has no row that is not deleted. One that is absent is 0.
 	From []int64 `json:"from,omitempty"`
-	// Inherited says that readers may have rows of it from before TS, which the topic lacks. An earlier release leaves it nil.
-	Inherited *bool      `json:"inherited,omitempty"`
-	Unseen    unseen     `json:"unseen,omitzero"`
-	Stranded  []stranded `json:"stranded,omitempty"`
-	LeftOut   leftOut    `json:"left_out,omitzero"`
+	// Unseen says that readers may have rows of it from before TS, which the topic lacks. The first releases leave it nil.
+	Unseen *bool `json:"inherited,omitempty"`
+	// Skipped is set if an earlier release has passed over the deletes of some of those, so that no scan finds them.
+	Skipped  *struct{}  `json:"unseen,omitempty"`
+	Stranded []stranded `json:"stranded,omitempty"`
+	LeftOut  leftOut    `json:"left_out,omitzero"`
 }
 
 func newRegister(store string) register {
 	return register{
 		store: store, topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[tableName]spread{},
-		lists: map[string]bool{}, others: map[string]tableEntry{}, strangers: map[tableName][]int64{}, vacated: map[string]uint64{},
+		others: map[string]tableEntry{}, strangers: map[tableName][]int64{}, vacated: map[string]uint64{},
 	}
 }
 
@@ -135,10 +133,6 @@ func (r *register) apply(key string, value []byte) (understood bool) {
 	case kind == spreadKind && own:
 		var name tableName
 		return json.Unmarshal([]byte(subject), &name) == nil && applyTo(r.spreads, name, value)
-	case kind == rowsKind && own && value != nil:
-		r.lists[key] = true
-	case kind == rowsKind:
-		delete(r.lists, key)
 	}
 	return kind == spreadKind || kind == rowsKind
 }

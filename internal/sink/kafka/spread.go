@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -16,8 +17,8 @@ import (
 //
 // Flink and Kafka Connect find a row by its values, and take partitions in any order. If a row's delete under a former key were
 // the last of its records in some partition, they could lose it. So rows are hashed by the name's first key for as long as the
-// present one includes that. After any other key, no hash leads to a row's earlier records, and each record goes to every partition.
-// See journal/partitions-across-keys.md.
+// present one includes that. After any other key, no hash leads to a row's earlier records, so each record must go to every partition.
+// That is wrong for a reader with a state for each partition, so the sink stops unless the URI asks for it.
 type spread struct {
 	Format  int    `json:"format"`
 	TopicID string `json:"topic_id"`
@@ -96,27 +97,63 @@ func (s spread) after(t *table, topicID string, form func() string) spread {
 	return s
 }
 
-func (w *tableWriter) enterSpread(t *table) error {
-	former := w.register.spreads[t.name()]
+// nextSpread returns former once t has the name, or why the sink must not go on.
+func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 	topic := w.register.topics[t.topic]
 	next := former.after(t, topic.ID, func() string { return t.keyForm(w.protocolOf(topic)) })
+	if former.Everywhere {
+		return next, nil
+	}
+	return next, w.checkSpread(t.name(), next, topic)
+}
+
+func (w *tableWriter) checkSpread(name tableName, s spread, topic topicEntry) error {
+	if !s.Everywhere || topic.Partitions == 1 || w.broadcasts || w.eventsOnly {
+		return nil
+	}
+	return destination.Permanentf("table %q.%q has another key than its earlier records, so a row's records would fall into several "+
+		"partitions, and readers could lose the row. Add replaced-key=broadcast to the URI to send each to every partition, "+
+		"which suits no reader that keeps a state for each partition, such as Kafka Streams. Or pause the subscription, "+
+		"give it new topics, and `seek --to now --snapshot`", name.Database, name.Table)
+}
+
+// findRekeyed returns the stop that each of some ids would cause by having had a record, once those of defined have their names.
+func (w *tableWriter) findRekeyed(ids, defined []int64) map[int64]error {
+	successors, stops := map[tableName]*table{}, map[int64]error{}
+	for _, id := range defined {
+		successors[w.tables[id].name()] = w.tables[id]
+	}
+	for _, id := range ids {
+		entry := w.register.tables[id]
+		if t := successors[entry.tableName]; t != nil {
+			if _, err := w.nextSpread(w.usedSpread(entry), t); err != nil {
+				stops[id] = err
+			}
+		}
+	}
+	return stops
+}
+
+func (w *tableWriter) enterSpread(t *table) error {
+	former := w.register.spreads[t.name()]
+	next, err := w.nextSpread(former, t)
+	if err != nil {
+		return err
+	}
 	if next.Format != 0 && next.TableID == former.TableID && next.Everywhere == former.Everywhere && slices.Equal(next.Columns, former.Columns) {
 		return nil
 	}
 	return w.putSpread(t.name(), next)
 }
 
-// markUsed takes the entry of an id that has had records. One of format 1 has no spread yet, and tells only its address.
-func (w *tableWriter) markUsed(entry tableEntry) error {
+// usedSpread takes the entry of an id that has had records. One of format 1 has no spread yet, and tells only its address.
+func (w *tableWriter) usedSpread(entry tableEntry) spread {
 	s, known := w.register.spreads[entry.tableName]
 	if !known {
 		s = spread{TopicID: w.register.topics[entry.Topic].ID, Address: entry.Address}
 	}
-	if s.Used {
-		return nil
-	}
 	s.Used = true
-	return w.putSpread(entry.tableName, s)
+	return s
 }
 
 // router carries a spread out for one version of a table.

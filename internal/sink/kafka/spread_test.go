@@ -13,7 +13,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -44,7 +43,7 @@ func TestEveryPartitionEndsWithARowsLastValuesWhateverItsKeys(t *testing.T) {
 			table := keyedBy(5, "V id") // It has no rows, and so leaves no trace.
 			var want []string
 			for step, columns := range strings.Split(history, ",") {
-				w := f.openTables("orders?protocol=debezium")
+				w := f.openTables("orders?protocol=debezium" + map[int]string{partitions: "&replaced-key=broadcast"}[copies])
 				next := keyedBy(table.Id+int64(strings.Count(columns, "*")), strings.TrimPrefix(columns, "*"))
 				must(t, w.list(table), w.replace(table, next), w.list(next))
 				table, want = next, nil
@@ -83,18 +82,48 @@ func TestEveryPartitionEndsWithARowsLastValuesWhateverItsKeys(t *testing.T) {
 	}
 }
 
-func TestARowLivesInOnePartitionAfterItsKeyIsReplaced(t *testing.T) {
-	f, before, after := newFixture(t), keyedBy(5, "id"), keyedBy(5, "v")
-	must(t, f.CreateTopic("orders", 3, nil))
-	w := f.openTables("orders?protocol=debezium")
-	must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")), w.replace(before, after), w.list(after))
-	earlier := len(f.records())
-	must(t, w.deliver(edit(5, 2, "", "2=b")))
-	var wrong error
-	if copies := len(f.records()) - earlier; copies != 1 {
-		wrong = fmt.Errorf("a reader with a state for each partition has a new row %d times", copies)
+func TestAReplacedKeyStopsTheSinkBeforeItDeletesAnything(t *testing.T) {
+	before := keyedBy(5, "id")
+	for name, step := range map[string]func(*tableWriter, *fairfeedv1.Table) error{
+		"at its DDL":   func(w *tableWriter, after *fairfeedv1.Table) error { return w.replace(before, after) },
+		"after a seek": func(w *tableWriter, after *fairfeedv1.Table) error { return w.list(after) },
+	} {
+		for _, after := range []*fairfeedv1.Table{keyedBy(5, "v"), keyedBy(6, "v"), keyedBy(5, "")} {
+			t.Run(name, func(t *testing.T) {
+				f := newFixture(t)
+				must(t, f.CreateTopic("orders", 3, nil))
+				w := f.openTables("orders?")
+				must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")))
+				sinktest.Stops(t, step(w, after), "replaced-key=broadcast")
+				f.expectOps("put")
+
+				w = f.openTables("orders?replaced-key=broadcast")
+				must(t, w.list(before), step(w, after))
+				w = f.openTables("orders?") // The topic keeps to that, as an earlier release's does.
+				must(t, w.list(after), w.deliver(edit(after.Id, 2, "", "2=b")))
+				if got := len(f.records()); got != 2+3 {
+					t.Errorf("a row, its delete and a row for 3 partitions took %d records", got)
+				}
+			})
+		}
 	}
-	testtool.KnownIssue(t, "replaced-key-repeats-rows-in-partitions", wrong)
+}
+
+func TestAKeyMayBeReplacedIfNoRowCanBeInTwoPartitions(t *testing.T) {
+	f, before, after := newFixture(t), keyedBy(5, "id"), keyedBy(5, "v")
+	must(t, f.CreateTopic("events", 3, nil))
+	for _, rest := range []string{"single?", "events?readers=events"} {
+		w := f.openTables(rest)
+		must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")), w.replace(before, after), w.deliver(edit(5, 2, "", "2=b")))
+	}
+}
+
+func TestATableThatReturnsWithAnotherKeyStopsTheSink(t *testing.T) {
+	f, before := newFixture(t), keyedBy(5, "id")
+	must(t, f.CreateTopic("orders", 3, nil))
+	w := f.openTables("orders?")
+	must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")), w.replace(before, nil))
+	sinktest.Stops(t, w.replace(nil, keyedBy(6, "v")), "replaced-key=broadcast")
 }
 
 func TestAnUpdateThatOnlyTheBrokersRefuseDeletesNothing(t *testing.T) {

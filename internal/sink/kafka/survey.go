@@ -24,7 +24,6 @@ type pass struct {
 	tally     *tally.Tally[history]
 	// firstEnd is where the partition's first pass ended, or 0 during that.
 	firstEnd int64
-	seeded   bool
 }
 
 // surveyor says what a survey is for.
@@ -39,12 +38,6 @@ type surveyor interface {
 type settler interface {
 	// settle comes after the pass's last call of judge. Unless it succeeds, the whole pass is judged again.
 	settle() error
-}
-
-// seeder is a surveyor that knows of rows from before a partition's first record.
-type seeder interface {
-	// seed adds them to the pass's tally.
-	seed() error
 }
 
 // finish reads all that is left of the topic.
@@ -72,19 +65,11 @@ func (s *survey) finishPartition(r *reader, by surveyor, partition int32) error 
 	begin := func(wanted tally.Hashes, firstEnd int64) {
 		s.pass = &pass{partition: partition, tally: tally.New[history](r.w.life, wanted, r.w.tallyBytes, r.w.part.Disk), firstEnd: firstEnd}
 	}
-	first, seeds := by.(seeder)
-	_, judged := s.judged[partition]
-	if seeds = seeds && !judged; s.pass == nil && (start < end || seeds) {
+	if s.pass == nil && start < end {
 		begin(tally.All, 0)
 	}
 	for s.pass != nil {
 		p := s.pass
-		if seeds && !p.seeded {
-			if err := first.seed(); err != nil {
-				return err
-			}
-			p.seeded = true
-		}
 		p.next = max(p.next, start)
 		if err := r.read(partition, &p.next, by.note); err != nil {
 			return err

@@ -32,6 +32,8 @@ type tableWriter struct {
 	lost []int64
 	// unscanned has the keys whose rows do not come, if the tables are those with which a stream began.
 	unscanned keys.Set
+	// mayLackRows says that the subscription is an earlier release's, and has not been told who its readers are.
+	mayLackRows bool
 
 	java      kgo.TopicPartitioner
 	nowMillis int64
@@ -56,8 +58,6 @@ type table struct {
 	router  *router
 	// addedBytes is how much longer its last record was than the row in the store.
 	addedBytes int
-	// redacted says that the row at hand gets redactedHeader.
-	redacted bool
 }
 
 func (t *table) name() tableName { return tableName{t.Database, t.Name} }
@@ -304,9 +304,6 @@ func (w *tableWriter) appendRecords(records []*kgo.Record, t *table, encoder enc
 		name = deleteOp
 	}
 	record := w.address(w.records.newRecord(both[:len(key)], both[len(key):], name, c.CommitTS), c.Key, t.topic, 0)
-	if t.redacted {
-		record.Headers = append(slices.Clip(record.Headers), kgo.RecordHeader{Key: redactedHeader, Value: []byte("true")})
-	}
 	w.group = w.route(records, t.router, record, c.Key, r.Values)
 	return w.group
 }

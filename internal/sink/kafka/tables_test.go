@@ -216,7 +216,7 @@ func TestATopicOfAnotherEncodingIsRefused(t *testing.T) {
 	}
 	sinktest.Fails(t, sinktest.Check(t, f.tableSink("t?"), noEnv, sinktest.Source), "it holds tables' rows")
 	must(t, sinktest.Check(t, f.tableSink("ticdc?"), noEnv, tables), sinktest.Check(t, f.tableSink("t?protocol=canal-json"), noEnv, tables))
-	for name, want := range map[string]string{"logs": "another encoding", "t": "written as", registerName("{table}"): "the sink's own use"} {
+	for name, want := range map[string]string{"logs": "another encoding", "t": "written as", registerName(defaultPrefix, "{table}"): "the sink's own use"} {
 		sinktest.Stops(t, f.openTables("{table}?").list(newDefinition(6, name)), want)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,12 +26,6 @@ const (
 	metadataAge = 100 * time.Millisecond
 	// topicsPerRequest keeps each request about many topics within the writer's deadline.
 	topicsPerRequest = 100
-	// defaultRetention is Kafka's.
-	defaultRetention = 7 * 24 * time.Hour
-	// tombstoneRetention is for good. Kafka adds it to the time, so the largest number would overflow.
-	tombstoneRetention = 100 * 365 * 24 * time.Hour
-	// leastTombstoneRetention is Kafka's default.
-	leastTombstoneRetention = 24 * time.Hour
 )
 
 // description is what a producer must know of a topic.
@@ -107,7 +101,7 @@ func (w *writer) findTopics(client *kgo.Client, create bool, topics ...*descript
 	for some := range slices.Chunk(topics, topicsPerRequest) {
 		err := describe(w.ctx, client, some...)
 		if errors.Is(err, kerr.UnknownTopicOrPartition) && create {
-			if err := w.create(admin, namesOf(slices.DeleteFunc(slices.Clone(some), (*description).exists))); err != nil {
+			if err := w.createAll(admin, namesOf(slices.DeleteFunc(slices.Clone(some), (*description).exists))); err != nil {
 				return err
 			}
 			// Brokers learn of a new topic a moment later.
@@ -171,54 +165,13 @@ func describe(ctx context.Context, broker kmsg.Requestor, topics ...*description
 	return err
 }
 
-func (w *writer) create(admin *kadm.Client, names []string) error {
-	partitions := int32(w.partitions)
-	var settings map[string]*string
-	switch {
-	case w.part.Tables && names[0] == w.topic:
-		partitions, settings = 1, map[string]*string{"cleanup.policy": new("compact")}
-	case w.part.Tables || w.encoding.Debezium:
-		settings = w.compaction(admin, names[0])
-	}
-	all, err := admin.CreateTopics(w.ctx, partitions, int16(w.replicas), settings, names...)
-	for _, created := range all.Sorted() {
-		if created.Err != nil && !errors.Is(created.Err, kerr.TopicAlreadyExists) {
-			err := fmt.Errorf("creating %s: %w %s", created.Topic, created.Err, created.ErrMessage)
-			if errors.Is(err, kerr.InvalidTopicException) {
-				return refusedName{err, created.Topic}
-			}
-			return err
-		}
-	}
-	return err
-}
-
-// compaction returns the settings of a topic whose readers take no notices, so that a clear reaches only the keys
-// that the topic still has. Every record stays for as long as the brokers' retention would have kept it, and each key's last for good.
-// That includes a tombstone, or a reader who is further behind would miss the delete, and get no error.
-func (w *writer) compaction(admin *kadm.Client, topic string) map[string]*string {
-	// Whatever fails here fails again when the topic is created.
-	tried, _ := admin.ValidateCreateTopics(w.ctx, int32(w.partitions), int16(w.replicas), nil, topic)
-	millis := func(name string, fallback int64) int64 {
-		setting := tried[topic].Configs[name]
-		switch value, err := strconv.ParseInt(setting.MaybeValue(), 10, 64); {
-		case err != nil:
-			return fallback
-		case value < 0:
-			return math.MaxInt64
-		default:
-			return value
-		}
-	}
-	lag := min(millis("retention.ms", defaultRetention.Milliseconds()), millis("max.compaction.lag.ms", math.MaxInt64))
-	return map[string]*string{
-		"cleanup.policy": new("compact"), "min.compaction.lag.ms": new(fmt.Sprint(lag)), "delete.retention.ms": new(fmt.Sprint(tombstoneRetention.Milliseconds())),
-	}
-}
-
 func (w *writer) readLimits(admin *kadm.Client, names ...string) error {
 	described, err := admin.DescribeTopicConfigs(w.ctx, names...)
 	if _, denied := errors.AsType[*kadm.AuthError](err); denied {
+		w.unreadSettings.Do(func() {
+			slog.Warn("a Kafka sink may not describe its topics' settings, so it cannot tell whether retention would hide deletes "+
+				"from readers; allow its user DescribeConfigs", "subscription", w.part.Name, "topic", names[0])
+		})
 		return nil
 	}
 	for _, resource := range described {
@@ -245,10 +198,10 @@ func (w *writer) checkSettings(topic *description) error {
 	case isRegister && strings.Contains(topic.policy, "delete"):
 		return destination.Permanentf("retention would drop records from its register, topic %s; set cleanup.policy=compact there", topic.name)
 	case isRegister, w.eventsOnly, w.part.Tables && !w.tombstones:
-	case err == nil && millis < leastTombstoneRetention.Milliseconds() && strings.Contains(topic.policy, "compact"):
+	case err == nil && millis < leastDeleteRetention.Milliseconds() && strings.Contains(topic.policy, "compact"):
 		return destination.Permanentf("topic %s has delete.retention.ms=%d, so a reader who is further behind would miss deletes, and get no error; "+
 			"set it well over your readers' longest absence, and to at least %d, or add readers=events to the URI if no reader keeps a copy",
-			topic.name, millis, leastTombstoneRetention.Milliseconds())
+			topic.name, millis, leastDeleteRetention.Milliseconds())
 	}
 	return nil
 }

@@ -33,6 +33,6 @@ func secondName(name string) string {
 }
 
 // registerName has none of the path's text, so that no reader's pattern of topics takes it in.
-func registerName(path string) string {
-	return fmt.Sprintf("fairfeed-tables.%.8x", sha256.Sum256([]byte(path)))
+func registerName(prefix, path string) string {
+	return fmt.Sprintf("%stables.%.8x", prefix, sha256.Sum256([]byte(path)))
 }

@@ -1,220 +1,108 @@
 package kafka
 
 import (
-	"bytes"
-	"cmp"
-	"crypto/sha256"
-	"encoding/json"
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
-	"github.com/twmb/franz-go/pkg/kgo"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
-	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// Every inherited row is in the store as the sink last delivered it, or else is listed in the register. A stream that begins later,
-// or under narrower rules, would break that. So the rows that it will not see go are listed first, and are deleted with the rest.
+// The sink deletes only what it has written. The catalog sees to it that a new topic for copies gets every row, but an earlier
+// release let one begin with no scan. Such a table is marked in the register, and the sink stops before its rows must go or come again.
 
-// unseenBytes bounds the rows in one record, unless it has only one.
-const unseenBytes = 32 << 10
+const unseenIsGone = "give the sink new topics with `update --sink URI --snapshot` and build the copies from those, " +
+	"or add readers=events to the sink's URI if no reader keeps a copy of the rows"
 
-// unseen is what an id's entry says of those rows.
-type unseen struct {
-	Listed bool `json:"listed,omitempty"`
-	// Withheld says that the table has no key, and that its rules have changed since some were listed.
-	Withheld bool `json:"withheld,omitempty"`
-	// Unknown says that some could not be read.
-	Unknown bool `json:"unknown,omitempty"`
-}
-
-// unseenRows has changes of one id, with just the values that find their rows.
-type unseenRows struct {
-	Format int    `json:"format"`
-	Rows   []byte `json:"rows"`
-}
-
-func digestOf(rows []byte) string { return fmt.Sprintf("%.12x", sha256.Sum256(rows)) }
-
-// isUnreadable reports whether reading from the store would fail again. Such history is often just what a seek is meant to pass.
-func isUnreadable(err error) bool {
-	return slices.Contains([]codes.Code{codes.OutOfRange, codes.FailedPrecondition, codes.DataLoss}, status.Code(err)) || change.IsTooLarge(err)
-}
-
-// keepUnseen takes the ids with which a stream begins. It must finish before the first acknowledgement, which ends what the catalog knows.
-func (w *tableWriter) keepUnseen(ids []int64) error {
-	requests, err := w.findInherited(ids)
+// settleUnseen takes the tables with which a stream begins, and brings the marks and the catalog up to date with each other.
+func (w *tableWriter) settleUnseen() error {
+	scope, err := w.part.Scope()
 	if err != nil {
 		return err
 	}
-	for _, request := range requests {
-		request.StreamTs = w.definedTS
-		err := w.readDelivered(request, w.listUnseen)
-		if isUnreadable(err) {
-			err = nil
-			for id := range request.Since {
-				err = cmp.Or(err, w.noteUnseen(id, func(u *unseen) { u.Unknown = true }))
+	w.mayLackRows = scope.UnseenRemedy != ""
+	for id, entry := range w.register.tables {
+		noCopies := w.eventsOnly || w.register.topics[entry.Topic].EventsBy != 0
+		scanned := entry.SubscriptionID == w.part.ID && !w.mayLackRows && entry.Skipped == nil
+		if entry.mayBeUnseen() && (noCopies || scanned) {
+			entry.Unseen, entry.Skipped = new(false), nil
+			if err := w.putTable(id, entry); err != nil {
+				return err
 			}
-		}
-		if err != nil {
-			return err
 		}
 	}
 	return w.commit()
 }
 
-func (w *tableWriter) noteUnseen(id int64, note func(*unseen)) error {
-	entry := w.register.tables[id]
-	if note(&entry.Unseen); entry.Unseen == w.register.tables[id].Unseen {
+// noteAllSeen spares a sink the catalog's refusals, if it only had skipped changes.
+func (w *tableWriter) noteAllSeen() error {
+	if !w.mayLackRows || len(w.lost) > 0 {
 		return nil
 	}
-	return w.putTable(id, entry)
-}
-
-func (w *tableWriter) listUnseen(message *peerv1.ReadDeliveredResponse) (err error) {
-	w.setTime()
-	for _, id := range schema.PhysicalIDs(message.Table) {
-		err = cmp.Or(err, w.noteUnseen(id, func(u *unseen) { u.Withheld = u.Withheld || u.Listed && message.Narrowed }))
-	}
-	byID := map[int64][]byte{}
-	for c := range change.All(message.Rows) {
-		id, _, _ := row.SplitKey(c.Key)
-		if rows := byID[id]; len(rows) > 0 && len(rows)+len(c.Key)+len(c.Value) > min(unseenBytes, w.batchBytes/4) {
-			err, byID[id] = cmp.Or(err, w.putUnseen(id, rows)), nil
-		}
-		byID[id] = change.Append(byID[id], &c)
-	}
-	for id, rows := range byID {
-		err = cmp.Or(err, w.putUnseen(id, rows))
-	}
-	return err
-}
-
-func (w *tableWriter) putUnseen(id int64, rows []byte) error {
-	if err := w.noteUnseen(id, func(u *unseen) { u.Listed = true }); err != nil {
-		return err
-	}
-	put := func(rows []byte) error {
-		key := w.register.keyOf(rowsKind, id) + "/" + digestOf(rows)
-		if w.register.lists[key] { // An earlier try got this far.
+	for _, entry := range w.register.tables {
+		if entry.SubscriptionID == w.part.ID && entry.mayBeUnseen() {
 			return nil
 		}
-		record, err := w.newEntry(key, unseenRows{registerFormat, rows})
-		if err != nil {
-			return err
-		}
-		return w.addWhole(record)
 	}
-	if err := put(rows); !isTooLarge(err) {
-		return err
-	}
-	var bare []byte // Only a table with no key has such large ones, and the store's key is then the record's.
-	for c := range change.All(rows) {
-		bare = change.Append(bare, &change.Change{Key: c.Key, Op: c.Op})
-	}
-	return put(bare)
+	w.mayLackRows = false
+	return w.part.NoteAllSeen(w.ctx)
 }
 
-// deleteUnseen deletes the listed rows. It follows the reading of the store, which has given it their tables.
-func (d *deletion) deleteUnseen() (failure error) {
-	tables := map[int64]*formerTable{}
-	for id := range d.request.Since {
-		if d.register.tables[id].Unseen.Listed {
-			tables[id] = d.tables[id].forUnseen()
-		}
-	}
-	if len(tables) == 0 {
-		return nil
-	}
-	r, err := d.openReader(&d.description)
-	if err != nil {
-		return err
-	}
-	defer r.close()
-	err = r.read(0, new(int64), func(record *kgo.Record) {
-		id, ours := d.register.listedBy(record)
-		if t, goes := tables[id]; ours && goes && failure == nil {
-			d.lists, failure = append(d.lists, string(record.Key)), d.deleteListed(t, d.register.tables[id].Unseen.Withheld, record)
-		}
-	})
-	return cmp.Or(failure, err)
-}
+func (e tableEntry) mayBeUnseen() bool { return e.Unseen == nil || *e.Unseen }
 
-// listedBy returns the id whose unseen rows a record has, if it is such a one and this store's.
-func (r *register) listedBy(record *kgo.Record) (id int64, ours bool) {
-	rest, ours := strings.CutPrefix(string(record.Key), rowsKind+"/"+r.store+"/")
-	number, _, _ := strings.Cut(rest, "/")
-	id, _ = strconv.ParseInt(number, 10, 64)
-	return id, ours && record.Value != nil
-}
-
-func parseUnseen(record *kgo.Record) (rows []byte, intact bool) {
-	var list unseenRows
-	err := json.Unmarshal(record.Value, &list)
-	return list.Rows, err == nil && strings.HasSuffix(string(record.Key), digestOf(list.Rows))
-}
-
-// forUnseen returns t for rows that have only the values which find them, or nil if t is.
-func (t *formerTable) forUnseen() *formerTable {
-	if t == nil {
-		return nil
-	}
-	bare := &formerTable{table: describeTable(t.withOptionalColumns()), withheld: slices.Clone(t.withheld), staying: t.staying, narrowed: t.narrowed}
-	bare.topic = t.topic
-	for place, column := range t.Columns {
-		if t.keyColumns != nil && !slices.Contains(t.keyColumns, place) {
-			bare.withheld = append(bare.withheld, column.Id)
-		}
-	}
-	return bare
-}
-
-func (d *deletion) deleteListed(t *formerTable, withheld bool, record *kgo.Record) error {
-	rows, intact := parseUnseen(record)
-	if !intact {
-		return destination.Permanentf("its register, topic %s, has a damaged record at offset %d", d.topic, record.Offset)
-	}
-	if t == nil { // The store could not be read.
-		return nil
-	}
-	d.setTime()
-	for c := range change.All(rows) {
-		if withheld || t.narrowed {
-			c.Value = nil
-		}
-		if err := d.deleteUnlessMoved(t, c); err != nil {
-			return err
+// checkSeen comes before the rows of some ids are deleted or written anew.
+func (w *tableWriter) checkSeen(ids []int64) error {
+	for _, id := range ids {
+		entry, known := w.register.tables[id]
+		switch own := entry.SubscriptionID == w.part.ID; {
+		case !known || !entry.mayBeUnseen() || w.eventsOnly:
+		case own && entry.Skipped == nil:
+			return w.errUnseen(entry.tableName)
+		case own || entry.Unseen != nil: // The first releases kept no mark, and their subscription is no longer there to ask.
+			return errUnseen(entry.tableName, unseenIsGone)
 		}
 	}
 	return nil
 }
 
-// deleteUnlessMoved puts off a listed row whose key may since have come to a partition that stays, as a global index allows.
-func (d *deletion) deleteUnlessMoved(t *formerTable, listed change.Change) error {
-	if !t.wanders || len(t.staying) == 0 {
-		return d.deleteRow(t, listed, len(t.staying) > 0)
+// checkChangesSeen also keeps back the old rows of a table that a schema change brings, since nobody has said who the readers are.
+func (w *tableWriter) checkChangesSeen(s destination.Schema) error {
+	for _, c := range s.Changes {
+		ids := slices.Concat(c.EmptiedPartitions, schema.Scanned(c))
+		if c.Emptied {
+			ids = append(ids, schema.PhysicalIDs(c.Before)...)
+		}
+		if err := w.checkSeen(ids); err != nil {
+			return err
+		}
+		if c.Before == nil && c.Snapshot && w.mayLackRows {
+			return w.errUnseen(tableName{c.After.Database, c.After.Name})
+		}
 	}
-	c, values, err := d.decodeRow(t, listed)
-	if err != nil {
+	return nil
+}
+
+func (w *tableWriter) errUnseen(name tableName) error {
+	scope, err := w.part.Scope()
+	switch {
+	case err != nil:
+		return err
+	case scope.UnseenRemedy == "": // The scan has been asked for meanwhile.
+		return destination.ErrChanged
+	}
+	return errUnseen(name, scope.UnseenRemedy)
+}
+
+func errUnseen(name tableName, remedy string) error {
+	return destination.Permanentf("the rows of table %q.%q must be deleted or sent again, and its topic began with no snapshot, "+
+		"so readers may have some that the sink has never seen; %s", name.Database, name.Table, remedy)
+}
+
+// checkKeysSeen is checkSeen for a clear of raw keys, whose topic has no register.
+func (w *writer) checkKeysSeen() error {
+	scope, err := w.part.Scope()
+	if err != nil || scope.UnseenRemedy == "" {
 		return err
 	}
-	if t.encoder.CheckKey(values) != nil {
-		return d.deleteRow(t, listed, true)
-	}
-	key := t.strict.AppendKey(nil, c.Key, values)
-	if _, known := d.doubtful[string(key)]; !known {
-		d.doubtful[string(key)] = doubtfulRow{table: t, stored: change.Change{Key: bytes.Clone(listed.Key), Value: bytes.Clone(listed.Value)}}
-	}
-	if d.movableBytes += len(key) + len(listed.Key) + len(listed.Value); d.movableBytes < doubtfulBytes {
-		return nil
-	}
-	return d.deleteDoubtful()
+	return destination.Permanentf("keys must be deleted, and the topic began with no snapshot, "+
+		"so readers may have some that the sink has never seen; %s", scope.UnseenRemedy)
 }

@@ -52,6 +52,7 @@ type writer struct {
 	dial            dialFunc
 	connection      []kgo.Opt
 	client          *kgo.Client
+	fetcher         *fetcher
 	transactionalID string
 	records         *recordMaker
 	// protocol is the URI's, suited to what the topics hold. writtenAs is the value of that header. Both are for tables.
@@ -100,7 +101,7 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	}
 	w := &writer{kafka: k, topic: k.path, part: part, storeID: env.StoreID, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
 	if part.Tables {
-		w.topic = registerName(k.path)
+		w.topic = registerName(k.prefix, k.path)
 	}
 	w.connection = slices.Clip(append(connection, kgo.WithLogger(&w.retried)))
 	w.ctx, w.fail = context.WithCancelCause(ctx)
@@ -135,6 +136,9 @@ func (w *writer) start() error {
 		return fmt.Errorf("%w: the broker hung up, as it does when TLS or SASL is missing or wrong", err)
 	}
 	if err != nil {
+		return err
+	}
+	if w.fetcher, err = w.newFetcher(); err != nil {
 		return err
 	}
 	w.deadline.Reset(w.timeout)
@@ -392,7 +396,9 @@ func (w *writer) endTransaction() error {
 // Close tries to abort an open transaction, which holds up its partitions' readers
 // until the part's next producer starts, or else until it times out.
 func (w *writer) Close() {
-	w.fail(nil)
+	if w.fail(nil); w.fetcher != nil && w.fetcher.client != nil {
+		w.fetcher.client.Close()
+	}
 	if w.client == nil {
 		return
 	}

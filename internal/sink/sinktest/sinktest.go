@@ -14,7 +14,6 @@ import (
 	"sync"
 	"testing"
 
-	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -37,12 +36,10 @@ func Part(session uint64) destination.Part {
 			},
 			TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
 			Owed:           func(context.Context) (keys.Set, error) { return nil, nil },
-			ReadDelivered: func(context.Context, *peerv1.ReadDeliveredRequest, func(*peerv1.ReadDeliveredResponse) error) error {
-				return nil
-			},
-			Rescan: func(context.Context, keys.Set) error { return nil },
-			Knows:  func(context.Context, string, uint64) (bool, error) { return false, nil },
-			Vouch:  func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
+			NoteAllSeen:    func(context.Context) error { return nil },
+			Rescan:         func(context.Context, keys.Set) error { return nil },
+			Knows:          func(context.Context, string, uint64) (bool, error) { return false, nil },
+			Vouch:          func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
 		},
 		Numbers: destination.Numbers{Reserve: func(context.Context, uint64) (func(context.Context, uint64), error) {
 			return func(context.Context, uint64) {}, nil

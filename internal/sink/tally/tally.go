@@ -2,13 +2,10 @@
 package tally
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"hash/maphash"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 )
@@ -133,11 +130,6 @@ func (t *Tally[S]) Each(visit func(map[string]S) error) error {
 		}
 		from = group.to + 1
 	}
-}
-
-// InOrder returns a group's keys. Within a process, all keys then come in the same order however Each has grouped them.
-func InOrder[S any](group map[string]S) []string {
-	return slices.SortedFunc(maps.Keys(group), func(a, b string) int { return cmp.Compare(hashOf(a), hashOf(b)) })
 }
 
 func (t *Tally[S]) inBuckets() (keys [buckets][]string) {

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -15,7 +16,7 @@ func (nothing) Size() int                 { return 0 }
 func (nothing) Append(data []byte) []byte { return data }
 func (nothing) Read(*Reader) nothing      { return nothing{} }
 
-func TestKeysComeInOneOrderInAnyMemory(t *testing.T) {
+func TestEachKeyComesOnceInAnyMemory(t *testing.T) {
 	const count = 1000
 	order := func(maxBytes int, disk *scratch.Disk) (keys []string) {
 		for wanted, more := All, true; more; {
@@ -23,18 +24,19 @@ func TestKeysComeInOneOrderInAnyMemory(t *testing.T) {
 			for i := range count {
 				tally.Add(fmt.Sprint(i), nothing{})
 			}
-			if err := tally.Each(func(group map[string]nothing) error { keys = append(keys, InOrder(group)...); return nil }); err != nil {
+			if err := tally.Each(func(group map[string]nothing) error { keys = slices.AppendSeq(keys, maps.Keys(group)); return nil }); err != nil {
 				t.Fatal(err)
 			}
 			tally.Close()
 			wanted, more = tally.Rest()
 		}
+		slices.Sort(keys)
 		return keys
 	}
 	want := order(1<<20, nil)
 	for _, disk := range []*scratch.Disk{nil, scratch.Open(t.TempDir(), 1<<30)} {
 		if got := order(10<<10, disk); len(got) != count || !slices.Equal(got, want) {
-			t.Errorf("in little memory, %d keys come in another order", len(got))
+			t.Errorf("in little memory, %d keys come, or other ones", len(got))
 		}
 	}
 }

@@ -81,15 +81,17 @@ func (c Commit) findRows(effect *fairfeedv1.TableChange) {
 	}
 }
 
+// Imports reports whether c ends an import into a table.
+func (c Commit) Imports(table *fairfeedv1.Table) bool {
+	return len(c.imported) > 0 && slices.ContainsFunc(PhysicalIDs(table), func(id int64) bool { return c.imported[rowsPrefix(id)] })
+}
+
 // findImports has the rows of a table, or of some partitions, replaced once their import has ended.
 func (c Commit) findImports(effect *fairfeedv1.TableChange) {
-	if len(c.imported) == 0 {
+	if !c.Imports(effect.After) {
 		return
 	}
 	kept := func(id int64) bool { return !c.imported[rowsPrefix(id)] }
-	if len(slices.DeleteFunc(PhysicalIDs(effect.After), kept)) == 0 {
-		return
-	}
 	if effect.Snapshot = true; effect.Emptied || effect.Before == nil {
 		return
 	}

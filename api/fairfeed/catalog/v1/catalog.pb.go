@@ -927,8 +927,9 @@ type Head struct {
 	// Seals positions. It is set for tables, unless an earlier release created the subscription and no stream has needed one.
 	PositionKey []byte `protobuf:"bytes,129,opt,name=position_key,json=positionKey,proto3" json:"position_key,omitempty"`
 	Stop        *Stop  `protobuf:"bytes,121,opt,name=stop,proto3" json:"stop,omitempty"`
-	// Set if this generation's sink finds tables' rows by their names and keys, or must name each key of a clear.
-	Departure *Departure `protobuf:"bytes,140,opt,name=departure,proto3" json:"departure,omitempty"`
+	// Only format 3 wrote this. It counts while unseen_rows is unspecified.
+	Departure  *Departure    `protobuf:"bytes,140,opt,name=departure,proto3" json:"departure,omitempty"`
+	UnseenRows v1.UnseenRows `protobuf:"varint,141,opt,name=unseen_rows,json=unseenRows,proto3,enum=fairfeed.v1.UnseenRows" json:"unseen_rows,omitempty"`
 	// When its snapshots last went to the back of the line, or 0. Since then, seeks have thrown away so many shards of unfinished ones.
 	RequeuedTs    uint64 `protobuf:"varint,170,opt,name=requeued_ts,json=requeuedTs,proto3" json:"requeued_ts,omitempty"`
 	WastedShards  uint64 `protobuf:"varint,171,opt,name=wasted_shards,json=wastedShards,proto3" json:"wasted_shards,omitempty"`
@@ -1351,6 +1352,13 @@ func (x *Head) GetDeparture() *Departure {
 	return nil
 }
 
+func (x *Head) GetUnseenRows() v1.UnseenRows {
+	if x != nil {
+		return x.UnseenRows
+	}
+	return v1.UnseenRows(0)
+}
+
 func (x *Head) GetRequeuedTs() uint64 {
 	if x != nil {
 		return x.RequeuedTs
@@ -1365,20 +1373,12 @@ func (x *Head) GetWastedShards() uint64 {
 	return 0
 }
 
-// Where a seek or an import has left a sink's copy. It is void once the first part, or for keys every part, has acknowledged anything.
+// Where a seek has left a Kafka sink's readers. It is void once the sink has acknowledged anything.
 type Departure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ts    uint64                 `protobuf:"varint,1,opt,name=ts,proto3" json:"ts,omitempty"`
-	// Whether the history at ts is held.
-	Held bool `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
-	// The rules of then, if later ones had not been acknowledged.
-	Tables  []string `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
-	Columns []string `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
-	Where   []string `protobuf:"bytes,5,rep,name=where,proto3" json:"where,omitempty"`
 	// Whether readers may have had rows at ts that were never sent to this destination.
-	Skipped bool `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
-	// The destination that had got that far, if the sink has moved since.
-	FormerPlace   string `protobuf:"bytes,7,opt,name=former_place,json=formerPlace,proto3" json:"former_place,omitempty"`
+	Skipped       bool `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1420,46 +1420,11 @@ func (x *Departure) GetTs() uint64 {
 	return 0
 }
 
-func (x *Departure) GetHeld() bool {
-	if x != nil {
-		return x.Held
-	}
-	return false
-}
-
-func (x *Departure) GetTables() []string {
-	if x != nil {
-		return x.Tables
-	}
-	return nil
-}
-
-func (x *Departure) GetColumns() []string {
-	if x != nil {
-		return x.Columns
-	}
-	return nil
-}
-
-func (x *Departure) GetWhere() []string {
-	if x != nil {
-		return x.Where
-	}
-	return nil
-}
-
 func (x *Departure) GetSkipped() bool {
 	if x != nil {
 		return x.Skipped
 	}
 	return false
-}
-
-func (x *Departure) GetFormerPlace() string {
-	if x != nil {
-		return x.FormerPlace
-	}
-	return ""
 }
 
 // Why a subscription's columns or where let a part's stream go no further than ts.
@@ -1851,9 +1816,7 @@ type Tombstone struct {
 	// The highest number that a file sink had given a marker at sink_place, by part number.
 	MarkerNumbers []uint64 `protobuf:"varint,12,rep,packed,name=marker_numbers,json=markerNumbers,proto3" json:"marker_numbers,omitempty"`
 	// As in a Fence, with the sessions that the delete ended.
-	Ended []*v11.EndedSessions `protobuf:"bytes,41,rep,name=ended,proto3" json:"ended,omitempty"`
-	// Where it left its sink's copy, and with which rules, unless they are too many to list.
-	Departure     *Departure `protobuf:"bytes,140,opt,name=departure,proto3" json:"departure,omitempty"`
+	Ended         []*v11.EndedSessions `protobuf:"bytes,41,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1926,13 +1889,6 @@ func (x *Tombstone) GetMarkerNumbers() []uint64 {
 func (x *Tombstone) GetEnded() []*v11.EndedSessions {
 	if x != nil {
 		return x.Ended
-	}
-	return nil
-}
-
-func (x *Tombstone) GetDeparture() *Departure {
-	if x != nil {
-		return x.Departure
 	}
 	return nil
 }
@@ -2277,7 +2233,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xaa\x12\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xe5\x12\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2344,22 +2300,19 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\alineage\x18x \x01(\fR\alineage\x12\"\n" +
 	"\fposition_key\x18\x81\x01 \x01(\fR\vpositionKey\x12-\n" +
 	"\x04stop\x18y \x01(\v2\x19.fairfeed.catalog.v1.StopR\x04stop\x12=\n" +
-	"\tdeparture\x18\x8c\x01 \x01(\v2\x1e.fairfeed.catalog.v1.DepartureR\tdeparture\x12 \n" +
+	"\tdeparture\x18\x8c\x01 \x01(\v2\x1e.fairfeed.catalog.v1.DepartureR\tdeparture\x129\n" +
+	"\vunseen_rows\x18\x8d\x01 \x01(\x0e2\x17.fairfeed.v1.UnseenRowsR\n" +
+	"unseenRows\x12 \n" +
 	"\vrequeued_ts\x18\xaa\x01 \x01(\x04R\n" +
 	"requeuedTs\x12$\n" +
 	"\rwasted_shards\x18\xab\x01 \x01(\x04R\fwastedShards\x1a>\n" +
 	"\x10RenewedFromEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
-	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"\xb4\x01\n" +
+	"\r_skipped_rowsJ\x04\b\x17\x10\x18J\x04\b\x18\x10\x19J\x04\b \x10$J\x04\b%\x10&J\x04\bP\x10SJ\x04\bZ\x10[J\x04\b_\x10`\"A\n" +
 	"\tDeparture\x12\x0e\n" +
-	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x12\n" +
-	"\x04held\x18\x02 \x01(\bR\x04held\x12\x16\n" +
-	"\x06tables\x18\x03 \x03(\tR\x06tables\x12\x18\n" +
-	"\acolumns\x18\x04 \x03(\tR\acolumns\x12\x14\n" +
-	"\x05where\x18\x05 \x03(\tR\x05where\x12\x18\n" +
-	"\askipped\x18\x06 \x01(\bR\askipped\x12!\n" +
-	"\fformer_place\x18\a \x01(\tR\vformerPlace\"_\n" +
+	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x18\n" +
+	"\askipped\x18\x06 \x01(\bR\askippedJ\x04\b\x02\x10\x06J\x04\b\a\x10\b\"_\n" +
 	"\x04Stop\x12\x1b\n" +
 	"\taccept_ts\x18\x01 \x01(\x04R\bacceptTs\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x0e\n" +
@@ -2404,7 +2357,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\aedition\x18\a \x01(\x04R\aedition\x12\x18\n" +
 	"\asession\x18\b \x01(\x04R\asession\x12\"\n" +
 	"\rscan_began_ts\x18\t \x01(\x04R\vscanBeganTs\x122\n" +
-	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xed\x02\n" +
+	"\areceipt\x182 \x01(\v2\x18.fairfeed.v1.SinkReceiptR\areceipt\"\xb6\x02\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\tdelivered\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tdelivered\x123\n" +
@@ -2412,8 +2365,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"sink_place\x18\a \x01(\tR\tsinkPlace\x12%\n" +
 	"\x0emarker_numbers\x18\f \x03(\x04R\rmarkerNumbers\x127\n" +
-	"\x05ended\x18) \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12=\n" +
-	"\tdeparture\x18\x8c\x01 \x01(\v2\x1e.fairfeed.catalog.v1.DepartureR\tdepartureJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\b\x10\fJ\x04\b\x14\x10\x17J\x04\b\x1e\x10\x1fJ\x04\b(\x10)\"\xb9\x01\n" +
+	"\x05ended\x18) \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05endedJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\b\x10\fJ\x04\b\x14\x10\x17J\x04\b\x1e\x10\x1fJ\x04\b(\x10)J\x06\b\x8c\x01\x10\x8d\x01\"\xb9\x01\n" +
 	"\x04Hold\x12\x17\n" +
 	"\aterm_ts\x18\x01 \x01(\x04R\x06termTs\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1b\n" +
@@ -2467,8 +2419,9 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*v1.SinkIdentity)(nil),           // 28: fairfeed.v1.SinkIdentity
 	(*v1.PassedKey)(nil),              // 29: fairfeed.v1.PassedKey
 	(*v1.SinkReceipts)(nil),           // 30: fairfeed.v1.SinkReceipts
-	(*v1.Edit)(nil),                   // 31: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),            // 32: fairfeed.v1.SinkReceipt
+	(v1.UnseenRows)(0),                // 31: fairfeed.v1.UnseenRows
+	(*v1.Edit)(nil),                   // 32: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),            // 33: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	24, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
@@ -2494,21 +2447,21 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	28, // 20: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
 	11, // 21: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
 	10, // 22: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
-	24, // 23: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	13, // 24: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	20, // 25: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	31, // 26: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	24, // 27: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	24, // 28: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	22, // 29: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	21, // 30: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	23, // 31: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	24, // 32: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	32, // 33: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	24, // 34: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	24, // 35: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	27, // 36: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	10, // 37: fairfeed.catalog.v1.Tombstone.departure:type_name -> fairfeed.catalog.v1.Departure
+	31, // 23: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	24, // 24: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	13, // 25: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	20, // 26: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	32, // 27: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	24, // 28: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	24, // 29: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	22, // 30: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	21, // 31: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	23, // 32: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	24, // 33: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	33, // 34: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	24, // 35: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	24, // 36: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	27, // 37: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
 	1,  // 38: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
 	24, // 39: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
 	40, // [40:40] is the sub-list for method output_type

@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The owner of a sink's first part, or for keys of any.
+// The owner of a sink's first part.
 type Leader struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Subscription   string                 `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -181,175 +181,6 @@ func (x *FindOwedResponse) GetOwed() []*v1.KeyRange {
 	return nil
 }
 
-type ReadDeliveredRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Leader *Leader                `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	// The physical ids, each with the time at which the sink took it up. None is read as of before that.
-	Since map[int64]uint64 `protobuf:"bytes,2,rep,name=since,proto3" json:"since,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The subscription that last wrote them. If it is another, they are read as that one left them, or else as of since.
-	Writer   string `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
-	WriterId uint64 `protobuf:"varint,4,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
-	// If set, asks only for the rows that a stream from this time on will never delete, since it skips their changes or leaves them out.
-	// Each has just the values that find it.
-	StreamTs uint64 `protobuf:"varint,5,opt,name=stream_ts,json=streamTs,proto3" json:"stream_ts,omitempty"`
-	// Asks for every table, in place of since, and for no rows.
-	NoRows bool `protobuf:"varint,6,opt,name=no_rows,json=noRows,proto3" json:"no_rows,omitempty"`
-	// For a subscription to keys, in place of all that. They come with no values.
-	Keys          []*v1.KeyRange `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadDeliveredRequest) Reset() {
-	*x = ReadDeliveredRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadDeliveredRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadDeliveredRequest) ProtoMessage() {}
-
-func (x *ReadDeliveredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadDeliveredRequest.ProtoReflect.Descriptor instead.
-func (*ReadDeliveredRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ReadDeliveredRequest) GetLeader() *Leader {
-	if x != nil {
-		return x.Leader
-	}
-	return nil
-}
-
-func (x *ReadDeliveredRequest) GetSince() map[int64]uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return nil
-}
-
-func (x *ReadDeliveredRequest) GetWriter() string {
-	if x != nil {
-		return x.Writer
-	}
-	return ""
-}
-
-func (x *ReadDeliveredRequest) GetWriterId() uint64 {
-	if x != nil {
-		return x.WriterId
-	}
-	return 0
-}
-
-func (x *ReadDeliveredRequest) GetStreamTs() uint64 {
-	if x != nil {
-		return x.StreamTs
-	}
-	return 0
-}
-
-func (x *ReadDeliveredRequest) GetNoRows() bool {
-	if x != nil {
-		return x.NoRows
-	}
-	return false
-}
-
-func (x *ReadDeliveredRequest) GetKeys() []*v1.KeyRange {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-// It has a table, or else rows of the tables before it.
-type ReadDeliveredResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Table *v1.Table              `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	// The ids of its columns whose values later rules keep from the destination.
-	Withheld []int64 `protobuf:"varint,2,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
-	Rows     []byte  `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	// The table has no key, and later rules may withhold any of its rows. With no_rows, it may have a key.
-	Narrowed      bool `protobuf:"varint,4,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadDeliveredResponse) Reset() {
-	*x = ReadDeliveredResponse{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadDeliveredResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadDeliveredResponse) ProtoMessage() {}
-
-func (x *ReadDeliveredResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadDeliveredResponse.ProtoReflect.Descriptor instead.
-func (*ReadDeliveredResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ReadDeliveredResponse) GetTable() *v1.Table {
-	if x != nil {
-		return x.Table
-	}
-	return nil
-}
-
-func (x *ReadDeliveredResponse) GetWithheld() []int64 {
-	if x != nil {
-		return x.Withheld
-	}
-	return nil
-}
-
-func (x *ReadDeliveredResponse) GetRows() []byte {
-	if x != nil {
-		return x.Rows
-	}
-	return nil
-}
-
-func (x *ReadDeliveredResponse) GetNarrowed() bool {
-	if x != nil {
-		return x.Narrowed
-	}
-	return false
-}
-
 type CompareCopyRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Subscription string                 `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -365,7 +196,7 @@ type CompareCopyRequest struct {
 
 func (x *CompareCopyRequest) Reset() {
 	*x = CompareCopyRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +208,7 @@ func (x *CompareCopyRequest) String() string {
 func (*CompareCopyRequest) ProtoMessage() {}
 
 func (x *CompareCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +221,7 @@ func (x *CompareCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareCopyRequest.ProtoReflect.Descriptor instead.
 func (*CompareCopyRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CompareCopyRequest) GetSubscription() string {
@@ -430,7 +261,7 @@ type CheckClearRequest struct {
 
 func (x *CheckClearRequest) Reset() {
 	*x = CheckClearRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +273,7 @@ func (x *CheckClearRequest) String() string {
 func (*CheckClearRequest) ProtoMessage() {}
 
 func (x *CheckClearRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +286,7 @@ func (x *CheckClearRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckClearRequest.ProtoReflect.Descriptor instead.
 func (*CheckClearRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckClearRequest) GetUri() string {
@@ -475,7 +306,7 @@ type CheckClearResponse struct {
 
 func (x *CheckClearResponse) Reset() {
 	*x = CheckClearResponse{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[7]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +318,7 @@ func (x *CheckClearResponse) String() string {
 func (*CheckClearResponse) ProtoMessage() {}
 
 func (x *CheckClearResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[7]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +331,7 @@ func (x *CheckClearResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckClearResponse.ProtoReflect.Descriptor instead.
 func (*CheckClearResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckClearResponse) GetProblem() string {
@@ -525,7 +356,7 @@ type CheckSinkRequest struct {
 
 func (x *CheckSinkRequest) Reset() {
 	*x = CheckSinkRequest{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[8]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +368,7 @@ func (x *CheckSinkRequest) String() string {
 func (*CheckSinkRequest) ProtoMessage() {}
 
 func (x *CheckSinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[8]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +381,7 @@ func (x *CheckSinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSinkRequest.ProtoReflect.Descriptor instead.
 func (*CheckSinkRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckSinkRequest) GetUri() string {
@@ -609,7 +440,7 @@ type CheckSinkResponse struct {
 
 func (x *CheckSinkResponse) Reset() {
 	*x = CheckSinkResponse{}
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[9]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +452,7 @@ func (x *CheckSinkResponse) String() string {
 func (*CheckSinkResponse) ProtoMessage() {}
 
 func (x *CheckSinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[9]
+	mi := &file_fairfeed_peer_v1_sinks_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +465,7 @@ func (x *CheckSinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSinkResponse.ProtoReflect.Descriptor instead.
 func (*CheckSinkResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_peer_v1_sinks_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckSinkResponse) GetProblem() string {
@@ -699,24 +530,7 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x0fFindOwedRequest\x120\n" +
 	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\"=\n" +
 	"\x10FindOwedResponse\x12)\n" +
-	"\x04owed\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\"\xe1\x02\n" +
-	"\x14ReadDeliveredRequest\x120\n" +
-	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\x12G\n" +
-	"\x05since\x18\x02 \x03(\v21.fairfeed.peer.v1.ReadDeliveredRequest.SinceEntryR\x05since\x12\x16\n" +
-	"\x06writer\x18\x03 \x01(\tR\x06writer\x12\x1b\n" +
-	"\twriter_id\x18\x04 \x01(\x04R\bwriterId\x12\x1b\n" +
-	"\tstream_ts\x18\x05 \x01(\x04R\bstreamTs\x12\x17\n" +
-	"\ano_rows\x18\x06 \x01(\bR\x06noRows\x12)\n" +
-	"\x04keys\x18\a \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04keys\x1a8\n" +
-	"\n" +
-	"SinceEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8d\x01\n" +
-	"\x15ReadDeliveredResponse\x12(\n" +
-	"\x05table\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x05table\x12\x1a\n" +
-	"\bwithheld\x18\x02 \x03(\x03R\bwithheld\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\x12\x1a\n" +
-	"\bnarrowed\x18\x04 \x01(\bR\bnarrowed\"\x97\x01\n" +
+	"\x04owed\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\"\x97\x01\n" +
 	"\x12CompareCopyRequest\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\tR\fsubscription\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -745,11 +559,10 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\tCheckSink\x12\".fairfeed.peer.v1.CheckSinkRequest\x1a#.fairfeed.peer.v1.CheckSinkResponse\x12W\n" +
 	"\n" +
 	"CheckClear\x12#.fairfeed.peer.v1.CheckClearRequest\x1a$.fairfeed.peer.v1.CheckClearResponse\x12P\n" +
-	"\vCompareCopy\x12$.fairfeed.peer.v1.CompareCopyRequest\x1a\x19.fairfeed.v1.Verification0\x012\xc3\x01\n" +
+	"\vCompareCopy\x12$.fairfeed.peer.v1.CompareCopyRequest\x1a\x19.fairfeed.v1.Verification0\x012_\n" +
 	"\n" +
 	"SinkTables\x12Q\n" +
-	"\bFindOwed\x12!.fairfeed.peer.v1.FindOwedRequest\x1a\".fairfeed.peer.v1.FindOwedResponse\x12b\n" +
-	"\rReadDelivered\x12&.fairfeed.peer.v1.ReadDeliveredRequest\x1a'.fairfeed.peer.v1.ReadDeliveredResponse0\x01B:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
+	"\bFindOwed\x12!.fairfeed.peer.v1.FindOwedRequest\x1a\".fairfeed.peer.v1.FindOwedResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
 
 var (
 	file_fairfeed_peer_v1_sinks_proto_rawDescOnce sync.Once
@@ -763,45 +576,35 @@ func file_fairfeed_peer_v1_sinks_proto_rawDescGZIP() []byte {
 	return file_fairfeed_peer_v1_sinks_proto_rawDescData
 }
 
-var file_fairfeed_peer_v1_sinks_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fairfeed_peer_v1_sinks_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fairfeed_peer_v1_sinks_proto_goTypes = []any{
-	(*Leader)(nil),                // 0: fairfeed.peer.v1.Leader
-	(*FindOwedRequest)(nil),       // 1: fairfeed.peer.v1.FindOwedRequest
-	(*FindOwedResponse)(nil),      // 2: fairfeed.peer.v1.FindOwedResponse
-	(*ReadDeliveredRequest)(nil),  // 3: fairfeed.peer.v1.ReadDeliveredRequest
-	(*ReadDeliveredResponse)(nil), // 4: fairfeed.peer.v1.ReadDeliveredResponse
-	(*CompareCopyRequest)(nil),    // 5: fairfeed.peer.v1.CompareCopyRequest
-	(*CheckClearRequest)(nil),     // 6: fairfeed.peer.v1.CheckClearRequest
-	(*CheckClearResponse)(nil),    // 7: fairfeed.peer.v1.CheckClearResponse
-	(*CheckSinkRequest)(nil),      // 8: fairfeed.peer.v1.CheckSinkRequest
-	(*CheckSinkResponse)(nil),     // 9: fairfeed.peer.v1.CheckSinkResponse
-	nil,                           // 10: fairfeed.peer.v1.ReadDeliveredRequest.SinceEntry
-	(*v1.KeyRange)(nil),           // 11: fairfeed.v1.KeyRange
-	(*v1.Table)(nil),              // 12: fairfeed.v1.Table
-	(*v1.Verification)(nil),       // 13: fairfeed.v1.Verification
+	(*Leader)(nil),             // 0: fairfeed.peer.v1.Leader
+	(*FindOwedRequest)(nil),    // 1: fairfeed.peer.v1.FindOwedRequest
+	(*FindOwedResponse)(nil),   // 2: fairfeed.peer.v1.FindOwedResponse
+	(*CompareCopyRequest)(nil), // 3: fairfeed.peer.v1.CompareCopyRequest
+	(*CheckClearRequest)(nil),  // 4: fairfeed.peer.v1.CheckClearRequest
+	(*CheckClearResponse)(nil), // 5: fairfeed.peer.v1.CheckClearResponse
+	(*CheckSinkRequest)(nil),   // 6: fairfeed.peer.v1.CheckSinkRequest
+	(*CheckSinkResponse)(nil),  // 7: fairfeed.peer.v1.CheckSinkResponse
+	(*v1.KeyRange)(nil),        // 8: fairfeed.v1.KeyRange
+	(*v1.Verification)(nil),    // 9: fairfeed.v1.Verification
 }
 var file_fairfeed_peer_v1_sinks_proto_depIdxs = []int32{
-	0,  // 0: fairfeed.peer.v1.FindOwedRequest.leader:type_name -> fairfeed.peer.v1.Leader
-	11, // 1: fairfeed.peer.v1.FindOwedResponse.owed:type_name -> fairfeed.v1.KeyRange
-	0,  // 2: fairfeed.peer.v1.ReadDeliveredRequest.leader:type_name -> fairfeed.peer.v1.Leader
-	10, // 3: fairfeed.peer.v1.ReadDeliveredRequest.since:type_name -> fairfeed.peer.v1.ReadDeliveredRequest.SinceEntry
-	11, // 4: fairfeed.peer.v1.ReadDeliveredRequest.keys:type_name -> fairfeed.v1.KeyRange
-	12, // 5: fairfeed.peer.v1.ReadDeliveredResponse.table:type_name -> fairfeed.v1.Table
-	8,  // 6: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
-	6,  // 7: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
-	5,  // 8: fairfeed.peer.v1.Sinks.CompareCopy:input_type -> fairfeed.peer.v1.CompareCopyRequest
-	1,  // 9: fairfeed.peer.v1.SinkTables.FindOwed:input_type -> fairfeed.peer.v1.FindOwedRequest
-	3,  // 10: fairfeed.peer.v1.SinkTables.ReadDelivered:input_type -> fairfeed.peer.v1.ReadDeliveredRequest
-	9,  // 11: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
-	7,  // 12: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
-	13, // 13: fairfeed.peer.v1.Sinks.CompareCopy:output_type -> fairfeed.v1.Verification
-	2,  // 14: fairfeed.peer.v1.SinkTables.FindOwed:output_type -> fairfeed.peer.v1.FindOwedResponse
-	4,  // 15: fairfeed.peer.v1.SinkTables.ReadDelivered:output_type -> fairfeed.peer.v1.ReadDeliveredResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	0, // 0: fairfeed.peer.v1.FindOwedRequest.leader:type_name -> fairfeed.peer.v1.Leader
+	8, // 1: fairfeed.peer.v1.FindOwedResponse.owed:type_name -> fairfeed.v1.KeyRange
+	6, // 2: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
+	4, // 3: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
+	3, // 4: fairfeed.peer.v1.Sinks.CompareCopy:input_type -> fairfeed.peer.v1.CompareCopyRequest
+	1, // 5: fairfeed.peer.v1.SinkTables.FindOwed:input_type -> fairfeed.peer.v1.FindOwedRequest
+	7, // 6: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
+	5, // 7: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
+	9, // 8: fairfeed.peer.v1.Sinks.CompareCopy:output_type -> fairfeed.v1.Verification
+	2, // 9: fairfeed.peer.v1.SinkTables.FindOwed:output_type -> fairfeed.peer.v1.FindOwedResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_sinks_proto_init() }
@@ -815,7 +618,7 @@ func file_fairfeed_peer_v1_sinks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_sinks_proto_rawDesc), len(file_fairfeed_peer_v1_sinks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

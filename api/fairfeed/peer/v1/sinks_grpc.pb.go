@@ -210,8 +210,7 @@ var Sinks_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	SinkTables_FindOwed_FullMethodName      = "/fairfeed.peer.v1.SinkTables/FindOwed"
-	SinkTables_ReadDelivered_FullMethodName = "/fairfeed.peer.v1.SinkTables/ReadDelivered"
+	SinkTables_FindOwed_FullMethodName = "/fairfeed.peer.v1.SinkTables/FindOwed"
 )
 
 // SinkTablesClient is the client API for SinkTables service.
@@ -222,9 +221,6 @@ const (
 type SinkTablesClient interface {
 	// Finds the keys whose rows are all still to come.
 	FindOwed(ctx context.Context, in *FindOwedRequest, opts ...grpc.CallOption) (*FindOwedResponse, error)
-	// Reads some tables from the store as a sink has last acknowledged them: as of that time, and under the rules of then.
-	// It fails with OUT_OF_RANGE if that history is gone.
-	ReadDelivered(ctx context.Context, in *ReadDeliveredRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadDeliveredResponse], error)
 }
 
 type sinkTablesClient struct {
@@ -245,25 +241,6 @@ func (c *sinkTablesClient) FindOwed(ctx context.Context, in *FindOwedRequest, op
 	return out, nil
 }
 
-func (c *sinkTablesClient) ReadDelivered(ctx context.Context, in *ReadDeliveredRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadDeliveredResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &SinkTables_ServiceDesc.Streams[0], SinkTables_ReadDelivered_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ReadDeliveredRequest, ReadDeliveredResponse]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type SinkTables_ReadDeliveredClient = grpc.ServerStreamingClient[ReadDeliveredResponse]
-
 // SinkTablesServer is the server API for SinkTables service.
 // All implementations must embed UnimplementedSinkTablesServer
 // for forward compatibility.
@@ -272,9 +249,6 @@ type SinkTables_ReadDeliveredClient = grpc.ServerStreamingClient[ReadDeliveredRe
 type SinkTablesServer interface {
 	// Finds the keys whose rows are all still to come.
 	FindOwed(context.Context, *FindOwedRequest) (*FindOwedResponse, error)
-	// Reads some tables from the store as a sink has last acknowledged them: as of that time, and under the rules of then.
-	// It fails with OUT_OF_RANGE if that history is gone.
-	ReadDelivered(*ReadDeliveredRequest, grpc.ServerStreamingServer[ReadDeliveredResponse]) error
 	mustEmbedUnimplementedSinkTablesServer()
 }
 
@@ -287,9 +261,6 @@ type UnimplementedSinkTablesServer struct{}
 
 func (UnimplementedSinkTablesServer) FindOwed(context.Context, *FindOwedRequest) (*FindOwedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindOwed not implemented")
-}
-func (UnimplementedSinkTablesServer) ReadDelivered(*ReadDeliveredRequest, grpc.ServerStreamingServer[ReadDeliveredResponse]) error {
-	return status.Error(codes.Unimplemented, "method ReadDelivered not implemented")
 }
 func (UnimplementedSinkTablesServer) mustEmbedUnimplementedSinkTablesServer() {}
 func (UnimplementedSinkTablesServer) testEmbeddedByValue()                    {}
@@ -330,17 +301,6 @@ func _SinkTables_FindOwed_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
-func _SinkTables_ReadDelivered_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ReadDeliveredRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(SinkTablesServer).ReadDelivered(m, &grpc.GenericServerStream[ReadDeliveredRequest, ReadDeliveredResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type SinkTables_ReadDeliveredServer = grpc.ServerStreamingServer[ReadDeliveredResponse]
-
 // SinkTables_ServiceDesc is the grpc.ServiceDesc for SinkTables service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -353,12 +313,6 @@ var SinkTables_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _SinkTables_FindOwed_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "ReadDelivered",
-			Handler:       _SinkTables_ReadDelivered_Handler,
-			ServerStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "fairfeed/peer/v1/sinks.proto",
 }
