@@ -54,7 +54,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
-- [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
 
 ### PostgreSQL, files and their readers
 
@@ -557,6 +556,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After a table's key is replaced, each partition has every row](replaced-key-repeats-rows-in-partitions.md)
 - [Old rows came as new ones to readers who keep no copy](old-rows-announced-as-new.md)
 - [Managed brokers refused topics that keep tombstones for 100 years](tombstone-retention-is-refused.md)
+- [A Kafka clear reads the whole topic again in each new process](clear-starts-over-in-a-new-process.md)
 - [An inherited row whose change of key was skipped outlived its table](stranded-inherited-row-stays.md)
 - [A skipped change of key left the former key in copies for good](skipped-change-of-key-leaves-former-key.md)
 - [A sink that was given the mode `long` wrapped its keys once it was moved](moved-long-sink-wraps-keys.md)

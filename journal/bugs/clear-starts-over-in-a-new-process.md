@@ -6,7 +6,14 @@
 
 **Cause** How far the clear has come is kept in memory and on the scratch disk. The same goes for [the search for schemas' names](heir-without-scan-keeps-other-names-rows.md).
 
-**Open** A repeat no longer deletes or announces anything twice, and loses nothing, but it reads from the start. Offsets alone cannot be resumed from, since no key is judged before its partition's end.
+**Fix** The part saves a checkpoint in `--data-dir` once a second: its offsets, the tally's summaries that are in memory, and a second name for the tally's file. The next process there goes on from it, for a clear, a purge and both searches.
+A checkpoint only sums up committed records, so an old one is as good as a new one, and a lost or damaged one costs only time. A part that moves leaves its checkpoint behind. Each process keeps its own, so the work ends however the part wanders among them, if it comes back within an hour.
+What no checkpoint covers is one reading of the tally from the local disk. A process that always starts with an empty disk still starts over.
+
+The wrong guess below was that the progress must be where *every* process can reach it. It need only be where some process will.
+The first draft kept a checkpoint whose file was damaged. Each new process then loaded it, and failed on the same checksum.
+
+**What failed before** Offsets alone cannot be resumed from, since no key is judged before its partition's end.
 An aborted record could mark a finished partition, but would have to be searched for, and would not help a topic of one partition.
 Reading backward would judge a key at its first sight, but must then remember every key seen, to spare its older records. In either direction the progress is a set of keys, which is as large as the compacted partition.
 The topic is the only place that another process is sure to reach, and reading the set back from there would take about as long as starting again. So only the repeat of a finished clear could be made cheap, and a wrong mark there would lose deletes, where today only time is lost.
@@ -27,4 +34,4 @@ It was given 1,000 keys of ten versions each, and ended after every second windo
 - It wrote 10,000 deletes for the 1,000 keys, since each window deletes a key again. To remember the deleted keys is the very set that cannot be stored. For tables those deletes would also have old values.
 - Alone in its topic, no try read over 4,000 offsets. With ten rows of another subscription among them, the tries read 2,000, 5,996, 7,996, 9,996, 11,996 and 12,026, which is more than starting over.
 
-**Test** `TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew`, which is expected to fail.
+**Tests** `TestAClearEndsThoughNoProcessLastsForAPartition` and `TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew`.

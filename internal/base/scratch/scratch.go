@@ -1,6 +1,6 @@
 // Package scratch is the puller's disk: checksummed files under one byte limit.
-// Nothing in them outlives the process, so a stale disk, or another store's,
-// cannot be served, and no write needs an fsync.
+// Nothing in them outlives the process but a checkpoint, so a stale disk, or another
+// store's, cannot be served, and no write needs an fsync.
 package scratch
 
 import (
@@ -40,16 +40,20 @@ type Disk struct {
 	whole  *Disk
 	device *device
 	evict  atomic.Pointer[func() bool]
+	// checkpoints is only the whole disk's.
+	checkpoints checkpoints
 }
 
 // Open removes the files of an earlier run. A directory that cannot be used shows up in Create.
 func Open(dir string, limitBytes int64) *Disk {
 	d := &Disk{dir: dir, limit: limitBytes, space: budget.New(limitBytes), device: new(device)}
+	d.checkpoints.all = map[string]*checkpoint{}
 	var entries []os.DirEntry
 	if d.device.call(func() (err error) { entries, err = os.ReadDir(dir); return err }) != nil {
 		return d
 	}
 	for _, entry := range entries {
+		d.findCheckpoint(entry)
 		if ours, _ := filepath.Match(pattern, entry.Name()); ours {
 			d.device.remove(func() { _ = os.Remove(filepath.Join(dir, entry.Name())) })
 		}
@@ -196,4 +200,5 @@ func (f *File) Remove() {
 	for d := f.disk; d != nil; d = d.whole {
 		d.space.Add(-f.Size())
 	}
+	f.disk.root().noteClosed(f)
 }

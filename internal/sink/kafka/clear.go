@@ -51,7 +51,9 @@ func (k *kafka) CheckClear(ctx context.Context, env destination.Environment) err
 // that were deleted unseen. It deletes nothing in a partition before it has read to its end, where a key may have changed hands.
 type sweep struct {
 	*writer
+	clearing
 	*bookmark
+	*survey
 	reader *reader
 	// followed is the keys that are the subscription's now, and unfollowed the ranges of the clear's others.
 	followed, unfollowed keys.Set
@@ -61,12 +63,12 @@ type sweep struct {
 // Clear deletes the keys one by one, for compaction and for readers that know nothing of fairfeed.
 // It also writes a notice, for a reader who holds keys that retention has dropped.
 func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
-	return w.clear(clearing{cleared: cleared, beforeTS: beforeTS})
+	return w.clear(clearing{Cleared: cleared, BeforeTS: beforeTS})
 }
 
 // ClearOwn writes a notice only if retention has dropped records, since the deletes otherwise say it all.
 func (w *writer) ClearOwn(cleared keys.Share) error {
-	return w.clear(clearing{cleared: cleared, ownOnly: true})
+	return w.clear(clearing{Cleared: cleared, OwnOnly: true})
 }
 
 func (w *writer) clear(c clearing) error {
@@ -74,8 +76,8 @@ func (w *writer) clear(c clearing) error {
 	if err != nil {
 		return cmp.Or(w.failure(), err)
 	}
-	c.cleared = without(c.cleared, others.Subtract(followed))
-	if len(c.cleared.Bounds()) == 0 {
+	c.Cleared = without(c.Cleared, others.Subtract(followed))
+	if len(c.Cleared.Bounds()) == 0 {
 		return nil
 	}
 	return w.withTimeout(func() error {
@@ -84,9 +86,13 @@ func (w *writer) clear(c clearing) error {
 			return err
 		}
 		defer reader.close()
-		s := &sweep{writer: w, bookmark: w.findBookmark(c), reader: reader, followed: followed, unfollowed: c.cleared.Bounds().Subtract(followed)}
-		s.rivals = w.newRivals(followed, others)
-		return s.run()
+		s := &sweep{writer: w, clearing: c, bookmark: w.findBookmark(c), reader: reader, followed: followed}
+		s.survey, s.unfollowed, s.rivals = s.surveyOf(&w.description), c.Cleared.Bounds().Subtract(followed), w.newRivals(followed, others)
+		if err := s.run(); err != nil {
+			return err
+		}
+		w.saveProgress() // It is repeated until the rows that follow it are acknowledged.
+		return nil
 	})
 }
 
@@ -99,12 +105,12 @@ func (s *sweep) run() error {
 	if expired && s.needsEveryKey() {
 		return errRetention
 	}
-	if s.needsEveryKey() && !s.ownOnly {
+	if s.needsEveryKey() && !s.OwnOnly {
 		if err := s.checkKeysSeen(); err != nil {
 			return err
 		}
 	}
-	if err := s.finish(s.reader, s); err != nil || s.isSilent() || s.ownOnly && !expired {
+	if err := s.finish(s.reader, s); err != nil || s.isSilent() || s.OwnOnly && !expired {
 		return err
 	}
 	return s.announce()
@@ -113,7 +119,7 @@ func (s *sweep) run() error {
 func (s *sweep) note(record *kgo.Record) {
 	h := readHeaders(record)
 	ownID := bytes.Equal(h.source, s.records.source)
-	if h.op == clearOp && ownID && h.version.epoch == s.notice.Epoch {
+	if h.op == clearOp && ownID && h.version.Epoch == s.notice.Epoch {
 		s.noteNotice(record.Value)
 	}
 	if !h.isChange() {
@@ -128,9 +134,9 @@ func (s *sweep) note(record *kgo.Record) {
 		return
 	case !readable:
 		n = isOwned // The subscription wrote it in another shape, so no later change can reach it.
-	case s.cleared.Contains(key) && (ownID || s.inherits(key, h)):
+	case s.Cleared.Contains(key) && (ownID || s.inherits(key, h)):
 		n = isOwned
-	case s.cleared.Contains(key):
+	case s.Cleared.Contains(key):
 		n = isForeign
 	case h.keyBytes == nil || !s.clearsRecordKey(record.Key):
 		return
@@ -140,16 +146,16 @@ func (s *sweep) note(record *kgo.Record) {
 	if h.op != deleteOp {
 		n |= isRow
 	}
-	if ownID && h.version.epoch == s.notice.Epoch {
+	if ownID && h.version.Epoch == s.notice.Epoch {
 		n |= isOfEpoch
 	}
-	s.pass.tally.Add(string(record.Key), history{last: n, highest: n, version: h.version, keyBytes: string(h.keyBytes)})
+	s.Pass.tally.Add(string(record.Key), history{last: n, highest: n, version: h.version, keyBytes: string(h.keyBytes)})
 }
 
 // inherits reports whether a record without the subscription's id is its own all the same. Those of the keys that it follows
 // are. Of the keys that it has given up, those are that have no id, or are from before it was created, as its predecessor's.
 func (s *sweep) inherits(key []byte, h headers) bool {
-	return !s.ownOnly && !s.isOfOtherStore(h) && (s.followed.Contains(string(key)) || h.source == nil || h.version.epoch < s.part.ID)
+	return !s.OwnOnly && !s.isOfOtherStore(h) && (s.followed.Contains(string(key)) || h.source == nil || h.version.Epoch < s.part.ID)
 }
 
 // rowKey returns the store's key for a record, or false if the record is of another shape.
@@ -164,16 +170,16 @@ func (w *writer) rowKey(recordKey, keyBytes []byte) ([]byte, bool) {
 
 func (s *sweep) clearsRecordKey(recordKey []byte) bool {
 	key, _ := s.rowKey(recordKey, nil)
-	return s.cleared.Contains(key)
+	return s.Cleared.Contains(key)
 }
 
 // deleteVersion is just below the clear's, so that the rows which follow it win.
-func (s *sweep) deleteVersion() version { return version{s.notice.Epoch, max(s.beforeTS, 1) - 1} }
+func (s *sweep) deleteVersion() version { return version{s.notice.Epoch, max(s.BeforeTS, 1) - 1} }
 
 // dooms reports whether some reader holds a row of the key that the clear voids.
 func (s *sweep) dooms(h history) bool {
 	// The clear is being repeated, and the key has had its new row or its delete.
-	renewed := h.last.has(isOfEpoch) && h.highest.has(isOfEpoch) && h.version.commitTS >= s.beforeTS
+	renewed := h.last.has(isOfEpoch) && h.highest.has(isOfEpoch) && h.version.CommitTS >= s.BeforeTS
 	outlivedDelete := h.highest.has(isRow|isOwned) && h.version.below(s.deleteVersion())
 	return h.last.has(isOwned) && !renewed && (h.last.has(isRow) || outlivedDelete)
 }
@@ -187,21 +193,21 @@ func (s *sweep) judge(histories map[string]history) error {
 			return errRivals
 		}
 		key, readable := s.rowKey([]byte(recordKey), []byte(h.keyBytes))
-		if readable && !s.cleared.Contains(key) {
+		if readable && !s.Cleared.Contains(key) {
 			continue // An earlier try had more keys to clear.
 		}
-		if h.last.has(isRow|isForeign) && !s.spared.Contains(string(key)) {
-			s.spared = s.spared.Union(s.unfollowed.Meeting(keys.Range{Start: string(key), End: keys.Next(string(key))}))
+		if h.last.has(isRow|isForeign) && !s.Spared.Contains(string(key)) {
+			s.Spared = s.Spared.Union(s.unfollowed.Meeting(keys.Range{Start: string(key), End: keys.Next(string(key))}))
 		}
 		if !s.dooms(h) {
 			continue
 		}
-		records := []*kgo.Record{s.records.tombstone(s.records.encoder.UnderOwnName([]byte(recordKey)), s.deleteVersion().commitTS)}
+		records := []*kgo.Record{s.records.tombstone(s.records.encoder.UnderOwnName([]byte(recordKey)), s.deleteVersion().CommitTS)}
 		if readable {
-			records = s.records.ofDelete(key, records[0], s.deleteVersion().commitTS, s.batchBytes)
+			records = s.records.ofDelete(key, records[0], s.deleteVersion().CommitTS, s.batchBytes)
 		}
 		for _, record := range records {
-			record.Key, record.Partition = []byte(recordKey), s.pass.partition
+			record.Key, record.Partition = []byte(recordKey), s.Pass.Partition
 		}
 		if err := s.announceEpoch(); err != nil {
 			return err
@@ -220,27 +226,27 @@ func (s *sweep) noteNotice(value []byte) {
 		return
 	}
 	ranges := notice.Clear
-	if s.ownOnly {
+	if s.OwnOnly {
 		ranges = notice.ClearOwn
 	}
 	var announced []keys.Range
 	for _, r := range ranges {
-		if r.BeforeTS >= s.beforeTS {
+		if r.BeforeTS >= s.BeforeTS {
 			announced = append(announced, keys.NewRange(r.Start, r.End))
 		}
 	}
-	s.announced[s.pass.partition] = s.announced[s.pass.partition].Union(keys.NewSet(announced...))
+	s.Announced[s.Pass.Partition] = s.Announced[s.Pass.Partition].Union(keys.NewSet(announced...))
 }
 
 // announce gives each partition the notices that it lacks. A clear would void other subscriptions' rows too, so it leaves out their ranges.
 func (s *sweep) announce() error {
-	cleared := s.cleared
-	if !s.ownOnly {
-		cleared = without(cleared, s.spared)
+	cleared := s.Cleared
+	if !s.OwnOnly {
+		cleared = without(cleared, s.Spared)
 	}
 	s.records.setTime(time.Now())
 	for partition := range int32(len(s.reader.ends)) {
-		for _, notice := range s.notice.Clearing(without(cleared, s.announced[partition]), s.beforeTS) {
+		for _, notice := range s.notice.Clearing(without(cleared, s.Announced[partition]), s.BeforeTS) {
 			if err := s.addNotice(notice.Clear, partition); err != nil {
 				return err
 			}
@@ -252,7 +258,7 @@ func (s *sweep) announce() error {
 // addNotice takes as many notices for ranges as the topic's limit on size demands.
 func (s *sweep) addNotice(ranges []encoding.Range, partition int32) error {
 	notice := s.notice
-	if s.ownOnly {
+	if s.OwnOnly {
 		notice.ClearOwn = ranges
 	} else {
 		notice.Clear = ranges

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -21,7 +23,6 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -93,7 +94,7 @@ func (f fixture) expectRows(want ...string) {
 	last, highest := map[placed]bool{}, map[string]headers{}
 	for _, record := range f.records() {
 		if h, key := readHeaders(record), string(record.Key); h.isChange() {
-			last[placed{record.Partition, key}] = record.Value != nil
+			last[placed{record.Partition, key}] = record.Value != nil && (h.op != deleteOp || h.writtenAs == nil)
 			if !h.version.below(highest[key].version) {
 				highest[key] = h
 			}
@@ -346,10 +347,16 @@ func TestAClearStopsIfNothingCouldTellReadersOfKeysThatHaveExpired(t *testing.T)
 	f.expectOps("put", "delete", "delete", "clear")
 }
 
+// onDisk gives a part the data directory that an earlier process had.
+func onDisk(dir string) func(*destination.Part) {
+	return func(part *destination.Part) { part.Disk = scratch.Open(dir, 1<<30) }
+}
+
 func TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew(t *testing.T) {
-	f := newFixture(t)
-	must(t, deliver(f.begin("", 8), "k=1"), f.begin("", 9).Clear(prefix("k"), 0))
+	f, dir := newFixture(t), t.TempDir()
+	must(t, deliver(f.begin("", 8), "k=1"), f.begin("", 9, onDisk(dir)).Clear(prefix("k"), 0))
 	var fromStart atomic.Bool
+	w := f.begin("", 9, onDisk(dir))
 	f.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
 		f.KeepControl()
 		if topics := request.(*kmsg.FetchRequest).Topics; len(topics) > 0 && topics[0].Partitions[0].FetchOffset == 0 {
@@ -357,12 +364,82 @@ func TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew(t *testing.T) {
 		}
 		return nil, nil, false
 	})
-	must(t, f.begin("", 9).Clear(prefix("k"), 0))
-	var wrong error
-	if fromStart.Load() {
-		wrong = errors.New("the topic was read from its start again")
+	w.ours.Store("orders", w.topicID) // A first commit would glance at the first record.
+	if must(t, w.Clear(prefix("k"), 0)); fromStart.Load() {
+		t.Error("the topic was read from its start again")
 	}
-	testtool.KnownIssue(t, "clear-starts-over-in-a-new-process", wrong)
+}
+
+// Each process lasts for three fetches, and the topic takes many more. The third may find its disk damaged.
+func TestAClearEndsThoughNoProcessLastsForAPartition(t *testing.T) {
+	const rows, fetches = 3000, 3
+	noise := func(i int) string { return fmt.Sprint(i, "=", strings.Repeat("x", 8000)) }
+	for name, clear := range map[string]func(f fixture, amend ...func(*destination.Part)) (*writer, func() error){
+		"keys": func(f fixture, amend ...func(*destination.Part)) (*writer, func() error) {
+			w := f.begin("", 9, amend...)
+			return w, func() error { return w.ClearOwn(prefix("")) }
+		},
+		"tables": func(f fixture, amend ...func(*destination.Part)) (*writer, func() error) {
+			w := f.openTables("orders?", amend...)
+			w.Begin(9)
+			return w.writer, func() error { return w.list(newDefinition(6, "u")) }
+		},
+	} {
+		for _, damaged := range []string{"none", "*.checkpoint", "*.checkpoint-data"} {
+			t.Run(name+"/"+damaged, func(t *testing.T) {
+				f, dir := newFixture(t), t.TempDir()
+				var want []string
+				if name == "keys" {
+					var texts []string
+					for i := range rows {
+						texts = append(texts, noise(i))
+					}
+					must(t, deliver(f.begin("compression=none", 8), texts...), deliver(f.begin("", 9, withID(9)), "0=theirs"))
+					want = []string{"0"}
+				} else {
+					var inserts []change.Change
+					for i := range rows {
+						inserts = append(inserts, edit(5, i, "", noise(i)))
+					}
+					w := f.openTables("orders?compression=none")
+					must(t, w.list(newDefinition(5, "t"), newDefinition(6, "u")), w.deliver(append(inserts, edit(6, 1, "", "1=stays"))...))
+					want = []string{`{"database":"shop","table":"u","key":{"id":"1"}}`}
+				}
+				var living atomic.Pointer[writer]
+				var left atomic.Int32
+				f.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+					f.KeepControl()
+					w, topic := living.Load(), request.(*kmsg.FetchRequest).Topics
+					if w != nil && len(topic) > 0 && topic[0].Partitions[0].PartitionMaxBytes == fetchBytes && topic[0].Partitions[0].FetchOffset > 0 {
+						if left.Add(-1) < 0 {
+							w.fail(errors.New("killed"))
+						}
+					}
+					return nil, nil, false
+				})
+				processes := 0
+				for err := errors.New("not begun"); err != nil; processes++ {
+					if processes == 60 {
+						t.Fatalf("it makes no progress: %v", err)
+					}
+					if files, _ := filepath.Glob(filepath.Join(dir, damaged)); processes == 2 && len(files) > 0 {
+						must(t, os.WriteFile(files[0], make([]byte, 1<<20), 0o600))
+					}
+					w, run := clear(f, onDisk(dir))
+					w.tallyBytes, w.checkpointInterval = 16<<10, 0
+					left.Store(fetches)
+					living.Store(w)
+					err = run()
+					living.Store(nil)
+					w.Close()
+				}
+				if processes < 3 {
+					t.Errorf("it took only %d processes", processes)
+				}
+				f.expectRows(want...)
+			})
+		}
+	}
 }
 
 func TestNoticesAreCutToTheTopicsLimit(t *testing.T) {
@@ -464,8 +541,8 @@ func TestANoticeOfTheNewEpochComesBeforeItsRows(t *testing.T) {
 			notice, _ := w.records.encoder.ReadMessage(record.Value)
 			told[record.Partition] = notice.Epoch
 			notices[string(record.Key)]++
-		} else if h.version.epoch != told[record.Partition] {
-			t.Fatalf("a row of epoch %d comes under the notices of epoch %d", h.version.epoch, told[record.Partition])
+		} else if h.version.Epoch != told[record.Partition] {
+			t.Fatalf("a row of epoch %d comes under the notices of epoch %d", h.version.Epoch, told[record.Partition])
 		}
 	}
 	// Every restart writes them, so compaction must be able to drop them.

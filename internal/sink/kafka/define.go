@@ -189,8 +189,11 @@ func (w *tableWriter) vacate(ids, defined []int64) error {
 	if err := w.checkSeen(ids); err != nil {
 		return err
 	}
-	met, err := w.purge(ids, clearing{cleared: keys.Share{Ranges: row.Ranges(ids)}, beforeTS: w.definedTS + 1, stops: w.findRekeyed(ids, defined)})
-	if err != nil {
+	if len(ids) == 0 {
+		return w.commit()
+	}
+	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: row.Ranges(ids)}, BeforeTS: w.definedTS + 1})
+	if err := w.purge(ids, b, w.findRekeyed(ids, defined)); err != nil {
 		return err
 	}
 	for _, id := range ids {
@@ -198,7 +201,7 @@ func (w *tableWriter) vacate(ids, defined []int64) error {
 		if w.isIntact(w.topics[entry.Topic]) {
 			w.register.vacated[entry.Topic] = w.definedTS
 		}
-		if (met[id] || w.eventsOnly) && !w.register.spreads[entry.tableName].Used {
+		if (b.Met[id] || w.eventsOnly) && !w.register.spreads[entry.tableName].Used {
 			if err := w.putSpread(entry.tableName, w.usedSpread(entry)); err != nil {
 				return err
 			}
@@ -207,7 +210,11 @@ func (w *tableWriter) vacate(ids, defined []int64) error {
 			return err
 		}
 	}
-	return w.commit()
+	if err := w.commit(); err != nil {
+		return err
+	}
+	w.forget(b)
+	return nil
 }
 
 // ClearTables deletes this part's rows. Those that the leading part has found to be of no table are gone already.
@@ -227,9 +234,10 @@ func (w *tableWriter) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64
 		ids := slices.DeleteFunc(slices.Sorted(maps.Keys(w.tables)), func(id int64) bool {
 			return w.register.tables[id].Topic == "" || !bounds.Overlaps(row.Range(id))
 		})
-		if _, err := w.purge(ids, clearing{cleared: cleared, beforeTS: beforeTS}); err != nil {
+		if err := w.purge(ids, w.findBookmark(clearing{Cleared: cleared, BeforeTS: beforeTS}), nil); err != nil {
 			return err
 		}
+		w.saveProgress() // It is repeated until the rows that follow it are acknowledged.
 		return w.clearLeftOut(ids, cleared, beforeTS)
 	})
 }

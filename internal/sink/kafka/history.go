@@ -11,10 +11,10 @@ import (
 const tallyBytes = 4 << 20
 
 // version orders a key's records by the readers' rule.
-type version struct{ epoch, commitTS uint64 }
+type version struct{ Epoch, CommitTS uint64 }
 
 func (v version) below(other version) bool {
-	return cmp.Or(cmp.Compare(v.epoch, other.epoch), cmp.Compare(v.commitTS, other.commitTS)) < 0
+	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.CommitTS, other.CommitTS)) < 0
 }
 
 // nature is what a clear needs to know of one record.
@@ -53,7 +53,7 @@ func (h history) Then(later history) history {
 func (h history) Size() int { return len(h.keyBytes) }
 
 func (h history) Append(data []byte) []byte {
-	for _, number := range []uint64{uint64(h.last), uint64(h.highest), h.version.epoch, h.version.commitTS, uint64(h.offset)} {
+	for _, number := range []uint64{uint64(h.last), uint64(h.highest), h.version.Epoch, h.version.CommitTS, uint64(h.offset)} {
 		data = binary.AppendUvarint(data, number)
 	}
 	return tally.AppendText(data, h.keyBytes)

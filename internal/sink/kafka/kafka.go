@@ -71,11 +71,10 @@ type kafka struct {
 
 	timeout, flushInterval time.Duration
 
-	tallyBytes  int
-	bookmarks   bookmarks
-	keySearch   keySearch
-	nameSearch  nameSearch
-	rivalSearch rivalSearch
+	tallyBytes         int
+	checkpointInterval time.Duration
+	progress           progress
+	keySearch          keySearch
 	// ours has, by name, the ids of the topics that are known to have committed records in this encoding.
 	ours sync.Map
 	// unreadSettings warns that the user may not describe the topics' settings.
@@ -90,24 +89,25 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		path:       strings.TrimPrefix(uri.Path, "/"),
 		watermarks: params.Bool("watermarks", params.Bool("enable-tidb-extension", false)),
 		// This lets compaction drop a deleted row's values. It is off because TiCDC writes none, and its readers may fail on one. See journal/tables-in-kafka.md.
-		tombstones:      params.Bool("tombstones", false),
-		createTopic:     params.Bool("auto-create-topic", true),
-		partitions:      params.Int("partition-num", 3, 10_000),
-		replicas:        params.Int("replication-factor", -1, 100),
-		askedRetention:  params.Duration("delete-retention", 0, mostDeleteRetention),
-		prefix:          cmp.Or(params.Text("name-prefix"), defaultPrefix),
-		maxMessageBytes: params.Size("max-message-bytes", maxMessageBytes, maxMessageBytes),
-		eventsOnly:      params.Choice("readers", "copies", "copies", "events") == "events",
-		broadcasts:      params.Choice("replaced-key", "stop", "stop", "broadcast") == "broadcast",
-		codec:           codecs[params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd")],
-		clientID:        cmp.Or(params.Text("kafka-client-id"), "fairfeed"),
-		tls:             params.TLS(),
-		mechanism:       params.Choice("sasl-mechanism", "", "plain", "scram-sha-256", "scram-sha-512"),
-		user:            params.Text("sasl-user"),
-		password:        params.Secret("sasl-password"),
-		timeout:         params.Duration("write-timeout", 10*time.Second, transactionTimeout/3),
-		flushInterval:   params.Duration("flush-interval", 200*time.Millisecond, transactionTimeout/3),
-		tallyBytes:      tallyBytes,
+		tombstones:         params.Bool("tombstones", false),
+		createTopic:        params.Bool("auto-create-topic", true),
+		partitions:         params.Int("partition-num", 3, 10_000),
+		replicas:           params.Int("replication-factor", -1, 100),
+		askedRetention:     params.Duration("delete-retention", 0, mostDeleteRetention),
+		prefix:             cmp.Or(params.Text("name-prefix"), defaultPrefix),
+		maxMessageBytes:    params.Size("max-message-bytes", maxMessageBytes, maxMessageBytes),
+		eventsOnly:         params.Choice("readers", "copies", "copies", "events") == "events",
+		broadcasts:         params.Choice("replaced-key", "stop", "stop", "broadcast") == "broadcast",
+		codec:              codecs[params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd")],
+		clientID:           cmp.Or(params.Text("kafka-client-id"), "fairfeed"),
+		tls:                params.TLS(),
+		mechanism:          params.Choice("sasl-mechanism", "", "plain", "scram-sha-256", "scram-sha-512"),
+		user:               params.Text("sasl-user"),
+		password:           params.Secret("sasl-password"),
+		timeout:            params.Duration("write-timeout", 10*time.Second, transactionTimeout/3),
+		flushInterval:      params.Duration("flush-interval", 200*time.Millisecond, transactionTimeout/3),
+		tallyBytes:         tallyBytes,
+		checkpointInterval: checkpointInterval,
 	}
 	k.encoding, k.takesKeys, k.protocol = encoding.ParseBoth(params, k.watermarks)
 	k.takesKeys = k.takesKeys && topicName.MatchString(k.path)
@@ -202,8 +202,12 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	if err != nil {
 		return nil, err
 	}
-	// Kafka lets the last producer to start win, even a former owner that has just woken up.
-	err = part.Confirm(ctx)
+	scope, err := part.Scope()
+	if err == nil {
+		w.loadProgress(scope.Epoch)
+		// Kafka lets the last producer to start win, even a former owner that has just woken up.
+		err = part.Confirm(ctx)
+	}
 	if err == nil && part.Tables {
 		return newTableWriter(w), nil
 	}

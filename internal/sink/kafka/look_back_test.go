@@ -58,7 +58,7 @@ func TestAfterALostRegisterEachRowReachesItsEarlierRecords(t *testing.T) {
 			last, count := map[string]uint64{}, 0
 			for _, record := range f.records() {
 				h := readHeaders(record)
-				if last[fmt.Sprint(record.Partition, string(h.keyBytes))] = h.version.epoch; h.version.epoch == 99 {
+				if last[fmt.Sprint(record.Partition, string(h.keyBytes))] = h.version.Epoch; h.version.Epoch == 99 {
 					count++
 				}
 			}

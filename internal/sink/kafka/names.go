@@ -18,15 +18,14 @@ var errSeveralNames = destination.Permanentf("it has rows of the subscription's 
 
 // nameSearch makes sure that some keys have all their rows under one name.
 type nameSearch struct {
-	survey
-	place   string
-	keys    keys.Set
+	Survey  survey
+	Keys    keys.Set
 	encoder *encoding.Encoder
-	// name is empty until a row has been found that is not deleted, unless it was given.
-	name string
-	// latestName is that of the put with the highest version, deleted or not.
-	latestName string
-	latest     version
+	// Name is empty until a row has been found that is not deleted, unless it was given.
+	Name string
+	// LatestName is that of the put with the highest version, deleted or not.
+	LatestName string
+	Latest     version
 }
 
 // findOneName returns the name for a set of keys, which must be given unless that is empty. The result is empty if they never had a row.
@@ -36,14 +35,14 @@ func (w *writer) findOneName(set keys.Set, given string) (string, error) {
 		return "", err
 	}
 	defer r.close()
-	s := &w.nameSearch
-	if s.place != w.identity.Place || len(set.Subtract(s.keys)) > 0 || given != "" && cmp.Or(s.name, given) != given {
-		s.endPass()
-		*s = nameSearch{place: w.identity.Place, encoder: encoding.New(w.encoding, w.part.Source)}
+	s := &w.progress.Names
+	if len(set.Subtract(s.Keys)) > 0 || given != "" && cmp.Or(s.Name, given) != given {
+		s.Survey.endPass()
+		*s = nameSearch{}
 	}
-	s.keys, s.name = set, cmp.Or(s.name, given)
-	err = s.finish(r, s)
-	return cmp.Or(s.name, s.latestName), err
+	s.Keys, s.Name, s.encoder = set, cmp.Or(s.Name, given), encoding.New(w.encoding, w.part.Source)
+	err = s.Survey.finish(r, s)
+	return cmp.Or(s.Name, s.LatestName), err
 }
 
 // checkNames comes before anything of an epoch is written or acknowledged.
@@ -57,7 +56,7 @@ func (w *writer) checkNames() error {
 
 func (s *nameSearch) wants(recordKey []byte) bool {
 	key, readable := s.encoder.RecordKey(s.encoder.UnderOwnName(recordKey))
-	return readable && s.keys.Contains(string(key))
+	return readable && s.Keys.Contains(string(key))
 }
 
 func (s *nameSearch) note(record *kgo.Record) {
@@ -66,17 +65,17 @@ func (s *nameSearch) note(record *kgo.Record) {
 		return
 	}
 	name := encoding.SchemaName(record.Key)
-	if name == s.name {
+	if name == s.Name {
 		return
 	}
 	var n nature
 	if h.op != deleteOp {
 		n = isRow
-		if !h.version.below(s.latest) {
-			s.latestName, s.latest = name, h.version
+		if !h.version.below(s.Latest) {
+			s.LatestName, s.Latest = name, h.version
 		}
 	}
-	s.pass.tally.Add(string(record.Key), history{last: n})
+	s.Survey.Pass.tally.Add(string(record.Key), history{last: n})
 }
 
 func (s *nameSearch) judge(histories map[string]history) error {
@@ -86,7 +85,7 @@ func (s *nameSearch) judge(histories map[string]history) error {
 			continue
 		}
 		name := encoding.SchemaName([]byte(recordKey))
-		if s.name = cmp.Or(s.name, name); name != s.name {
+		if s.Name = cmp.Or(s.Name, name); name != s.Name {
 			return errSeveralNames
 		}
 	}

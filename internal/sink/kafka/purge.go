@@ -17,13 +17,16 @@ import (
 type purge struct {
 	*tableWriter
 	*bookmark
+	*survey
 	reader *reader
+	// stops has the error for each physical id that must have had no record.
+	stops map[int64]error
 	// doomed is nil unless a pass is being judged.
 	doomed *offsets
 }
 
-// purge deletes the rows of some ids that are in the register, as far as c covers them. It returns those that have had any record there.
-func (w *tableWriter) purge(ids []int64, c clearing) (map[int64]bool, error) {
+// purge deletes the rows of some ids that are in the register, as far as b is for them.
+func (w *tableWriter) purge(ids []int64, b *bookmark, stops map[int64]error) error {
 	starts := map[string][]int64{}
 	for _, id := range ids {
 		entry := w.register.tables[id]
@@ -36,27 +39,21 @@ func (w *tableWriter) purge(ids []int64, c clearing) (map[int64]bool, error) {
 	}
 	topics := w.topicsNamed(slices.Collect(maps.Keys(starts)))
 	if err := w.lookFor(topics); err != nil || w.eventsOnly {
-		return nil, err
+		return err
 	}
-	all := map[int64]bool{}
-	for _, topic := range topics {
-		if !w.isIntact(topic) {
-			continue
+	for _, topic := range slices.DeleteFunc(topics, func(topic *description) bool { return !w.isIntact(topic) }) {
+		if err := w.purgeTopic(topic, starts[topic.name], b, stops); err != nil {
+			return err
 		}
-		met, err := w.purgeTopic(topic, starts[topic.name], c)
-		if err != nil {
-			return nil, err
-		}
-		maps.Copy(all, met)
 	}
-	return all, nil
+	return nil
 }
 
 // purgeTopic reads each partition that may have rows from its offset in starts.
-func (w *tableWriter) purgeTopic(topic *description, starts []int64, c clearing) (met map[int64]bool, _ error) {
+func (w *tableWriter) purgeTopic(topic *description, starts []int64, b *bookmark, stops map[int64]error) error {
 	r, err := w.openReader(topic)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer r.close()
 	for partition, start := range r.starts {
@@ -64,19 +61,14 @@ func (w *tableWriter) purgeTopic(topic *description, starts []int64, c clearing)
 			r.starts[partition] = starts[partition]
 		}
 		if r.starts[partition] < start {
-			return nil, destination.Permanentf("retention has dropped records from topic %s, so the sink cannot delete the rows that only those had, "+
+			return destination.Permanentf("retention has dropped records from topic %s, so the sink cannot delete the rows that only those had, "+
 				"and readers would keep them. Give the sink new topics with cleanup.policy=compact, and build their copies from those. "+
 				"Or add readers=events to the URI if no reader keeps a copy", topic.name)
 		}
 	}
-	c.topic = topic.name + " " + topic.topicID.String()
-	p := &purge{tableWriter: w, bookmark: w.findBookmark(c), reader: r}
+	p := &purge{tableWriter: w, bookmark: b, survey: b.surveyOf(topic), reader: r, stops: stops}
 	defer func() { p.doomed.close() }()
-	if err := p.finish(r, p); err != nil {
-		return nil, err
-	}
-	w.bookmarks.remove(p.bookmark)
-	return p.met, nil
+	return p.finish(r, p)
 }
 
 func (p *purge) note(record *kgo.Record) {
@@ -84,22 +76,22 @@ func (p *purge) note(record *kgo.Record) {
 	if !h.isChange() {
 		return
 	}
-	covered := p.cleared.Contains(h.keyBytes) && !p.isOfOtherStore(h)
+	covered := p.For.Cleared.Contains(h.keyBytes) && !p.isOfOtherStore(h)
 	if id, _, _ := row.SplitKey(h.keyBytes); covered {
-		p.met[id] = true
+		p.Met[id] = true
 	}
 	// A row that is not the purge's replaces one that is only if it has taken over the key's values, from another id or row id.
 	switch {
 	case covered && h.op != deleteOp:
-		p.pass.tally.Add(string(record.Key), history{last: isRow, offset: record.Offset})
-	case covered || p.pass.tally.MayHave(record.Key):
-		p.pass.tally.Add(string(record.Key), history{})
+		p.Pass.tally.Add(string(record.Key), history{last: isRow, offset: record.Offset})
+	case covered || p.Pass.tally.MayHave(record.Key):
+		p.Pass.tally.Add(string(record.Key), history{})
 	}
 }
 
 func (p *purge) judge(histories map[string]history) error {
 	for id, stop := range p.stops {
-		if p.met[id] {
+		if p.Met[id] {
 			return stop
 		}
 	}
@@ -108,7 +100,7 @@ func (p *purge) judge(histories map[string]history) error {
 			continue
 		}
 		if p.doomed == nil {
-			p.doomed = &offsets{disk: p.part.Disk, most: p.tallyBytes / 16, from: p.reader.starts[p.pass.partition], to: p.reader.ends[p.pass.partition]}
+			p.doomed = &offsets{disk: p.part.Disk, most: p.tallyBytes / 16, from: p.reader.starts[p.Pass.Partition], to: p.reader.ends[p.Pass.Partition]}
 		}
 		if full := !p.doomed.add(h.offset); full {
 			if err := p.settle(); err != nil {
@@ -135,7 +127,7 @@ func (p *purge) settle() error {
 
 // deleteAt takes offsets that ascend, and fetches only where there are some.
 func (p *purge) deleteAt(offsets []int64) (failure error) {
-	partition := p.pass.partition
+	partition := p.Pass.Partition
 	for next := int64(0); len(offsets) > 0 && failure == nil; {
 		next = max(next, offsets[0])
 		p.setTime()
@@ -153,11 +145,11 @@ func (p *purge) deleteAt(offsets []int64) (failure error) {
 // deleteRowOf gives the delete at least the row's own timestamp, or a reader who compares those would ignore it.
 func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
 	h := readHeaders(last)
-	if !p.cleared.Contains(h.keyBytes) {
+	if !p.For.Cleared.Contains(h.keyBytes) {
 		return nil // An earlier try had more keys to clear.
 	}
-	ts := max(p.beforeTS, 1) - 1
-	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(last.Value)), last.Value, max(ts, h.version.commitTS), p.nowMillis)
+	ts := max(p.For.BeforeTS, 1) - 1
+	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(last.Value)), last.Value, max(ts, h.version.CommitTS), p.nowMillis)
 	if !ok {
 		return destination.Permanentf("the row at offset %d of partition %d of topic %s cannot be read, and so not deleted; give the sink new topics",
 			last.Offset, partition, p.reader.topic.name)

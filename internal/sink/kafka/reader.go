@@ -53,6 +53,8 @@ type reader struct {
 	// inConvoy says that it shares its fetches, the last of which are in trail.
 	inConvoy bool
 	trail    []fetchPoint
+	// afterFetch may be nil.
+	afterFetch func()
 }
 
 // fetcher is the client that all of a writer's readers share, since managed brokers ration new connections.
@@ -144,6 +146,9 @@ func (r *reader) readUntil(partition int32, next *int64, offset int64, visit fun
 	for advanced := time.Now(); *next < offset; {
 		before := *next
 		err := r.readSome(partition, next, visit)
+		if r.afterFetch != nil {
+			r.afterFetch()
+		}
 		switch {
 		case err != nil && !kerr.IsRetriable(err):
 			return err

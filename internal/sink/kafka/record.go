@@ -200,9 +200,9 @@ func readHeaders(record *kgo.Record) (h headers) {
 		case opHeader:
 			h.op = string(header.Value)
 		case epochHeader:
-			h.version.epoch, _ = strconv.ParseUint(string(header.Value), 10, 64)
+			h.version.Epoch, _ = strconv.ParseUint(string(header.Value), 10, 64)
 		case commitTSHeader:
-			h.version.commitTS, _ = strconv.ParseUint(string(header.Value), 10, 64)
+			h.version.CommitTS, _ = strconv.ParseUint(string(header.Value), 10, 64)
 		case sourceHeader:
 			h.source = header.Value
 		case keyBytesHeader:

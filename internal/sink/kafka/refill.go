@@ -88,10 +88,10 @@ func (w *tableWriter) emptyEventTopics(topics []*description, unscanned []int64)
 	for _, ids := range w.register.strangers {
 		strangers = append(strangers, ids...)
 	}
-	all := clearing{cleared: keys.Share{Ranges: keys.Set{keys.Everything}.Subtract(row.Ranges(strangers))}, beforeTS: w.definedTS + 1}
+	all := w.findBookmark(clearing{Cleared: keys.Share{Ranges: keys.Set{keys.Everything}.Subtract(row.Ranges(strangers))}, BeforeTS: w.definedTS + 1})
 	for _, topic := range topics {
 		entry := w.register.topics[topic.name]
-		if _, err := w.purgeTopic(topic, make([]int64, entry.Partitions), all); err != nil {
+		if err := w.purgeTopic(topic, make([]int64, entry.Partitions), all, nil); err != nil {
 			return err
 		}
 		entry.EventsBy = 0
@@ -99,7 +99,11 @@ func (w *tableWriter) emptyEventTopics(topics []*description, unscanned []int64)
 			return err
 		}
 	}
-	return w.commit()
+	if err := w.commit(); err != nil {
+		return err
+	}
+	w.forget(all)
+	return nil
 }
 
 // findLost notes the ids whose topics were deleted with their rows.

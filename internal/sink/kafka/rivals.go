@@ -37,17 +37,11 @@ func (r rivals) include(recordKey []byte, h headers) bool {
 	if key, readable := r.rowKey(recordKey, h.keyBytes); readable && r.followed.Contains(string(key)) {
 		return r.isOfOtherStore(h)
 	}
-	if h.version.epoch >= r.part.ID && !r.isOfOtherStore(h) {
+	if h.version.Epoch >= r.part.ID && !r.isOfOtherStore(h) {
 		return false
 	}
 	readings := r.reader.Readings(recordKey)
 	return slices.ContainsFunc(readings, in(r.followed)) && !slices.ContainsFunc(readings, in(r.others))
-}
-
-// rivalSearch is how far a search for them has come. It outlives its writer, as a bookmark does.
-type rivalSearch struct {
-	survey
-	place string
 }
 
 // checkNoRivals is for a sink that is new to a topic, and has no snapshot whose clear would find them.
@@ -64,15 +58,11 @@ func (w *writer) checkNoRivals() error {
 		return err
 	}
 	defer r.close()
-	if w.rivalSearch.place != w.identity.Place {
-		w.rivalSearch.endPass()
-		w.rivalSearch = rivalSearch{place: w.identity.Place}
-	}
-	return w.rivalSearch.finish(r, w.newRivals(followed, others))
+	return w.progress.Rivals.finish(r, w.newRivals(followed, others))
 }
 
 func (r rivals) note(record *kgo.Record) {
-	switch h, tally := readHeaders(record), r.rivalSearch.pass.tally; {
+	switch h, tally := readHeaders(record), r.progress.Rivals.Pass.tally; {
 	case !h.isChange():
 	case h.op != deleteOp && r.include(record.Key, h):
 		tally.Add(string(record.Key), history{last: isRow})

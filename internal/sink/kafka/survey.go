@@ -2,28 +2,31 @@ package kafka
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/sink/tally"
 )
 
-// survey is how far a reading of keys' histories has come. It outlives its writer, because it is wanted
-// again after every failure, and the topic may take longer to read than the brokers stay up.
+// survey is how far a reading of keys' histories has come.
 type survey struct {
-	// judged has, for each partition, the offset below which every key has been judged.
-	judged map[int32]int64
-	// pass is nil unless a partition is being read.
-	pass *pass
+	// Judged has, for each partition, the offset below which every key has been judged.
+	Judged map[int32]int64
+	// Pass is nil unless a partition is being read.
+	Pass *pass
 }
 
 // pass is the reading of one partition, for the keys that its tally has room for.
 type pass struct {
-	partition int32
-	next      int64
-	tally     *tally.Tally[history]
-	// firstEnd is where the partition's first pass ended, or 0 during that.
-	firstEnd int64
+	Partition int32
+	Next      int64
+	// FirstEnd is where the partition's first pass ended, or 0 during that.
+	FirstEnd int64
+	tally    *tally.Tally[history]
+	// Saved stands for tally in a checkpoint.
+	Saved *tally.State
 }
 
 // surveyor says what a survey is for.
@@ -42,15 +45,15 @@ type settler interface {
 
 // finish reads all that is left of the topic.
 func (s *survey) finish(r *reader, by surveyor) error {
-	if s.judged == nil {
-		s.judged = map[int32]int64{}
+	if s.Judged == nil {
+		s.Judged = map[int32]int64{}
 	}
-	if s.pass != nil && s.pass.tally.IsLost() {
+	if s.Pass != nil && s.Pass.tally.IsLost() {
 		s.endPass()
 	}
 	first, count := int32(0), int32(len(r.ends))
-	if s.pass != nil {
-		first = s.pass.partition
+	if s.Pass != nil {
+		first = s.Pass.Partition
 	}
 	for i := range count {
 		if err := s.finishPartition(r, by, (first+i)%count); err != nil {
@@ -61,42 +64,48 @@ func (s *survey) finish(r *reader, by surveyor) error {
 }
 
 func (s *survey) finishPartition(r *reader, by surveyor, partition int32) error {
-	start, end := max(r.starts[partition], s.judged[partition]), r.ends[partition]
+	start, end := max(r.starts[partition], s.Judged[partition]), r.ends[partition]
 	begin := func(wanted tally.Hashes, firstEnd int64) {
-		s.pass = &pass{partition: partition, tally: tally.New[history](r.w.life, wanted, r.w.tallyBytes, r.w.part.Disk), firstEnd: firstEnd}
+		s.Pass = &pass{Partition: partition, FirstEnd: firstEnd}
+		s.Pass.tally = tally.Resume[history](r.w.life, tally.Of(wanted), nil, r.w.tallyBytes, r.w.part.Disk)
 	}
-	if s.pass == nil && start < end {
+	if s.Pass == nil && start < end {
 		begin(tally.All, 0)
 	}
-	for s.pass != nil {
-		p := s.pass
-		p.next = max(p.next, start)
-		if err := r.read(partition, &p.next, by.note); err != nil {
+	for s.Pass != nil {
+		p := s.Pass
+		p.Next, r.afterFetch = max(p.Next, start), func() { r.w.saveWhenDue(p) }
+		if err := r.read(partition, &p.Next, by.note); err != nil {
 			return err
 		}
 		err := p.tally.Each(func(histories map[string]history) error {
 			r.renewDeadline()
 			return by.judge(histories)
 		})
+		if errors.Is(err, scratch.ErrCorrupt) { // or the next process would meet the same
+			s.endPass()
+			r.w.saveProgress()
+		}
 		if last, settles := by.(settler); settles && err == nil {
 			err = last.settle()
 		}
 		if err != nil {
 			return err
 		}
+		r.afterFetch = nil
 		s.endPass()
 		if rest, some := p.tally.Rest(); some {
-			begin(rest, cmp.Or(p.firstEnd, end))
+			begin(rest, cmp.Or(p.FirstEnd, end))
 		} else {
-			s.judged[partition] = cmp.Or(p.firstEnd, end)
+			s.Judged[partition] = cmp.Or(p.FirstEnd, end)
 		}
 	}
 	return nil
 }
 
 func (s *survey) endPass() {
-	if s.pass != nil {
-		s.pass.tally.Close()
+	if s.Pass != nil {
+		s.Pass.tally.Close()
 	}
-	s.pass = nil
+	s.Pass = nil
 }

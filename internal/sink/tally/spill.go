@@ -20,12 +20,12 @@ type spill struct {
 	lost bool
 }
 
-// newSpill returns one that lasts until it is closed, or ctx ends. It is nil if disk is.
-func newSpill(ctx context.Context, disk *scratch.Disk) *spill {
+// newSpill returns one that lasts until it is closed, or ctx ends. It is nil if disk is. file may be nil.
+func newSpill(ctx context.Context, disk *scratch.Disk, file *scratch.File) *spill {
 	if disk == nil {
 		return nil
 	}
-	s := &spill{disk: disk}
+	s := &spill{disk: disk, file: file}
 	s.forget = context.AfterFunc(ctx, s.remove)
 	return s
 }

@@ -37,10 +37,8 @@ var All = Hashes{to: math.MaxUint64}
 
 var hashSeed = maphash.MakeSeed()
 
-func hashOf(key string) uint64 { return maphash.String(hashSeed, key) }
-func bucketOf(hash uint64) int { return int(hash >> (64 - bucketBits)) }
-
-func (h Hashes) contain(key string) bool { return h == All || hashOf(key)-h.from <= h.to-h.from }
+func seededHash(key string) uint64 { return maphash.String(hashSeed, key) }
+func bucketOf(hash uint64) int     { return int(hash >> (64 - bucketBits)) }
 
 // Tally collects summaries. What does not fit in memory goes to disk. If that is full
 // too, the tally gives up the upper half of its hashes, for which the records must be read again.
@@ -48,19 +46,24 @@ type Tally[S Summary[S]] struct {
 	Hashes
 	maxBytes, bytes int
 	summaries       map[string]S
+	hashOf          func(key string) uint64
 	// spill may be nil.
 	spill *spill
 }
 
 // New returns a tally that lasts until it is closed, or ctx ends. disk may be nil.
 func New[S Summary[S]](ctx context.Context, wanted Hashes, maxBytes int, disk *scratch.Disk) *Tally[S] {
-	t := inMemory[S](wanted, maxBytes)
-	t.spill = newSpill(ctx, disk)
+	t := inMemory[S](wanted, maxBytes, seededHash)
+	t.spill = newSpill(ctx, disk, nil)
 	return t
 }
 
-func inMemory[S Summary[S]](wanted Hashes, maxBytes int) *Tally[S] {
-	return &Tally[S]{Hashes: wanted, maxBytes: maxBytes, summaries: map[string]S{}}
+func inMemory[S Summary[S]](wanted Hashes, maxBytes int, hashOf func(string) uint64) *Tally[S] {
+	return &Tally[S]{Hashes: wanted, maxBytes: maxBytes, summaries: map[string]S{}, hashOf: hashOf}
+}
+
+func (t *Tally[S]) contain(key string) bool {
+	return t.Hashes == All || t.hashOf(key)-t.from <= t.to-t.from
 }
 
 // Rest returns the hashes above t's, if there are any.
@@ -98,6 +101,13 @@ func (t *Tally[S]) Add(key string, later S) {
 	}
 }
 
+func (t *Tally[S]) addAll(encoded []byte) {
+	var s S
+	for r := (&Reader{encoded}); len(r.rest) > 0; {
+		t.Add(r.Text(), s.Read(r))
+	}
+}
+
 // MayHave is false only of a key that has not been added.
 func (t *Tally[S]) MayHave(key []byte) bool {
 	_, held := t.summaries[string(key)]
@@ -112,13 +122,8 @@ func (t *Tally[S]) Each(visit func(map[string]S) error) error {
 	latest := t.inBuckets()
 	for from := t.from; ; {
 		bucket := bucketOf(from)
-		group := inMemory[S](Hashes{from, min(t.to, from|math.MaxUint64>>bucketBits)}, t.maxBytes)
-		err := t.spill.read(bucket, func(piece []byte) {
-			var s S
-			for r := (&Reader{piece}); len(r.rest) > 0; {
-				group.Add(r.Text(), s.Read(r))
-			}
-		})
+		group := inMemory[S](Hashes{from, min(t.to, from|math.MaxUint64>>bucketBits)}, t.maxBytes, t.hashOf)
+		err := t.spill.read(bucket, group.addAll)
 		if err != nil {
 			return err
 		}
@@ -134,7 +139,7 @@ func (t *Tally[S]) Each(visit func(map[string]S) error) error {
 
 func (t *Tally[S]) inBuckets() (keys [buckets][]string) {
 	for key := range t.summaries {
-		bucket := bucketOf(hashOf(key))
+		bucket := bucketOf(t.hashOf(key))
 		keys[bucket] = append(keys[bucket], key)
 	}
 	return keys
