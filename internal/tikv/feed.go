@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -79,13 +80,15 @@ type feedStream struct {
 	hangUp func()
 	// checkRelease fails once the node is known to run a release that its feed can crash.
 	checkRelease func() error
+	// doubted reports whether the node has failed, and not been heard since.
+	doubted func() bool
 	stream       messages
 	header       *cdcpb.Header
 	batch        Batch
 
-	// sending guards used, and keeps requests from following the half-close.
+	// sending keeps requests from following the half-close.
 	sending sync.Mutex
-	used    bool
+	used    atomic.Bool
 }
 
 // OpenStream connects afresh, so success means that the node is answering, and is this store's.
@@ -115,6 +118,7 @@ func (s *Store) newFeedStream(ctx context.Context, node uint64, open func(life c
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
 	stream := &feedStream{
 		ctx: ctx, hangUp: func() { end(context.Cause(ctx)) }, checkRelease: s.releaseOf(node).check,
+		doubted: func() bool { return s.sleepers.doubts(node) },
 		header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion},
 	}
 	err := stream.checkRelease()
@@ -129,14 +133,15 @@ func (s *Store) newFeedStream(ctx context.Context, node uint64, open func(life c
 	return stream, nil
 }
 
+// finish does not wait for a silent node, whose shards the caller is about to look for elsewhere.
 func (s *feedStream) finish() {
-	time.AfterFunc(finishGrace, s.hangUp) // This also ends a Send that waits for the node.
-	s.sending.Lock()
-	defer s.sending.Unlock()
-	if !s.used {
+	if !s.used.Load() || s.stream.Unanswered() > 0 || s.doubted() {
 		s.hangUp()
 		return
 	}
+	time.AfterFunc(finishGrace, s.hangUp) // This also ends a Send that waits for the node.
+	s.sending.Lock()
+	defer s.sending.Unlock()
 	s.stream.Hurry(true)
 	_ = s.stream.CloseSend() // It fails only if the stream has ended.
 }
@@ -164,7 +169,7 @@ func (s *feedStream) Send(requests ...Request) (err error) {
 	if err := context.Cause(s.ctx); err != nil {
 		return err
 	}
-	s.used = true
+	s.used.Store(true)
 	return s.stream.Send(encoded...)
 }
 

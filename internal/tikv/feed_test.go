@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
@@ -198,6 +199,38 @@ func TestEveryStreamEndsWithAHalfClose(t *testing.T) {
 			t.Errorf("%s ended with %v, and the node saw %v", name, err, end)
 		}
 	}
+}
+
+type silentMessages struct {
+	messages
+	life context.Context
+}
+
+func (silentMessages) Send(...[]byte) error      { return nil }
+func (silentMessages) Unanswered() time.Duration { return time.Second }
+
+func (m silentMessages) receive(*Batch) error {
+	<-m.life.Done()
+	return m.life.Err()
+}
+
+func TestTheStreamOfASilentNodeEndsAtOnce(t *testing.T) {
+	store := connect(t, new(fakeStore))
+	if err := store.meet(t.Context(), 1); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		stream, err := store.newFeedStream(ctx, 1, func(life context.Context) (messages, error) { return silentMessages{life: life}, nil })
+		if err != nil || stream.Send() != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		cancel()
+		if _, err := stream.Recv(); !errors.Is(err, context.Canceled) || time.Since(began) > 0 {
+			t.Errorf("got %v after %s", err, time.Since(began))
+		}
+	})
 }
 
 // Each write to an unfed key may end the registration, so a long scan would never be whole.
