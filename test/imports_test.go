@@ -33,7 +33,7 @@ var mayImport = map[string][]string{
 }
 
 // The packages that assemble the others may import any of them.
-var assemblers = []string{"cmd", "internal/cli", "internal/puller"}
+var assemblers = []string{"cmd", "internal/check", "internal/cli", "internal/puller"}
 
 func TestFoldersImportOnlyWhatLiesBelowThem(t *testing.T) {
 	for importer, imports := range listImports(t, ".Imports") {

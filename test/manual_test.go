@@ -87,8 +87,7 @@ func TestRecipesWork(t *testing.T) {
 func TestFirstTrialWorks(t *testing.T) {
 	t.Parallel()
 	playPage(t, "docs/from-ticdc.md")
-	testtool.Find(t, "jq") // The trial's last block needs what the one with jq has made.
-	playPage(t, "docs/first-trial.md")
+	playPage(t, "docs/first-trial.md", "127.0.0.1:2379", demo.pd+" --for 2s")
 }
 
 func TestManualGoCodeCompiles(t *testing.T) {

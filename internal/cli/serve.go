@@ -17,6 +17,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/fairfeed/fairfeed/internal/base/size"
 	"github.com/fairfeed/fairfeed/internal/base/version"
@@ -60,7 +61,6 @@ Ctrl-C the puller hands its work to the others, and exits when they have it.`,
 	flags.StringVar(&o.puller.DataDir, "data-dir", "", "`directory` for the change log, which is only a cache, and the notes that show a restore of PD (default: in the user's cache directory)")
 	flags.IntVar(&o.puller.ScanCap, "scan-cap", 6, "concurrent scans per storage node, for the whole cluster")
 	flags.StringVar(&o.puller.ResourceGroup, "resource-group", "", "`name` of the store's resource group whose priority snapshot reads get")
-	flags.StringSliceVar(&o.puller.AllowedReleases, "allow-tikv-release", nil, allowReleaseUsage)
 	flags.Var((*byteSize)(&o.puller.MemoryLimit), "memory-limit", "memory to stay within")
 	flags.Var((*byteSize)(&o.puller.DiskLimit), "disk-limit", "disk space to stay within")
 	flags.Var((*linkSpeed)(&o.puller.LinkSpeed), "link-speed", "what this machine's network link carries each way, such as 10Gbit, so that the cluster's size can be checked")
@@ -69,9 +69,7 @@ Ctrl-C the puller hands its work to the others, and exits when they have it.`,
 	flags.DurationVar(&o.puller.HoldTTL, "hold-ttl", 24*time.Hour, "how long history is held for a subscription that does not acknowledge")
 	o.sinks.addFlags(flags, &o.puller.Sinks)
 	flags.StringVar(&o.port.credentials.CA, "tls-ca", "", "`file` of authorities that verify other pullers (default: the system's)")
-	flags.StringVar(&o.puller.StoreTLS.CA, "store-ca", "", "`file` of authorities that verify the store and etcd; needs the next two")
-	flags.StringVar(&o.puller.StoreTLS.Cert, "store-cert", "", "certificate `file` to present to the store and etcd")
-	flags.StringVar(&o.puller.StoreTLS.Key, "store-key", "", "that certificate's key `file`")
+	addStoreFlags(flags, &o.puller)
 	return cmd
 }
 
@@ -91,30 +89,43 @@ func (o *serveOptions) parseStandby(text string) error {
 
 const maxZoneBytes = 128
 
-const allowReleaseUsage = "`releases` of TiKV, such as 8.5.4, to follow although their change feed can crash them"
+// addStoreFlags adds those that say how to treat the store at --pd.
+func addStoreFlags(flags *pflag.FlagSet, config *puller.Config) {
+	flags.StringVar(&config.StoreTLS.CA, "store-ca", "", "`file` of authorities that verify the store and etcd; needs the next two")
+	flags.StringVar(&config.StoreTLS.Cert, "store-cert", "", "certificate `file` to present to the store and etcd")
+	flags.StringVar(&config.StoreTLS.Key, "store-key", "", "that certificate's key `file`")
+	flags.StringSliceVar(&config.AllowedReleases, "allow-tikv-release", nil,
+		"`releases` of TiKV, such as 8.5.4, to follow although their change feed can crash them")
+}
+
+// validateStoreFlags also reduces --pd to HOST:PORT.
+func validateStoreFlags(config *puller.Config) error {
+	switch files := config.StoreTLS; {
+	case len(config.PD) == 0:
+		return usagef("missing --pd, the placement server's address")
+	case (files.CA == "") != (files.Cert == "") || (files.CA == "") != (files.Key == ""):
+		// Given only an authority, the placement client would use plain text.
+		return usagef("--store-ca, --store-cert and --store-key go together")
+	}
+	return normalizeEndpoints("--pd", config.PD, config.StoreTLS.CA != "")
+}
 
 func (o *serveOptions) validate() error {
-	store := o.puller.StoreTLS
+	if err := validateStoreFlags(&o.puller); err != nil {
+		return err
+	}
 	switch {
-	case len(o.puller.PD) == 0:
-		return usagef("missing --pd, the placement server's address")
 	case o.puller.ScanCap < 1:
 		return usagef("--scan-cap must be at least 1")
 	case len(o.puller.Zone) > maxZoneBytes || !utf8.ValidString(o.puller.Zone):
 		return usagef("--zone must be text of at most %d bytes", maxZoneBytes)
 	case o.puller.HoldTTL < time.Second:
 		return usagef("--hold-ttl must be at least 1s")
-	case (store.CA == "") != (store.Cert == "") || (store.CA == "") != (store.Key == ""):
-		// Given only an authority, the placement client would use plain text.
-		return usagef("--store-ca, --store-cert and --store-key go together")
 	}
 	if err := cmp.Or(checkMemoryLimit(o.puller.MemoryLimit), o.sinks.validate()); err != nil {
 		return err
 	}
-	if err := normalizeEndpoints("--pd", o.puller.PD, store.CA != ""); err != nil {
-		return err
-	}
-	return normalizeEndpoints("--etcd", o.puller.Etcd, store.CA != "")
+	return normalizeEndpoints("--etcd", o.puller.Etcd, o.puller.StoreTLS.CA != "")
 }
 
 // normalizeEndpoints reduces each to HOST:PORT, since TiKV's own tools take URLs.

@@ -82,6 +82,14 @@ func askEtcd(ctx context.Context, conn *grpc.ClientConn) (etcdID, error) {
 	return id, err
 }
 
+func (p *Puller) storeConfig() tikv.Config {
+	config := &p.config
+	return tikv.Config{
+		PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, AllowedReleases: config.AllowedReleases,
+		Dial: p.sockets.Dial, Room: duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes())),
+	}
+}
+
 // dial connects to the store and to etcd, and learns the cluster's lineage.
 func (p *Puller) dial(ctx context.Context) (err error) {
 	config := &p.config
@@ -90,10 +98,9 @@ func (p *Puller) dial(ctx context.Context) (err error) {
 	if stored, err := p.contacts.Load(); err != nil || json.Unmarshal(stored, &last) != nil {
 		last = contacts{} // as with an empty disk
 	}
-	if p.store, err = tikv.Connect(ctx, tikv.Config{
-		PD: config.PD, Last: last.PD.behind(config.PD), TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, Dial: p.sockets.Dial,
-		AllowedReleases: config.AllowedReleases, Room: duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes())),
-	}); err != nil {
+	store := p.storeConfig()
+	store.Last = last.PD.behind(config.PD)
+	if p.store, err = tikv.Connect(ctx, store); err != nil {
 		return err
 	}
 	nodes, err := p.store.Nodes(ctx)

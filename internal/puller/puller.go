@@ -222,7 +222,8 @@ func (p *Puller) connect(ctx context.Context) (now uint64, err error) {
 	return now, err
 }
 
-func (p *Puller) assemble(now uint64) {
+// assembleReading makes the parts that read the store, which need no catalog and no cluster.
+func (p *Puller) assembleReading(now uint64, lost func(context.Context, keys.Range, uint64, string) error, alarm func(path, host string)) {
 	config := &p.config
 	disk := scratch.Open(config.DataDir, config.DiskLimit/64*63) // the file system's own records take some
 	p.slots = slots.New(slots.Config{
@@ -233,19 +234,24 @@ func (p *Puller) assemble(now uint64) {
 		Disk: disk, MemoryBytes: min(p.bufferShare(logShare), maxLogMemoryBytes), Logger: config.Logger, Metrics: config.Metrics,
 	})
 	p.feed = feed.New(feed.Config{
-		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.bufferShare(feedShare), Now: now, Lost: p.failLost,
+		Store: p.store, Slots: p.slots, Log: p.log, MemoryBytes: p.bufferShare(feedShare), Now: now, Lost: lost,
 		OnNodeLost: func() { p.legs.Beat() }, Logger: config.Logger, Metrics: config.Metrics,
 	})
-	p.splits = &splits.Record{Etcd: p.etcd, Feed: p.feed, Store: p.store, Subscribed: p.subscribed.Load}
 	p.headroom = headroom.New(headroom.Config{
 		Self: config.Advertise, Memory: p.bufferShare(backfillShare), Echo: p.store.Echo,
-		Sockets: &p.sockets, Feeds: p.eachFeed, Alarm: p.alarm, LinkQueue: p.setWires,
+		Sockets: &p.sockets, Feeds: p.eachFeed, Alarm: alarm, LinkQueue: p.setWires,
 	})
 	p.backfill = &backfill.Pool{Store: p.store, Gate: p.headroom.Reads, Slots: p.slots, Registered: p.feed.Registered, Disk: disk.Part(config.DiskLimit / 16 * historyDiskShare)}
 	p.backfill.Long, p.backfill.HasLargeLocks = p.feed.LongHistory, p.feed.HasLargeLocks
 	p.refills = refill.NewShelf(refill.Config{
 		Backfill: p.backfill, Log: p.log, Disk: p.backfill.Disk.Part(config.DiskLimit / 16 * refillDiskShare), Metrics: config.Metrics,
 	})
+}
+
+func (p *Puller) assemble(now uint64) {
+	config := &p.config
+	p.assembleReading(now, p.failLost, p.alarm)
+	p.splits = &splits.Record{Etcd: p.etcd, Feed: p.feed, Store: p.store, Subscribed: p.subscribed.Load}
 	layout := func() *pullerv1.Layout { return p.member.View().Layout }
 	p.starts, p.started = start.New(p.feed, p.catalog, layout), time.Now()
 	leases := lease.New(lease.Config{Catalog: p.catalog, Etcd: p.etcd, Self: config.Advertise, Peers: p.otherMembers, Dial: p.peers.Conn})

@@ -82,9 +82,9 @@ type feedStream struct {
 	checkRelease func() error
 	// doubted reports whether the node has failed, and not been heard since.
 	doubted func() bool
-	stream       messages
-	header       *cdcpb.Header
-	batch        Batch
+	stream  messages
+	header  *cdcpb.Header
+	batch   Batch
 
 	// sending keeps requests from following the half-close.
 	sending sync.Mutex
@@ -119,7 +119,7 @@ func (s *Store) newFeedStream(ctx context.Context, node uint64, open func(life c
 	stream := &feedStream{
 		ctx: ctx, hangUp: func() { end(context.Cause(ctx)) }, checkRelease: s.releaseOf(node).check,
 		doubted: func() bool { return s.sleepers.doubts(node) },
-		header: &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion},
+		header:  &cdcpb.Header{ClusterId: s.clusterID, TicdcVersion: protocolVersion},
 	}
 	err := stream.checkRelease()
 	if err == nil {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// AdvisedRelease is the TiKV to install. Before 8.5.7 a catch-up over the locks of many inserts burns CPU.
+// AdvisedRelease is the TiKV to install.
 const AdvisedRelease = "8.5.8"
 
 // crashing lists the releases of TiKV, from the first up to the first that is safe, which can panic while a shard is
@@ -67,11 +67,14 @@ func (s *Store) CheckReleases(nodes ...Node) error {
 
 // CanCrash reports whether following the node can make it panic.
 func (n Node) CanCrash() bool {
-	return slices.ContainsFunc(crashing, func(span [2]string) bool { return !n.Before(span[0]) && n.Before(span[1]) })
+	return slices.ContainsFunc(crashing, func(span [2]string) bool { return !n.before(span[0]) && n.before(span[1]) })
 }
 
-// Before reports whether the node's release is older than another. One that cannot be read is older than any.
-func (n Node) Before(release string) bool {
+// HasCostlyCatchUps reports whether a catch-up over the locks of many inserts burns the node's CPU (issue 19565).
+func (n Node) HasCostlyCatchUps() bool { return n.before("8.5.7") }
+
+// before reports whether the node's release is older than another. One that cannot be read is older than any.
+func (n Node) before(release string) bool {
 	own, err := semver.NewVersion(bare(n.Release))
 	if err != nil {
 		own = new(semver.Version)

@@ -183,6 +183,20 @@ func (s *Store) ClusterID() uint64 { return s.clusterID }
 // PlacementMembers returns the URLs of the placement servers.
 func (s *Store) PlacementMembers() []string { return s.pd.GetServiceDiscovery().GetServiceURLs() }
 
+// PlacementReleases returns the release of each placement server that has said, such as v8.5.8.
+func (s *Store) PlacementReleases(ctx context.Context) (releases []string, _ error) {
+	members, err := s.pd.GetAllMembers(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("listing the placement servers: %w", err)
+	}
+	for _, member := range members {
+		if release := member.GetBinaryVersion(); release != "" {
+			releases = append(releases, bare(release))
+		}
+	}
+	return releases, nil
+}
+
 // Credentials returns what secures connections to the store.
 func (s *Store) Credentials() credentials.TransportCredentials { return s.credentials }
 

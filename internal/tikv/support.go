@@ -20,6 +20,9 @@ var (
 	wrongKeyMode = regexp.MustCompile(`InvalidKey(Range)?Mode`)
 )
 
+// TiDBKeys returns the keys that can be followed under either API version.
+func TiDBKeys() keys.Set { return tidbKeys }
+
 // checkVersion refuses a placement server that lacks the look-up which every route comes from.
 func (s *Store) checkVersion(ctx context.Context) error {
 	_, _, err := s.Lookup(ctx, keys.Set{keys.Everything}, 1)

@@ -32,9 +32,13 @@ func newRig(t *testing.T, settings ...string) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	lab := storetest.Start(t, settings...)
-	r := &rig{must(tikv.Connect(ctx, tikv.Config{PD: []string{lab.Placement.Address}})), t, ctx, lab}
-	t.Cleanup(r.Close)
-	return r
+	return &rig{connectTo(t, lab), t, ctx, lab}
+}
+
+func connectTo(t *testing.T, lab *storetest.Store) *tikv.Store {
+	store := must(tikv.Connect(t.Context(), tikv.Config{PD: []string{lab.Placement.Address}}))
+	t.Cleanup(store.Close)
+	return store
 }
 
 func (r *rig) route(key string) tikv.Route {

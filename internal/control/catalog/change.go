@@ -48,7 +48,7 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 	change := Change{Name: request.GetName(), Parts: int(request.GetParts()), ChangesOnly: request.GetChangesOnly(), Snapshot: request.GetSnapshot()}
 	var err error
 	parse := func(wire *fairfeedv1.Keys) keys.Set {
-		set, invalid := parseKeys(wire.GetRanges(), wire.GetPrefixes())
+		set, invalid := ParseKeys(wire)
 		err = cmp.Or(err, invalid)
 		return set
 	}
@@ -70,6 +70,11 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 		return Change{}, invalid("a change needs keys to add, remove or scan again, or a number of parts")
 	}
 	return change, nil
+}
+
+// ParseKeys checks keys as those of a subscription are checked.
+func ParseKeys(wire *fairfeedv1.Keys) (keys.Set, error) {
+	return parseKeys(wire.GetRanges(), wire.GetPrefixes())
 }
 
 // Change changes a subscription in place. Keys that it already has, or already lacks, are no error.

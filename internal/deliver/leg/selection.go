@@ -2,6 +2,7 @@ package leg
 
 import (
 	"context"
+	"errors"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -103,10 +104,34 @@ func (s *Service) ReadOwn(ctx context.Context, set keys.Set, ts uint64, snapshot
 
 // Scan gives take the rows of set as of ts, for no stream. It waits its turn as a snapshot of that priority does.
 func (s *Service) Scan(ctx context.Context, priority catalog.Priority, set keys.Set, ts uint64, take func(encoded []byte) error) error {
+	return s.ScanPages(ctx, priority, set, ts, func(message *pullerv1.ReadResponse) error { return take(message.Changes) })
+}
+
+// ScanPages is Scan for a caller that also wants to know which keys each message completes.
+func (s *Service) ScanPages(ctx context.Context, priority catalog.Priority, set keys.Set, ts uint64, take func(*pullerv1.ReadResponse) error) error {
 	sub := &catalog.Subscription{Ranges: set, Parts: []catalog.Part{{Ranges: set}}, Priority: priority, StartTime: tso.Time(s.config.Feed.Now())}
 	request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Span: set.Span().Proto(), ProgressTs: ts}, Unscanned: set.Proto()}
-	l := newLeg(s, sub, request, func(message *pullerv1.ReadResponse) error { return take(message.Changes) })
+	l := newLeg(s, sub, request, take)
 	defer l.heartbeat.Stop()
 	defer l.lockOut()
 	return l.scanExact(ctx, set)
+}
+
+var errReached = errors.New("the changes have been read")
+
+// Changes gives take those of set above from, with their previous values, until it has had all up to to. It is for no stream.
+// They come in no order, some again, and some from after to.
+func (s *Service) Changes(ctx context.Context, set keys.Set, from, to uint64, take func(encoded []byte)) error {
+	sub := &catalog.Subscription{Ranges: set, Parts: []catalog.Part{{Ranges: set}}, PreviousValues: true, StartTime: tso.Time(s.config.Feed.Now())}
+	request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Span: set.Span().Proto(), ProgressTs: from}, Remembers: true}
+	err := newLeg(s, sub, request, func(message *pullerv1.ReadResponse) error {
+		if take(message.Changes); message.ResolvedTs < to {
+			return nil
+		}
+		return errReached
+	}).run(ctx)
+	if errors.Is(err, errReached) {
+		return nil
+	}
+	return err
 }

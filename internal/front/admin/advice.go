@@ -8,12 +8,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 )
 
-const (
-	// inboundPerOutbound is how many bytes a puller takes in for each byte that it sends to one subscription.
-	inboundPerOutbound = 3
-	// briefScanSeconds is the length up to which a snapshot owes too few changes to matter, however full the links are.
-	briefScanSeconds = 10
-)
+// briefScanSeconds is the length up to which a snapshot owes too few changes to matter, however full the links are.
+const briefScanSeconds = 10
 
 // crowdedLinkAdvice says why this exact snapshot may never go live, or returns "". It takes
 // the subscription's shards to be written as much as those that the pullers follow already.
@@ -22,7 +18,7 @@ func (o *observation) crowdedLinkAdvice() string {
 	total, fullest := census.Total(), load{}
 	for _, m := range o.members {
 		puller, shards := m.report.GetPuller(), float64(census.Count(m.owned))
-		changeBytes := monitor.ResourceOf(puller.GetHeadroom(), capacity.InboundLink).GetLiveUse() / inboundPerOutbound
+		changeBytes := monitor.ResourceOf(puller.GetHeadroom(), capacity.InboundLink).GetLiveUse() / capacity.InboundPerOutbound
 		l := load{resource: monitor.ResourceOf(puller.GetHeadroom(), capacity.OutboundLink), carrier: m.Address}
 		l.need = l.resource.GetLiveUse() + changeBytes*min(shards/float64(cmp.Or(puller.GetShards().GetTotal(), 1)), 1)
 		// The store gives small shards no size in bytes, so their rows are taken to be as large as changes.
@@ -31,7 +27,7 @@ func (o *observation) crowdedLinkAdvice() string {
 			fullest = l
 		}
 	}
-	if fullest.fullness() <= maxFullness {
+	if fullest.fullness() <= capacity.MaxFullness {
 		return ""
 	}
 	return fmt.Sprintf("this exact snapshot may never go live. Live changes, its own included, would fill %.0f%% of the outbound link of puller %s, "+

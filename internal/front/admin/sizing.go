@@ -2,7 +2,6 @@ package admin
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -12,10 +11,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/front/monitor"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 )
-
-// maxFullness is the sizing rule: after the loss of any one puller, live changes may fill
-// this much of a link or of the CPU. The rest is for catching up, and for snapshots.
-const maxFullness = 0.7
 
 // load is the live work that one resource of a puller would have, as after the loss of another.
 type load struct {
@@ -57,11 +52,11 @@ func forecastLoss(pullers []*fairfeedv1.PullerStatus, bequests []cluster.Bequest
 		}
 	}
 	silent := slices.IndexFunc(pullers, func(p *fairfeedv1.PullerStatus) bool { return p.Error != "" })
-	rule := fmt.Sprintf(" Up to %.0f%% is safe.", 100*maxFullness)
+	rule := fmt.Sprintf(" Up to %.0f%% is safe.", 100*capacity.MaxFullness)
 	switch {
-	case fullest.fullness() > maxFullness:
+	case fullest.fullness() > capacity.MaxFullness:
 		// The work that is left after a loss spreads over one puller fewer than there are.
-		wanted := 1 + int(math.Ceil(float64(len(pullers)-1)*fullest.fullness()/maxFullness))
+		wanted := capacity.Pullers(float64(len(pullers)-1) * fullest.fullness())
 		return &fairfeedv1.LossForecast{
 			Verdict: fairfeedv1.LossForecast_DOES_NOT_FIT, Reason: fullest.String() + rule,
 			Advice: fmt.Sprintf("Add at least %s, for %d in all.", english.Plural(wanted-len(pullers), "puller", ""), wanted),
@@ -73,7 +68,7 @@ func forecastLoss(pullers []*fairfeedv1.PullerStatus, bequests []cluster.Bequest
 		}
 	case unmeasured.need > 0:
 		return &fairfeedv1.LossForecast{
-			Reason: fmt.Sprintf("There is room to lose a puller if every puller's link carries at least %s each way.", unmeasured.resource.Format(unmeasured.need/maxFullness)),
+			Reason: fmt.Sprintf("There is room to lose a puller if every puller's link carries at least %s each way.", unmeasured.resource.Format(unmeasured.need/capacity.MaxFullness)),
 			Advice: "Compare that with your machines, or start the pullers with --link-speed to have it checked.",
 		}
 	case fullest.fullness() > 0:
