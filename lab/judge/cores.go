@@ -64,6 +64,10 @@ func withheld(s CoreSample) (part, whole float64) { return s.All.Withheld, s.All
 
 // busiest returns the highest use of the lab's own cores in any fullForS of a window, and when that began.
 func (c *Cores) busiest(w Window) (share, at float64) {
+	if len(c.Samples) == 0 {
+		return 0, 0
+	}
+	w = Window{max(w[0], c.Samples[0].At), min(w[1], c.Samples[len(c.Samples)-1].At)}
 	for from := w[0]; from == w[0] || from+fullForS <= w[1]; from++ {
 		if busy := c.share(Window{from, from + fullForS}, ownBusy); busy > share {
 			share, at = busy, from
@@ -98,10 +102,9 @@ func (j *judge) starved(w Window) (reasons []string) {
 }
 
 // coreFigures are those of the worst machine.
-func (j *judge) coreFigures(f map[string]float64) {
-	timeline, start := Window{0, float64(j.scenario.Duration)}, Window{-j.ColdStartS, 0}
+func coreFigures(f map[string]float64, cores []Cores, timeline, start Window) {
 	raise := func(name string, value float64) { f[name] = max(f[name], value) }
-	for _, c := range j.Cores {
+	for _, c := range cores {
 		f["lab_cores"] += float64(c.Own)
 		raise("machine_busy", c.share(timeline, allBusy))
 		raise("host_withheld", c.share(timeline, withheld))

@@ -25,8 +25,8 @@ type Evidence struct {
 	Queues                  []report.Series
 	StoreCPUS, ConsumerCPUS float64
 	ColdStartS              float64
-	// LabPeakRSSBytes adds up the peaks of the store's processes and of the consumers' own.
-	LabPeakRSSBytes int64
+	// These add up the peaks of the store's processes, and of those that check.
+	StorePeakRSSBytes, CheckerPeakRSSBytes int64
 	// Crossings is since time 0.
 	Crossings Crossings
 	// Invalid lists what went wrong with the lab itself.
@@ -43,7 +43,8 @@ func (e *Evidence) Add(other Evidence) {
 	e.Invalid = append(e.Invalid, other.Invalid...)
 	e.StoreCPUS += other.StoreCPUS
 	e.ConsumerCPUS += other.ConsumerCPUS
-	e.LabPeakRSSBytes += other.LabPeakRSSBytes
+	e.StorePeakRSSBytes += other.StorePeakRSSBytes
+	e.CheckerPeakRSSBytes += other.CheckerPeakRSSBytes
 	e.Crossings = Crossings{e.Crossings.Store + other.Crossings.Store, e.Crossings.Peers + other.Crossings.Peers}
 	e.ColdStartS = max(e.ColdStartS, other.ColdStartS)
 	if other.Store != nil {

@@ -30,7 +30,6 @@ func (j *judge) figures() map[string]float64 {
 		"etcd_written_bytes":  float64(j.Store.EtcdWrittenBytes),
 		"consumer_cpu_s":      j.ConsumerCPUS,
 		"store_cpu_s":         j.StoreCPUS,
-		"lab_rss_peak_bytes":  float64(j.LabPeakRSSBytes),
 		"cold_start_s":        j.ColdStartS,
 		"go_live_s":           0,
 		"scan_floor_s":        0,
@@ -59,8 +58,9 @@ func (j *judge) figures() map[string]float64 {
 		}
 	}
 	j.burdenFigures(f)
+	f["store_rss_peak_bytes"], f["checker_rss_peak_bytes"] = float64(j.StorePeakRSSBytes), float64(j.CheckerPeakRSSBytes)
 	j.linkFigures(f)
-	j.coreFigures(f)
+	coreFigures(f, j.Cores, Window{0, float64(j.scenario.Duration)}, Window{-j.ColdStartS, 0})
 	j.zoneFigures(f)
 	j.amplificationFigures(f)
 	j.messageFigures(f)

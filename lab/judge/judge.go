@@ -73,10 +73,12 @@ func Run(s *scenario.Scenario, e Evidence, judged Selection) *report.Report {
 	return r
 }
 
-// Abandoned reports a run that could not be finished: none of its checks was run.
-func Abandoned(s *scenario.Scenario, judged Selection, cause error) *report.Report {
+// Abandoned reports a run that could not be finished: none of its checks was run. The cores say whether the lab was to blame.
+func Abandoned(s *scenario.Scenario, cores []Cores, judged Selection, cause error) *report.Report {
 	r := newReport(s, judged, []string{cause.Error()}, func(scenario.Check) report.Check { return report.Check{NotRun: "the run did not finish"} })
 	r.Figures, r.Charts = map[string]float64{}, []report.Chart{{Title: lagTitle}}
+	whole := Window{-float64(s.WallLimit), float64(s.WallLimit)}
+	coreFigures(r.Figures, cores, whole, Window{whole[0], 0})
 	return r
 }
 

@@ -280,7 +280,7 @@ func (r *consumerRole) finish(ctx context.Context, evidence *judge.Evidence) err
 		evidence.Traces = append(evidence.Traces, c.trace)
 	}
 	r.enclosures.addTo(evidence)
-	evidence.LabPeakRSSBytes += r.peakRSSBytes
+	evidence.CheckerPeakRSSBytes += r.peakRSSBytes
 	evidence.ConsumerCPUS, evidence.ColdStartS = r.cpu.Seconds(), r.coldStart.Seconds()
 	return post(ctx, r.machine, topicChecked, Consumer, true)
 }

@@ -3,7 +3,6 @@ package run
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -81,24 +80,24 @@ func (m *machine) watchCores(ctx context.Context) (stop func() (judge.Cores, err
 	ctx, cancel := context.WithCancel(ctx)
 	var sampling sync.WaitGroup
 	var times []time.Time
-	var samples []judge.CoreSample
 	sampling.Go(func() {
 		clock.Every(ctx, usageGap, func() {
 			lab, all, err := proc.CoreTimes(m.ownCores, m.allCores)
 			if err != nil {
 				m.abort(fmt.Errorf("measuring the cores: %w", err))
 			}
-			times, samples = append(times, time.Now()), append(samples, judge.CoreSample{Own: lab, All: all})
+			times, watched.Samples = append(times, time.Now()), append(watched.Samples, judge.CoreSample{Own: lab, All: all})
 		})
 	})
 	return sync.OnceValues(func() (judge.Cores, error) {
 		cancel()
 		sampling.Wait()
+		zero := time.Now() // for a run that never began
 		if m.workload != nil && m.workload.Zero() != 0 {
-			watched.Samples = slices.Clone(samples)
-			for i, at := range times {
-				watched.Samples[i].At = at.Sub(m.clock.Time(m.workload.Zero())).Seconds()
-			}
+			zero = m.clock.Time(m.workload.Zero())
+		}
+		for i, at := range times {
+			watched.Samples[i].At = at.Sub(zero).Seconds()
 		}
 		if m.ownCores == nil {
 			return watched, nil

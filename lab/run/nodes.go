@@ -101,7 +101,7 @@ func (r *storeRole) observe(ctx context.Context) { r.sampleLinks(ctx, r.enclosur
 func (r *storeRole) finish(ctx context.Context, evidence *judge.Evidence) error {
 	for _, node := range r.nodes {
 		evidence.StoreCPUS += node.usage().CPU.Seconds()
-		evidence.LabPeakRSSBytes += node.usage().PeakRSSBytes
+		evidence.StorePeakRSSBytes += node.usage().PeakRSSBytes
 	}
 	r.enclosures.addTo(evidence)
 	if r.Role == "" {

@@ -156,7 +156,7 @@ func (r *placementRole) finish(ctx context.Context, evidence *judge.Evidence) er
 	account := &judge.Store{Zero: r.workload.Zero(), End: r.now(), LastCommit: r.since(r.lastCommit()), Outages: r.watch.outages, BareReader: r.watch.bareReaderCPU}
 	evidence.Store, evidence.Queues = account, r.watch.queues
 	evidence.StoreCPUS += r.placement.usage().CPU.Seconds()
-	evidence.LabPeakRSSBytes += r.placement.usage().PeakRSSBytes
+	evidence.StorePeakRSSBytes += r.placement.usage().PeakRSSBytes
 	if err := persist(ctx, func(ctx context.Context) (ok bool) {
 		record, err := r.store.Record(ctx)
 		account.Record = record

@@ -126,7 +126,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	case !m.plays(Placement):
 		return nil, err
 	case err != nil:
-		return judge.Abandoned(s, options.Selection, err), err
+		return judge.Abandoned(s, evidence.Cores, options.Selection, err), err
 	}
 	return judge.Run(s, evidence, options.Selection), nil
 }
@@ -136,7 +136,12 @@ func (m *machine) play(ctx context.Context) (evidence judge.Evidence, err error)
 		return evidence, fmt.Errorf("preparing: %w", err)
 	}
 	stopWatching := m.watchCores(ctx)
-	m.onClose(func() { _, _ = stopWatching() })
+	defer func() {
+		if err != nil {
+			cores, _ := stopWatching()
+			evidence.Cores = []judge.Cores{cores}
+		}
+	}()
 	all := map[string]role{Placement: &placementRole{machine: m}, Store: &storeRole{machine: m}, Puller: &pullerRole{machine: m}, Consumer: &consumerRole{machine: m}}
 	// Placement waits for the nodes as it starts, so they go first.
 	roles := slices.DeleteFunc([]string{Store, Placement, Puller, Consumer}, func(name string) bool { return !m.plays(name) })

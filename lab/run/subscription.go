@@ -75,9 +75,7 @@ func (r *consumerRole) deal(member scenario.Member, creation *scenario.Event) *s
 // spec depends on the scenario alone, so the machines that share a subscription may all create it.
 func (r *consumerRole) spec(s *subscription, selected selection) *fairfeedv1.SubscriptionSpec {
 	spec := &fairfeedv1.SubscriptionSpec{Name: s.ID, Parts: uint32(s.Parts), Start: fairfeedv1.SubscriptionSpec_NOW, Priority: priority(s.Priority), KeysOnly: s.KeysOnly}
-	for _, t := range selected.tables {
-		spec.Tables = append(spec.Tables, t.String())
-	}
+	spec.Tables = selected.rules()
 	if !s.ByName {
 		spec.Ranges = selected.keys
 	}

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"strconv"
+	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/scenario"
@@ -49,6 +51,24 @@ func (m *machine) selectionOf(member scenario.Member) (s selection) {
 		joined.End, last = append(tidbenc.AppendTablePrefix(joined.End[:0], p.ID), "_s"...), p
 	}
 	return s
+}
+
+// rules names the selection's tables. Many thousands are named by patterns, as a user would name them.
+func (s selection) rules() (rules []string) {
+	const mostNames = 10_000
+	for rest := s.tables; len(rest) > 0; {
+		name := rest[0].String()
+		stem := strings.TrimRight(name, "0123456789")
+		number, _ := strconv.Atoi(name[len(stem):])
+		// The members of a group follow each other, so a block is whole if its last is in place.
+		block, digits := 1, 0
+		for next := 10; len(s.tables) > mostNames && number >= next && number%next == 0 && next <= len(rest) &&
+			rest[next-1].String() == stem+strconv.Itoa(number+next-1); next *= 10 {
+			block, digits = next, digits+1
+		}
+		rules, rest = append(rules, name[:len(name)-digits]+strings.Repeat("[0-9]", digits)), rest[block:]
+	}
+	return rules
 }
 
 // scannedRanges returns those of a subscription's snapshot.
