@@ -29,8 +29,9 @@ func (c Cells) Begin(columns int, op fairfeedv1.Row_Op, tableID, partitionID int
 	return c[:0].Int(int64(columns)).Int(int64(op)).Int(tableID).Int(partitionID)
 }
 
+// add is one append, which the compiler makes two stores.
 func (c Cells) add(tag byte, n uint64) Cells {
-	return binary.LittleEndian.AppendUint64(append(c, tag), n)
+	return append(c, tag, byte(n), byte(n>>8), byte(n>>16), byte(n>>24), byte(n>>32), byte(n>>40), byte(n>>48), byte(n>>56))
 }
 
 // Null appends a NULL.
@@ -88,14 +89,14 @@ func rowOf(h *workload.History, v workload.Version, snapshot bool) (fairfeedv1.R
 }
 
 // truth returns, in c's space, a row as a schema with so many added columns shows it.
-func (c Cells) truth(w *workload.Workload, h *workload.History, op fairfeedv1.Row_Op, v workload.Version, added int) Cells {
+func (c Cells) truth(p *workload.Physical, handle int64, op fairfeedv1.Row_Op, v workload.Version, added int) Cells {
 	var partitionID int64
-	if h.Physical().Table.Partitioned {
-		partitionID = h.Physical().ID
+	if p.Table.Partitioned {
+		partitionID = p.ID
 	}
 	var text [24]byte
 	columns := v.Columns()
-	c = c.Begin(len(firstColumns)+added, op, h.Physical().TableID, partitionID).Int(w.Handle(h.Row)).Uint(columns.Customer).Int(columns.Quantity)
+	c = c.Begin(len(firstColumns)+added, op, p.TableID, partitionID).Int(handle).Uint(columns.Customer).Int(columns.Quantity)
 	c = c.Text(columns.AppendPrice(text[:0])).Text([]byte(workload.States[columns.State]))
 	if c = c.Text(columns.AppendDue(text[:0])); columns.NoWeight {
 		c = c.Null()
@@ -117,14 +118,14 @@ func (c *Checker) verifyCells(b *Batch, got Cells, h *workload.History, version 
 		return "a raw change, in a subscription to tables"
 	}
 	op, version := rowOf(h, version, snapshot)
-	schemas := h.Physical().Table.Schemas
+	schemas := b.physical.Table.Schemas
 	last := schemas[len(schemas)-1]
 	added := min(max(int(got.number())-len(firstColumns), version.Written()), last.Added)
-	if seen := (shape{h.Physical(), added}); last.Before != nil && (len(b.shapes) == 0 || b.shapes[len(b.shapes)-1] != seen) {
+	if seen := (shape{b.physical, added}); last.Before != nil && (len(b.shapes) == 0 || b.shapes[len(b.shapes)-1] != seen) {
 		b.shapes = append(b.shapes, seen)
 	}
 	b.countBytes(snapshot, version.Size-len(got)) // as the store has it
-	if b.truth = b.truth.truth(c.config.Workload, h, op, version, added); bytes.Equal(got, b.truth) {
+	if b.truth = b.truth.truth(b.physical, c.config.Workload.Handle(h.Row), op, version, added); bytes.Equal(got, b.truth) {
 		return ""
 	}
 	names := []string{"the number of columns", "the operation", "the table's id", "the partition's id"}
@@ -136,7 +137,7 @@ func (c *Checker) verifyCells(b *Batch, got Cells, h *workload.History, version 
 		var is, should string
 		is, got = got.cut()
 		if should, want = want.cut(); is != should {
-			return fmt.Sprintf("in %s, %s is %.80s, not %.80s", h.Physical().Table, name, is, should)
+			return fmt.Sprintf("in %s, %s is %.80s, not %.80s", b.physical.Table, name, is, should)
 		}
 	}
 	return wrongValue

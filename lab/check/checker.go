@@ -133,6 +133,8 @@ type Batch struct {
 	// shapes is of the rows of tables that have DDL, and truth is space for one row.
 	shapes []shape
 	truth  Cells
+	// physical is that of the last row, and often of the next.
+	physical *workload.Physical
 }
 
 func (b *Batch) countBytes(snapshot bool, n int) {
@@ -210,7 +212,10 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	if !ok {
 		return neverCommitted
 	}
-	if !snapshot && change.CommitTS >= droppedTS(c.config.Workload, &history) {
+	if b.physical == nil || !b.physical.Contains(history.Row) {
+		b.physical = history.Physical()
+	}
+	if !snapshot && change.CommitTS >= droppedTS(c.config.Workload, b.physical) {
 		return "written to a table that had been truncated"
 	}
 	b.background = append(b.background, newDelivery(slot, uint32(version.N-base), change.CommitTS, snapshot))

@@ -70,18 +70,18 @@ func (r *backgroundRows) between(slot uint32, from, to uint64) (bool, uint32) {
 	}
 	history := r.workload.History(r.row(slot))
 	base := history.At(from)
-	if dropped := droppedTS(r.workload, &history); dropped != workload.Never {
+	if dropped := droppedTS(r.workload, history.Physical()); dropped != workload.Never {
 		return !history.Deleted(base) && dropped > max(from, r.wholeTS), uint32(max(history.At(min(to, dropped-1))-base, 0))
 	}
 	return !history.Deleted(base), uint32(history.At(to) - base)
 }
 
-// droppedTS returns when a row's table is truncated, or Never. What is written from then on is no change of the table.
-func droppedTS(w *workload.Workload, h *workload.History) uint64 {
-	if h.Physical() == nil {
+// droppedTS returns when a table is truncated, or Never. What is written from then on is no change of the table.
+func droppedTS(w *workload.Workload, p *workload.Physical) uint64 {
+	if p == nil {
 		return workload.Never
 	}
-	return w.SchemaTS(h.Physical().DroppedBy)
+	return w.SchemaTS(p.DroppedBy)
 }
 
 func (r *backgroundRows) commitTS(slot uint32, from uint64, number uint32) uint64 {

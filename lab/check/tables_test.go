@@ -61,7 +61,7 @@ timeline:
 			s.snapshot = append(s.snapshot, s.row(h, n, true))
 		}
 		for i := range s.eras {
-			for ; n < h.At(min(s.eras[i].checkpointTS, droppedTS(s.Workload, h)-1)); n++ {
+			for ; n < h.At(min(s.eras[i].checkpointTS, droppedTS(s.Workload, h.Physical())-1)); n++ {
 				s.eras[i].rows = append(s.eras[i].rows, s.row(h, n+1, false))
 			}
 			slices.SortFunc(s.eras[i].rows, func(a, b client.Change) int { return cmp.Compare(a.CommitTS, b.CommitTS) })
@@ -78,7 +78,7 @@ func (s *tableStream) row(h *workload.History, n int64, snapshot bool) client.Ch
 		change.Op = client.Delete
 	}
 	op, version := rowOf(h, h.Value(n), snapshot)
-	change.Value = NewCells().truth(s.Workload, h, op, version, s.SchemaAt(h.Physical().Table, change.CommitTS).Added)
+	change.Value = NewCells().truth(h.Physical(), s.Handle(h.Row), op, version, s.SchemaAt(h.Physical().Table, change.CommitTS).Added)
 	return change
 }
 
