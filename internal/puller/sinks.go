@@ -151,6 +151,14 @@ func (c sinkCatalog) NoteAllSeen(ctx context.Context, s sink.Sink, part int, ses
 	return c.Catalog.NoteAllSeen(ctx, s.Name, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
 }
 
+func (c sinkCatalog) Delivers(ctx context.Context, name string, id uint64) (bool, error) {
+	sub, err := c.Refresh(ctx, name)
+	if status.Code(err) == codes.NotFound {
+		return false, nil
+	}
+	return err == nil && sub.ID == id && sinkOf(sub).URI != "", err
+}
+
 func (c sinkCatalog) Standing(s sink.Sink, part int, session uint64) (sink.Standing, error) {
 	sub := c.Cached(s.Name)
 	if err := stillOwns(sub, s, part, session); err != nil {

@@ -123,7 +123,7 @@ func (d *delivery) attempt(ctx context.Context) error {
 	case status.Code(err) == codes.OutOfRange && from.Position != nil:
 		d.gone = from.Position
 	case change.IsTooLarge(err):
-		return destination.Permanentf("%s; shrink or delete that row, and seek with a snapshot", status.Convert(err).Message())
+		return destination.Permanentf("%s; shrink that row, and seek with a snapshot", status.Convert(err).Message())
 	}
 	return err
 }
@@ -144,7 +144,7 @@ func (d *delivery) newPart(turn Turn, refuse func(*change.Change, error) error) 
 			Rescan: func(ctx context.Context, set keys.Set) error {
 				return catalog.Rescan(ctx, d.Sink, d.part, turn.Session, set)
 			},
-			Knows: catalog.Knows,
+			Knows: catalog.Knows, Delivers: catalog.Delivers,
 			Vouch: func(held destination.Holdings) ([]byte, error) { return turn.voucher(d.Source, held) },
 		},
 		Numbers: destination.Numbers{

@@ -60,6 +60,8 @@ type Catalog interface {
 	NoteAllSeen(ctx context.Context, sink Sink, part int, session uint64) error
 	// Knows is a destination.Part's.
 	Knows(ctx context.Context, name string, id uint64) (bool, error)
+	// Delivers is a destination.Part's.
+	Delivers(ctx context.Context, name string, id uint64) (bool, error)
 	// Standing returns, from a cache, how far every part has come. It fails with ABORTED unless session owns the part.
 	Standing(sink Sink, part int, session uint64) (Standing, error)
 	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.

@@ -60,7 +60,7 @@ func TestATableThatWasRestoredAloneHasNoWatermarkUntilItIsFilledAgain(t *testing
 	restore := db.dump("--table", "orders")
 	sinktest.Must(t, commit(w, 2, "a"))
 	restore()
-	sinktest.Stops(t, db.openError(sinktest.Part(2)), "TRUNCATE it")
+	sinktest.Stops(t, db.openError(sinktest.Part(2)), "cannot vouch for")
 	db.expectWatermarks("0")
 	db.exec("TRUNCATE orders")
 	sinktest.Must(t, commit(db.open(asText, sinktest.Part(3)), 3, "b=3"))
@@ -128,6 +128,7 @@ func TestATableHoldsOneSubscriptionInOneFormat(t *testing.T) {
 	other := sinktest.Part(1)
 	other.ID++
 	sinktest.Stops(t, sinktest.Check(t, db.sink(asText), db.env, other.Source), `another subscription, which is or was named "orders"`)
+	other.Knows = wasDeleted
 	sinktest.Stops(t, db.openError(other), "another subscription")
 	sinktest.Stops(t, sinktest.Check(t, db.sink("table=orders&key-format=text"), db.env, sinktest.Source), "column value is text, and the sink writes bytea")
 	sinktest.Must(t, sinktest.Check(t, db.sink(asText), db.env, sinktest.Source), commit(w, 2))

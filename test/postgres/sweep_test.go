@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -139,6 +140,8 @@ func TestACopyFromWithinAReloadNeedsItsMarks(t *testing.T) {
 	moved.expectRows("a=new")
 }
 
+func wasDeleted(context.Context, string, uint64) (bool, error) { return true, nil }
+
 func TestAnAdoptedTablesRowsAreStale(t *testing.T) {
 	const adopting = asText + "&adopt=true"
 	db := newDatabase(t)
@@ -152,9 +155,20 @@ func TestAnAdoptedTablesRowsAreStale(t *testing.T) {
 
 	later := sinktest.Part(1)
 	later.ID++
+	_, err := db.sink(adopting).Open(t.Context(), db.env, later)
+	sinktest.Stops(t, err, "another cluster is writing")
+	later.Knows = wasDeleted
+	living := later
+	living.Delivers = living.Knows
+	_, err = db.sink(adopting).Open(t.Context(), db.env, living)
+	sinktest.Stops(t, err, "which still exists")
+	db.expectRows("a=1")
+
 	sinktest.Must(t, commit(db.open(adopting, later), 2, "b=1"))
 	db.expectRows("b=1")
 	sinktest.Fails(t, commit(first, 3, "c=1"), "another owner")
-	_, err := db.sink(adopting).Open(t.Context(), db.env, half(0, 2))
+	earlier := half(0, 2)
+	earlier.Knows = wasDeleted
+	_, err = db.sink(adopting).Open(t.Context(), db.env, earlier)
 	sinktest.Stops(t, err, "a later subscription")
 }

@@ -1,6 +1,8 @@
 package replicas
 
 import (
+	"context"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -156,6 +158,34 @@ var adoptionCases = map[string]func(*replica){
 		sinktest.Stops(r, stranger.try(scan(startTS, r.tables)), "belongs to another subscription")
 		next.load([]table{t}, t.put(2, 2))
 		next.expectWhole("2:2")
+	},
+
+	"a living subscription's table is not adopted": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(1, 1))
+		rival, delivers := r.newReplica(r.T), true
+		rival.tables, rival.params = r.tables, "adopt=true"
+		rival.part.Delivers = func(_ context.Context, name string, id uint64) (bool, error) {
+			return delivers && name == r.part.Name && id == r.part.ID, nil
+		}
+		sinktest.Stops(r, rival.try(scan(startTS, r.tables)), "which still exists")
+		delivers = false
+		w := r.running()
+		sinktest.Stops(r, rival.try(), "another cluster is writing")
+		sinktest.Must(r, r.goOn(w, at(20, t.put(2, 2))))
+		r.expectWhole("1:1 2:2")
+	},
+
+	"a table whose remedy is to leave it out keeps its rows": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{t}, t.put(1, 1))
+		r.exec("ALTER TABLE @.t ADD own bigint")
+		sinktest.Stops(r, r.try(ddl(20, t, t.with(number("own")))), "rename the table at the replica, which keeps its rows, and leave it out")
+		r.moveAway("t")
+		r.seek(createdTS)
+		r.deliver(at(21))
+		r.expect("SELECT id FROM @.former_t", "1")
+		r.expect(shownWatermark, "21")
 	},
 
 	"a subscription that loses one table keeps its others": func(r *replica) {

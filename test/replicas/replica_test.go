@@ -62,6 +62,7 @@ func (s *server) newReplica(t *testing.T) *replica {
 func (r *replica) successor() *replica {
 	next := r.newReplica(r.T)
 	next.database, next.part.Name = r.database, r.part.Name
+	next.part.Knows = func(context.Context, string, uint64) (bool, error) { return true, nil }
 	return next
 }
 
@@ -258,6 +259,11 @@ func (r *replica) caseless() string {
 // retype changes the column s of the table t behind the sink's back.
 func (r *replica) retype(sqlType string) {
 	r.exec("ALTER TABLE @.t " + r.either("MODIFY s ", "ALTER s TYPE ") + sqlType)
+}
+
+// moveAway is the remedy for a table that is in the way.
+func (r *replica) moveAway(name string) {
+	r.exec("ALTER TABLE @." + name + " RENAME TO " + r.either("@.", "") + "former_" + name)
 }
 
 // demote gives the sink a user with no more privileges than the manual asks for.

@@ -38,13 +38,14 @@ var restoreCases = map[string]func(*replica){
 		r.expect("SELECT m, n FROM @.t", "2:3")
 	},
 
-	"unlike tables stop the sink until they are dropped": func(r *replica) {
+	"unlike tables stop the sink until they are renamed": func(r *replica) {
 		t, spare := r.plain(1, "t"), r.plain(2, "spare").converted()
 		r.load([]table{t, spare}, t.put(1, 1), spare.put(2, "b"))
 		r.restoreProgressAfter(ddl(20, t, t.renamed("spare"), spare, spare.renamed("t")))
-		sinktest.Stops(r, r.try(), "or drop it and run")
+		sinktest.Stops(r, r.try(), "or rename it at the replica and run")
 		r.expectNoWatermark()
-		r.exec("DROP TABLE @.t, @.spare")
+		r.moveAway("t")
+		r.moveAway("spare")
 		r.seek(muchLater, t.renamed("spare"), spare.renamed("t"))
 		r.deliver(scan(muchLater, r.tables, t.put(1, 1), spare.put(2, "b")))
 		r.expectWhole("2:b")
@@ -68,16 +69,16 @@ var restoreCases = map[string]func(*replica){
 		r.expectWhole("1:1")
 	},
 
-	"if a seek goes past their creation, they stop the sink until they are dropped": func(r *replica) {
+	"if a seek goes past their creation, they stop the sink until they are renamed": func(r *replica) {
 		t, other := r.plain(2, "t"), r.plain(1, "other")
 		r.load([]table{other})
 		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
 		r.seek(muchLater, other, t)
 		r.part.AckedTS = muchLater
-		sinktest.Stops(r, r.try(scan(muchLater, r.tables, t.put(2, 2))), "drop the table and `resume`")
+		sinktest.Stops(r, r.try(scan(muchLater, r.tables, t.put(2, 2))), "rename the table at the replica and `resume`")
 		r.expectNoWatermark()
 		r.expect(allRows, "1:1")
-		r.exec("DROP TABLE @.t")
+		r.moveAway("t")
 		r.deliver(scan(muchLater, r.tables, t.put(2, 2)))
 		r.expectWhole("2:2")
 	},
@@ -102,14 +103,14 @@ var restoreCases = map[string]func(*replica){
 		r.expectWhole("1:1:7")
 	},
 
-	"an empty one that is ahead of its creation stops the sink until it is dropped": func(r *replica) {
+	"an empty one that is ahead of its creation stops the sink until it is renamed": func(r *replica) {
 		t, other := r.plain(2, "t"), r.plain(1, "other")
 		r.load([]table{other})
 		wide := t.with(number("m"))
 		r.restoreProgressAfter(ddl(20, table{}, t), ddl(22, t, wide))
-		sinktest.Stops(r, r.try(), "or drop it and run")
+		sinktest.Stops(r, r.try(), "or rename it at the replica and run")
 		r.expectNoWatermark()
-		r.exec("DROP TABLE @.t")
+		r.moveAway("t")
 		r.seek(muchLater, other, wide)
 		r.deliver(scan(muchLater, r.tables, wide.put(2, 2, 2)))
 		r.expectWhole("2:2:2")

@@ -56,12 +56,19 @@ func (g replicaRig) shareAServer(t *testing.T) {
 	s, r := g.start(t, "owned", "CREATE TABLE t (n INT); INSERT t VALUES (1), (2)")
 	r.create(g.uri(""), "").mustEqual()
 	rival := g.newReplica(s, g.target, "rival").create(g.uri(""), "")
-	rival.mustStop(`another subscription, which is or was named "owned"`)
+	rival.mustStop(`the subscription "owned", which still exists`)
 	r.mustEqual()
+	r.pause()
 	rival.command("update", "--sink '"+g.uri("adopt=true")+"'")
+	rival.expected = ""
+	rival.mustStop(`the subscription "owned", which still exists`)
+	r.command("resume", "")
+	r.mustEqual()
+
+	r.command("delete", "--force")
 	s.run("DELETE FROM t WHERE n = 1")
-	rival.mustEqual()
-	if r.mustStop(); r.watermark() != 0 {
+	rival.command("resume", "")
+	if rival.mustEqual(); r.watermark() != 0 {
 		t.Error("a subscription that has lost its table shows a watermark")
 	}
 }

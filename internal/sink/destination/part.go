@@ -66,6 +66,8 @@ type Catalog struct {
 	Rescan func(context.Context, keys.Set) error
 	// Knows reports whether a subscription is this cluster's, or was until lately.
 	Knows func(ctx context.Context, name string, id uint64) (bool, error)
+	// Delivers asks etcd whether this cluster has a subscription, with a sink. That may be paused or stopped.
+	Delivers func(ctx context.Context, name string, id uint64) (bool, error)
 	// Vouch must be asked before a Committer replaces its parts' positions. It fails
 	// if they show that rows are missing, and otherwise returns the position to put in their place.
 	Vouch func(Holdings) ([]byte, error)
@@ -109,4 +111,19 @@ func (p Part) CheckEpoch(epoch uint64) error {
 		return ErrChanged
 	}
 	return err
+}
+
+// CheckOwnerIsGone fails if a table's owner is a living subscription: one of this cluster's, or another's that is
+// writing. One that this cluster has deleted may be slow to hang up, and does not count.
+func (c Catalog) CheckOwnerIsGone(ctx context.Context, owner Source, writing bool, table, remedy string) error {
+	switch delivers, err := c.Delivers(ctx, owner.Name, owner.ID); {
+	case err != nil:
+		return err
+	case delivers:
+		return Permanentf("%s belongs to the subscription %.128q, which still exists; %s", table, owner.Name, remedy)
+	}
+	if known, err := c.Knows(ctx, owner.Name, owner.ID); err != nil || known || !writing {
+		return err
+	}
+	return Permanentf("%s belongs to the subscription %.128q, for which another cluster is writing; %s", table, owner.Name, remedy)
 }

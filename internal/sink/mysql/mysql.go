@@ -166,6 +166,10 @@ func (c *conn) Lock(name string, confirm func() error) error {
 	}
 }
 
+func (d dialect) Holder(name string) string {
+	return "SELECT 1 FROM DUAL WHERE is_used_lock(" + d.Text(name) + ")"
+}
+
 // CheckCascades has nothing to find, since the session ignores foreign keys.
 func (c *conn) CheckCascades([]replica.Name) error { return nil }
 

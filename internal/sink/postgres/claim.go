@@ -14,7 +14,7 @@ import (
 // claimLimits keep a process that freezes within a claim from holding up the others.
 const claimLimits = "SET LOCAL lock_timeout = '10s'; SET LOCAL idle_in_transaction_session_timeout = '5s'"
 
-const adoptRemedy = "add adopt=true to the URI to have a snapshot replace them, TRUNCATE it, or choose another table"
+const adoptRemedy = "choose another table. With adopt=true in the URI, a snapshot would delete each of its rows that the store lacks"
 
 // beginAlone begins a transaction, of which only one is open for a table at a time. Any progress has the present format in it.
 func (p *postgres) beginAlone(ctx context.Context, conn *pgx.Conn) error {
@@ -28,8 +28,8 @@ func (p *postgres) beginAlone(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // prepare begins a transaction in which the tables exist, have the right shape, and are source's or nobody's.
-// It returns the parts' progress, of which a table that is nobody's has none.
-func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destination.Source) ([]progress, error) {
+// It returns the parts' progress, of which a table that is nobody's has none. A check has no catalog, and takes nothing.
+func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destination.Source, catalog *destination.Catalog) ([]progress, error) {
 	if err := p.beginAlone(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -42,6 +42,9 @@ func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destinati
 	if err == nil && len(parts) > 0 {
 		trusted, err = p.table.agreesWithProgress(ctx, conn, found)
 	}
+	if err == nil && len(parts) > 0 && parts[0].SubscriptionID != source.ID && catalog != nil {
+		err = p.table.checkOwnerIsGone(ctx, conn, *catalog, parts[0], trusted)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -53,9 +56,23 @@ func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destinati
 	case !p.adopts:
 		return nil, destination.Permanentf("it holds the rows of another subscription, which is or was named %.128q; %s", parts[0].Subscription, adoptRemedy)
 	case source.ID != 0 && source.ID < parts[0].SubscriptionID: // or two that adopt would take it from each other for ever
-		return nil, destination.Permanentf("it holds the rows of a later subscription, which is or was named %.128q; choose another table, or TRUNCATE this one", parts[0].Subscription)
+		return nil, destination.Permanentf("it holds the rows of a later subscription, which is or was named %.128q; choose another table", parts[0].Subscription)
 	}
 	return nil, p.adopt(ctx, conn)
+}
+
+// checkOwnerIsGone passes an empty table for which the owner's progress does not vouch.
+func (t table) checkOwnerIsGone(ctx context.Context, conn *pgx.Conn, catalog destination.Catalog, owner progress, trusted bool) error {
+	if hasRows, err := t.hasRows(ctx, conn); err != nil || !hasRows && !trusted {
+		return err
+	}
+	var writing bool
+	err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = $1 AND datname = current_database())",
+		writerName(owner.SubscriptionID, owner.Part, owner.Session)).Scan(&writing)
+	if err != nil {
+		return err
+	}
+	return catalog.CheckOwnerIsGone(ctx, destination.Source{Name: owner.Subscription, ID: owner.SubscriptionID}, writing, "it", "choose another table")
 }
 
 func (t table) agreesWithProgress(ctx context.Context, conn *pgx.Conn, found *shape) (bool, error) {
@@ -178,7 +195,7 @@ func (w *writer) claim() error {
 	if err := w.makeWay(ctx, conn, part); err != nil {
 		return err
 	}
-	earlier, err := w.prepare(ctx, conn, part.Source)
+	earlier, err := w.prepare(ctx, conn, part.Source, &part.Catalog)
 	if err == nil && (len(earlier) == 0 || !earlier[0].sharesKeysAs(part)) {
 		err = t.carryGaps(ctx, conn, func() error { return t.divide(ctx, conn, part) })
 	}
@@ -192,7 +209,7 @@ func (w *writer) claim() error {
 		return err
 	}
 	if len(w.found) != part.Count || w.found[part.Number].Part != part.Number {
-		return destination.Permanentf("%s does not have one row for each part; TRUNCATE the table, and seek with a snapshot", t.name+progressSuffix)
+		return destination.Permanentf("%s does not have one row for each part; choose another table, and seek with a snapshot", t.name+progressSuffix)
 	}
 	scope, err := part.Scope()
 	if err == nil {

@@ -169,6 +169,8 @@ func (c replicaConn) Lock(name string, confirm func() error) error {
 	return err
 }
 
+func (d dialect) Holder(name string) string { return d.Shared(name) }
+
 // Fingerprint never changes, since no DDL commits by itself.
 func (replicaConn) Fingerprint(replica.Name) (string, error) { return "", nil }
 

@@ -58,7 +58,7 @@ func (p *postgres) Check(ctx context.Context, env destination.Environment, sourc
 		return destination.Finding{}, p.explain(err)
 	}
 	defer disconnect(ctx, conn)
-	parts, err := p.prepare(ctx, conn, source)
+	parts, err := p.prepare(ctx, conn, source, nil)
 	if err == nil {
 		err = p.table.rehearse(ctx, conn)
 	}

@@ -161,7 +161,7 @@ func (t table) checkShape(found *shape) error {
 		return destination.Permanentf("it is a view, or a table that is unlogged or partitioned; the sink needs: %s", t.createStatement())
 	}
 	if found.Related {
-		return destination.Permanentf("it is a partition, or has a parent or a child, through which anyone could change its rows; detach it, and if someone may have done so, TRUNCATE it and seek with a snapshot")
+		return destination.Permanentf("it is a partition, or has a parent or a child, through which anyone could change its rows; detach it, and if someone may have done so, run `verify`")
 	}
 	if found.Cascade != "" {
 		return destination.Permanentf("its foreign key %s would delete or change rows that the store still has; make that NO ACTION, or drop it", found.Cascade)

@@ -63,7 +63,7 @@ func (w *writer) makeRoom(name Name, left []Name) error {
 	case err != nil:
 		return err
 	case o.exists:
-		return destination.Permanentf("a table was renamed to %s, and the replica has another of that name; drop or rename that one, and `resume`", name)
+		return destination.Permanentf("a table was renamed to %s, and the replica has another of that name; rename that one, and `resume`", name)
 	default:
 		return w.disown(o, nil)
 	}
@@ -114,15 +114,31 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 	return w.inherit(o, source, filled)
 }
 
+// checkOwnerIsGone passes a table that its owner has left out and emptied, since the server would not drop it.
+func (w *writer) checkOwnerIsGone(o occupant) error {
+	if o.table.abandoned() {
+		return nil
+	}
+	writers, err := Query(w.conn, w.conn.Holder(partLock(o.ownerID, 0)))
+	if err != nil {
+		return err
+	}
+	return w.turn.CheckOwnerIsGone(w.ctx, destination.Source{Name: o.owner, ID: o.ownerID}, len(writers) > 0,
+		o.table.Name.String(), "send this one to another server, or "+w.leaveOutRemedy(o.table.Name))
+}
+
 // inherit takes a table from another subscription.
 func (w *writer) inherit(o occupant, source *fairfeedv1.Table, filled bool) error {
 	t := o.table
+	if err := w.checkOwnerIsGone(o); err != nil {
+		return err
+	}
 	switch {
 	case !w.adopts && (filled || o.owner != w.turn.Name):
-		return destination.Permanentf("%s belongs to another subscription, which is or was named %.128q; add adopt=true to the URI, drop the table and `resume`, or %s",
-			t.Name, o.owner, w.leaveOutRemedy(t.Name))
+		return destination.Permanentf("%s belongs to another subscription, which is or was named %.128q; %s. %s",
+			t.Name, o.owner, w.makeWayRemedy(t.Name), adoptionCost)
 	case o.ownerID > w.turn.ID: // or two would take it from each other for ever
-		return destination.Permanentf("%s belongs to a later subscription, which is or was named %.128q; drop the table and `resume`, or %s", t.Name, o.owner, w.leaveOutRemedy(t.Name))
+		return destination.Permanentf("%s belongs to a later subscription, which is or was named %.128q; %s", t.Name, o.owner, w.makeWayRemedy(t.Name))
 	case w.adopts && w.getsOnlyChanges(source):
 		switch former, err := readProgress(w.conn, o.ownerID); {
 		case err != nil:
@@ -164,7 +180,7 @@ func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
 		t.Widened = widened
 	}
 	if filled && !w.adopts {
-		return destination.Permanentf("%s already has rows; add adopt=true to the URI to take it over, drop the table and `resume`, or %s", t.Name, w.leaveOutRemedy(t.Name))
+		return destination.Permanentf("%s already has rows; %s. %s", t.Name, w.makeWayRemedy(t.Name), adoptionCost)
 	}
 	found, err := w.describe(t.Name)
 	if err != nil {

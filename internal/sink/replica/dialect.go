@@ -68,6 +68,8 @@ type Dialect interface {
 	Quote(name string) string
 	// Text returns a string's literal.
 	Text(string) string
+	// Holder returns a query that has a row while a session has a Conn's Lock.
+	Holder(name string) string
 	// Setup creates the sink's own tables and view, unless they exist. Like Create and Rename, it needs their database.
 	Setup() []string
 	// SetupTurn goes around Setup, where a sink that repeats that can deadlock with another.

@@ -13,7 +13,7 @@ import (
 // The rest goes into the table's definition as it is found, so that alter mends it like any other difference from the source.
 
 func (w *writer) misfit(t *Table, format string, args ...any) error {
-	return destination.Permanentf("%s cannot be adopted, because %s; alter it and `resume`, or drop it and %s", t.Name, fmt.Sprintf(format, args...), w.reloadRemedy())
+	return destination.Permanentf("%s cannot be adopted, because %s; alter it and `resume`, or rename it at the replica and %s", t.Name, fmt.Sprintf(format, args...), w.reloadRemedy())
 }
 
 // fit makes t the definition of the table that was found. Its statements give that table's indexes the names that Alter expects.

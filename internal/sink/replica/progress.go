@@ -184,11 +184,15 @@ func asJSON(d Dialect, value any) string {
 	return d.Text(string(text))
 }
 
+func partLock(subscriptionID uint64, number int) string {
+	return fmt.Sprintf("fairfeed %d/%d", subscriptionID, number)
+}
+
 // fence ends the session of whoever wrote as a part before. A server frees its lock only once its last statement is over.
 func (w *writer) fence(conn Conn, number int) error {
 	// Without confirm, a former owner that has just woken up would cut off its successor.
 	confirm := func() error { return w.turn.Confirm(w.ctx) }
-	if err := conn.Lock(fmt.Sprintf("fairfeed %d/%d", w.turn.ID, number), confirm); err != nil {
+	if err := conn.Lock(partLock(w.turn.ID, number), confirm); err != nil {
 		return err
 	}
 	return confirm()

@@ -23,14 +23,29 @@ func (w *writer) reloadRemedy() string {
 	return fmt.Sprintf("run `fairfeed subscription seek %s --to now --snapshot --force`", w.turn.Name)
 }
 
+// No remedy destroys rows that may be the only copy. So a table is renamed to make way, and never dropped.
+
+// adoptionCost ends an error for which an operator may think of adopt=true.
+const adoptionCost = "With adopt=true in the URI, a snapshot would delete each of its rows that the source lacks"
+
+func (w *writer) makeWayRemedy(name Name) string {
+	return "rename the table at the replica and `resume`, or " + w.leaveOutRemedy(name)
+}
+
 func (w *writer) leaveOutRemedy(name Name) string {
+	action := "leave the table out"
+	for _, t := range w.owned {
+		if t.Name == name { // The sink drops its own table once that is left out.
+			action = "rename the table at the replica, which keeps its rows, and leave it out"
+		}
+	}
 	for _, source := range w.wanted {
 		if nameOf(w.conn, source) == name {
 			name = Name{source.Database, source.Name}
 			break
 		}
 	}
-	return fmt.Sprintf("leave the table out with `fairfeed subscription change %s --remove-table %s`", w.turn.Name, asRule(name))
+	return fmt.Sprintf("%s with `fairfeed subscription change %s --remove-table %s`", action, w.turn.Name, asRule(name))
 }
 
 func (w *writer) explainDDL(name Name, err error) error {
@@ -52,5 +67,5 @@ func (w *writer) explainWrite(t *Table, err error) error {
 	if faultOf(err) == Passing || destination.IsPermanent(err) {
 		return err
 	}
-	return destination.Permanentf("%s cannot be written: %w; undo what was done to the table at the replica and `resume`, or drop it and %s", t.Name, err, w.reloadRemedy())
+	return destination.Permanentf("%s cannot be written: %w; undo what was done to the table at the replica and `resume`, or rename it there and %s", t.Name, err, w.reloadRemedy())
 }

@@ -69,7 +69,7 @@ func (w *writer) doubtNames(t, next *Table, source *fairfeedv1.Table) error {
 }
 
 func (w *writer) notRestored(name Name, why error) error {
-	return destination.Permanentf("the sink's progress was restored, and %s may not have been: %w; restore that too and `resume`, or drop it and %s", name, why, w.reloadRemedy())
+	return destination.Permanentf("the sink's progress was restored, and %s may not have been: %w; restore that too and `resume`, or rename it at the replica and %s", name, why, w.reloadRemedy())
 }
 
 // rekey gives tables the primary keys that a restore could not, since younger tables had kept their names.

@@ -40,6 +40,7 @@ func Part(session uint64) destination.Part {
 			Rescan:         func(context.Context, keys.Set) error { return nil },
 			Knows:          func(context.Context, string, uint64) (bool, error) { return false, nil },
 			Vouch:          func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
+			Delivers:       func(context.Context, string, uint64) (bool, error) { return false, nil },
 		},
 		Numbers: destination.Numbers{Reserve: func(context.Context, uint64) (func(context.Context, uint64), error) {
 			return func(context.Context, uint64) {}, nil
