@@ -72,6 +72,19 @@ func (p page) sink(sub *fairfeedv1.Subscription) {
 	for _, passed := range sub.GetPassedKeys() {
 		p.row("Passed:", notation.Key(passed.GetKey())+" at "+notation.Time(passed.GetTs()))
 	}
+	for _, part := range sub.GetParts() {
+		if sink := part.GetSink(); sink.GetAudit() != "" {
+			proved := "never"
+			if sink.GetProvedTs() != 0 {
+				proved = notation.Time(sink.GetProvedTs())
+			}
+			p.row("Proved:", proved)
+			p.row("Audit:", notation.Message(sink.GetAudit()))
+			if sink.GetMendedRows() > 0 {
+				p.row("Mended rows:", sink.GetMendedRows())
+			}
+		}
+	}
 	p.row()
 	p.row("PART", "SINK", "RUN BY", "LAG", "LAST ERROR")
 	for i, part := range sub.GetParts() {

@@ -122,24 +122,32 @@ func (h *Host) compare(ctx context.Context, request *peerv1.CompareCopyRequest, 
 	case subject.Reader.Epoch != request.Epoch:
 		return nil, verify.ErrChanged
 	}
-	ctx, end, err := h.comparisons.begin(ctx)
+	var outcome *fairfeedv1.Verification
+	err = h.withComparison(ctx, h.comparisons.begin, func(ctx context.Context, config verify.Config) (err error) {
+		config.Subject, config.Progress, config.Repair = subject, progress, request.Repair
+		config.Patience, config.Stopped = time.Duration(request.PatienceSeconds)*time.Second, func() error { return h.stopped(sink) }
+		config.Freeze = func(ctx context.Context) (destination.Copy, error) {
+			return verifiable.Freeze(ctx, h.Environment, sink.Source, config.Disk)
+		}
+		outcome, err = verify.Run(ctx, config)
+		return err
+	})
+	return outcome, err
+}
+
+// withComparison gives run the memory that begin waits for, a client and some disk.
+func (h *Host) withComparison(ctx context.Context, begin func(context.Context) (context.Context, func(), error), run func(context.Context, verify.Config) error) error {
+	ctx, end, err := begin(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer end()
 	api, err := h.Connect(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer api.Close()
-	disk := h.Disk.Part(h.Disk.Limit() / 4)
-	return verify.Run(ctx, verify.Config{
-		Subject: subject, API: api, Disk: disk, Progress: progress, Repair: request.Repair, Patience: time.Duration(request.PatienceSeconds) * time.Second,
-		Stopped: func() error { return h.stopped(sink) },
-		Freeze: func(ctx context.Context) (destination.Copy, error) {
-			return verifiable.Freeze(ctx, h.Environment, sink.Source, disk)
-		},
-	})
+	return run(ctx, verify.Config{API: api, Disk: h.Disk.Part(h.Disk.Limit() / 4)})
 }
 
 func (h *Host) stopped(sink Sink) error {

@@ -2,6 +2,7 @@ package sink
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -34,11 +35,20 @@ type comparison struct {
 	cancel context.CancelCauseFunc
 	// givenUp is when its context ended, if it has.
 	givenUp time.Time
+	// audit says that it begins only when no other runs, and gives way to one that needs its place.
+	audit bool
 }
 
 // begin waits for other comparisons, but not for sinks, nor for hung ones. Its context ends if a sink needs the memory back.
 func (c *comparisons) begin(ctx context.Context) (_ context.Context, end func(), _ error) {
-	next := new(comparison)
+	return c.enter(ctx, new(comparison))
+}
+
+func (c *comparisons) beginAudit(ctx context.Context) (_ context.Context, end func(), _ error) {
+	return c.enter(ctx, &comparison{audit: true})
+}
+
+func (c *comparisons) enter(ctx context.Context, next *comparison) (_ context.Context, end func(), _ error) {
 	ctx, next.cancel = context.WithCancelCause(ctx)
 	for !c.admit(next) {
 		if !wait.Sleep(ctx, reviewInterval) {
@@ -72,7 +82,12 @@ func (c *comparisons) admit(next *comparison) bool {
 	if c.room <= hung {
 		next.cancel(errNoRoomToCompare)
 	}
-	fits := len(c.running) < c.room && wanted < concurrentComparisons
+	fits := len(c.running) < c.room && wanted < concurrentComparisons && (!next.audit || wanted == 0)
+	for _, other := range c.running {
+		if other.audit && !next.audit && !fits {
+			other.cancel(errors.New("it has given way to `verify`"))
+		}
+	}
 	if fits {
 		c.running = append(c.running, next)
 	}

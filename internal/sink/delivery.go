@@ -116,6 +116,7 @@ func (d *delivery) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer d.startAudit(ctx, writer)()
 	p.writer, p.strays = writer, strays
 	p.empty = d.newEmptyValues(ctx, target)
 	err = d.subscribe(ctx, target.Traits(), turn, from, p)
@@ -199,14 +200,15 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 		ack = syncer.ack
 	}
 	startTS := cmp.Or(from.ResumeTS, turn.AckedTS)
-	watchful, _ := p.writer.(destination.Watchful)
+	writer := p.writer
+	watchful, _ := writer.(destination.Watchful)
 	flushed := func(checkpoint destination.Checkpoint, changes int) {
 		if checkpoint.Position != nil {
 			ack(checkpoint.Position)
 			d.pace.Settled()
 		}
 		d.host.written.Of(d.Name).Add(changes)
-		if watchful != nil && watchful.Flaw() != nil {
+		if d.noteProof(writer); watchful != nil && watchful.Flaw() != nil {
 			d.noteFlaw(watchful.Flaw())
 		} else {
 			d.noteProgress(startTS, checkpoint, changes)
@@ -313,7 +315,8 @@ func (d *delivery) status() roster.Part {
 }
 
 // describe returns err as one short line of valid text.
-func describe(err error) string {
-	text := status.Convert(err).Message()
-	return strings.ToValidUTF8(strings.ReplaceAll(text[:min(len(text), maxErrorBytes)], "\n", "; "), "?")
+func describe(err error) string { return oneLine(status.Convert(err).Message(), maxErrorBytes) }
+
+func oneLine(text string, maxBytes int) string {
+	return strings.ToValidUTF8(strings.ReplaceAll(text[:min(len(text), maxBytes)], "\n", "; "), "?")
 }

@@ -210,7 +210,10 @@ func (h *Host) Status(sink Sink) []*fairfeedv1.SinkStatus {
 	for number := range all {
 		part := view.Parts[task{sink, number}.id()]
 		state := cmp.Or(fairfeedv1.SinkStatus_State(part.State), fairfeedv1.SinkStatus_WAITING)
-		all[number] = &fairfeedv1.SinkStatus{State: state, Runner: part.Runner, LastError: part.Error}
+		all[number] = &fairfeedv1.SinkStatus{
+			State: state, Runner: part.Runner, LastError: part.Error,
+			Lacks: part.Proof.Lacks, ProvedTs: part.Proof.ProvedTS, Audit: part.Proof.Activity, MendedRows: part.Proof.MendedRows,
+		}
 		if part.Error != "" {
 			all[number].LastErrorTime = timestamppb.New(part.ErrorTime)
 		}

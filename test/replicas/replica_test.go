@@ -104,6 +104,7 @@ type writer interface {
 	destination.Committer
 	destination.TableWriter
 	destination.Watchful
+	destination.Audited
 }
 
 func (r *replica) destination() destination.Destination {

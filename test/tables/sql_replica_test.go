@@ -34,6 +34,8 @@ func TestReplicas(t *testing.T) {
 				})
 			}
 			play("random", rig.randomSQL)
+			play("the audit raises no false alarm", rig.auditAmidChanges)
+			play("the audit mends what it may", rig.auditWhatOthersWrote)
 			play("each DDL runs once through crashes", rig.crashAroundEachDDL)
 			play("no read sees half a transfer", rig.readTotalsDuringTransfers)
 			play("unique values move in a large transaction", rig.reverseUniqueValues)

@@ -1757,6 +1757,14 @@ type SinkStatus struct {
 	// Kept after delivery recovers, until the part moves.
 	LastError     string                 `protobuf:"bytes,3,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	LastErrorTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=last_error_time,json=lastErrorTime,proto3" json:"last_error_time,omitempty"`
+	// The rest is for a replica, while a process runs it. lacks is empty unless the copy is incomplete, and then has the remedy too.
+	Lacks string `protobuf:"bytes,5,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	// The watermark at which the last audit began that found every row right, or 0.
+	ProvedTs uint64 `protobuf:"varint,6,opt,name=proved_ts,json=provedTs,proto3" json:"proved_ts,omitempty"`
+	// What the audit is doing or waits for, for people.
+	Audit string `protobuf:"bytes,7,opt,name=audit,proto3" json:"audit,omitempty"`
+	// How many missing and changed rows the audit has ever had sent again.
+	MendedRows    uint64 `protobuf:"varint,8,opt,name=mended_rows,json=mendedRows,proto3" json:"mended_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1817,6 +1825,34 @@ func (x *SinkStatus) GetLastErrorTime() *timestamppb.Timestamp {
 		return x.LastErrorTime
 	}
 	return nil
+}
+
+func (x *SinkStatus) GetLacks() string {
+	if x != nil {
+		return x.Lacks
+	}
+	return ""
+}
+
+func (x *SinkStatus) GetProvedTs() uint64 {
+	if x != nil {
+		return x.ProvedTs
+	}
+	return 0
+}
+
+func (x *SinkStatus) GetAudit() string {
+	if x != nil {
+		return x.Audit
+	}
+	return ""
+}
+
+func (x *SinkStatus) GetMendedRows() uint64 {
+	if x != nil {
+		return x.MendedRows
+	}
+	return 0
 }
 
 // A sink leaves out this key's changes up to ts, and its row in the snapshot of that time, if the destination refuses them.
@@ -7735,14 +7771,19 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04sink\x18\x04 \x01(\v2\x17.fairfeed.v1.SinkStatusR\x04sink\x124\n" +
 	"\x16consumer_delay_seconds\x18\n" +
 	" \x01(\x01R\x14consumerDelaySeconds\x12\x18\n" +
-	"\astalled\x18\f \x01(\bR\astalled\"\xa2\x02\n" +
+	"\astalled\x18\f \x01(\bR\astalled\"\x8c\x03\n" +
 	"\n" +
 	"SinkStatus\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.fairfeed.v1.SinkStatus.StateR\x05state\x12\x16\n" +
 	"\x06runner\x18\x02 \x01(\tR\x06runner\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\x03 \x01(\tR\tlastError\x12B\n" +
-	"\x0flast_error_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rlastErrorTime\"d\n" +
+	"\x0flast_error_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rlastErrorTime\x12\x14\n" +
+	"\x05lacks\x18\x05 \x01(\tR\x05lacks\x12\x1b\n" +
+	"\tproved_ts\x18\x06 \x01(\x04R\bprovedTs\x12\x14\n" +
+	"\x05audit\x18\a \x01(\tR\x05audit\x12\x1f\n" +
+	"\vmended_rows\x18\b \x01(\x04R\n" +
+	"mendedRows\"d\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\x0e\n" +

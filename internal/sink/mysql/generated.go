@@ -67,6 +67,8 @@ func (d dialect) dependsOnSession(t *replica.Table, computed string) bool {
 	return false
 }
 
+func (dialect) HasVirtualColumns() bool { return true }
+
 func (d dialect) expression(text string) string {
 	if d.mariaDB {
 		text = expression.WithoutCharsets(text)

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -26,11 +27,30 @@ var selections = map[fairfeedv1.Column_Type]string{
 	fairfeedv1.Column_FLOAT: "CAST(%s AS DOUBLE)", fairfeedv1.Column_DOUBLE: "CAST(%s AS DOUBLE)",
 }
 
-func (dialect) Freeze() []string {
+func (dialect) Freeze() []string { return freeze(replica.LeaseTerm) }
+
+func (d dialect) FreezeBriefly() []string {
+	limit := fmt.Sprint("SET max_execution_time = ", replica.AuditStatementLimit.Milliseconds())
+	if d.mariaDB {
+		limit = fmt.Sprint("SET max_statement_time = ", replica.AuditStatementLimit.Seconds())
+	}
+	return append([]string{limit}, freeze(replica.AuditLeaseTerm)...)
+}
+
+func freeze(term time.Duration) []string {
 	return []string{
-		fmt.Sprintf("SET wait_timeout = %[1]v, net_read_timeout = %[1]v, net_write_timeout = %[1]v", replica.LeaseTerm.Seconds()),
+		fmt.Sprintf("SET wait_timeout = %[1]v, net_read_timeout = %[1]v, net_write_timeout = %[1]v", term.Seconds()),
 		"SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY",
 	}
+}
+
+// Ordered spells the comparison out, since the server uses no index for one of tuples.
+func (d dialect) Ordered(columns []replica.Column, operator string, tuple []string) string {
+	name := d.Quote(columns[0].Name)
+	if len(columns) == 1 {
+		return name + " " + operator + " " + tuple[0]
+	}
+	return fmt.Sprintf("(%[1]s %[2]c %[3]s OR %[1]s = %[3]s AND %[4]s)", name, operator[0], tuple[0], d.Ordered(columns[1:], operator, tuple[1:]))
 }
 
 // seats has the suffixes of the locks that stand for a shared one, which MySQL lacks.

@@ -33,7 +33,7 @@ func (p *postgres) Freeze(ctx context.Context, env destination.Environment, sour
 	f := &frozen{table: p.table}
 	err = s.watch(func() error {
 		// The lock precedes the snapshot, to which a table that was rewritten in between would look empty.
-		if _, err := s.conn.Exec(s.ctx, beginFrozen+"; SET LOCAL bytea_output = 'hex'; LOCK TABLE "+p.table.rows()+" IN ACCESS SHARE MODE"); err != nil {
+		if _, err := s.conn.Exec(s.ctx, beginFrozen(replica.LeaseTerm)+"; SET LOCAL bytea_output = 'hex'; LOCK TABLE "+p.table.rows()+" IN ACCESS SHARE MODE"); err != nil {
 			return err
 		}
 		result, _ := s.conn.Query(s.ctx, "SELECT position, resume_ts, coalesce(watermark, partial_watermark, 0) FROM "+p.table.progress()+

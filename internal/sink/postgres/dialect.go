@@ -78,6 +78,8 @@ func (d dialect) Column(_ *fairfeedv1.Table, from *fairfeedv1.Column, virtual bo
 	return c, !virtual
 }
 
+func (dialect) HasVirtualColumns() bool { return false }
+
 // Index drops a prefix from a primary key, whose whole values are unique too.
 func (dialect) Index(t *replica.Table, index replica.Index) (replica.Index, bool) {
 	for i, part := range index.Parts {

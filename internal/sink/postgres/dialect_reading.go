@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/replica"
@@ -11,10 +12,22 @@ import (
 )
 
 // beginFrozen has the server give up on a client that sends nothing, and on one that takes no more of an answer.
-var beginFrozen = fmt.Sprintf("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "+
-	"SET LOCAL idle_in_transaction_session_timeout = %[1]d; SET LOCAL tcp_user_timeout = %[1]d", replica.LeaseTerm.Milliseconds())
+func beginFrozen(term time.Duration) string {
+	return fmt.Sprintf("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "+
+		"SET LOCAL idle_in_transaction_session_timeout = %[1]d; SET LOCAL tcp_user_timeout = %[1]d", term.Milliseconds())
+}
 
-func (dialect) Freeze() []string { return []string{beginFrozen, "SET LOCAL enable_seqscan = on"} }
+func (dialect) Freeze() []string {
+	return []string{beginFrozen(replica.LeaseTerm), "SET LOCAL enable_seqscan = on"}
+}
+
+func (dialect) FreezeBriefly() []string {
+	return []string{beginFrozen(replica.AuditLeaseTerm), fmt.Sprint("SET LOCAL statement_timeout = ", replica.AuditStatementLimit.Milliseconds())}
+}
+
+func (d dialect) Ordered(columns []replica.Column, operator string, tuple []string) string {
+	return "(" + replica.Names(d, columns) + ") " + operator + " " + replica.Tuples([][]string{tuple})
+}
 
 func (d dialect) lockKey(name string) string { return "hashtextextended(" + d.Text(name) + ", 0)" }
 

@@ -259,6 +259,9 @@ func (p *part) leaveOut(w *work, refused put, reason error) error {
 	if err := p.checkOutgrown(); err != nil { // The rows that were passed over may be the cause.
 		return err
 	}
+	if refused.Op == fairfeedv1.Change_SNAPSHOT && p.progress.isMending(w.Table) {
+		return nil
+	}
 	if err := p.turn.Refuse(&refused.Change, fmt.Errorf("in %s: %w", w.Name, reason)); err != nil {
 		return err
 	}

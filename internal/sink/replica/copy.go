@@ -20,6 +20,10 @@ type Reading interface {
 	Scanner
 	// Freeze returns the statements that begin a transaction in which the rows stay as they are, and to which LeaseTerm applies.
 	Freeze() []string
+	// FreezeBriefly is Freeze with AuditLeaseTerm and AuditStatementLimit.
+	FreezeBriefly() []string
+	// Ordered returns the condition that some columns come before or after a tuple of literals. operator is <, > or >=.
+	Ordered(columns []Column, operator string, tuple []string) string
 	// Share returns a query that takes a lock which other sessions may have too. The one from Shared has a row while any does.
 	Share(name string) string
 	Shared(name string) string
@@ -44,6 +48,10 @@ type frozen struct {
 	expected map[int64]*digester
 }
 
+func newFrozen(conn Conn) *frozen {
+	return &frozen{conn: conn, owned: map[int64]*Table{}, contested: map[int64]bool{}, expected: map[int64]*digester{}}
+}
+
 func (r *replica) Freeze(ctx context.Context, env destination.Environment, source destination.Source, _ *scratch.Disk) (destination.Copy, error) {
 	connect := func() (Conn, error) { return r.server.Connect(ctx, env, ComparisonName(), func(error) {}) }
 	witness, err := connect()
@@ -51,10 +59,11 @@ func (r *replica) Freeze(ctx context.Context, env destination.Environment, sourc
 		return nil, err
 	}
 	defer witness.Close()
-	f := &frozen{owned: map[int64]*Table{}, contested: map[int64]bool{}, expected: map[int64]*digester{}}
-	if f.conn, err = connect(); err != nil {
+	conn, err := connect()
+	if err != nil {
 		return nil, err
 	}
+	f := newFrozen(conn)
 	if err := f.begin(source.ID, witness); err != nil {
 		f.conn.Close()
 		return nil, err
@@ -64,24 +73,34 @@ func (r *replica) Freeze(ctx context.Context, env destination.Environment, sourc
 }
 
 // begin has a witness outside the transaction, since no snapshot hides a schema change that comes before the locks.
-func (f *frozen) begin(subscriptionID uint64, witness Conn) (err error) {
-	if err = execAll(f.conn, append(f.conn.Freeze(), f.conn.Share(comparisonLock(subscriptionID)))...); err == nil {
-		f.progress, err = readProgress(f.conn, subscriptionID)
+func (f *frozen) begin(subscriptionID uint64, witness Conn) error {
+	if err := execAll(f.conn, append(f.conn.Freeze(), f.conn.Share(comparisonLock(subscriptionID)))...); err != nil {
+		return err
 	}
-	if p := f.progress; err != nil || p.Watermark == 0 || p.Watermark < p.AheadTS || p.Intent != nil {
-		return cmp.Or(err, destination.ErrNotWhole)
+	definitions, err := f.readState(subscriptionID)
+	if err != nil {
+		return err
 	}
-	query := fmt.Sprintf("SELECT definition FROM fairfeed.owned_tables WHERE subscription_id = %d ORDER BY table_schema, table_name", subscriptionID)
-	definitions, err := Query(f.conn, query)
-	if err == nil {
-		err = f.lock(definitions)
-	}
+	err = f.lock(definitions)
 	later, progressErr := readProgress(witness, subscriptionID)
-	laterDefinitions, definitionsErr := Query(witness, query)
+	laterDefinitions, definitionsErr := readDefinitions(witness, subscriptionID)
 	if failure := cmp.Or(progressErr, definitionsErr); failure != nil || later.Intent != nil || !slices.EqualFunc(definitions, laterDefinitions, slices.Equal) {
 		return cmp.Or(failure, destination.ErrNotWhole)
 	}
 	return err
+}
+
+// readState reads the progress, and returns the tables' definitions. It fails unless they are the store's as of a watermark.
+func (f *frozen) readState(subscriptionID uint64) (definitions [][]string, err error) {
+	f.progress, err = readProgress(f.conn, subscriptionID)
+	if p := f.progress; err != nil || p.Watermark == 0 || p.Watermark < p.AheadTS || p.Intent != nil {
+		return nil, cmp.Or(err, destination.ErrNotWhole)
+	}
+	return readDefinitions(f.conn, subscriptionID)
+}
+
+func readDefinitions(conn Conn, subscriptionID uint64) ([][]string, error) {
+	return Query(conn, fmt.Sprintf("SELECT definition FROM fairfeed.owned_tables WHERE subscription_id = %d ORDER BY table_schema, table_name", subscriptionID))
 }
 
 func (f *frozen) lock(definitions [][]string) error {
@@ -130,21 +149,23 @@ func (f *frozen) Expect(c *change.Change, source *fairfeedv1.Table, values []row
 
 func (f *frozen) Scan(tableOf func([]byte) *fairfeedv1.Table, visit func(*destination.Entry)) error {
 	for _, t := range f.owned {
-		source := tableOf([]byte(row.Range(t.PhysicalIDs[0]).Start))
-		if source.GetId() != t.ID {
-			return fmt.Errorf("it has the table %s, which the store has not", t.Name)
-		}
-		var entry destination.Entry
-		d := newDigester(f.conn, source, t)
-		err := f.session.Scan(d.query(), func(cells [][]byte) {
-			entry = d.ofCells(cells)
-			visit(&entry)
-		})
+		d, err := f.digesterOf(t, tableOf)
 		if err != nil {
+			return err
+		}
+		if err := d.scan(f.session, "", visit); err != nil {
 			return fmt.Errorf("table %s: %w", t.Name, err)
 		}
 	}
 	return nil
+}
+
+func (f *frozen) digesterOf(t *Table, tableOf func([]byte) *fairfeedv1.Table) (*digester, error) {
+	source := tableOf([]byte(row.Range(t.PhysicalIDs[0]).Start))
+	if source.GetId() != t.ID {
+		return nil, fmt.Errorf("it has the table %s, which the store has not", t.Name)
+	}
+	return newDigester(f.conn, source, t), nil
 }
 
 // NeedsReload is true wherever a row may have to go, since only a table's reload proves that. An extra

@@ -143,6 +143,10 @@ func (w *writer) settle() error {
 	if err := w.doubtEmptyServer(); err != nil {
 		return err
 	}
+	for id := range w.due {
+		w.noteAltered(id)
+		w.noteUncomputed(id)
+	}
 	clear(w.due)
 	clear(w.listed)
 	clear(w.unlisted)

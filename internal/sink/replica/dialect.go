@@ -79,6 +79,8 @@ type Dialect interface {
 
 	// Column reports false if the server goes without it. It leaves the ID and any constant default to its caller.
 	Column(source *fairfeedv1.Table, c *fairfeedv1.Column, virtual bool) (Column, bool)
+	// HasVirtualColumns reports whether Column takes any.
+	HasVirtualColumns() bool
 	// Index returns the nearest that the server has to an index over these columns. It reports false if there is none.
 	Index(t *Table, index Index) (Index, bool)
 	// Narrow changes the types and indexes that are too wide for the server. sources has the origin of each of its columns.

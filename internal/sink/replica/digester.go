@@ -56,6 +56,15 @@ func (d *digester) query() string {
 	return "SELECT " + Join(d.columns, d.selected) + " FROM " + d.table.SQL(d.conn)
 }
 
+// scan visits the rows that a WHERE clause picks, if there is one.
+func (d *digester) scan(session Scanner, where string, visit func(*destination.Entry)) error {
+	var entry destination.Entry
+	return session.Scan(d.query()+where, func(cells [][]byte) {
+		entry = d.ofCells(cells)
+		visit(&entry)
+	})
+}
+
 func (d *digester) ofValues(key []byte, values []row.Value) destination.Entry {
 	d.cells, d.text = d.cells[:0], d.text[:0]
 	physicalID, handle, _ := row.SplitKey(key)

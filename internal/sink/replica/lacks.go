@@ -12,7 +12,7 @@ import (
 )
 
 // A table lacks rows if the stream will not bring some that the source has. Readers then get no watermark, until the table
-// is loaded again or goes.
+// is loaded again, is found equal by the audit, or goes.
 
 // idSet is stored as the gaps between its members, since each commit may write thousands.
 type idSet map[int64]bool
@@ -36,7 +36,8 @@ func (s idSet) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-func (p progress) noteLack(physicalIDs []int64) {
+func (p *progress) noteLack(physicalIDs []int64) {
+	p.Doubts++
 	for _, id := range physicalIDs {
 		p.Lacking[id] = true
 	}
@@ -44,8 +45,9 @@ func (p progress) noteLack(physicalIDs []int64) {
 
 // doubt is for a table whose rows the sink itself may have made wrong. It has them sent again, unless they are about to come.
 func (w *writer) doubt(source *fairfeedv1.Table) {
+	w.progress.noteLack(schema.PhysicalIDs(source))
 	for _, id := range schema.PhysicalIDs(source) {
-		w.progress.Lacking[id], w.progress.Doubted[id] = true, true
+		w.progress.Doubted[id] = true
 	}
 }
 
@@ -78,15 +80,30 @@ func (p progress) lacks(t *Table) bool {
 
 // Flaw implements destination.Watchful. It names each table in turn, once nothing else keeps the watermark away.
 func (w *writer) Flaw() error {
-	p := &w.progress
-	if len(p.Lacking) == 0 || w.skipped || p.Watermark == 0 || p.Watermark < p.AheadTS {
+	if p := &w.progress; p.Watermark == 0 || p.Watermark < p.AheadTS {
 		return nil
 	}
-	source := w.sources[slices.Min(slices.Collect(maps.Keys(p.Lacking)))]
-	if source == nil {
+	return w.lack()
+}
+
+// lack passes over the tables whose differences the audit has counted.
+func (w *writer) lack() error {
+	if len(w.progress.Lacking) == 0 || w.skipped {
 		return nil
 	}
-	name := Name{source.Database, source.Name}
+	var lacking *Table
+	for id, t := range w.owned {
+		if _, counted := w.progress.Audit.Unequal[id]; !counted && w.progress.lacks(t) && (lacking == nil || id < lacking.ID) {
+			lacking = t
+		}
+	}
+	if lacking == nil {
+		return nil
+	}
+	name := lacking.Name
+	if source := w.wanted[lacking.ID]; source != nil {
+		name = Name{source.Database, source.Name}
+	}
 	return fmt.Errorf("the replica has no watermark, because %s was emptied there or has lost rows, never got them all, or may have altered some; run `fairfeed subscription change %s --rescan-table %s`",
 		name, w.turn.Name, asRule(name))
 }

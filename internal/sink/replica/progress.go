@@ -143,6 +143,9 @@ type progress struct {
 	Doubted idSet `json:",omitempty"`
 	// Waiting says that fairfeed.waiting_rows may have some.
 	Waiting bool `json:",omitempty"`
+	// Doubts counts the times that the writer has added to Lacking. A comparison from before the last cannot disprove it.
+	Doubts uint64 `json:",omitempty"`
+	Audit  audit
 
 	// parts counts the rows that there were.
 	parts int
@@ -161,6 +164,7 @@ func (p progress) holdings() destination.Holdings {
 
 func readProgress(conn Conn, subscriptionID uint64) (progress, error) {
 	p := progress{Stale: map[string]bool{}, Lacking: idSet{}, Filled: idSet{}, Doubted: idSet{}, Samples: samples{}}
+	p.Audit.Mending, p.Audit.Unequal = map[int64]destination.Differences{}, map[int64]destination.Differences{}
 	rows, err := Query(conn, fmt.Sprintf("SELECT format, resume_ts, progress FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
 	for _, r := range rows {
 		if stored, err := strconv.Atoi(r[0]); err != nil || stored > format {

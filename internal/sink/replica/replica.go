@@ -21,6 +21,7 @@ type replica struct {
 	adopts        bool
 	parts         int
 	flushInterval time.Duration
+	pace          auditPace
 
 	// Two parts can wait for each other's locks, as an index or a trigger that somebody has added can make them, and no server sees that deadlock.
 	// So they soon give up, and after any failure one part writes alone: until it has committed rows, and for timeAlone.
@@ -38,6 +39,11 @@ func New(server Server, params *destination.Params) destination.Destination {
 		adopts:        params.Bool("adopt", false),
 		parts:         params.Int("parts", 1, MaxParts),
 		flushInterval: params.Duration("flush-interval", 200*time.Millisecond, time.Minute),
+		pace: auditPace{
+			on:             params.Bool("audit", true),
+			bytesPerSecond: params.Size("audit-rate", 2<<20, 1<<30),
+			interval:       params.Duration("audit-interval", time.Minute, 366*24*time.Hour),
+		},
 	}
 }
 

@@ -76,11 +76,7 @@ func hasRows(conn Conn, name Name, samples ...string) (bool, error) {
 
 // pickSamples adds to those that a table has. It passes over a row that its key's text does not find, as a float's may not.
 func pickSamples(conn Conn, t *Table, picked []string) ([]string, error) {
-	key := t.KeyColumns()
-	ordered := key // An index over a prefix gives no order.
-	if i := slices.IndexFunc(t.KeyIndex().Parts, func(part IndexPart) bool { return part.Prefix != 0 }); i >= 0 {
-		ordered = key[:i]
-	}
+	key, ordered := t.KeyColumns(), t.sortedColumns()
 	for i := 0; i < len(sampledEnds) && len(picked) < len(sampledEnds); i++ {
 		end := fmt.Sprint(" LIMIT 1 OFFSET ", i)
 		if len(ordered) > 0 {

@@ -31,6 +31,7 @@ func (w *writer) markCleared() error {
 	void := func(id int64, _ bool) bool { return w.cleared[id] || w.sources[id] == nil }
 	maps.DeleteFunc(w.progress.Lacking, void)
 	maps.DeleteFunc(w.progress.Doubted, void)
+	w.forgetFindings()
 	w.mu.leftOut.RemoveFunc(func(key []byte) bool {
 		id, _, _ := row.SplitKey(key)
 		return void(id, true)
@@ -44,6 +45,7 @@ func (w *writer) markCleared() error {
 		if len(cleared) == 0 {
 			continue
 		}
+		w.noteAltered(id)
 		filled, err := hasRows(w.conn, t.Name)
 		if filled {
 			err = w.lead.exec(w.marking(t, cleared)...)

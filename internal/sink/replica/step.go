@@ -182,7 +182,7 @@ func parseTable(definition string) (*Table, error) {
 }
 
 func (w *writer) loadTables(present map[Name]bool) error {
-	rows, err := Query(w.conn, fmt.Sprintf("SELECT definition FROM fairfeed.owned_tables WHERE subscription_id = %d", w.turn.ID))
+	rows, err := readDefinitions(w.conn, w.turn.ID)
 	for _, r := range rows {
 		t, err := parseTable(r[0])
 		if err != nil {

@@ -21,6 +21,7 @@ import (
 type writer struct {
 	*replica
 	turn destination.Part
+	env  destination.Environment
 	// ctx ends at the first failure.
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -67,6 +68,12 @@ type writer struct {
 	// placed counts the tables that were given a part of their own.
 	placed int
 
+	desk auditDesk
+	// alteredAt has the desk's count of flushes as of each table's last settling or clear, by its id.
+	alteredAt map[int64]uint64
+	// uncomputed has a virtual column that the server goes without, by its table's id.
+	uncomputed map[int64]string
+
 	mu struct {
 		sync.Mutex
 		leftOut LeftOut
@@ -82,7 +89,8 @@ func (r *replica) Open(ctx context.Context, env destination.Environment, turn de
 	w := &writer{
 		replica: r, turn: turn, wanted: map[int64]*fairfeedv1.Table{}, sources: map[int64]*fairfeedv1.Table{}, owned: map[int64]*Table{}, missing: map[string]bool{},
 		due: map[int64]bool{}, listed: map[int64]bool{}, unlisted: map[int64]bool{}, cleared: map[int64]bool{},
-		loading: map[int64]bool{}, encoders: map[int64]*encoder{},
+		loading: map[int64]bool{}, encoders: map[int64]*encoder{}, env: env, alteredAt: map[int64]uint64{}, uncomputed: map[int64]string{},
+		desk: auditDesk{reports: make(chan report, 1), sources: map[int64]*fairfeedv1.Table{}},
 	}
 	w.mu.looks = map[*Table]func() (sampleKeys, error){}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
@@ -206,6 +214,9 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if err == nil {
 		err = w.rescanDoubted()
 	}
+	if err == nil {
+		err = w.serveAudit(checkpoint)
+	}
 	if err != nil {
 		return w.note(err)
 	}
@@ -269,7 +280,7 @@ func (w *writer) finish(next progress) error {
 
 // shown returns the watermark that readers may see, or 0.
 func (w *writer) shown(next progress) uint64 {
-	if w.skipped || len(w.loading) > 0 || w.mu.leftOut.Any() || len(next.Lacking) > 0 || next.Watermark < next.AheadTS {
+	if w.skipped || len(w.loading) > 0 || w.mu.leftOut.Any() || len(next.Lacking)+len(next.Audit.Mending) > 0 || next.Watermark < next.AheadTS {
 		return 0
 	}
 	return next.Watermark

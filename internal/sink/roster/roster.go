@@ -16,6 +16,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/base/membership"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 const (
@@ -56,7 +57,8 @@ type Part struct {
 	Error     string    `json:"error,omitempty"`
 	ErrorTime time.Time `json:"error_time,omitzero"`
 	// Epoch is the earliest whose rows it may still write, or 0 if no other part need wait for that.
-	Epoch uint64 `json:"epoch,omitempty"`
+	Epoch uint64            `json:"epoch,omitempty"`
+	Proof destination.Proof `json:"proof,omitzero"`
 }
 
 // View is the roster at one moment. It must not be changed.

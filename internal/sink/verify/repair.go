@@ -18,10 +18,13 @@ func (c *comparison) planRepair(totals sums, listed []difference, more bool) (ke
 		return nil, fmt.Errorf("the copy needs a repair, and only a running sink repairs it; `resume` it first, or run "+
 			"`fairfeed subscription seek %s --to now --snapshot --force`, which mends the copy too; %w", c.Reader.Name, err)
 	}
-	if more {
-		return totals.unequalTables(), nil
-	}
 	var ranges []keys.Range
+	if more {
+		for _, table := range totals.unequalTables() {
+			ranges = append(ranges, keysOf(table)...)
+		}
+		return keys.NewSet(ranges...), nil
+	}
 	whole := make(map[int64]bool)
 	for _, d := range listed {
 		if whole[d.table.GetId()] {
@@ -39,16 +42,16 @@ func (c *comparison) planRepair(totals sums, listed []difference, more bool) (ke
 	return keys.NewSet(ranges...), nil
 }
 
-func (s sums) unequalTables() keys.Set {
-	var ranges []keys.Range
+func (s sums) unequalTables() map[int64]*fairfeedv1.Table {
+	unequal := make(map[int64]*fairfeedv1.Table)
 	for _, tables := range s.tables {
 		for id, t := range tables {
 			if s.tables[inStore][id].digests != s.tables[inCopy][id].digests {
-				ranges = append(ranges, keysOf(t.table)...)
+				unequal[id] = t.table
 			}
 		}
 	}
-	return keys.NewSet(ranges...)
+	return unequal
 }
 
 // keysOf takes raw keys for one table, which is nil.

@@ -10,7 +10,6 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -67,7 +66,7 @@ func (s *storeScan) run(visit func(*destination.Entry)) error {
 func (s *storeScan) readPart(part int, listed func(), visit func(*destination.Entry)) error {
 	reader := proto.CloneOf(s.Reader)
 	reader.Part, reader.Exact = uint32(part), true
-	start, err := position.Encode(reader, position.Position{TS: s.watermarks[part], Unscanned: keys.Set{keys.Everything}})
+	start, err := position.Encode(reader, position.Position{TS: s.watermarks[part], Unscanned: s.keys})
 	if err != nil {
 		return err
 	}
@@ -110,7 +109,7 @@ func (s *storeScan) readBatch(part int, batch *client.Batch, visit func(*destina
 		entry   destination.Entry
 	)
 	for c, err = range batch.Changes() {
-		if err == nil && c.CommitTS > s.watermarks[part] {
+		if err == nil && (c.CommitTS > s.watermarks[part] || s.isSkipped(c.Key)) {
 			continue
 		}
 		if buffer.Reset(); err == nil && s.tables[part] != nil {
@@ -119,6 +118,7 @@ func (s *storeScan) readBatch(part int, batch *client.Batch, visit func(*destina
 		if err != nil {
 			return err
 		}
+		s.bytesRead += uint64(len(c.Key) + len(c.Value))
 		entry = s.copy.Expect(&c, decoded.Table, decoded.Values)
 		visit(&entry)
 	}

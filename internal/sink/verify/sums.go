@@ -161,7 +161,7 @@ type difference struct {
 func (s *suspects) differences() (all []difference, more bool) {
 	size := 0
 	for id, r := range s.rows {
-		if r.counts[inStore] == r.counts[inCopy] && r.digests[inStore] == r.digests[inCopy] {
+		if r.kind() == fairfeedv1.Difference_KIND_UNSPECIFIED {
 			continue
 		}
 		if more = len(all) == maxDifferences || size > maxDifferenceBytes; more {
@@ -176,14 +176,21 @@ func (s *suspects) differences() (all []difference, more bool) {
 	return all, more || s.more
 }
 
-func (r suspect) difference(name string) *fairfeedv1.Difference {
-	d := &fairfeedv1.Difference{Kind: fairfeedv1.Difference_CHANGED, Database: r.table.GetDatabase(), Table: r.table.GetName(), Key: []byte(r.key)}
+// kind is unspecified for a row that is equal.
+func (r suspect) kind() fairfeedv1.Difference_Kind {
 	switch {
 	case r.counts[inCopy] == 0:
-		d.Kind = fairfeedv1.Difference_MISSING
+		return fairfeedv1.Difference_MISSING
 	case r.counts[inStore] == 0:
-		d.Kind = fairfeedv1.Difference_EXTRA
+		return fairfeedv1.Difference_EXTRA
+	case r.counts[inStore] != r.counts[inCopy] || r.digests[inStore] != r.digests[inCopy]:
+		return fairfeedv1.Difference_CHANGED
 	}
+	return fairfeedv1.Difference_KIND_UNSPECIFIED
+}
+
+func (r suspect) difference(name string) *fairfeedv1.Difference {
+	d := &fairfeedv1.Difference{Kind: r.kind(), Database: r.table.GetDatabase(), Table: r.table.GetName(), Key: []byte(r.key)}
 	switch _, handle, _ := row.SplitKey(d.Key); {
 	case r.named:
 		d.Row = strings.ToValidUTF8(name, "?")

@@ -93,17 +93,32 @@ type comparison struct {
 	copy destination.Copy
 	// watermarks has each part's.
 	watermarks []uint64
+	// keys are those that it compares, but for any that isSkipped.
+	keys      keys.Set
+	isSkipped func(key []byte) bool
+	// These count all the readings.
+	rowsRead  [sides]uint64
+	bytesRead uint64
 }
 
 // Run returns the outcome.
-func Run(ctx context.Context, config Config) (*fairfeedv1.Verification, error) {
+func Run(ctx context.Context, config Config) (outcome *fairfeedv1.Verification, _ error) {
+	c := &comparison{Config: config, keys: keys.Set{keys.Everything}, isSkipped: func([]byte) bool { return false }}
+	err := c.run(ctx, func(first *fairfeedv1.Verification, totals sums, found *suspects) error {
+		outcome = first
+		return c.conclude(outcome, totals, found)
+	})
+	return outcome, err
+}
+
+// run gives conclude the report of the first reading, while the copy is still frozen.
+func (c *comparison) run(ctx context.Context, conclude func(*fairfeedv1.Verification, sums, *suspects) error) error {
 	var holding sync.WaitGroup
 	defer holding.Wait()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	c := &comparison{Config: config}
 	if err := c.freeze(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	defer c.copy.Close()
 	c.Progress.watermark.Store(slices.Min(c.watermarks))
@@ -112,18 +127,22 @@ func Run(ctx context.Context, config Config) (*fairfeedv1.Verification, error) {
 	c.Progress.Begin("comparing")
 	totals := newSums()
 	if err := c.readBoth(ctx, fail, totals.add); err != nil {
-		return nil, err
+		return err
 	}
-	outcome, found := c.Progress.Report(), totals.suspects(suspectBytes)
+	first, found := c.Progress.Report(), totals.suspects(suspectBytes)
 	if found.any() {
 		c.Progress.Begin("finding the rows that differ")
 		if err := c.readBoth(ctx, fail, found.add); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := found.checkSteady(); err != nil {
-		return nil, err
+		return err
 	}
+	return conclude(first, totals, found)
+}
+
+func (c *comparison) conclude(outcome *fairfeedv1.Verification, totals sums, found *suspects) error {
 	listed, more := found.differences()
 	outcome.Activity, outcome.Done, outcome.Equal, outcome.MoreDifferences = "", true, !found.any(), more
 	for _, d := range listed {
@@ -131,11 +150,11 @@ func Run(ctx context.Context, config Config) (*fairfeedv1.Verification, error) {
 	}
 	doubted := c.copy.Doubted()
 	if !c.Repair || outcome.Equal && len(doubted) == 0 {
-		return outcome, nil
+		return nil
 	}
 	rescan, err := c.planRepair(totals, listed, more)
 	outcome.Rescan = rescan.Union(doubted).Proto()
-	return outcome, err
+	return err
 }
 
 func (c *comparison) freeze(ctx context.Context) error {
@@ -207,6 +226,7 @@ func (c *comparison) readBoth(ctx context.Context, fail context.CancelCauseFunc,
 			visit(s, e)
 		}
 		err := contain.Run(func() error { return scan(count) })
+		c.rowsRead[s] += rows
 		if c.Progress.rows[s].Store(rows); err != nil {
 			fail(fmt.Errorf("reading the %s: %w", s, err))
 		}
