@@ -59,6 +59,25 @@ var crashCases = map[string]func(*replica) crashCase{
 		r.load([]table{t, other}, t.put(1, 1), other.put(2, 2))
 		return crashCase{[]batch{ddl(20, t, t.renamed("other"), other, other.renamed("t"))}, allRows, map[uint64]string{15: "1:1", 20: "2:2"}}
 	},
+	"a table that has a view stays through a swap": func(r *replica) crashCase {
+		t, shadow := r.plain(1, "t"), r.plain(2, "shadow").converted().with(number("m"))
+		r.load([]table{t, shadow}, t.put(1, 1), shadow.put(2, "b", 2))
+		r.addToTable()
+		return crashCase{
+			[]batch{ddl(20, t, t.renamed("old"), shadow, shadow.renamed("t"))},
+			"SELECT id FROM @.seen UNION ALL SELECT 10 * id FROM @.t", map[uint64]string{15: "1 10", 20: "2 20"},
+		}
+	},
+	"its old rows are kept too, in a swap of two statements": func(r *replica) crashCase {
+		t, shadow := r.plain(1, "t"), r.plain(2, "shadow").with(number("m"))
+		r.load([]table{t, shadow}, t.put(1, 1), shadow.put(2, 2, 2))
+		r.addToTable()
+		r.deliver(ddl(19, t, t.renamed("old")))
+		return crashCase{
+			[]batch{ddl(20, shadow, shadow.renamed("t")), at(21)},
+			"SELECT id FROM @.old UNION ALL SELECT count(*) FROM information_schema.tables WHERE table_schema = '@'", map[uint64]string{19: "1 3", 20: "1 3", 21: "1 3"},
+		}
+	},
 	"a column is converted": func(r *replica) crashCase {
 		t := r.plain(1, "t")
 		r.load([]table{t}, t.put(1, 1))

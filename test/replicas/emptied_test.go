@@ -9,7 +9,6 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -111,12 +110,25 @@ var emptiedCases = map[string]func(*replica){
 		r.deliver(at(20, t.put(0, 0), t.put(4, 4)), at(21, remove(t.put(1, 1)), remove(t.put(3, 3))))
 		commit()
 		sinktest.Must(r, <-deleted)
+		r.expectNoWatermark()
 		r.deliver(at(22))
-		var wrong error
-		if rows := must(r.ask(r.db, allRows)); rows != "0:0 2:2 4:4" && must(r.ask(r.db, shownWatermark)) != "0" {
-			wrong = fmt.Errorf("it has %s under a watermark", rows)
+		r.expectEmptied()
+	},
+
+	"any user's delete of any row takes the watermark away at once": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("it has no triggers for statements")
 		}
-		testtool.KnownIssue(r.T, "slow-delete-outlasts-samples", wrong)
+		t := r.plain(1, "t").hashed()
+		rows := []change.Change{t.put(2, 2), t.put(1, 1), t.put(3, 3)}
+		r.demote()
+		r.load([]table{t}, rows...)
+		r.exec("DELETE FROM @.t WHERE id = 9; CREATE ROLE @_reader; GRANT USAGE ON SCHEMA @ TO @_reader; GRANT SELECT, DELETE ON @.t TO @_reader")
+		r.expect(shownWatermark, "15")
+		r.exec("SET LOCAL ROLE @_reader; DELETE FROM @.t WHERE id = 2")
+		r.expectNoWatermark()
+		r.deliver(scan(20, r.tables, rows...))
+		r.expect(shownWatermark, "20")
 	},
 
 	"a truncation that waits for another part than the lead": func(r *replica) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -69,10 +68,21 @@ var restoreCases = map[string]func(*replica){
 		r.expectWhole("1:1")
 	},
 
-	"if a seek goes past their creation, they stop the sink until they are renamed": func(r *replica) {
+	"and if a seek goes past their creation": func(r *replica) {
 		t, other := r.plain(2, "t"), r.plain(1, "other")
 		r.load([]table{other})
 		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
+		r.seek(muchLater, other, t)
+		r.part.AckedTS = muchLater
+		r.deliver(scan(muchLater, r.tables, t.put(2, 2)))
+		r.expectWhole("2:2")
+	},
+
+	"one that has no mark then stops the sink until it is renamed": func(r *replica) {
+		t, other := r.plain(2, "t"), r.plain(1, "other")
+		r.load([]table{other})
+		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
+		r.exec(r.either("ALTER TABLE @.t COMMENT ''", "COMMENT ON TABLE @.t IS NULL"))
 		r.seek(muchLater, other, t)
 		r.part.AckedTS = muchLater
 		sinktest.Stops(r, r.try(scan(muchLater, r.tables, t.put(2, 2))), "rename the table at the replica and `resume`")
@@ -136,11 +146,20 @@ var restoreCases = map[string]func(*replica){
 		r.seek(muchLater, other)
 		r.part.AckedTS = muchLater
 		r.deliver(scan(muchLater, r.tables))
-		var wrong error
-		if rows, err := r.ask(r.db, allRows); err == nil && must(r.ask(r.db, shownWatermark)) != "0" {
-			wrong = fmt.Errorf("it has %s under a watermark", rows)
-		}
-		testtool.KnownIssue(r.T, "restore-and-seek-leave-dropped-table", wrong)
+		r.expect("SELECT table_name FROM information_schema.tables WHERE table_schema = '@'", "other")
+		r.expect(shownWatermark, fmt.Sprint(muchLater))
+	},
+
+	"a user's copy of a table stays, and so does one that the user has renamed": func(r *replica) {
+		t, other := r.plain(2, "t"), r.plain(1, "other")
+		r.load([]table{other})
+		r.restoreProgressAfter(ddl(20, table{}, t), at(21, t.put(1, 1)))
+		r.exec("CREATE TABLE @.copied " + r.either("LIKE @.t", "(LIKE @.t INCLUDING ALL)"))
+		r.moveAway("t")
+		r.seek(muchLater, other)
+		r.part.AckedTS = muchLater
+		r.deliver(scan(muchLater, r.tables))
+		r.expect("SELECT table_name FROM information_schema.tables WHERE table_schema = '@'", "copied former_t other")
 	},
 
 	"a swap that was never acknowledged is not repeated under a watermark": func(r *replica) {

@@ -123,7 +123,9 @@ func (t table) put(values ...any) change.Change {
 		}
 	}
 	if t.Handle == fairfeedv1.Table_INTEGER {
-		handle = handle[1:]
+		if handle = handle[1:]; t.Columns[0].Unsigned { // The store takes it for a signed number.
+			handle[0] ^= 0x80
+		}
 	}
 	ids := schema.PhysicalIDs(t.Table)
 	id, _ := values[0].(int)

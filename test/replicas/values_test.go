@@ -2,9 +2,9 @@ package replicas
 
 import (
 	"fmt"
+	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -168,13 +168,17 @@ var valueCases = map[string]func(*replica){
 	},
 
 	"a virtual column has the source's values, or is left out": func(r *replica) { r.compareJSON("") },
-	"MariaDB has every virtual column": func(r *replica) {
-		if r.kind != mariaDB {
-			r.Skip("MySQL gets all, and PostgreSQL none")
+	"a replica that lacks a virtual column is incomplete": func(r *replica) {
+		if r.kind == postgreSQL {
+			r.Skip("it is promised none")
 		}
 		r.compareJSON("")
 		_, missing := r.ask(r.db, "SELECT n FROM @.t")
-		testtool.KnownIssue(r.T, "mariadb-lacks-virtual-columns", missing)
+		w := r.running()
+		sinktest.Must(r, r.goOn(w, at(90)))
+		if lacks := w.Proof().Lacks; (missing != nil) != (r.kind == mariaDB) || (missing != nil) != strings.Contains(lacks, ".t lacks the virtual column n") {
+			r.Errorf("a query for the column gives %v, and the sink says %q", missing, lacks)
+		}
 	},
 	"an adopted virtual column has the source's values, or is dropped": func(r *replica) {
 		r.compareJSON(`CREATE TABLE @.t (id bigint PRIMARY KEY, s varchar(20), n bigint AS (json_extract(s, '$.a') = 10), m bigint AS (n + 1),

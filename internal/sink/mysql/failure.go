@@ -21,13 +21,15 @@ const (
 	errOverflow = 1690
 )
 
+var ofPrivileges = []uint16{1044, 1045, 1095, 1142, 1143, 1227}
+
 // passing has the errors about the server's state.
 var passing = slices.Concat(
 	[]uint16{1040, 1053, 1152, 1158, 1159, 1160, 1161, 1203, 1226, 1317, 1927, 1969, 3024, 3169, 4031},                            // the connection or the statement was ended
 	[]uint16{1205, 1206, 1213, 1412, 1614, 1020, 1047, 1180, 3100, 3101},                                                          // locks, and a cluster's conflicts
 	[]uint16{3, 1006, 1016, 1021, 1026, 1028, 1030, 1034, 1037, 1038, 1041, 1114, 1197, 1296, 1297, 1598, 1637, 1878, 3675, 3680}, // disk and memory
 	[]uint16{1036, 1290, 1792, 1836, 1874},                                                                                        // read-only
-	[]uint16{1044, 1045, 1095, 1142, 1143, 1227},                                                                                  // privileges
+	ofPrivileges,
 )
 
 // lacksRoom matches a table that cannot be created for want of disk or files. The same error has other causes.

@@ -19,10 +19,15 @@ const (
 const guarded = "NOT EXISTS (SELECT 1 FROM fairfeed.snapshot_guard)"
 
 func (c *conn) RenewGuard(patience time.Duration) (bool, error) {
+	return c.execWithin(patience, "TRUNCATE TABLE fairfeed.snapshot_guard")
+}
+
+// execWithin reports false if a statement has waited so long for a table's lock.
+func (c *conn) execWithin(patience time.Duration, statement string) (bool, error) {
 	if _, err := c.Exec(fmt.Sprintf("SET @usual = @@lock_wait_timeout, lock_wait_timeout = %.0f", patience.Seconds())); err != nil {
 		return false, err
 	}
-	_, err := c.Exec("TRUNCATE TABLE fairfeed.snapshot_guard")
+	_, err := c.Exec(statement)
 	_, restoreErr := c.Exec("SET lock_wait_timeout = @usual")
 	if number(err) == errLockTimeout {
 		return false, restoreErr

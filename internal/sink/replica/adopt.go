@@ -78,7 +78,7 @@ func (w *writer) getsOnlyChanges(source *fairfeedv1.Table) bool {
 func (w *writer) acquire(source *fairfeedv1.Table) error {
 	t := w.designFor(source, &Table{Serial: newSerial()}, false)
 	o, err := w.occupantOf(t.Name)
-	if err == nil && o.exists && !w.listed[source.Id] && !w.adopts {
+	if err == nil && o.exists && (!w.listed[source.Id] || w.isLeftover(t.Name)) && !w.adopts {
 		o, err = w.vacate(t.Name, true)
 	}
 	switch {

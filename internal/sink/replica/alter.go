@@ -114,25 +114,33 @@ func (w *writer) prepareRows(old *Table, a alteration) (*Table, error) {
 
 // becomeEmpty destroys no row unless the server takes the new definition.
 func (w *writer) becomeEmpty(old, next *Table) error {
-	diff := compare(old, next, true)
-	statements := w.conn.Alter(diff)
-	filled, err := hasRows(w.conn, old.Name)
-	if err != nil {
+	it, statements, err := w.emptying(old, next)
+	switch {
+	case err != nil:
 		return err
-	}
-	if !filled {
+	case it.shrinks == nil:
 		return w.become(old, next, statements)
+	}
+	w.owned[next.ID] = next
+	return w.step(it, statements...)
+}
+
+// emptying returns the step that gives a table another definition and no rows.
+func (w *writer) emptying(old, next *Table) (intent, []string, error) {
+	diff, it := compare(old, next, true), redefinition(old, next)
+	statements := w.conn.Alter(diff)
+	if filled, err := hasRows(w.conn, old.Name); err != nil || !filled {
+		return it, statements, err
 	}
 	if rehearsal := w.conn.Rehearse(diff, w.modelName()); len(rehearsal) > 0 {
 		if _, err := w.describeModel(rehearsal); err != nil {
-			return err
+			return it, nil, err
 		}
 	}
 	// If the clear that calls for this is withdrawn after a crash, nothing else would tell that the rows are gone.
 	w.noteEmptied(old)
-	it := redefinition(old, next)
-	w.owned[next.ID], it.shrinks, it.misleads = next, old, true
-	return w.step(it, append([]string{w.conn.Truncate(old), w.unmarkAll(old)}, statements...)...)
+	it.shrinks, it.misleads = old, true
+	return it, append([]string{w.conn.Truncate(old), w.unmarkAll(old)}, statements...), nil
 }
 
 func (w *writer) become(old, next *Table, statements []string) error {

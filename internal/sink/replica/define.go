@@ -114,6 +114,10 @@ func (w *writer) settle() error {
 			return err
 		}
 	}
+	if err := w.keepTables(); err != nil {
+		return err
+	}
+	due = slices.Sorted(maps.Keys(w.due))
 	if err := w.dropUnwanted(due); err != nil {
 		return err
 	}
@@ -154,6 +158,9 @@ func (w *writer) settle() error {
 		if w.owned[id] == nil {
 			w.progress.forget(id)
 		}
+	}
+	if err := w.noteDeletes(); err != nil { // A clear makes up for those that precede it.
+		return err
 	}
 	return w.markCleared()
 }
@@ -214,18 +221,30 @@ func (w *writer) forgetIfMissing(source *fairfeedv1.Table) error {
 	return destination.Permanentf("%s is gone from the replica; to load it again, %s", t.Name, w.reloadRemedy())
 }
 
-// rename moves all the tables in one step, by way of other names, since they may swap theirs.
-// Those that do may look alike, so an empty table moves with them as the witness.
 func (w *writer) rename(due []int64) error {
+	names := make(map[int64]Name)
+	for _, id := range due {
+		if t, name := w.owned[id], nameOf(w.conn, w.wanted[id]); t != nil && t.Name != name {
+			names[id] = name
+		}
+	}
+	return w.move(names)
+}
+
+// move renames tables, by their ids, in one step. It goes by way of other names, since they may swap theirs.
+// Those that do may look alike, so an empty table moves with them as the witness.
+func (w *writer) move(names map[int64]Name) error {
 	witness := Name{ownDatabase, fmt.Sprint("renaming_", w.turn.ID)}
 	spent := Name{ownDatabase, fmt.Sprint("renamed_", w.turn.ID)}
 	it, away, back := intent{Witness: witness, misleads: true}, []Move{{witness, spent}}, []Move{}
-	for _, id := range due {
-		if t, name := w.owned[id], nameOf(w.conn, w.wanted[id]); t != nil && t.Name != name {
-			aside := Name{t.Database, "_fairfeed_" + t.Serial}
-			away, back = append(away, Move{t.Name, aside}), append(back, Move{aside, name})
-			it.Removed, it.Added, t.Name = append(it.Removed, t.Name), append(it.Added, t), name
+	for _, id := range slices.Sorted(maps.Keys(names)) {
+		t, name := w.owned[id], names[id]
+		if err := w.noteHome(t, name); err != nil {
+			return err
 		}
+		aside := Name{t.Database, "_fairfeed_" + t.Serial}
+		away, back = append(away, Move{t.Name, aside}), append(back, Move{aside, name})
+		it.Removed, it.Added, t.Name = append(it.Removed, t.Name), append(it.Added, t), name
 	}
 	if len(back) == 0 {
 		return nil

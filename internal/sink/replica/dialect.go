@@ -37,6 +37,9 @@ type Conn interface {
 	Unsynced() (await func(context.Context) error, _ error)
 	// Hindrances returns, by their tables, statements that drop the foreign keys for which the server has refused to alter a table.
 	Hindrances(altered Name, refusal error) (map[Name]string, error)
+	// Mark sets a table's comment, and any trigger for TakeDeletes. It commits by itself, leaves out what
+	// the server will not allow, and gives up after a moment if the table is locked.
+	Mark(name Name, comment string) (locked bool, _ error)
 	// CheckCascades fails if what the transaction has written to these tables may have changed others.
 	CheckCascades([]Name) error
 }
@@ -104,6 +107,15 @@ type Dialect interface {
 
 	// Describe returns queries about a table that exists.
 	Describe(Name) Describing
+	// Comments returns a query for the table_schema, table_name and table_comment of the tables that meet
+	// a condition on those. A fourth column is 1 unless the table lacks Mark's trigger.
+	Comments(condition string) string
+	// TakeDeletes returns a query that removes the parts which that trigger has added, and gives their progress. It may be empty.
+	TakeDeletes(subscriptionID uint64) string
+	// Additions returns a query that has a row if others have added something to a table which a rename would take along.
+	Additions(*Table) string
+	// Retire comes before a table is moved aside. It may use names that begin with prefix.
+	Retire(name Name, prefix string) []string
 	// IndexName returns an index's as those give it.
 	IndexName(*Table, Index) string
 	// AdoptIndex gives that name to an index which others have made. No statement commits by itself.

@@ -165,19 +165,29 @@ func (p progress) holdings() destination.Holdings {
 func readProgress(conn Conn, subscriptionID uint64) (progress, error) {
 	p := progress{Stale: map[string]bool{}, Lacking: idSet{}, Filled: idSet{}, Doubted: idSet{}, Samples: samples{}}
 	p.Audit.Mending, p.Audit.Unequal = map[int64]destination.Differences{}, map[int64]destination.Differences{}
-	rows, err := Query(conn, fmt.Sprintf("SELECT format, resume_ts, progress FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
+	rows, err := Query(conn, fmt.Sprintf("SELECT format, resume_ts, progress, part FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
 	for _, r := range rows {
 		if stored, err := strconv.Atoi(r[0]); err != nil || stored > format {
 			return p, destination.Permanentf("fairfeed.parts has format %s, and this fairfeed reads formats up to %d", r[0], format)
 		}
 		reached, err := strconv.ParseUint(r[1], 10, 64)
-		if err = cmp.Or(err, json.Unmarshal([]byte(cmp.Or(r[2], "{}")), &p)); err != nil {
-			return p, destination.Permanentf("fairfeed.parts cannot be read: %w; delete the subscription's rows from it, and seek with a snapshot", err)
+		if err = cmp.Or(err, p.merge(r[2])); err != nil {
+			return p, err
 		}
-		p.AheadTS, p.parts = max(p.AheadTS, reached), len(rows)
+		if !strings.HasPrefix(r[3], "-") { // A trigger has added the others.
+			p.AheadTS, p.parts = max(p.AheadTS, reached), p.parts+1
+		}
 		p.spend(p.Spent)
 	}
 	return p, err
+}
+
+// merge adds what a part has stored.
+func (p *progress) merge(stored string) error {
+	if err := json.Unmarshal([]byte(cmp.Or(stored, "{}")), p); err != nil {
+		return destination.Permanentf("fairfeed.parts cannot be read: %w; delete the subscription's rows from it, and seek with a snapshot", err)
+	}
+	return nil
 }
 
 func asJSON(d Dialect, value any) string {
@@ -230,10 +240,13 @@ func (w *writer) claim() error {
 	if err == nil {
 		err = w.resolveIntent()
 	}
+	if err == nil {
+		err = w.loadTables(present)
+	}
 	if err != nil {
 		return err
 	}
-	return w.loadTables(present)
+	return w.loadMarks()
 }
 
 // claimStatements give the parts the watermark that readers see, so that none is shown anew.
@@ -250,7 +263,7 @@ func (w *writer) claimStatements() []string {
 			"UPDATE fairfeed.parts SET watermark = NULL WHERE "+mine)
 	}
 	return append(statements,
-		fmt.Sprintf("UPDATE fairfeed.parts SET session = %d, resume_ts = %d, progress = CASE part WHEN 0 THEN %s END WHERE %s",
+		fmt.Sprintf("UPDATE fairfeed.parts SET session = %d, resume_ts = %d, progress = CASE part WHEN 0 THEN %s END WHERE %s AND part >= 0",
 			w.turn.Session, w.progress.ResumeTS, asJSON(w.conn, w.progress), mine),
 		"COMMIT")
 }

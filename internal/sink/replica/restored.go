@@ -86,10 +86,10 @@ func (w *writer) rekey(due []int64) error {
 
 // vacate is occupantOf for a name that a DDL gives a table. The sink has had that name before if a restore has it repeat this
 // step. A table that nobody owns is then left over from that time, unless the step would take it: it may be the one that the user
-// had prepared. Nothing proves that it is left over, so it is only moved away.
+// had prepared. So is one that has the sink's mark, though a seek has gone past its creation.
 func (w *writer) vacate(name Name, takesEmpty bool) (occupant, error) {
 	o, err := w.occupantOf(name)
-	if err != nil || !o.exists || o.table != nil || w.schemaTS > w.progress.RestoredTS {
+	if err != nil || !o.exists || o.table != nil || w.schemaTS > w.progress.RestoredTS && !w.isLeftover(name) {
 		return o, err
 	}
 	if takesEmpty {
@@ -97,7 +97,14 @@ func (w *writer) vacate(name Name, takesEmpty bool) (occupant, error) {
 			return o, err
 		}
 	}
+	return occupant{}, w.moveAside(name)
+}
+
+func (w *writer) isLeftover(name Name) bool { return w.leftovers[name] && w.progress.RestoredTS != 0 }
+
+// moveAside does not drop a leftover, whose rows may be the only copy.
+func (w *writer) moveAside(name Name) error {
 	serial := newSerial()
 	aside, kept := Name{name.Database, "_fairfeed_" + serial}, Name{ownDatabase, w.conn.Fit(fmt.Sprintf("leftover_%.30s_%s", name.Table, serial))}
-	return occupant{}, w.step(intent{misleads: true}, w.conn.Rename([]Move{{name, aside}, {aside, kept}})...)
+	return w.step(intent{misleads: true}, append(w.conn.Retire(name, aside.Table+"_"), w.conn.Rename([]Move{{name, aside}, {aside, kept}})...)...)
 }

@@ -26,6 +26,9 @@ type intent struct {
 	misleads bool
 	// shrinks, unless nil, is a table from which it deletes rows.
 	shrinks *Table
+	// filling has statements that follow the others, and commit only with the record. filled then takes the place of Added.
+	filling []string
+	filled  []*Table
 }
 
 // step runs statements exactly once. Readers see no watermark from before it until the next flush.
@@ -65,6 +68,15 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 			return err
 		}
 	}
+	if len(it.filling) > 0 {
+		if err := w.lead.exec(it.filling...); err != nil { // The next owner resolves the intent.
+			return err
+		}
+		it = intent{Witness: it.Witness, Added: it.filled}
+		for _, t := range it.Added {
+			it.Removed = append(it.Removed, t.Name)
+		}
+	}
 	return w.record(it)
 }
 
@@ -94,8 +106,11 @@ func (w *writer) record(it intent) error {
 	var statements []string
 	for _, name := range it.Removed {
 		statements = append(statements, "DELETE FROM fairfeed.owned_tables WHERE "+name.Condition(w.conn))
+		delete(w.unmarked, name)
 	}
 	for _, t := range it.Added {
+		w.unmarked[t.Name] = true
+		delete(w.leftovers, t.Name)
 		statements = append(statements, fmt.Sprintf("INSERT INTO fairfeed.owned_tables VALUES (%s, %s, %s, %d, %s)",
 			w.conn.Text(t.Database), w.conn.Text(t.Table), w.conn.Text(w.turn.Name), w.turn.ID, asJSON(w.conn, t)))
 	}

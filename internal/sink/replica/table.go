@@ -49,6 +49,7 @@ type Table struct {
 	// Partitioned says that an adopted table still has partitions at the server.
 	Partitioned bool      `json:",omitempty"`
 	Widened     Widenings `json:",omitempty"`
+	Home        *home     `json:",omitempty"`
 }
 
 // Column has its parts in the server's SQL. Those of the sink's own have a negative ID.
@@ -95,7 +96,7 @@ func (t *Table) Column(id int64) Column {
 
 func (t *Table) has(columnID int64) bool { return t.Column(columnID).ID != 0 }
 
-// abandoned reports whether the table stands for none of the source's rows, as when it was left out and the server would not drop it.
+// abandoned reports whether the table stands for none of the source's rows, as within a swap, or when it was left out and the server would not drop it.
 func (t *Table) abandoned() bool { return len(t.PhysicalIDs) == 0 }
 
 // KeyIndex returns the index that Key names.

@@ -68,6 +68,12 @@ type writer struct {
 	// placed counts the tables that were given a part of their own.
 	placed int
 
+	// unmarked has the owned tables that may lack their mark, which the sink does not try to set before markAfter.
+	unmarked  map[Name]bool
+	markAfter time.Time
+	// leftovers has the tables that had the mark at Open, and were not owned.
+	leftovers map[Name]bool
+
 	desk auditDesk
 	// alteredAt has the desk's count of flushes as of each table's last settling or clear, by its id.
 	alteredAt map[int64]uint64
@@ -90,6 +96,7 @@ func (r *replica) Open(ctx context.Context, env destination.Environment, turn de
 		replica: r, turn: turn, wanted: map[int64]*fairfeedv1.Table{}, sources: map[int64]*fairfeedv1.Table{}, owned: map[int64]*Table{}, missing: map[string]bool{},
 		due: map[int64]bool{}, listed: map[int64]bool{}, unlisted: map[int64]bool{}, cleared: map[int64]bool{},
 		loading: map[int64]bool{}, encoders: map[int64]*encoder{}, env: env, alteredAt: map[int64]uint64{}, uncomputed: map[int64]string{},
+		unmarked: map[Name]bool{}, leftovers: map[Name]bool{},
 		desk: auditDesk{reports: make(chan report, 1), sources: map[int64]*fairfeedv1.Table{}},
 	}
 	w.mu.looks = map[*Table]func() (sampleKeys, error){}
@@ -211,6 +218,14 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 			err = w.commit(checkpoint)
 		}
 	}
+	if err == nil && len(w.leftovers) > 0 && checkpoint.Watermark >= max(w.progress.AheadTS, 1) {
+		if err = w.removeLeftovers(); err == nil {
+			err = w.commit(checkpoint)
+		}
+	}
+	if err == nil {
+		err = w.markTables()
+	}
 	if err == nil {
 		err = w.rescanDoubted()
 	}
@@ -249,7 +264,7 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 	if err != nil {
 		return err
 	}
-	next.LeftOut, next.Waiting = w.mu.leftOut.List(), w.waiting.Load()
+	next.LeftOut, next.Waiting, next.Doubts = w.mu.leftOut.List(), w.waiting.Load(), w.progress.Doubts
 	shown := w.shown(next)
 	if err := w.lead.commit(next, shown); err != nil {
 		return err
@@ -263,6 +278,9 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 func (w *writer) finish(next progress) error {
 	w.noteFindings()
 	err := w.lead.begin()
+	if err == nil {
+		err = w.noteDeletes()
+	}
 	if err == nil && next.Watermark != 0 {
 		err = w.sweep()
 	}
@@ -280,7 +298,7 @@ func (w *writer) finish(next progress) error {
 
 // shown returns the watermark that readers may see, or 0.
 func (w *writer) shown(next progress) uint64 {
-	if w.skipped || len(w.loading) > 0 || w.mu.leftOut.Any() || len(next.Lacking)+len(next.Audit.Mending) > 0 || next.Watermark < next.AheadTS {
+	if w.skipped || len(w.loading)+len(w.leftovers) > 0 || w.mu.leftOut.Any() || len(next.Lacking)+len(next.Audit.Mending) > 0 || next.Watermark < next.AheadTS {
 		return 0
 	}
 	return next.Watermark

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A restore can take a table out of fairfeed.owned_tables and leave it at the server. So the sink also marks each of its
+// tables in the table's own comment. The mark has a digest of the name, so a user's copy or renamed table is not the sink's.
+// Where the server has triggers for statements, marking also installs one that notes what others delete.
+
+const (
+	// markingTime bounds what marking adds to a flush. A table that is locked puts it off for markingPause.
+	markingTime, markingPause = 500 * time.Millisecond, time.Minute
+)
+
+var anyMark = regexp.MustCompile(`\s*\[kept by fairfeed \d+ [0-9a-f]{8}\]`)
+
+func (w *writer) markOf(name Name) string {
+	return fmt.Sprintf("[kept by fairfeed %d %08x]", w.turn.ID, crc32.ChecksumIEEE([]byte(name.Database+"\x00"+name.Table)))
+}
+
+// loadMarks follows loadTables.
+func (w *writer) loadMarks() error {
+	rows, err := Query(w.conn, w.conn.Comments(fmt.Sprintf("table_comment LIKE '%%[kept by fairfeed %d %%'", w.turn.ID)))
+	for _, t := range w.owned {
+		w.unmarked[t.Name] = true
+	}
+	for _, r := range rows {
+		switch name := (Name{r[0], r[1]}); {
+		case !strings.Contains(r[2], w.markOf(name)):
+		case !w.unmarked[name]:
+			w.leftovers[name] = true
+		case r[3] == "1":
+			delete(w.unmarked, name)
+		}
+	}
+	return err
+}
+
+// markTables follows a commit. The sink goes on without a mark that it may not set, as on an adopted table that is not its user's.
+func (w *writer) markTables() error {
+	if time.Now().Before(w.markAfter) {
+		return nil
+	}
+	began := time.Now()
+	for name := range w.unmarked {
+		rows, err := Query(w.conn, w.conn.Comments(name.Condition(w.conn)))
+		var locked bool
+		if len(rows) > 0 && (!strings.Contains(rows[0][2], w.markOf(name)) || rows[0][3] != "1") {
+			locked, err = w.conn.Mark(name, strings.TrimSpace(anyMark.ReplaceAllString(rows[0][2], "")+" "+w.markOf(name)))
+		}
+		if err != nil || locked {
+			w.markAfter = time.Now().Add(markingPause)
+			return err
+		}
+		if delete(w.unmarked, name); time.Since(began) > markingTime {
+			break
+		}
+	}
+	return nil
+}
+
+// removeLeftovers is for when the stream has repeated all that it will. Nothing may be uncommitted.
+func (w *writer) removeLeftovers() error {
+	for _, name := range slices.SortedFunc(maps.Keys(w.leftovers), func(a, b Name) int { return strings.Compare(a.String(), b.String()) }) {
+		o, err := w.occupantOf(name)
+		if err == nil && o.exists && o.table == nil {
+			err = w.moveAside(name)
+		}
+		if err != nil {
+			return w.explainDDL(name, err)
+		}
+	}
+	clear(w.leftovers)
+	return nil
+}
+
+// noteDeletes takes the rows that a trigger has added to fairfeed.parts, each of which keeps the watermark away until then.
+func (w *writer) noteDeletes() error {
+	query := w.conn.TakeDeletes(w.turn.ID)
+	if query == "" {
+		return nil
+	}
+	if err := w.lead.begin(); err != nil {
+		return err
+	}
+	rows, err := Query(w.conn, query)
+	for _, r := range rows {
+		noted := progress{Lacking: idSet{}}
+		if err := noted.merge(r[0]); err != nil {
+			return err
+		}
+		for _, t := range w.owned {
+			if noted.lacks(t) {
+				w.noteEmptied(t)
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package replicas
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+// addToTable gives the table t a view and an index.
+func (r *replica) addToTable() {
+	r.exec("CREATE VIEW @.seen AS SELECT id FROM @.t; CREATE INDEX mine ON @.t (id)")
+}
+
+// expectAdditions wants both to be on the table that is now named t.
+func (r *replica) expectAdditions() {
+	r.Helper()
+	r.expect("SELECT id FROM @.seen", must(r.ask(r.db, "SELECT id FROM @.t")))
+	r.expect(r.either("SELECT table_name FROM information_schema.statistics WHERE table_schema = '@' AND index_name = 'mine'",
+		"SELECT tablename FROM pg_indexes WHERE schemaname = '@' AND indexname = 'mine'"), "t")
+}
+
+const allTables = "SELECT table_name FROM information_schema.tables WHERE table_schema = '@' AND table_type = 'BASE TABLE'"
+
+// What readers have added to a table stays with its name.
+var swapCases = map[string]func(*replica){
+	"an online schema change, after which the old table is dropped": func(r *replica) {
+		t, shadow := r.plain(1, "t").unique(0, "n"), r.plain(2, "shadow").converted().hashed()
+		r.load([]table{t, shadow}, t.put(1, 1), shadow.put(2, "b"), shadow.put(1, "a"))
+		r.addToTable()
+		r.deliver(ddl(20, t, t.renamed("old"), shadow, shadow.renamed("t")), at(21, shadow.put(3, "c"), remove(shadow.put(1, "a")), t.put(5, 5)))
+		r.expect("SELECT id, n FROM @.t", "2:b 3:c")
+		r.expect("SELECT * FROM @.old", "1:1 5:5")
+		r.deliver(ddl(22, t.renamed("old"), table{}))
+		r.expectAdditions()
+		r.expect(allTables, "t")
+		r.expect(shownWatermark, "22")
+	},
+
+	"a grant alone keeps the table": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("its grants go by the name")
+		}
+		t, shadow := r.plain(1, "t"), r.plain(2, "shadow")
+		r.load([]table{t, shadow})
+		r.exec("CREATE ROLE @; GRANT SELECT (id) ON @.t TO @")
+		r.deliver(ddl(20, t, t.renamed("old"), shadow, shadow.renamed("t")))
+		r.expect("SELECT has_column_privilege('@', '@.t', 'id', 'SELECT')::int", "1")
+	},
+
+	"a table with nothing added is only renamed": func(r *replica) {
+		t, shadow := r.plain(1, "t").unique(0, "n"), r.plain(2, "shadow")
+		r.load([]table{t, shadow}, t.put(1, 1), shadow.put(2, 2))
+		serial := must(r.ask(r.db, "SELECT definition FROM fairfeed.owned_tables WHERE table_schema = '@' AND table_name = 'shadow'"))
+		r.deliver(ddl(20, t, t.renamed("old"), shadow, shadow.renamed("t")), ddl(21, shadow.renamed("t"), shadow))
+		r.expect("SELECT definition FROM fairfeed.owned_tables WHERE table_schema = '@' AND table_name = 'shadow'", serial)
+	},
+
+	"a swap within a reload loses no stale mark": func(r *replica) {
+		t, shadow := r.plain(1, "t"), r.plain(2, "shadow")
+		r.load([]table{t, shadow}, t.put(1, 1), t.put(9, 9), shadow.put(2, 2), shadow.put(8, 8))
+		r.addToTable()
+		r.deliver(scan(20, r.tables).unfinished(), ddl(21, t, t.renamed("old"), shadow, shadow.renamed("t")).unfinished(), scan(22, nil, t.put(1, 1), shadow.put(2, 2)))
+		r.expectWhole("2:2")
+		r.expect("SELECT * FROM @.old", "1:1")
+	},
+
+	"rows that the kept table refuses are not lost": func(r *replica) {
+		t, shadow := r.plain(1, "t"), r.plain(2, "shadow").with(number("m"))
+		r.load([]table{t, shadow}, t.put(1, 1), shadow.put(2, 7, 0), shadow.put(3, 7, 0))
+		r.exec("ALTER TABLE @.t ADD CONSTRAINT mine UNIQUE (n)")
+		sinktest.Stops(r, r.try(ddl(20, t, t.renamed("old"), shadow, shadow.renamed("t"))), "remove the obstacle")
+		r.expectNoWatermark()
+		r.exec("ALTER TABLE @.t DROP CONSTRAINT mine")
+		r.deliver()
+		r.expectWhole("2:7:0 3:7:0")
+		r.expect("SELECT * FROM @.old", "1:1")
+		r.expect(allTables, "old t")
+	},
+
+	// Each name has the rows of the table that it has at the source. Whichever is named t has the additions.
+	"tables take each other's names at random": func(r *replica) {
+		random, names := rand.New(rand.NewPCG(1, 2)), []string{"t", "a", "b", "c"}
+		named := map[string]table{"t": r.plain(1, "t"), "a": r.plain(2, "a").with(number("m")), "b": r.plain(3, "b").unique(0, "n")}
+		var rows []change.Change
+		for _, t := range named {
+			rows = append(rows, t.put(int(t.Id), 0))
+		}
+		r.load(slices.Collect(maps.Values(named)), rows...)
+		r.addToTable()
+		r.exec("CREATE INDEX other ON @.a (id)")
+		for ts := uint64(20); ts < 32; ts++ {
+			var pairs []table
+			next := make(map[string]table)
+			order := random.Perm(len(names))
+			for i, name := range names {
+				if t, ok := named[name]; ok {
+					next[names[order[i]]] = t.renamed(names[order[i]])
+					pairs = append(pairs, t, t.renamed(names[order[i]]))
+				}
+			}
+			r.deliver(ddl(ts, pairs...))
+			for name, t := range next {
+				r.expect("SELECT id FROM @."+name, strconv.FormatInt(t.Id, 10))
+			}
+			if named = next; named["t"].Table != nil {
+				r.expectAdditions()
+			}
+			r.expect("SELECT count(*) FROM ("+allTables+") AS tables", "3")
+			r.expect(shownWatermark, strconv.FormatUint(ts, 10))
+		}
+	},
+}
