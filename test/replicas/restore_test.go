@@ -146,7 +146,7 @@ var restoreCases = map[string]func(*replica){
 		r.seek(muchLater, other)
 		r.part.AckedTS = muchLater
 		r.deliver(scan(muchLater, r.tables))
-		r.expect("SELECT table_name FROM information_schema.tables WHERE table_schema = '@'", "other")
+		r.expect(allTables+" AND table_name NOT IN ('parts', 'owned_tables')", "other")
 		r.expect(shownWatermark, fmt.Sprint(muchLater))
 	},
 
@@ -159,7 +159,7 @@ var restoreCases = map[string]func(*replica){
 		r.seek(muchLater, other)
 		r.part.AckedTS = muchLater
 		r.deliver(scan(muchLater, r.tables))
-		r.expect("SELECT table_name FROM information_schema.tables WHERE table_schema = '@'", "copied former_t other")
+		r.expect(allTables+" AND table_name NOT IN ('parts', 'owned_tables')", "copied former_t other")
 	},
 
 	"a swap that was never acknowledged is not repeated under a watermark": func(r *replica) {

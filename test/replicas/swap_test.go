@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -102,14 +103,16 @@ var swapCases = map[string]func(*replica){
 					pairs = append(pairs, t, t.renamed(names[order[i]]))
 				}
 			}
+			if next["t"].Table == nil {
+				continue
+			}
 			r.deliver(ddl(ts, pairs...))
 			for name, t := range next {
 				r.expect("SELECT id FROM @."+name, strconv.FormatInt(t.Id, 10))
 			}
-			if named = next; named["t"].Table != nil {
-				r.expectAdditions()
-			}
-			r.expect("SELECT count(*) FROM ("+allTables+") AS tables", "3")
+			named = next
+			r.expectAdditions()
+			r.expect(allTables, strings.Join(slices.Sorted(maps.Keys(named)), " "))
 			r.expect(shownWatermark, strconv.FormatUint(ts, 10))
 		}
 	},

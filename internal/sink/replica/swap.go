@@ -124,7 +124,7 @@ func (w *writer) standIn(t *Table) *Table {
 func (w *writer) evacuate(t *Table) (*Table, error) {
 	spare := w.standIn(t)
 	spare.Serial, spare.Partitioned = newSerial(), false
-	spare.Table, w.owned[spare.ID] = "_fairfeed_"+spare.Serial, spare
+	spare.Table, w.owned[spare.ID] = "_fairfeed_spare_"+spare.Serial, spare
 	if err := w.step(intent{Witness: spare.Name, Added: []*Table{spare}}, w.conn.Create(spare)...); err != nil {
 		return t, err
 	}
