@@ -104,7 +104,6 @@ Restores, imports and holds:
 
 - A seek to before the rules that is refused late has already taught the lineage, so it may [narrow a whole table](bugs/seek-before-rules-narrows-whole-table.md) with no scan.
 - Seen: deleting a Kafka sink with no snapshot, and creating it again with fewer tables, deletes the other tables' inherited rows for its readers, as `--remove-table` does.
-- Seen once: a MySQL replica stopped with error 1089 when a keyless, partitioned table gained the columns `_fairfeed_rowid` and then `_fairfeed_partition`.
 - Seen: with 200 streams of tables on overloaded pullers of 128 MiB, many stalled and one puller reached 161 MiB. Once, streams waited 25 s on `not_leader` with no fault.
 - Seen once: a puller was gone during an online schema change, and its log was lost. A replay, reruns and the race detector showed nothing.
 - `tables.TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL` fails with `-seed 5`, since its model does not know the stop at a staging table.
@@ -119,8 +118,6 @@ Sinks:
 - For [rows from before their topic](bugs/skipped-changes-hide-inherited-rows.md), a sink that returns to topics which it has left does not list those that went meanwhile. Nor does it know of a table that was added with `--changes-only` and scanned before it ran.
 - A [listed key that is spared](bugs/listed-key-deleted-from-other-partition.md) stays with readers when its new partition goes too, if a seek skipped its move there and that partition has no inherited rows.
 - Seen once: a file sink's late uploads stay unlisted.
-- Seen once: after a replica's restore and a seek with a snapshot, a rename onto a leftover table stopped the sink. By reading, a table makes way only for a DDL that is repeated, and the error says to drop it.
-- In PostgreSQL, a table that was renamed into another schema after the backup takes its indexes' names with it to `fairfeed.leftover_…`. The sink's model of that table needs the same names there, so a second repeated rename may stop the sink.
 - Seen: 150 `CREATE TABLE`s took a replica 7.7 s, against 2.1 s on `f4bab5e9`. That was one run each, on busy cores, and with the [trace views](bugs/restore-and-seek-leave-dropped-table.md) that have since been undone.
 - The name of a partial index's condition was not checked against TiDB.
 

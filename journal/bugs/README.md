@@ -57,9 +57,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
-- [A replica misses a `DELETE` during which the source replaces both ends of the table](slow-delete-outlasts-samples.md)
-- [After a restore and a seek, a replica keeps a table that the source has dropped](restore-and-seek-leave-dropped-table.md)
-- [A MariaDB replica lacks some virtual columns](mariadb-lacks-virtual-columns.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -856,6 +853,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A replica rounded the values of a `DOUBLE` that had been given a scale](new-scale-rounds-replicas-floats.md)
 - [`verify` passed a key that `f4bab5e9` had substituted](verify-passes-substituted-key.md)
 - [A former replica's own columns kept its table from being adopted](former-replica-cannot-be-adopted.md)
+- [A replica misses a `DELETE` during which the source replaces both ends of the table](slow-delete-outlasts-samples.md)
+- [After a restore and a seek, a replica keeps a table that the source has dropped](restore-and-seek-leave-dropped-table.md)
+- [A MariaDB replica lacks some virtual columns](mariadb-lacks-virtual-columns.md)
+- [`adopt=true` took a running subscription's table, as an error advised](adopt-takes-a-live-table.md)
+- [A view stayed on the table that was swapped out](view-stays-on-swapped-table.md)
+- [In MySQL a new column took a renamed one's place in its indexes](new-column-takes-over-a-key.md)
 
 ### TiDB's imports, restores and flashbacks
 

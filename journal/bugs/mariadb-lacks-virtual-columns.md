@@ -6,6 +6,6 @@
 
 **Cause.** It is the cost of [the fix for wrong values](mariadb-computes-other-values.md). The store has no values for a virtual column, and MariaDB computes about a sixth of the expressions that were compared in its own way. That page has what was tried.
 
-**Left to try.** Rewrite more expressions into forms that agree, one at a time.
+**Fix.** The column is still missing, but no longer in silence: the subscription is `incomplete`, and its status names the column and two remedies. PostgreSQL is promised no virtual column, and reports none.
 
-**Test.** `test/replicas.TestRules`, "MariaDB has every virtual column", is expected to fail.
+**Test.** `test/replicas.TestRules`, "a replica that lacks a virtual column is incomplete".

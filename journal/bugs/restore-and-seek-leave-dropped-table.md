@@ -11,6 +11,7 @@
 - `pg_restore --clean --single-transaction` restored nothing once the source had dropped and created a table, since a view that the dump lacked kept it from dropping the schema.
 - A MySQL sink with the manual's account stalled for good at a `DROP TABLE`, if root had become the view's definer.
 
-**Left to try.** A comment on the table itself would have neither fault, but would show in readers' schemas. A list of names in the catalog would grow with the tables.
+**Fix.** The sink ends each table's comment with a mark, which is no object of its own and has no definer. A marked table that nobody owns is moved to `fairfeed.leftover_…` before the next watermark. The mark has the subscription's id and a digest of the name, since `CREATE TABLE … LIKE` copies a comment and a rename keeps it.
+Marking follows a commit and gives up on a lock, so an upgrade waits for no reader. A table that the sink's user may not comment on stays unmarked, and so does one that the previous release made and a restore has already disowned.
 
-**Test.** `TestRules`, "one that the source has dropped by then goes too", is expected to fail.
+**Tests.** `TestRules`, "one that the source has dropped by then goes too", and "a user's copy of a table stays, and so does one that the user has renamed".

@@ -7,7 +7,7 @@
 **Cause.** The restore took the table out of `fairfeed.owned_tables`. The sink moved such a table away only as it repeated the DDL that had named it, and the seek went past that. Nor did it notice the restore, since the seek had moved the acknowledged position too.
 
 **Fix.** Progress that is behind [the catalog's last step](restore-past-acknowledgement-goes-unseen.md) counts as restored wherever the stream begins. The watermark that came back with the dump is withdrawn.
-The younger table still stops the sink, since nothing tells it from a user's own. The manual now says so, and the error's remedy works: drop the table and `resume`. Nothing finds [a table which the source no longer has](restore-and-seek-leave-dropped-table.md).
+The younger table then stopped the sink, since nothing told it from a user's own. [Its mark now does](restore-and-seek-leave-dropped-table.md).
 
 **What was tried.** At first a table that nobody owned made way for any that a snapshot brought after a restore. That [moved users' own tables](restore-moves-prepared-table.md), so it was undone.
 

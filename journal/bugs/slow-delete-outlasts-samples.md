@@ -1,6 +1,6 @@
 # A replica misses a `DELETE` during which the source replaces both ends of the table
 
-**Open.** It is what [the second fix for samples](emptying-slips-past-samples.md) has left.
+It is what [the second fix for samples](emptying-slips-past-samples.md) has left.
 
 **Found by** the model that wrote that fix.
 
@@ -13,4 +13,8 @@ By the code, the same can happen at any server if the delete waits for a commit 
 
 Reasoned about, and not built: an heir next to its sample only moves the gap. Waiting for the table's other writers would stall a sink whose readers keep columns of their own up to date. A trigger would see every delete, but MySQL's needs `SUPER` and runs for each row.
 
-**Expected failure.** `TestRules`, "a slow delete during which the source replaces both ends".
+**Fix.** In PostgreSQL each table has a trigger for statements, which adds a part with no watermark to `fairfeed.parts` in the delete's own transaction. The view needed no change, and no new table needed grants. Updating the sink's own row would have stalled the sink for as long as the delete stayed open.
+The function lies in the table's schema. In `fairfeed` it would keep `pg_restore --clean` from dropping that schema whenever the source had made a database since the dump.
+MySQL has no such triggers, and no sample proves anything of other rows. There [the audit](../audit.md) bounds how long any write by others goes unseen.
+
+**Tests.** `TestRules`, "a slow delete during which the source replaces both ends", "any user's delete of any row takes the watermark away at once", and the group "audit".

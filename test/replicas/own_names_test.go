@@ -29,6 +29,28 @@ var ownNameCases = map[string]func(*replica){
 		r.expect(shownWatermark, "23")
 	},
 
+	"new columns of any type take them one after the other": func(r *replica) {
+		for _, column := range []func(string) *fairfeedv1.Column{number, func(name string) *fairfeedv1.Column { return text(name, "utf8mb4_bin") }} {
+			r := r.newReplica(r.T)
+			t := r.plain(1, "t").hashed()
+			first := t.with(column("_fairfeed_rowid"))
+			second := first.with(column("_fairfeed_partition"))
+			r.load([]table{t.unclustered()}, t.put(1, 7))
+			r.deliver(ddl(20, t.unclustered(), first.unclustered()), ddl(21, first.unclustered(), second.unclustered()), at(22, t.put(2, 8)))
+			r.expect("SELECT id, n FROM @.t", "1:7 2:8")
+		}
+	},
+
+	"a key stays with a renamed column whose name a new one takes": func(r *replica) {
+		t := r.table(1, "t", 1, number("id"), number("n")).unique(0, "n")
+		next := t.with(number("n")).edit(func(t *fairfeedv1.Table) {
+			t.Columns[1].Name, t.Indexes[1].Parts[0].Column, t.Columns[1].Position, t.Columns[2].Position = "m", "m", 2, 1
+		})
+		r.load([]table{t}, t.put(1, 1))
+		r.deliver(ddl(20, t, next), at(21, next.put(2, 2, 7), next.put(3, 3, 7)))
+		r.expect("SELECT m, n FROM @.t", "1: 2:7 3:7")
+	},
+
 	"so does that of a key's spelling": func(r *replica) {
 		t := r.table(1, "t", 1, text("s", "latin1_bin"), number("_fairfeed_utf8_1"))
 		r.load([]table{t}, t.put("a", 7), t.put("é", 8))

@@ -85,6 +85,7 @@ func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
 
 // prepareRows deletes those that go, and the stale ones, which may not fit the new definition. It also moves aside each column
 // that takes another's name. After a swap the table could look as it did, and the next owner could not tell that it was done.
+// So it does one whose name another takes, since MySQL would then put the newcomer in its indexes.
 func (w *writer) prepareRows(old *Table, a alteration) (*Table, error) {
 	var deletes []string
 	if len(a.lost) > 0 {
@@ -102,7 +103,10 @@ func (w *writer) prepareRows(old *Table, a alteration) (*Table, error) {
 	aside.ID, aside.Columns = a.next.ID, slices.Clone(old.Columns)
 	for i, c := range old.Columns {
 		name := a.next.Column(c.ID).Name
-		if name != c.Name && slices.ContainsFunc(old.Columns, func(other Column) bool { return other.ID != c.ID && strings.EqualFold(other.Name, name) }) {
+		another := func(columns []Column, name string) bool {
+			return slices.ContainsFunc(columns, func(other Column) bool { return other.ID != c.ID && strings.EqualFold(other.Name, name) })
+		}
+		if name != c.Name && (another(old.Columns, name) || name != "" && another(a.next.Columns, c.Name)) {
 			aside.Columns[i].Name = fmt.Sprint("_fairfeed_column_", c.ID)
 		}
 	}
