@@ -41,3 +41,20 @@ func TestHungComparisonsHoldUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAuditGivesWayToAComparison(t *testing.T) {
+	c := comparisons{room: 1}
+	audit, end, err := c.beginAudit(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	context.AfterFunc(audit, end)
+	_, end, err = c.begin(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer end()
+	if c.setRoom(5); c.admit(&comparison{audit: true}) {
+		t.Error("an audit begins beside a comparison")
+	}
+}

@@ -100,13 +100,13 @@ func (g replicaRig) auditWhatOthersWrote(t *testing.T) {
 	s, r := g.start(t, "tampered", `CREATE TABLE a (id INT PRIMARY KEY, u INT UNIQUE, hidden INT); INSERT a VALUES (1, 1, 0), (2, 2, 0), (3, 3, 0), (4, 4, 0);
 		CREATE TABLE many (name VARCHAR(9) COLLATE utf8mb4_bin PRIMARY KEY, n INT); SET cte_max_recursion_depth = 12000;
 		INSERT many WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 12000) SELECT concat('k', i), i FROM n`)
-	r.create(g.uri(eagerly), "--where 'TRUE'").awaitProof()
+	r.create(g.uri(eagerly), "--where 'tampered.many: n >= 0' --where 'tampered.a: id > 0' --columns 'tampered.a: !hidden'").awaitProof()
 	r.command("describe", "", "Proved:", "Audit:")
 
 	r.run("UPDATE tampered.a SET u = u + 10 WHERE id < 3; UPDATE tampered.a SET u = 13 - u WHERE id < 3; DELETE FROM tampered.a WHERE id = 3")
 	r.awaitProof()
-	if r.mustEqual(); r.status().GetMendedRows() < 3 || r.status().GetLacks() != "" {
-		t.Errorf("after a repair the status is %v", r.status())
+	if got := fmt.Sprint(r.query("SELECT * FROM tampered.a ORDER BY id")); got != "[[1 1] [2 2] [3 3] [4 4]]" || r.status().GetMendedRows() < 3 || r.watermark() == 0 {
+		t.Errorf("after a repair the replica has %s, and the status is %v", got, r.status())
 	}
 
 	// Too many rows differ to be sent one by one, and an extra one has the unique value of a missing one.
@@ -119,7 +119,6 @@ func (g replicaRig) auditWhatOthersWrote(t *testing.T) {
 		t.Errorf("with extra rows the replica has %s, under the watermark %d", got, r.watermark())
 	}
 	r.command("verify", "--repair "+patiently, "was extra", "equals the store")
-	r.mustEqual()
 	r.awaitProof()
 }
 

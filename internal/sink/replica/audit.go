@@ -22,9 +22,11 @@ type audit struct {
 	// Began is when the last pass did, or else when the audit was first due.
 	Began time.Time `json:",omitzero"`
 	// The pace has yet to allow for RestBytes, counting from RestFrom.
-	RestFrom             time.Time `json:",omitzero"`
-	RestBytes            uint64    `json:",omitempty"`
-	ProvedTS, MendedRows uint64    `json:",omitempty"`
+	RestFrom  time.Time `json:",omitzero"`
+	RestBytes uint64    `json:",omitempty"`
+	// Again says that the last slice is to be compared once more, which the pace allows for only afterwards.
+	Again                bool   `json:",omitempty"`
+	ProvedTS, MendedRows uint64 `json:",omitempty"`
 
 	// LastID is that of the pass's last table. It is 0 between passes, like the four fields that follow it.
 	LastID int64  `json:",omitempty"`
@@ -118,7 +120,10 @@ func (w *writer) serveAudit(checkpoint destination.Checkpoint) error {
 // It takes no difference while `verify` runs, since a rescan would end that.
 func (w *writer) takeReport(r report, verifying bool) keys.Set {
 	a := &w.progress.Audit
-	a.RestFrom, a.RestBytes = time.Now(), max(r.BytesRead, r.RowsRead*leastRowBytes)
+	if !a.Again {
+		a.RestBytes = 0
+	}
+	a.RestFrom, a.RestBytes, a.Again = time.Now(), a.RestBytes+max(r.BytesRead, r.RowsRead*leastRowBytes), false
 	if r.passed != nil {
 		a.Flawed, a.Next = true, cursor{Table: r.passed.ID + 1}
 		w.giveUpMending(r.passed.ID)
@@ -135,10 +140,11 @@ func (w *writer) takeReport(r report, verifying bool) keys.Set {
 	if r.inconclusive {
 		a.Next = cursor{Table: r.pieces[0].ID, Uncut: true}
 	}
-	if r.inconclusive || r.unconfirmed {
+	if a.Again = r.inconclusive || r.unconfirmed; a.Again {
 		return nil
 	}
 	if mend := w.beginMending(r); len(mend) > 0 {
+		a.Again = true
 		return mend
 	}
 	for _, p := range r.pieces {

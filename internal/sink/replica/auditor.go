@@ -38,6 +38,9 @@ type auditPace struct {
 
 // rest returns how long the next slice must wait.
 func (p auditPace) rest(a audit) time.Duration {
+	if a.Again {
+		return 0
+	}
 	rest := time.Until(a.RestFrom.Add(time.Duration(float64(a.RestBytes) / float64(p.bytesPerSecond) * float64(time.Second))))
 	if a.LastID == 0 {
 		return max(rest, time.Until(a.Began.Add(p.interval)))

@@ -181,7 +181,13 @@ func (f *frozen) NeedsReload(source *fairfeedv1.Table, kind fairfeedv1.Differenc
 }
 
 func (f *frozen) Doubted() keys.Set {
-	return KeysLeftOut(f.progress.LeftOut).Union(row.Ranges(slices.Sorted(maps.Keys(f.progress.Lacking))))
+	ids := slices.Collect(maps.Keys(f.progress.Lacking))
+	for id := range f.progress.Audit.Mending {
+		if t := f.owned[id]; t != nil {
+			ids = append(ids, t.PhysicalIDs...)
+		}
+	}
+	return KeysLeftOut(f.progress.LeftOut).Union(row.Ranges(ids))
 }
 
 // isContested asks the server, where others may have added an index.

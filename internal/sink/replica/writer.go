@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,8 +118,11 @@ func (r *replica) Open(ctx context.Context, env destination.Environment, turn de
 		}
 	}
 	w.lead, w.conn = w.parts[0], w.parts[0].conn
-	if err := w.claim(); err != nil {
+	if err := cmp.Or(w.claim(), w.learnScope()); err != nil {
 		return nil, err
+	}
+	if !w.pace.on {
+		w.giveUpMending(math.MaxInt64)
 	}
 	return w, nil
 }

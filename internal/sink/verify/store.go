@@ -23,13 +23,15 @@ type storeScan struct {
 	*comparison
 	ctx context.Context
 	// tables has each part's, or nil for keys. listed is done once the last part's are there.
-	tables []*row.Tables
-	listed sync.WaitGroup
+	tables    []*row.Tables
+	listed    sync.WaitGroup
+	allListed func()
 }
 
 func newStoreScan(ctx context.Context, c *comparison) *storeScan {
 	s := &storeScan{comparison: c, ctx: ctx, tables: make([]*row.Tables, len(c.watermarks))}
 	s.listed.Add(1)
+	s.allListed = sync.OnceFunc(s.listed.Done)
 	return s
 }
 
@@ -49,12 +51,10 @@ func physicalID(key []byte) int64 {
 }
 
 func (s *storeScan) run(visit func(*destination.Entry)) error {
-	allListed := sync.OnceFunc(s.listed.Done)
-	defer allListed()
 	for part := range s.watermarks {
 		listed := func() {}
 		if part == len(s.watermarks)-1 {
-			listed = allListed
+			listed = s.allListed
 		}
 		if err := s.readPart(part, listed, visit); err != nil {
 			return errors.New(status.Convert(err).Message()) // Its code is not the comparison's.
@@ -109,7 +109,7 @@ func (s *storeScan) readBatch(part int, batch *client.Batch, visit func(*destina
 		entry   destination.Entry
 	)
 	for c, err = range batch.Changes() {
-		if err == nil && (c.CommitTS > s.watermarks[part] || s.isSkipped(c.Key)) {
+		if err == nil && (c.CommitTS > s.watermarks[part] || !s.keys.Contains(string(c.Key)) || s.isSkipped(c.Key)) {
 			continue
 		}
 		if buffer.Reset(); err == nil && s.tables[part] != nil {

@@ -233,7 +233,10 @@ func (c *comparison) readBoth(ctx context.Context, fail context.CancelCauseFunc,
 	}
 	store := newStoreScan(ctx, c)
 	var reading sync.WaitGroup
-	reading.Go(func() { read(inStore, store.run) })
+	reading.Go(func() {
+		defer store.allListed() // Only now, or the copy would blame itself for the store's failure.
+		read(inStore, store.run)
+	})
 	read(inCopy, func(visit func(*destination.Entry)) error { return c.copy.Scan(store.tableOf, visit) })
 	reading.Wait()
 	return context.Cause(ctx)
