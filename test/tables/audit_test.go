@@ -112,6 +112,7 @@ func (g replicaRig) auditWhatOthersWrote(t *testing.T) {
 	// Too many rows differ to be sent one by one, and an extra one has the unique value of a missing one.
 	r.run("BEGIN; UPDATE tampered.many SET n = 0; INSERT INTO tampered.many VALUES ('mine', 1); UPDATE tampered.a SET id = 9 WHERE id = 4; COMMIT")
 	r.awaitLack("tampered.a differs from the store by 1 missing and 1 extra rows; `fairfeed subscription verify tampered` lists the rows, and with --repair deletes the extra ones (it is the first of 2")
+	r.command("describe", "", "incomplete")
 	s.run("INSERT a VALUES (5, 5, 0)")
 	r.reach("resume_ts")
 	const survey = "SELECT (SELECT sum(id) FROM tampered.a), (SELECT sum(n) FROM tampered.many), (SELECT count(*) FROM tampered.many)"

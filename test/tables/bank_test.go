@@ -169,7 +169,7 @@ func TestReplicasThroughFaults(t *testing.T) {
 	sources[0].landed()
 	for _, d := range targets {
 		r := f.newReplica(sources[0], d.database, d.kind)
-		r.command("create", fmt.Sprintf("--table 'bank.*' --table 'sbtest.*' --table 'tpcc.*' --sink '%s'", d.uri(d.link, "")))
+		r.command("create", fmt.Sprintf("--table 'bank.*' --table 'sbtest.*' --table 'tpcc.*' --sink '%s'", d.uri(d.link, "audit-interval=1s")))
 		r.mustEqual()
 	}
 

@@ -68,8 +68,11 @@ func openPostgreSQL(t testing.TB, uri string) *sql.DB {
 	return db
 }
 
-// uri leads to the database by way of some address.
+// uri leads to the database by way of some address. Unless params ask for the audit it is off, since it would mend what a test must see.
 func (d *database) uri(address, params string) string {
+	if !strings.Contains(params, "audit") {
+		params += "&audit=false"
+	}
 	if d.kind == postgreSQL {
 		return "postgres://" + address + "/postgres?sslmode=disable&" + params
 	}
@@ -197,7 +200,9 @@ func (r *sqlReplica) mustStop(wants ...string) (reason string) {
 
 func (r *sqlReplica) mustEqual() {
 	r.t.Helper()
-	r.reach("watermark")
+	if r.reach("watermark"); r.status().GetMendedRows() > 0 {
+		r.t.Fatalf("the audit has mended %s: %v", r.name, r.status())
+	}
 	var want, got []string
 	const tables = "SELECT table_name FROM information_schema.tables WHERE table_type = 'BASE TABLE' AND table_schema = '%s'"
 	for _, table := range r.query(fmt.Sprintf(tables, r.database)) {

@@ -229,7 +229,9 @@ func (s *Service) addSinkStatus(out *fairfeedv1.Subscription, sub *catalog.Subsc
 	out.PassedKeys = sub.PassedKeys()
 	worst := 0
 	for i, sink := range s.cfg.Sinks.Status(sub) {
-		out.Parts[i].Sink = sink
+		if out.Parts[i].Sink = sink; sink.Lacks != "" {
+			addLacks(out, []string{sink.Lacks}, func(text string) *fairfeedv1.Lack { return &fairfeedv1.Lack{Reason: text} })
+		}
 		if urgency[sink.State] > urgency[out.Parts[worst].Sink.State] {
 			worst = i
 		}
