@@ -50,12 +50,12 @@ func (p *Puller) definitionBytes() int64 {
 	return min(p.memoryShare(definitionShare), heapOf(p.config.MemoryLimit)-restBytes)
 }
 
-// smallestMember returns the puller with the least memory, and how much of that the subscriptions may take. A member of an earlier release names no limit.
+// smallestMember returns the puller with the least memory, and how much of that the subscriptions may take.
 func (p *Puller) smallestMember() (address string, room int64) {
 	address, limit := p.config.Advertise, p.config.MemoryLimit
 	if p.member != nil {
 		for _, member := range p.member.View().Members {
-			if 0 < member.MemoryLimit && member.MemoryLimit < limit && !member.Draining {
+			if member.MemoryLimit < limit && !member.Draining {
 				address, limit = member.Address, member.MemoryLimit
 			}
 		}

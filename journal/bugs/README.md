@@ -43,12 +43,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
-- [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md) (partly fixed)
-- [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 
 ### Consumers, takeovers and gateways
 
-- [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)
 
@@ -286,6 +283,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
+- [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
+- [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md)
 - [A sink that is held for a deleted one is given a remedy that nobody can follow](sink-held-for-a-deleted-one.md)
 - [A puller keeps a subscription waiting without end](subscription-waits-for-ever.md)
 - [A clone of etcd that is started within seconds stops the pullers of its original](fresh-clone-stops-its-original.md)
@@ -397,6 +396,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Consumers, takeovers and gateways
 
+- [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md)
 - [A narrowed stream never learned of new pullers](narrowed-consumer-loses-replaced-pullers.md)
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
 - [With one puller frozen, `consume --ack` displaced a live consumer](consume-displaces-when-a-puller-is-silent.md)

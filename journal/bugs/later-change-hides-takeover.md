@@ -17,12 +17,17 @@ A part that had no consumer in between sets no mark, so one that was merely away
 An import that finds no tombstone, after a loss of etcd or over a day after a delete, knows of no takeover since the export. There every earlier session of a part counts as taken over once a later one has acknowledged.
 A consumer that has come so far no longer asks about its old session, so whoever asks is another. That needs no write.
 
-**Open** for such a consumer that wakes before its successor has acknowledged anything since the import. It is told to subscribe again, and so displaces its successor. Nothing is lost.
+**That left** such a consumer that wakes before its successor has acknowledged anything since the import. It is told to subscribe again, and so displaces its successor. Nothing is lost.
 Nothing that is left tells that from a history with no takeover, where that answer is right. The ledger could, if every takeover wrote to it, but then no consumer could start while PD is away.
 
 **Tried.** After each takeover a background write put the part's session in the ledger, and an import with no tombstone made a mark of it. The open case then passed.
 `TestManyNamesAreClaimedInFewTransactionsAndNoneIsForgotten` failed, with 271 transactions, since that import read the ledger for each name. `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged` did too, but only since the takeover was named sooner.
 It was not kept. Every start of a consumer becomes a write to PD and to every puller's disk, outside the budget for writes, and nothing removed those records. A crash or an absent PD still loses the write.
-Batching them with the heartbeat, and removing them with their name's claim, is left to try.
 
-**Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt`, `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged` and `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, whose case with a loss of etcd is expected to fail.
+**Second fix.** The heartbeat that already follows each takeover copies the sessions to a record of the ledger, in batches, and only for a part that has had a second consumer. A delete does so too.
+The record is released from the start, so it is removed as released claims are. An import, or a restored catalog, takes it from the mirror, with no read.
+The sessions of each part count by themselves, so the records are compared part by part. A first draft compared the highest, and would have missed a takeover in a quieter part.
+
+No consumer waits for that write. If etcd is lost within the second before it, the rule of the first acknowledgement still applies.
+
+**Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt`, `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged`, `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, and `TestATakeoverOutlastsEtcd`.

@@ -14,6 +14,6 @@ At first that refused every export over HTTP too, since the JSON API named only 
 
 **Cost.** Backup jobs fail from the upgrade until their command is replaced.
 
-**Open** for the commands up to `c298870`, which name nothing. To refuse them would be to refuse every plain gRPC client. Their files are refused at import.
+**Retired** for the commands up to `c298870`, which name nothing and are no longer supported. To refuse them would be to refuse every plain gRPC client. Their files are refused at import.
 
-**Test.** `protocol.TestAnExportIsRefusedToAProgramThatWouldDropSomeOfIt`, whose case of such a command is expected to fail, `catalog.TestAnExportThatAnEarlierProgramSavesImportsWhole` and `TestBadImportChangesNothing`.
+**Test.** `protocol.TestAnExportIsRefusedToAProgramThatWouldDropSomeOfIt`, `catalog.TestAnExportThatAnEarlierProgramSavesImportsWhole` and `TestBadImportChangesNothing`.

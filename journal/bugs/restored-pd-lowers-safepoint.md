@@ -10,12 +10,26 @@
 
 **Cost.** None in calls.
 
-**Open** for a collection that no puller saw, since none was running. It harms a subscription whose GC hold had lapsed too, or that is sought into that time.
+**That left** a collection that no puller saw, since none was running. It harmed a subscription whose GC hold had lapsed too, or that was sought into that time.
 TiDB also keeps its safepoint in `mysql.tidb`, as `tikv_gc_safe_point`, which outlasts PD.
 
 **Tried.** Each puller read that row in the background once it had seen TiDB, and raised its safepoint to it. The test's seek, of a subscription to tables, was then refused.
 But a seek of raw keys right after the pullers' start was accepted 8 times in 8, and 5 s later still once in 2, which was not traced. The start is just when a restored subscription goes on, so this was not kept.
-To be right, every read of history must wait for that row. The scan that fetches it checks the safepoint itself, so it needs a reader of its own, and a lost shard of TiDB's would then stop every subscription. Waiting only once the ledger is found to have gone back is left to try.
-A store with no TiDB has no such row.
+To be right, every read of history must wait for that row. The scan that fetches it checks the safepoint itself, so it needs a reader of its own, and a lost shard of TiDB's would then stop every subscription. A store with no TiDB has no such row.
 
-**Test.** `catalog.TestARestoreOfPDBringsNoCollectedHistoryBack` and `tikv.TestSafepointIsNoLowerThanItWasRaisedTo`. The stand-in keeps its safepoint outside its etcd, so no test plays this with whole processes. `tables.TestACollectionWhileNoPullerRanOutlastsARestoreOfPD` sets up what the open case leaves, and is expected to fail.
+**Second fix.** Stop asking what was collected, and bound it. A process that finds that PD's etcd had an election or a rollback while nobody ran takes the collector to have gone as far as it was allowed.
+That is to the lowest GC hold that has stood all the while, but no nearer the present than the collector's lifetime. It does so before it serves anything, and its heartbeat tells the others.
+
+| Part of the rule | Why |
+|---|---|
+| The holds are those in the heartbeats, of every catalog | A restored catalog has an older hold than the collector saw. And one cluster's bound must not fail another's subscriptions |
+| The lifetime is ten minutes, TiDB's least | With none, an import of a fresh export after a loss of PD would fail, since an export is always behind the hold |
+| It is less if a heartbeat saw a younger safepoint, or `--hold-ttl` is shorter | Other programs may collect sooner. A subscription whose hold has lapsed then always fails |
+| The keeper does not judge the collector by an assumed safepoint | PD's lowest hold is below it, so by reading every such restart would have said that the collector ignores holds |
+
+Lifting the bound once PD's safepoint moves again would be right for TiDB, which never takes its own back. Another collector would stop at the restored hold, below what it had collected, so the bound stays.
+
+**Cost.** A restart of PD cannot be told from a restore. After one during which no puller ran, a seek or `--start` to before both the slowest subscription and the last ten minutes is refused, though a longer `tidb_gc_life_time` may have kept that history.
+
+**Tests.** `catalog.TestARestoreOfPDBringsNoCollectedHistoryBack`, `TestACollectionWhileNoPullerRanOutlastsARestoreOfPD`, `TestAnAssumedSafepointOutlastsItsProcessAndBlamesNoCollector` and `tikv.TestSafepointIsNoLowerThanItWasRaisedTo`.
+The stand-in keeps its safepoint outside its etcd, so no test plays this with whole processes.

@@ -24,15 +24,11 @@ import (
 const (
 	header       = "fairfeed-protocol"
 	exportHeader = "fairfeed-export-format"
-	// unnamed is the last protocol whose programs sent no header.
-	unnamed = 2
 )
 
+// numberIn returns 0, which nobody speaks, for a header that is absent or no number.
 func numberIn(values []string) int {
-	if len(values) == 0 {
-		return unnamed
-	}
-	number, _ := strconv.Atoi(values[0]) // Anything else counts as 0, which nobody speaks.
+	number, _ := strconv.Atoi(strings.Join(values[:min(len(values), 1)], ""))
 	return number
 }
 

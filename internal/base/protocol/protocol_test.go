@@ -50,7 +50,10 @@ type upgrading bool
 
 func (u upgrading) AnySpeaks(int) bool { return bool(u) }
 
-// connect joins a client and a server of two protocols. One of protocol unnamed knows nothing of this package.
+// unnamed stands for a program that knows nothing of this package, such as a plain gRPC client.
+const unnamed = 0
+
+// connect joins a client and a server of two protocols.
 func connect(t *testing.T, client, server int, cluster Cluster) (*fakePuller, *grpc.ClientConn) {
 	var serverOptions []grpc.ServerOption
 	if server != unnamed {

@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -24,9 +25,11 @@ var errTooSlow = unavailable("storing the subscription took more than %s; try ag
 // Each has a provisional GC hold of its own, until the cluster's covers it. So
 // nothing that is done to another hold, however late, can lose its history.
 type acceptance struct {
-	name  string
-	head  *catalogv1.Head
-	shape *shape
+	// endedInLedger is what the ledger knows of an imported subscription's takeovers.
+	endedInLedger []*pullerv1.EndedSessions
+	name          string
+	head          *catalogv1.Head
+	shape         *shape
 	// positions is set for every part, unless it is a create. replaces is what a change or a seek made them from.
 	positions, replaces Progress
 	// exported is what an import made them from.
@@ -126,7 +129,9 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 		return nil, err
 	}
 	acceptTS := a.head.AcceptTs
-	noteEnded(a.head, previous)
+	if noteEnded(a.head, previous); knowsMore(a.endedInLedger, a.head.Ended) {
+		a.head.Ended = a.endedInLedger
+	}
 	ops := append(putHeadOps(a.name, a.head), clientv3.OpDelete(uploadKey(acceptTS)))
 	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))
 	if hold := a.sharedHold; hold != nil {

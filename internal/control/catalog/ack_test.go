@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -278,16 +276,7 @@ func TestATakeoverIsNamedAfterAnEarlierExportIsImported(t *testing.T) {
 			}
 			must(w.Import(w.ctx, export, noCensus))
 			wantError(t, w.Ack(w.ctx, "orders", token(successor, 0, successor.StartTS)), codes.Aborted, "subscribe again")
-			wrong := w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS))
-			wantError(t, wrong, codes.Aborted, "")
-			if strings.Contains(wrong.Error(), "taken over") {
-				wrong = nil
-			}
-			if losesEtcd {
-				testtool.KnownIssue(t, "later-change-hides-takeover", wrong)
-			} else {
-				check(t, wrong)
-			}
+			wantError(t, w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS)), codes.Aborted, "taken over")
 		})
 	}
 }

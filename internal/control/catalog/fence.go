@@ -143,7 +143,7 @@ func packSessions(sessions []uint64) *pullerv1.EndedSessions {
 }
 
 // HasSuccessor reports whether an import with no tombstone has ended reader's session, and a later one of its part has acknowledged since.
-// A takeover after the export is forgotten then. Had reader's own consumer come so far, it would no longer be asking about that session.
+// The ledger may have missed a takeover then. Had reader's own consumer come so far, it would no longer be asking about that session.
 func (c *cache) HasSuccessor(reader *pullerv1.Reader) bool {
 	return c.entry(reader.GetName()).hasSuccessor(reader)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 )
 
@@ -15,6 +16,9 @@ func TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged(t *testing.T) 
 	w.fake.Advance(time.Second)
 	check(t, w.Delete(w.ctx, "orders"))
 	must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
+	check(t, w.withLedger(w.ctx, func(l *ledger) error { // as if etcd had gone before the next heartbeat
+		return l.commit(w.ctx, nil, clientv3.OpDelete(ledgerPrefix+takeoversDir+"orders"))
+	}))
 	must(w.Import(w.ctx, export, noCensus))
 	want := func(words string) {
 		t.Helper()

@@ -12,6 +12,7 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/gchold"
 )
 
 // A heartbeat is written to the catalog and then to the ledger, so a catalog that is behind the ledger's was restored.
@@ -132,6 +133,7 @@ func (c *Catalog) look(ctx context.Context, mustBeat bool) (restored []*Subscrip
 		if err != nil {
 			return err
 		}
+		c.boundCollection(found)
 		next := pulse{at: began, ts: l.now, claims: l.claimsRevision, heads: found.headRevision, holds: termsOf(found.hold), heeded: l.revision}
 		c.callRoll(true)
 		last, roll := l.pulse, c.roll.Load()
@@ -148,6 +150,9 @@ func (c *Catalog) look(ctx context.Context, mustBeat bool) (restored []*Subscrip
 			return c.tellWitness(ctx)
 		}
 		if err := c.writeBeat(ctx, found, next); err != nil {
+			return err
+		}
+		if err := c.noteTakeovers(ctx); err != nil {
 			return err
 		}
 		return c.releaseAbandonedHolds(ctx)
@@ -212,6 +217,8 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 			beat := &catalogv1.Claim{
 				CatalogId: c.ID(), Stamp: l.now, Holds: next.holds, FirstHeld: next.firstHeld, Safepoint: max(own.GetSafepoint(), c.lastSafepoint.Load()),
 			}
+			beat.AssumedSafepoint = l.assumedSafepoint.Load()
+			beat.HoldTs, beat.HoldExpireTs = found.hold.GetTs(), max(gchold.HeededUntil(found.hold), l.now)
 			ops = append(ops, clientv3.OpTxn(conditions(own.unchanged()), []clientv3.Op{own.put(beat)}, nil))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,6 +22,7 @@ import (
 //
 //	names/NAME          who owns a name
 //	places/HASH/NAME    the same claim, as of that name's last delivery to a topic or a receiver
+//	takeovers/NAME      the last sessions of a name's consumers
 //	markers/HASH        the highest number that a file sink's part has reserved
 //	catalogs/ID         a catalog's last heartbeat, its GC holds and the safepoint
 //	registered/ID       written before a catalog's first heartbeat, under its first id, and never removed
@@ -32,6 +34,7 @@ const (
 	// ledgerPrefix is apart from the catalog's keys, which may be in the same etcd and be deleted together.
 	ledgerPrefix  = "/claimed-by-fairfeed/"
 	namesDir      = "names/"
+	takeoversDir  = "takeovers/"
 	markersDir    = "markers/"
 	catalogsDir   = "catalogs/"
 	registeredDir = "registered/"
@@ -85,6 +88,10 @@ type ledger struct {
 	expired map[int64]bool
 	// raiseSafepoint is Store.RaiseSafepoint.
 	raiseSafepoint func(uint64)
+	// assumedSafepoint is the highest that any catalog has assumed.
+	assumedSafepoint atomic.Uint64
+	// notedHeads is the revision of the catalog up to which the ledger has the takeovers.
+	notedHeads int64
 }
 
 // withLedger calls do with a mirror that has every earlier write. Callers that wait together share one read.
@@ -252,6 +259,7 @@ func (l *ledger) apply(kv *mvccpb.KeyValue) {
 	} else if r.Claim != nil {
 		l.witness.see(r.key, r.Claim)
 		l.raiseSafepoint(r.Safepoint)
+		l.assumeSafepoint(r.AssumedSafepoint)
 	}
 }
 

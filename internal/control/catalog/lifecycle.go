@@ -99,6 +99,8 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		} else if deleted {
 			c.tryRelease(ctx, sub.head.AcceptTs)
 			_ = c.settle(ctx, name) // Or else the next heartbeat releases the claim.
+			// The tombstone has them too, for a day.
+			_ = c.withLedger(ctx, func(l *ledger) error { return c.writeTakeovers(ctx, []*Subscription{sub}) })
 			return nil
 		}
 	}

@@ -85,6 +85,7 @@ func (c *Catalog) review(ctx context.Context, all []*imported, force bool) error
 			c.recall(in, claim)
 			in.rewind(safepoint)
 			in.recallLoss(claim)
+			in.endedInLedger = c.ledger.endedOf(in.name, in.head.Id)
 			if slowest := in.positions.Slowest().TS; in.mayFail && slowest < safepoint && !in.head.Lost {
 				in.head.Lost, in.head.Failure = true, historyGone(slowest, safepoint)+"; import a later export, or seek with a snapshot"
 			}

@@ -23,7 +23,7 @@ func newListedWorld(t *testing.T, pd *clientv3.Client) *world {
 }
 
 // electing returns another client of etcd, to which it seems to have had an election after each call of elect.
-func electing(t *testing.T, etcd *clientv3.Client) (_ *clientv3.Client, elect func()) {
+func electing(t testing.TB, etcd *clientv3.Client) (_ *clientv3.Client, elect func()) {
 	var elections atomic.Uint64
 	raise := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		err := invoke(ctx, method, request, reply, conn, options...)

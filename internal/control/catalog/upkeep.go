@@ -78,6 +78,7 @@ func (u *upkeep) round(ctx context.Context, chosen bool) error {
 	if err != nil {
 		return err
 	}
+	u.keeper.AssumedSafepoint = u.ledger.assumedSafepoint.Load()
 	holdErr := u.keeper.Lead(ctx, now, safepoint)
 	return errors.Join(holdErr, u.updateFailures(ctx, safepoint), u.sweep(ctx, now), u.forgetReleased(ctx, now, safepoint))
 }

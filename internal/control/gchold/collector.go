@@ -22,6 +22,14 @@ func CollectorLifetime(placed *catalogv1.Hold) time.Duration {
 	return time.Duration(placed.CollectorLifetimeMs) * time.Millisecond
 }
 
+// HeededUntil returns until when a hold stops the collector, or 0 if it does not.
+func HeededUntil(placed *catalogv1.Hold) uint64 {
+	if placed.GetCollectorLifetimeMs() > 0 {
+		return 0
+	}
+	return placed.GetExpireTs()
+}
+
 // Longest returns how long the history above a fresh timestamp can be kept.
 func (h *Holds) Longest(placed *catalogv1.Hold) time.Duration {
 	return min(cmp.Or(CollectorLifetime(placed), h.ttl), h.ttl)
@@ -39,7 +47,7 @@ type collector struct {
 // must have read safepoint before the call, since the lowest hold is compared with it.
 func (k *Keeper) judgeCollector(ctx context.Context, placed *catalogv1.Hold, now, safepoint uint64) error {
 	seen := &k.term.collector
-	if safepoint == seen.safepoint || tso.Sub(now, seen.judgedAt) < MoveInterval {
+	if safepoint == seen.safepoint || safepoint <= k.AssumedSafepoint || tso.Sub(now, seen.judgedAt) < MoveInterval {
 		return nil
 	}
 	lowest, err := k.holds.Place(ctx, unusedID, 0, 0)

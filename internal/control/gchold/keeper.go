@@ -50,6 +50,9 @@ type Ledger interface {
 //  2. It places its hold, and records that if its term still stands.
 //  3. Only then does it release the holds of earlier terms, and the provisional holds that its own covers.
 type Keeper struct {
+	// AssumedSafepoint is one that the collector may never have set, and by which it is therefore not judged.
+	AssumedSafepoint uint64
+
 	holds  *Holds
 	ledger Ledger
 

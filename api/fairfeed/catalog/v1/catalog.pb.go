@@ -159,6 +159,13 @@ type Claim struct {
 	FirstHeld string `protobuf:"bytes,43,opt,name=first_held,json=firstHeld,proto3" json:"first_held,omitempty"`
 	// For a catalog, the highest GC safepoint that it has seen. A restore of PD takes PD's back, and brings no history back.
 	Safepoint uint64 `protobuf:"varint,44,opt,name=safepoint,proto3" json:"safepoint,omitempty"`
+	// For a catalog, the safepoint that it assumes since PD may have been restored while no process ran.
+	AssumedSafepoint uint64 `protobuf:"varint,45,opt,name=assumed_safepoint,json=assumedSafepoint,proto3" json:"assumed_safepoint,omitempty"`
+	// For a catalog, its GC hold. The expiry is in the past if the hold keeps nothing, and 0 if ef3b092d wrote the record.
+	HoldTs       uint64 `protobuf:"varint,46,opt,name=hold_ts,json=holdTs,proto3" json:"hold_ts,omitempty"`
+	HoldExpireTs uint64 `protobuf:"varint,47,opt,name=hold_expire_ts,json=holdExpireTs,proto3" json:"hold_expire_ts,omitempty"`
+	// For the record of a name's takeovers, what Head.ended would be if its sessions ended now.
+	Ended []*v11.EndedSessions `protobuf:"bytes,48,rep,name=ended,proto3" json:"ended,omitempty"`
 	// For a process, the revision of the ledger up to which it has stopped serving what its catalog has lost.
 	Heeded int64 `protobuf:"varint,14,opt,name=heeded,proto3" json:"heeded,omitempty"`
 	// For a process, when it last asked the others to look at the ledger.
@@ -337,6 +344,34 @@ func (x *Claim) GetSafepoint() uint64 {
 		return x.Safepoint
 	}
 	return 0
+}
+
+func (x *Claim) GetAssumedSafepoint() uint64 {
+	if x != nil {
+		return x.AssumedSafepoint
+	}
+	return 0
+}
+
+func (x *Claim) GetHoldTs() uint64 {
+	if x != nil {
+		return x.HoldTs
+	}
+	return 0
+}
+
+func (x *Claim) GetHoldExpireTs() uint64 {
+	if x != nil {
+		return x.HoldExpireTs
+	}
+	return 0
+}
+
+func (x *Claim) GetEnded() []*v11.EndedSessions {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
 }
 
 func (x *Claim) GetHeeded() int64 {
@@ -2157,7 +2192,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xdc\x06\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\x81\b\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
@@ -2184,7 +2219,11 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05holds\x18\r \x03(\x04R\x05holds\x12\x1d\n" +
 	"\n" +
 	"first_held\x18+ \x01(\tR\tfirstHeld\x12\x1c\n" +
-	"\tsafepoint\x18, \x01(\x04R\tsafepoint\x12\x16\n" +
+	"\tsafepoint\x18, \x01(\x04R\tsafepoint\x12+\n" +
+	"\x11assumed_safepoint\x18- \x01(\x04R\x10assumedSafepoint\x12\x17\n" +
+	"\ahold_ts\x18. \x01(\x04R\x06holdTs\x12$\n" +
+	"\x0ehold_expire_ts\x18/ \x01(\x04R\fholdExpireTs\x127\n" +
+	"\x05ended\x180 \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12\x16\n" +
 	"\x06heeded\x18\x0e \x01(\x03R\x06heeded\x12 \n" +
 	"\froll_call_ts\x18\x10 \x01(\x04R\n" +
 	"rollCallTs\x12\x14\n" +
@@ -2413,9 +2452,9 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	nil,                               // 22: fairfeed.catalog.v1.Census.ShardsByNodeEntry
 	(*Census_Section)(nil),            // 23: fairfeed.catalog.v1.Census.Section
 	(*v1.KeyRange)(nil),               // 24: fairfeed.v1.KeyRange
-	(*v1.SubscriptionSpec)(nil),       // 25: fairfeed.v1.SubscriptionSpec
-	(v1.SubscriptionSpec_Priority)(0), // 26: fairfeed.v1.SubscriptionSpec.Priority
-	(*v11.EndedSessions)(nil),         // 27: fairfeed.puller.v1.EndedSessions
+	(*v11.EndedSessions)(nil),         // 25: fairfeed.puller.v1.EndedSessions
+	(*v1.SubscriptionSpec)(nil),       // 26: fairfeed.v1.SubscriptionSpec
+	(v1.SubscriptionSpec_Priority)(0), // 27: fairfeed.v1.SubscriptionSpec.Priority
 	(*v1.SinkIdentity)(nil),           // 28: fairfeed.v1.SinkIdentity
 	(*v1.PassedKey)(nil),              // 29: fairfeed.v1.PassedKey
 	(*v1.SinkReceipts)(nil),           // 30: fairfeed.v1.SinkReceipts
@@ -2427,48 +2466,49 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	24, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
 	24, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
 	2,  // 2: fairfeed.catalog.v1.Claim.replays:type_name -> fairfeed.catalog.v1.Replay
-	2,  // 3: fairfeed.catalog.v1.Claim.restarts:type_name -> fairfeed.catalog.v1.Replay
-	24, // 4: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
-	4,  // 5: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
-	0,  // 6: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
-	7,  // 7: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
-	5,  // 8: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
-	17, // 9: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
-	6,  // 10: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
-	18, // 11: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	25, // 12: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	26, // 13: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	19, // 14: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	27, // 15: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	27, // 16: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
-	28, // 17: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	29, // 18: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	30, // 19: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	28, // 20: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	11, // 21: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
-	10, // 22: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
-	31, // 23: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	24, // 24: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	13, // 25: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	20, // 26: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	32, // 27: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	24, // 28: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	24, // 29: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	22, // 30: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	21, // 31: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	23, // 32: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	24, // 33: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	33, // 34: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	24, // 35: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	24, // 36: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	27, // 37: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	1,  // 38: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
-	24, // 39: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 3: fairfeed.catalog.v1.Claim.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	2,  // 4: fairfeed.catalog.v1.Claim.restarts:type_name -> fairfeed.catalog.v1.Replay
+	24, // 5: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
+	4,  // 6: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
+	0,  // 7: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
+	7,  // 8: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
+	5,  // 9: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
+	17, // 10: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
+	6,  // 11: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
+	18, // 12: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	26, // 13: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	27, // 14: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	19, // 15: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	25, // 16: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	25, // 17: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
+	28, // 18: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	29, // 19: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	30, // 20: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	28, // 21: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	11, // 22: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
+	10, // 23: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
+	31, // 24: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	24, // 25: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	13, // 26: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	20, // 27: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	32, // 28: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	24, // 29: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	24, // 30: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	22, // 31: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	21, // 32: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	23, // 33: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	24, // 34: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	33, // 35: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	24, // 36: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	24, // 37: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	25, // 38: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	1,  // 39: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
+	24, // 40: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
