@@ -32,9 +32,9 @@ func TestAnErrorThatTheClientRetriesIsNamed(t *testing.T) {
 		{Keys: []kmsg.Key{kmsg.EndTxn}, Err: kerr.CoordinatorNotAvailable},
 	} {
 		t.Run(fault.Keys[0].Name(), func(t *testing.T) {
-			f := newFixture(t)
+			f := newFake(t)
 			fault.Count = -1
-			f.Fault(fault)
+			f.fake.Fault(fault)
 			sink := f.sink("").(*kafka)
 			sink.timeout = 4 * time.Second
 			w, err := sink.Open(t.Context(), noEnv, sinktest.Part(1))
@@ -48,10 +48,10 @@ func TestAnErrorThatTheClientRetriesIsNamed(t *testing.T) {
 }
 
 func TestBrokersThatAreGoneAreNamed(t *testing.T) {
-	f := newFixture(t)
+	f := newFake(t)
 	w := f.begin("", 8)
 	w.timeout = 3 * time.Second
-	f.Close()
+	f.fake.Close()
 	sinktest.Fails(t, deliver(w, "k=1"), "connection refused")
 }
 
@@ -74,10 +74,10 @@ func TestARowThatFitsOnceItIsCompressedIsDelivered(t *testing.T) {
 }
 
 func TestALimitBelowTheTopicsOwnIsLearned(t *testing.T) {
-	f, part := newFixture(t), sinktest.Part(1)
-	must(t, f.CreateTopic("orders", 1, map[string]string{"max.message.bytes": "20000"}))
-	f.ControlKey(kmsg.DescribeConfigs.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-		f.KeepControl()
+	f, part := newFake(t), sinktest.Part(1)
+	must(t, f.createTopic("orders", 1, map[string]string{"max.message.bytes": "20000"}))
+	f.fake.ControlKey(kmsg.DescribeConfigs.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.fake.KeepControl()
 		response := request.ResponseKind().(*kmsg.DescribeConfigsResponse)
 		response.Resources = []kmsg.DescribeConfigsResponseResource{{Configs: []kmsg.DescribeConfigsResponseResourceConfig{{Name: "max.message.bytes", Value: new("1000000")}}}}
 		return response, nil, true
@@ -100,7 +100,7 @@ func TestALimitBelowTheTopicsOwnIsLearned(t *testing.T) {
 func TestATopicWithNoIDIsReadByNameFromBrokersThatOfferFetchesByID(t *testing.T) {
 	versions := kversion.FromString("v3.3")
 	versions.SetMaxKeyVersion(kmsg.Metadata.Int16(), 9) // The next has ids.
-	f := newFixture(t, kfake.MaxVersions(versions))
+	f := newFake(t, kfake.MaxVersions(versions))
 	must(t, deliver(f.begin("", 8), "a=1"))
 	w := f.begin("", 9)
 	must(t, w.Clear(prefix("a"), 0))
@@ -111,16 +111,16 @@ func TestATopicWithNoIDIsReadByNameFromBrokersThatOfferFetchesByID(t *testing.T)
 }
 
 func TestATopicIsMadeAtBrokersThatBoundTheLagOfCompaction(t *testing.T) {
-	f, lag := newFixture(t), make(chan string, 1)
-	f.ControlKey(kmsg.CreateTopics.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-		f.KeepControl()
+	f, lag := newFake(t), make(chan string, 1)
+	f.fake.ControlKey(kmsg.CreateTopics.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.fake.KeepControl()
 		create, response := request.(*kmsg.CreateTopicsRequest), request.ResponseKind().(*kmsg.CreateTopicsResponse)
 		for _, config := range create.Topics[0].Configs {
 			if config.Name == "min.compaction.lag.ms" {
 				lag <- *config.Value
 			}
 		}
-		response.Topics = []kmsg.CreateTopicsResponseTopic{{Topic: "orders", Configs: []kmsg.CreateTopicsResponseTopicConfig{{Name: "max.compaction.lag.ms", Value: new("60000")}}}}
+		response.Topics = []kmsg.CreateTopicsResponseTopic{{Topic: f.orders, Configs: []kmsg.CreateTopicsResponseTopicConfig{{Name: "max.compaction.lag.ms", Value: new("60000")}}}}
 		return response, nil, create.ValidateOnly
 	})
 	f.begin(debezium, 8)
@@ -130,9 +130,9 @@ func TestATopicIsMadeAtBrokersThatBoundTheLagOfCompaction(t *testing.T) {
 }
 
 func TestARequestIsLittleLargerThanTheTopicsLimit(t *testing.T) {
-	f := newFixture(t, kfake.NumBrokers(1))
-	must(t, f.CreateTopic("orders", 12, nil))
-	f.ControlKey(kmsg.Produce.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+	f := newFake(t, kfake.NumBrokers(1))
+	must(t, f.createTopic("orders", 12, nil))
+	f.fake.ControlKey(kmsg.Produce.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
 		if size := len(request.AppendTo(nil)); size > 1<<20+2*requestSlackBytes {
 			t.Errorf("a request has %d bytes", size)
 		}
@@ -145,8 +145,8 @@ func TestARequestIsLittleLargerThanTheTopicsLimit(t *testing.T) {
 
 // refuseCreation has the brokers answer with an error whatever request refuses picks.
 func (f fixture) refuseCreation(refuses func(*kmsg.CreateTopicsRequest) bool) {
-	f.ControlKey(kmsg.CreateTopics.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-		f.KeepControl()
+	f.fake.ControlKey(kmsg.CreateTopics.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.fake.KeepControl()
 		create, response := request.(*kmsg.CreateTopicsRequest), request.ResponseKind().(*kmsg.CreateTopicsResponse)
 		for _, topic := range create.Topics {
 			response.Topics = append(response.Topics, kmsg.CreateTopicsResponseTopic{Topic: topic.Topic, ErrorCode: kerr.PolicyViolation.Code})
@@ -167,7 +167,7 @@ func TestTombstonesAreKeptForAsLongAsTheBrokersAllow(t *testing.T) {
 		"no less than that": {"&delete-retention=8760h", 100 * day, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := newFake(t)
 			f.refuseCreation(func(create *kmsg.CreateTopicsRequest) bool {
 				return slices.ContainsFunc(create.Topics[0].Configs, func(c kmsg.CreateTopicsRequestTopicConfig) bool {
 					millis, _ := strconv.ParseInt(*c.Value, 10, 64)
@@ -184,7 +184,7 @@ func TestTombstonesAreKeptForAsLongAsTheBrokersAllow(t *testing.T) {
 }
 
 func TestNoRequestCreatesMorePartitionsThanAControllerTakes(t *testing.T) {
-	f := newFixture(t, kfake.NumBrokers(1))
+	f := newFake(t, kfake.NumBrokers(1))
 	f.refuseCreation(func(create *kmsg.CreateTopicsRequest) bool {
 		return len(create.Topics)*int(create.Topics[0].NumPartitions) > entriesPerRequest
 	})
@@ -195,7 +195,7 @@ func TestNoRequestCreatesMorePartitionsThanAControllerTakes(t *testing.T) {
 
 func TestManyTopicsShareTheirConnections(t *testing.T) {
 	var accepted atomic.Int32
-	f := newFixture(t, kfake.NumBrokers(1), kfake.ListenFn(func(network, address string) (net.Listener, error) {
+	f := newFake(t, kfake.NumBrokers(1), kfake.ListenFn(func(network, address string) (net.Listener, error) {
 		listener, err := net.Listen(network, address)
 		return countingListener{listener, &accepted}, err
 	}))
@@ -222,10 +222,13 @@ func (l countingListener) Accept() (net.Conn, error) {
 
 func TestAPrefixBeginsEveryNameThatTheSinkChooses(t *testing.T) {
 	f := newFixture(t)
-	w := f.openTables("team.{table}?name-prefix=team.")
+	w := f.openTables("{table}?")
 	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")))
-	if !strings.HasPrefix(w.topic, "team.") || !strings.HasPrefix(w.transactionalID, "team.") {
+	if !strings.HasPrefix(w.topic, f.prefix) || !strings.HasPrefix(w.transactionalID, f.prefix) {
 		t.Errorf("it has the register %s and the transactional id %s", w.topic, w.transactionalID)
 	}
-	sinktest.Stops(t, f.openTables("team.{table}?").list(newDefinition(5, "t")), "name-prefix=team.")
+	plain := sinktest.Parse(t, Parse, "kafka://"+f.address+"/"+f.prefix+"{table}")
+	other := sinktest.Open(t, plain, noEnv, w.part).(*tableWriter)
+	other.Begin(9)
+	sinktest.Stops(t, other.list(newDefinition(5, "t")), "name-prefix="+f.prefix)
 }

@@ -54,22 +54,15 @@ func following(own, others string) func(*destination.Part) {
 	}
 }
 
-func (f fixture) client(options ...kgo.Opt) *kgo.Client {
-	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(f.ListenAddrs()...))...)
-	must(f, err)
-	f.Cleanup(client.Close)
-	return client
-}
-
 // records returns all that is committed, with each partition's in order. No transaction may be open.
 func (f fixture) records() (all []*kgo.Record) {
-	client := f.client(kgo.ConsumeTopics("orders"), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.FetchMaxWait(10*time.Millisecond))
-	starts, startsErr := kadm.NewClient(client).ListStartOffsets(f.Context(), "orders")
-	listed, err := kadm.NewClient(client).ListEndOffsets(f.Context(), "orders")
+	client := f.client(kgo.ConsumeTopics(f.orders), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.FetchMaxWait(10*time.Millisecond))
+	starts, startsErr := kadm.NewClient(client).ListStartOffsets(f.Context(), f.orders)
+	listed, err := kadm.NewClient(client).ListEndOffsets(f.Context(), f.orders)
 	must(f, startsErr, err)
-	ends := listed["orders"]
+	ends := listed[f.orders]
 	maps.DeleteFunc(ends, func(partition int32, end kadm.ListedOffset) bool {
-		return end.Offset == starts["orders"][partition].Offset
+		return end.Offset == starts[f.orders][partition].Offset
 	})
 	for len(ends) > 0 {
 		for record := range client.PollFetches(f.Context()).RecordsAll() {
@@ -172,7 +165,7 @@ func TestARemovalDeletesItsPredecessorsRowsAndSparesItsHeirs(t *testing.T) {
 	f := newFixture(t)
 	must(t, deliver(f.begin("", 3, withID(3)), "m/inherited=1"), deliver(f.begin("", 8), "m/own=1", "m/handed=1"))
 	must(t, f.client().ProduceSync(t.Context(), &kgo.Record{
-		Topic: "orders", Key: []byte("m/without id"), Value: []byte("1"), Headers: []kgo.RecordHeader{{Key: opHeader, Value: []byte("put")}},
+		Topic: f.orders, Key: []byte("m/without id"), Value: []byte("1"), Headers: []kgo.RecordHeader{{Key: opHeader, Value: []byte("put")}},
 	}).FirstErr())
 	must(t, deliver(f.begin("", 10, withID(9)), "m/handed=2"))
 	must(t, f.begin("", 11, following("a/", "z/")).Clear(prefix("m/"), 0))
@@ -187,7 +180,7 @@ func TestARemovalDeletesItsPredecessorsRowsAndSparesItsHeirs(t *testing.T) {
 func TestAClearDeletesRowsInThePartitionThatHasThem(t *testing.T) {
 	f := newFixture(t)
 	must(t, deliver(f.begin("", 8), numbered("k%d=1", 20)...))
-	_, err := kadm.NewClient(f.client()).UpdatePartitions(t.Context(), 5, "orders")
+	err := f.grow("orders", 5)
 	must(t, err)
 	spread := func(part *destination.Part) { part.Identity.Partitions = 5 }
 	must(t, deliver(f.begin("", 9, spread), numbered("k%d=2", 20)...), f.begin("", 10, spread).Clear(prefix("k"), 0))
@@ -196,11 +189,11 @@ func TestAClearDeletesRowsInThePartitionThatHasThem(t *testing.T) {
 
 func TestASinkThatIsNewToAGrownTopicLeavesKeysWhereTheyAre(t *testing.T) {
 	f := newFixture(t)
-	must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin("", 8), numbered("k%d=1", 100)...))
+	must(t, f.createTopic("orders", 3, nil), deliver(f.begin("", 8), numbered("k%d=1", 100)...))
 	if got := f.begin("", 9).Identity().Partitions; got != 3 {
 		t.Errorf("keys are hashed over %d partitions of 3", got)
 	}
-	_, err := kadm.NewClient(f.client()).UpdatePartitions(t.Context(), 6, "orders")
+	err := f.grow("orders", 6)
 	must(t, err)
 	must(t, deliver(f.begin("", 10, withID(10)), numbered("k%d", 100)...))
 	f.expectRows()
@@ -208,17 +201,17 @@ func TestASinkThatIsNewToAGrownTopicLeavesKeysWhereTheyAre(t *testing.T) {
 
 func TestTheSpreadOfAGrownTopicIsFoundBehindOtherRecords(t *testing.T) {
 	f := newFixture(t)
-	must(t, f.CreateTopic("orders", 3, nil))
+	must(t, f.createTopic("orders", 3, nil))
 	other := f.client()
 	for i := range 3 * 8 {
-		record := &kgo.Record{Topic: "orders", Key: fmt.Append(nil, i), Value: make([]byte, fetchBytes/4), Headers: []kgo.RecordHeader{{Key: "op", Value: []byte("watermark")}}}
+		record := &kgo.Record{Topic: f.orders, Key: fmt.Append(nil, i), Value: make([]byte, fetchBytes/4), Headers: []kgo.RecordHeader{{Key: "op", Value: []byte("watermark")}}}
 		_, _ = rand.Read(record.Value)
 		for range 2 {
 			must(t, other.ProduceSync(t.Context(), new(*record)).FirstErr())
 		}
 	}
 	must(t, deliver(f.begin("", 8), numbered("k%d=1", 100)...))
-	_, err := kadm.NewClient(other).UpdatePartitions(t.Context(), 6, "orders")
+	err := f.grow("orders", 6)
 	must(t, err)
 	if got := f.begin("", 10, withID(10)).Identity().Partitions; got != 3 {
 		t.Errorf("keys are hashed over %d partitions, and their rows over 3", got)
@@ -256,7 +249,7 @@ func TestAClearThatANewProcessRepeatsTakesNothingBack(t *testing.T) {
 
 func TestANoticeOfTheNewEpochComesBeforeEachPartitionsDeletes(t *testing.T) {
 	f := newFixture(t)
-	must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin("watermarks=true", 8), numbered("k%d=1", 30)...))
+	must(t, f.createTopic("orders", 3, nil), deliver(f.begin("watermarks=true", 8), numbered("k%d=1", 30)...))
 	w := f.begin("watermarks=true", 9)
 	must(t, w.Clear(prefix("k"), 0))
 	f.expectRows()
@@ -278,7 +271,7 @@ func TestAClearFindsKeysInJSONByTheirOwnBytes(t *testing.T) {
 	for want, age := range map[string]func(*destination.Part){`{"key":{"t":"kept"}}`: fromEarlierRelease, `{"key":{"t": "kept"}}`: withID(7)} {
 		t.Run(want, func(t *testing.T) {
 			f := newFixture(t)
-			must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin(jsonKeys, 8, age), `{"t": "gone"}=1`, `{"t": "kept"}=1`))
+			must(t, f.createTopic("orders", 3, nil), deliver(f.begin(jsonKeys, 8, age), `{"t": "gone"}=1`, `{"t": "kept"}=1`))
 			must(t, f.begin(jsonKeys, 9).Clear(prefix(`{"t": "g`), 0), f.begin(jsonKeys, 9).ClearOwn(prefix(`{"t":"`)))
 			f.expectRows(want)
 		})
@@ -292,21 +285,10 @@ func TestAClearDeletesItsOwnRowsOfAnotherShape(t *testing.T) {
 	f.expectRows("m/theirs")
 }
 
-func (f fixture) expire() {
-	admin := kadm.NewClient(f.client())
-	_, err := admin.AlterTopicConfigs(f.Context(), []kadm.AlterConfig{{Name: "retention.ms", Value: new("1")}}, "orders")
-	must(f, err)
-	time.Sleep(10 * time.Millisecond)
-	f.ApplyRetention()
-	_, err = admin.AlterTopicConfigs(f.Context(), []kadm.AlterConfig{{Name: "retention.ms", Value: new("-1")}}, "orders")
-	must(f, err)
-}
-
-// Only the settings can be checked, since kfake, unlike Kafka, applies retention to compacted topics too.
 func TestATopicThatIsMadeForDebeziumKeepsItsKeysForAClear(t *testing.T) {
 	f, got := newFixture(t), map[string]string{}
 	f.begin(debezium, 8)
-	described, err := kadm.NewClient(f.client()).DescribeTopicConfigs(t.Context(), "orders")
+	described, err := kadm.NewClient(f.client()).DescribeTopicConfigs(t.Context(), f.orders)
 	must(t, err)
 	for _, config := range described[0].Configs {
 		got[config.Key] = config.MaybeValue()
@@ -320,7 +302,7 @@ func TestLeftoversThatRetentionHasDroppedGetANotice(t *testing.T) {
 	f := newFixture(t)
 	must(t, deliver(f.begin("", 8), "k=1"), deliver(f.begin("", 9, withID(9)), "k2=theirs"))
 	rows := f.records()
-	f.expire()
+	f.expireBelow("orders", endOfPartition)
 	must(t, f.begin("", 10).ClearOwn(prefix("k")))
 	got := f.records()
 	if len(got) != 1 || !strings.Contains(string(got[0].Value), `"clear_own":[{"start":"aw=="`) {
@@ -335,8 +317,8 @@ func TestLeftoversThatRetentionHasDroppedGetANotice(t *testing.T) {
 
 func TestAClearStopsIfNothingCouldTellReadersOfKeysThatHaveExpired(t *testing.T) {
 	f := newFixture(t)
-	must(t, f.CreateTopic("orders", 1, nil), deliver(f.begin(debezium, 8), "k1=1"))
-	f.expire()
+	must(t, f.createTopic("orders", 1, nil), deliver(f.begin(debezium, 8), "k1=1"))
+	f.expireBelow("orders", endOfPartition)
 	must(t, deliver(f.begin(debezium, 8), "k2=1"))
 	sinktest.Stops(t, f.begin(debezium, 9).Clear(prefix("k"), 0), "cleanup.policy=compact")
 	sinktest.Stops(t, f.begin(debezium, 9).ClearOwn(prefix("k")), "readers=events")
@@ -353,18 +335,18 @@ func onDisk(dir string) func(*destination.Part) {
 }
 
 func TestAClearThatANewProcessRepeatsReadsOnlyWhatIsNew(t *testing.T) {
-	f, dir := newFixture(t), t.TempDir()
+	f, dir := newFake(t), t.TempDir()
 	must(t, deliver(f.begin("", 8), "k=1"), f.begin("", 9, onDisk(dir)).Clear(prefix("k"), 0))
 	var fromStart atomic.Bool
 	w := f.begin("", 9, onDisk(dir))
-	f.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-		f.KeepControl()
+	f.fake.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.fake.KeepControl()
 		if topics := request.(*kmsg.FetchRequest).Topics; len(topics) > 0 && topics[0].Partitions[0].FetchOffset == 0 {
 			fromStart.Store(true)
 		}
 		return nil, nil, false
 	})
-	w.ours.Store("orders", w.topicID) // A first commit would glance at the first record.
+	w.ours.Store(f.orders, w.topicID) // A first commit would glance at the first record.
 	if must(t, w.Clear(prefix("k"), 0)); fromStart.Load() {
 		t.Error("the topic was read from its start again")
 	}
@@ -387,7 +369,7 @@ func TestAClearEndsThoughNoProcessLastsForAPartition(t *testing.T) {
 	} {
 		for _, damaged := range []string{"none", "*.checkpoint", "*.checkpoint-data"} {
 			t.Run(name+"/"+damaged, func(t *testing.T) {
-				f, dir := newFixture(t), t.TempDir()
+				f, dir := newFake(t), t.TempDir()
 				var want []string
 				if name == "keys" {
 					var texts []string
@@ -407,8 +389,8 @@ func TestAClearEndsThoughNoProcessLastsForAPartition(t *testing.T) {
 				}
 				var living atomic.Pointer[writer]
 				var left atomic.Int32
-				f.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-					f.KeepControl()
+				f.fake.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+					f.fake.KeepControl()
 					w, topic := living.Load(), request.(*kmsg.FetchRequest).Topics
 					if w != nil && len(topic) > 0 && topic[0].Partitions[0].PartitionMaxBytes == fetchBytes && topic[0].Partitions[0].FetchOffset > 0 {
 						if left.Add(-1) < 0 {
@@ -483,18 +465,18 @@ func (c slowAnswersConn) Write(data []byte) (int, error) {
 
 // The aborted records take twice the timeout to read, and so does the one that follows them.
 func TestAClearGetsPastWhatTakesLongerThanTheTimeoutToRead(t *testing.T) {
-	f := newFixture(t, kfake.ListenFn(func(network, address string) (net.Listener, error) {
+	f := newFake(t, kfake.ListenFn(func(network, address string) (net.Listener, error) {
 		listener, err := net.Listen(network, address)
 		return slowAnswers{listener}, err
 	}))
-	must(t, f.CreateTopic("orders", 1, map[string]string{"max.message.bytes": "4000000"}))
+	must(t, f.createTopic("orders", 1, map[string]string{"max.message.bytes": "4000000"}))
 	producer := f.client(kgo.TransactionalID("other"), kgo.ProducerBatchCompression(kgo.NoCompression()))
 	must(t, producer.BeginTransaction())
 	for range 32 {
-		must(t, producer.ProduceSync(t.Context(), &kgo.Record{Topic: "orders", Value: make([]byte, 100_000)}).FirstErr())
+		must(t, producer.ProduceSync(t.Context(), &kgo.Record{Topic: f.orders, Value: make([]byte, 100_000)}).FirstErr())
 	}
 	must(t, producer.EndTransaction(t.Context(), kgo.TryAbort), deliver(f.begin("compression=none", 8), "k="+strings.Repeat("x", 3_200_000)))
-	sink := sinktest.Parse(t, Parse, "kafka://"+f.ListenAddrs()[0]+"/orders?write-timeout=4s")
+	sink := sinktest.Parse(t, Parse, "kafka://"+f.address+"/"+f.orders+"?write-timeout=4s")
 	w := sinktest.Open(t, sink, noEnv, sinktest.Part(2))
 	w.Begin(9)
 	must(t, w.Clear(prefix("k"), 0))
@@ -502,8 +484,7 @@ func TestAClearGetsPastWhatTakesLongerThanTheTimeoutToRead(t *testing.T) {
 
 // It runs alone, to measure the heap.
 func TestAClearUnpacksOneBatchAtATime(t *testing.T) {
-	f := fixture{t, kfake.MustCluster()}
-	defer f.Close()
+	f := onBroker(t)
 	w := f.begin("compression=zstd", 8)
 	must(t, deliver(w, slices.Repeat([]string{"k=" + rand.Text() + strings.Repeat(" ", 100_000)}, 2000)...))
 	heap := func() int64 {
@@ -530,7 +511,7 @@ func TestAClearUnpacksOneBatchAtATime(t *testing.T) {
 
 func TestANoticeOfTheNewEpochComesBeforeItsRows(t *testing.T) {
 	f, rows := newFixture(t), numbered("k%d=1", 30)
-	must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin("watermarks=true", 8), rows...))
+	must(t, f.createTopic("orders", 3, nil), deliver(f.begin("watermarks=true", 8), rows...))
 	w := f.begin("watermarks=true", 9)
 	must(t, deliver(w, rows...), deliver(w, rows...))
 	w.Begin(10)

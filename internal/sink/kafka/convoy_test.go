@@ -13,7 +13,7 @@ import (
 )
 
 func TestPartsOfOneProcessShareTheFetchesOfAClear(t *testing.T) {
-	f := newFixture(t)
+	f := newFake(t)
 	must(t, deliver(f.begin("compression=none", 8), append(numbered("x%d="+strings.Repeat("x", 500_000), 24), "a=1", "b=1")...))
 	var fetches atomic.Int64
 	var slow atomic.Bool
@@ -22,9 +22,9 @@ func TestPartsOfOneProcessShareTheFetchesOfAClear(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	f.ControlKey(kmsg.Fetch.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
-		if f.KeepControl(); fetches.Add(1) > 1 && slow.Load() {
-			f.SleepControl(func() {
+	f.fake.ControlKey(kmsg.Fetch.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		if f.fake.KeepControl(); fetches.Add(1) > 1 && slow.Load() {
+			f.fake.SleepControl(func() {
 				awaitFetches(3) // The second part has begun.
 				time.Sleep(time.Second)
 			})

@@ -24,11 +24,16 @@ import (
 )
 
 func TestARunningWriterCommitsNothingToATopicThatIsMadeAgain(t *testing.T) {
-	for _, release := range []string{"v2.7", "v3.9"} {
+	for _, release := range []string{"v2.7", "v3.9", "the present"} {
 		t.Run(release, func(t *testing.T) {
-			f := newFixture(t, kfake.MaxVersions(kversion.FromString(release)))
+			var f fixture
+			if versions := kversion.FromString(release); versions != nil {
+				f = newFake(t, kfake.MaxVersions(versions))
+			} else {
+				f = newFixture(t)
+			}
 			w := f.begin("", 8)
-			must(t, deliver(w, "k=1"), f.DeleteTopic("orders"), f.CreateTopic("orders", 1, nil))
+			must(t, deliver(w, "k=1"), f.deleteTopic("orders"), f.createTopic("orders", 1, nil))
 			// A topic with no id is known by its first record's millisecond. Only kfake can make one again within that.
 			time.Sleep(time.Millisecond)
 			if deliver(w, "k=2") == nil {
@@ -46,10 +51,10 @@ func TestAHungBrokerInTheURIIsPassedOver(t *testing.T) {
 	hung, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer hung.Close()
-	brokers := []string{hung.Addr().String(), f.ListenAddrs()[0]}
+	brokers := []string{hung.Addr().String(), f.address}
 	for range 2 {
 		slices.Reverse(brokers)
-		sink := sinktest.Parse(t, Parse, "kafka://"+brokers[0]+"/orders").(*kafka)
+		sink := sinktest.Parse(t, Parse, "kafka://"+brokers[0]+"/"+f.orders+"?name-prefix="+f.prefix).(*kafka)
 		sink.brokers = brokers
 		w := sinktest.Open(t, sink, noEnv, sinktest.Part(1))
 		must(t, sinktest.Check(t, sink, noEnv, sinktest.Source), deliver(w, "k=1"), w.Clear(prefix("k"), 0))
@@ -75,9 +80,9 @@ func TestALimitThatTheUserMayNotReadIsLearned(t *testing.T) {
 	row := func(key string, size int) string { return key + "=" + strings.Repeat("x", size) }
 	for limit, refused := range map[string][]string{"200000": {"huge", "large"}, "3000000": {"huge"}} {
 		t.Run(limit, func(t *testing.T) {
-			f, part := newFixture(t), sinktest.Part(1)
-			must(t, f.CreateTopic("orders", 1, map[string]string{"max.message.bytes": limit}))
-			f.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.DescribeConfigs}, Err: kerr.TopicAuthorizationFailed, Count: -1})
+			f, part := newFake(t), sinktest.Part(1)
+			must(t, f.createTopic("orders", 1, map[string]string{"max.message.bytes": limit}))
+			f.fake.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.DescribeConfigs}, Err: kerr.TopicAuthorizationFailed, Count: -1})
 			rows := slices.Concat(numbered(row("k%d", 1000), 6000), []string{row("huge", 4_000_000), row("large", 2_000_000)})
 			sink, err := f.sink("compression=none"), errors.New("it has yet to try")
 			var passed func() []string
@@ -98,10 +103,10 @@ func TestALimitThatTheUserMayNotReadIsLearned(t *testing.T) {
 func TestNoRowIsLeftOutForALimitThatHasRisen(t *testing.T) {
 	for name, mayRead := range map[string]bool{"read": true, "learned": false} {
 		t.Run(name, func(t *testing.T) {
-			f, part := newFixture(t), sinktest.Part(1)
-			must(t, f.CreateTopic("orders", 1, map[string]string{"max.message.bytes": "2000"}))
+			f, part := newFake(t), sinktest.Part(1)
+			must(t, f.createTopic("orders", 1, map[string]string{"max.message.bytes": "2000"}))
 			if !mayRead {
-				f.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.DescribeConfigs}, Err: kerr.TopicAuthorizationFailed, Count: -1})
+				f.fake.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.DescribeConfigs}, Err: kerr.TopicAuthorizationFailed, Count: -1})
 			}
 			passed, sink := sinktest.PassRefused(&part), f.sink("compression=none").(*kafka)
 			w := sinktest.Open(t, sink, noEnv, part)
@@ -118,8 +123,7 @@ func TestNoRowIsLeftOutForALimitThatHasRisen(t *testing.T) {
 			}
 			must(t, w.Flush(destination.Checkpoint{Watermark: 1}))
 			send("early", 2)
-			_, err := kadm.NewClient(f.client()).AlterTopicConfigs(t.Context(), []kadm.AlterConfig{{Name: "max.message.bytes", Value: new("5000")}}, "orders")
-			must(t, err)
+			must(t, f.alter("orders", "max.message.bytes", "5000"))
 			send("later", 3)
 			if got := passed(); !slices.Equal(got, []string{"early"}) {
 				t.Errorf("%q were left out", got)
@@ -131,16 +135,16 @@ func TestNoRowIsLeftOutForALimitThatHasRisen(t *testing.T) {
 
 // A broker whose log has no batch at or after an offset answers with none, until another is written.
 func TestAClearEndsThoughCompactionHasRemovedThePartitionsEnd(t *testing.T) {
-	f := newFixture(t)
+	f := newFake(t)
 	must(t, deliver(f.begin("", 8), "a=1"))
 	w := f.begin("", 9)
 	var written atomic.Bool
-	f.ControlKey(kmsg.Produce.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+	f.fake.ControlKey(kmsg.Produce.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
 		written.Store(true)
 		return nil, nil, false
 	})
-	f.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-		f.KeepControl()
+	f.fake.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.fake.KeepControl()
 		response := request.ResponseKind().(*kmsg.FetchResponse)
 		response.Topics = []kmsg.FetchResponseTopic{{Partitions: []kmsg.FetchResponseTopicPartition{{HighWatermark: 2, LastStableOffset: 2}}}}
 		return response, nil, !written.Load()
@@ -176,7 +180,7 @@ func TestARowIsNotRefusedForItsPreviousValue(t *testing.T) {
 
 func TestAWatermarkForManyPartitionsIsCutIntoTransactions(t *testing.T) {
 	f, commits := newFixture(t), 0
-	must(t, f.CreateTopic("orders", 100, nil))
+	must(t, f.createTopic("orders", 100, nil))
 	w := f.begin("watermarks=true", 8, func(part *destination.Part) {
 		part.Pace.Start(2000, 2000)
 		part.Confirm = func(context.Context) error {
@@ -191,11 +195,11 @@ func TestAWatermarkForManyPartitionsIsCutIntoTransactions(t *testing.T) {
 }
 
 func TestATopicWithNoIDKeepsItsMarkWhenItsRecordsExpire(t *testing.T) {
-	f := newFixture(t, kfake.MaxVersions(kversion.FromString("v2.7")))
+	f := newFake(t, kfake.MaxVersions(kversion.FromString("v2.7")))
 	must(t, sinktest.Check(t, f.sink(""), noEnv, sinktest.Source))
 	w := f.begin("", 8)
 	known := w.Identity()
-	f.expire()
+	f.expireBelow("orders", endOfPartition)
 	must(t, deliver(w, "k=1"))
 	if found := f.begin("", 8, func(part *destination.Part) { part.Identity = known }).Identity(); known.Mark == "" || found != known {
 		t.Errorf("%+v became %+v", known, found)
@@ -220,9 +224,9 @@ func TestAPartThatStopsAsItCommitsLeavesNoTransactionOpen(t *testing.T) {
 	w.Close()
 	admin := kadm.NewClient(f.client())
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		readable, err := admin.ListCommittedOffsets(t.Context(), "orders")
+		readable, err := admin.ListCommittedOffsets(t.Context(), f.orders)
 		must(t, err)
-		if readable["orders"][0].Offset > 0 {
+		if readable[f.orders][0].Offset > 0 {
 			return
 		}
 		if time.Since(began) > transactionTimeout/2 {

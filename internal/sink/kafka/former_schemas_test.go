@@ -19,7 +19,7 @@ func TestATopicThatHasEveryDigitTakesTheSchemasOfTheModeLong(t *testing.T) {
 	table.Columns[0].Type, table.Columns[0].Unsigned = fairfeedv1.Column_BIGINT, true
 	insert := edit(5, 1, "", string(binary.LittleEndian.AppendUint64(nil, math.MaxUint64))+"=a")
 	read := func(topic string, count int) (records []*kgo.Record) {
-		client := f.client(kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
+		client := f.client(kgo.ConsumeTopics(f.prefix+topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
 		for len(records) < count {
 			records = append(records, client.PollFetches(t.Context()).Records()...)
 		}

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -30,29 +29,13 @@ var (
 	nowhere destination.Checkpoint
 )
 
-type fixture struct {
-	*testing.T
-	*kfake.Cluster
-}
-
-func newFixture(t *testing.T, options ...kfake.Opt) fixture {
-	t.Parallel()
-	cluster := kfake.MustCluster(options...)
-	t.Cleanup(cluster.Close)
-	return fixture{t, cluster}
-}
-
-func (f fixture) sink(params string) destination.Destination {
-	return sinktest.Parse(f, Parse, "kafka://"+f.ListenAddrs()[0]+"/orders?partition-num=1&write-timeout=20s&"+params)
-}
-
 func (f fixture) open(part destination.Part) destination.Writer {
 	return sinktest.Open(f, f.sink(""), noEnv, part)
 }
 
 // read visits what is committed, for as long as visit returns true.
 func (f fixture) read(visit func(*kgo.Record) (more bool)) {
-	client, err := kgo.NewClient(kgo.SeedBrokers(f.ListenAddrs()...), kgo.ConsumeTopics("orders"), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
+	client, err := kgo.NewClient(kgo.SeedBrokers(f.address), kgo.ConsumeTopics(f.orders), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
 	must(f, err)
 	defer client.Close()
 	for {
@@ -127,7 +110,7 @@ func TestAFormerOwnerWithAnotherIDCannotCommit(t *testing.T) {
 
 func TestARowOverTheTopicsLimitStopsTheSink(t *testing.T) {
 	f := newFixture(t)
-	must(t, f.CreateTopic("orders", 1, map[string]string{"max.message.bytes": "2000000"}))
+	must(t, f.createTopic("orders", 1, map[string]string{"max.message.bytes": "2000000"}))
 	fits := "k=" + strings.Repeat("x", 2_000_000-framingBytes-1)
 	w := sinktest.Open(t, f.sink("compression=none"), noEnv, sinktest.Part(1))
 	must(t, deliver(w, fits))
@@ -140,9 +123,9 @@ func TestARowOverTheTopicsLimitStopsTheSink(t *testing.T) {
 }
 
 func TestARefusedRecordFailsTheFlush(t *testing.T) {
-	f := newFixture(t)
+	f := newFake(t)
 	w := f.open(sinktest.Part(1))
-	f.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Produce}, Err: kerr.TopicAuthorizationFailed, Count: -1})
+	f.fake.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Produce}, Err: kerr.TopicAuthorizationFailed, Count: -1})
 	sinktest.Fails(t, deliver(w, "k=1"), "TOPIC_AUTHORIZATION_FAILED")
 	sinktest.Fails(t, sinktest.Check(t, f.sink(""), noEnv, sinktest.Source), "TOPIC_AUTHORIZATION_FAILED")
 }
@@ -165,7 +148,7 @@ func TestAClearDeletesTheKeysThatTheTopicHolds(t *testing.T) {
 
 // The first try reads the topic and cannot commit. The second owes fewer keys, as when some rows of the snapshot have come.
 func TestAClearThatComesAgainReadsOnlyWhatIsNew(t *testing.T) {
-	f, part := newFixture(t), sinktest.Part(2)
+	f, part := newFake(t), sinktest.Part(2)
 	must(t, deliver(f.open(sinktest.Part(1)), "a1=1", "a2=1", "b=1"))
 	sink, failing := f.sink(""), part
 	failing.Confirm = func(context.Context) error { return errors.New("etcd is away") }
@@ -176,8 +159,8 @@ func TestAClearThatComesAgainReadsOnlyWhatIsNew(t *testing.T) {
 	w.Close()
 
 	var fromStart atomic.Int32
-	f.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-		f.KeepControl()
+	f.fake.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.fake.KeepControl()
 		for _, topic := range request.(*kmsg.FetchRequest).Topics {
 			if len(topic.Partitions) > 0 && topic.Partitions[0].FetchOffset == 0 {
 				fromStart.Add(1)
@@ -199,7 +182,7 @@ func TestATopicThatGrowsKeepsEachKeysPartition(t *testing.T) {
 	f := newFixture(t)
 	sink, part := f.sink("watermarks=true"), sinktest.Part(1)
 	first := sinktest.Open(t, sink, noEnv, part)
-	_, err := kadm.NewClient(first.(*writer).client).UpdatePartitions(t.Context(), 4, "orders")
+	err := f.grow("orders", 4)
 	must(t, err)
 	part.Identity = first.Identity()
 	w := sinktest.Open(t, sink, noEnv, part)
@@ -221,10 +204,10 @@ func TestATopicThatGrowsKeepsEachKeysPartition(t *testing.T) {
 func TestATopicThatIsMadeAgainIsAnother(t *testing.T) {
 	f, part := newFixture(t), sinktest.Part(1)
 	part.Identity = f.open(part).Identity()
-	must(t, f.DeleteTopic("orders"))
+	must(t, f.deleteTopic("orders"))
 	_, err := f.sink("").Open(t.Context(), noEnv, part)
 	sinktest.Fails(t, err, "UNKNOWN_TOPIC")
-	must(t, f.CreateTopic("orders", 1, nil))
+	must(t, f.createTopic("orders", 1, nil))
 	if found := f.open(part).Identity(); found.Place == part.Identity.Place {
 		t.Errorf("it is still %v", found)
 	}
@@ -248,11 +231,11 @@ func (c slowConn) Read(data []byte) (int, error) {
 
 // The rows take twice the timeout, and come in one write.
 func TestASlowBrokerIsNotTakenForDead(t *testing.T) {
-	f := newFixture(t, kfake.ListenFn(func(network, address string) (net.Listener, error) {
+	f := newFake(t, kfake.ListenFn(func(network, address string) (net.Listener, error) {
 		listener, err := net.Listen(network, address)
 		return slowLink{listener}, err
 	}))
-	sink := sinktest.Parse(t, Parse, "kafka://"+f.ListenAddrs()[0]+"/orders?partition-num=1&write-timeout=4s&compression=none")
+	sink := sinktest.Parse(t, Parse, "kafka://"+f.address+"/"+f.orders+"?partition-num=1&write-timeout=4s&compression=none")
 	rows := append(slices.Repeat([]string{"k=" + strings.Repeat("x", 1000)}, 3200), "k=end")
 	must(t, deliver(sinktest.Open(t, sink, noEnv, sinktest.Part(1)), rows...))
 	f.expect(rows...)
@@ -262,7 +245,7 @@ func TestCheckSaysWhatIsWrong(t *testing.T) {
 	certified := httptest.NewTLSServer(nil)
 	certified.Close()
 	certified.TLS.NextProtos = nil
-	f := newFixture(t, kfake.TLS(certified.TLS), kfake.EnableSASL(),
+	f := newFake(t, kfake.TLS(certified.TLS), kfake.EnableSASL(),
 		kfake.Superuser("PLAIN", "feed", "right"), kfake.Superuser("SCRAM-SHA-256", "feed", "right"), kfake.Superuser("SCRAM-SHA-512", "feed", "right"))
 	env := sinktest.Environment(t, map[string]string{"ca": sinktest.Authority(certified), "right": "right", "wrong": "hunter2"})
 	check := func(params string) error { return sinktest.Check(t, f.sink(params), env, sinktest.Source) }

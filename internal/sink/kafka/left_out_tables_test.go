@@ -17,7 +17,7 @@ func TestATablesTopicSaysWhatItsWatermarkLeavesOut(t *testing.T) {
 	for _, protocol := range []string{"canal-json", "debezium"} {
 		t.Run(protocol, func(t *testing.T) {
 			f, table, watermark := newFixture(t), newDefinition(5, "t"), uint64(100)
-			must(t, f.CreateTopic("orders", 2, nil))
+			must(t, f.createTopic("orders", 2, nil))
 			var w *tableWriter
 			restart := func() {
 				w = f.openTables("orders?max-message-bytes=20000&watermarks=true&protocol="+protocol, func(part *destination.Part) { sinktest.PassRefused(part) })

@@ -12,7 +12,7 @@ func TestARowThatIsLeftOutIsAnnouncedBeforeTheWatermark(t *testing.T) {
 	for _, params := range []string{"protocol=raw", "protocol=debezium&schemas=true"} {
 		t.Run(params, func(t *testing.T) {
 			f, key := newFixture(t), strings.Repeat("k", 20_000)
-			must(t, f.CreateTopic("orders", 1, nil))
+			must(t, f.createTopic("orders", 1, nil))
 			w := f.begin(params+"&watermarks=true&max-message-bytes=8192", 8, func(part *destination.Part) { sinktest.PassRefused(part) })
 			must(t, w.Write(sinktest.Changes(key+"=1")), w.Flush(destination.Checkpoint{Watermark: 9}))
 			records := f.records()

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kadm"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 )
@@ -49,9 +47,9 @@ func TestAfterALostRegisterEachRowReachesItsEarlierRecords(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, uri := newFixture(t), "orders?replaced-key=broadcast&"+test.params
-			must(t, f.CreateTopic("orders", 3, nil), f.openTables(uri).deliverRows(first, 30), f.openTables(uri).deliverRows(test.second, test.rows))
-			_, err := kadm.NewClient(f.client()).UpdatePartitions(t.Context(), test.grown, "orders")
-			must(t, err, f.DeleteTopic(registerName(defaultPrefix, "orders")))
+			must(t, f.createTopic("orders", 3, nil), f.openTables(uri).deliverRows(first, 30), f.openTables(uri).deliverRows(test.second, test.rows))
+			err := f.grow("orders", test.grown)
+			must(t, err, f.deleteTopic(f.register("orders")))
 			w := f.openTables(uri)
 			w.Begin(99)
 			must(t, w.deliverRows(test.second, 30))
@@ -76,10 +74,10 @@ func TestAfterALostRegisterKeysKeepTheirSchemas(t *testing.T) {
 			f, table := newFixture(t), withIntegerKey(fairfeedv1.Column_BIGINT, "id")
 			w := f.openTables(uri)
 			must(t, w.list(table))
-			entry := w.register.topics["orders"]
+			entry := w.register.topics[f.orders]
 			entry.PlainKeys = plain
-			must(t, w.withTimeout(func() error { return w.putTopic("orders", entry) }), w.Flush(nowhere), w.deliverRows(table, 1))
-			must(t, f.DeleteTopic(registerName(defaultPrefix, "orders")), f.openTables(uri).deliverRows(table, 1))
+			must(t, w.withTimeout(func() error { return w.putTopic(f.orders, entry) }), w.Flush(nowhere), w.deliverRows(table, 1))
+			must(t, f.deleteTopic(f.register("orders")), f.openTables(uri).deliverRows(table, 1))
 			if all := f.records(); len(all) != 2 || string(all[0].Key) != string(all[1].Key) {
 				t.Errorf("the key %s was followed by %s, in %d records", all[0].Key, all[1].Key, len(all))
 			}

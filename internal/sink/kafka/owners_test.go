@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -26,13 +26,6 @@ func (f fixture) openAt(store uint64, rest string) *tableWriter {
 	w := sinktest.Open(f, f.tableSink(rest), destination.Environment{StoreID: store}, part).(*tableWriter)
 	w.Begin(8)
 	return w
-}
-
-func (f fixture) expireBelow(topic string, below int64) {
-	var expired kadm.Offsets
-	expired.AddOffset(topic, 0, below, -1)
-	_, err := kadm.NewClient(f.client()).DeleteRecords(f.Context(), expired)
-	must(f, err)
 }
 
 // debts stands in for the catalog's record of the rows that are owed.
@@ -71,7 +64,7 @@ func TestTwoStoresShareAPatternAndNoTopic(t *testing.T) {
 		f.expectMessages(name, fmt.Sprintf("INSERT %s 1=%[1]s", name))
 	}
 
-	must(t, f.DeleteTopic("b"))
+	must(t, f.deleteTopic("b"))
 	two = f.openAt(2, "{table}?")
 	must(t, two.list(newDefinition(6, "b")), two.deliver(edit(6, 1, "", "1=two")), f.openAt(1, "{table}?").list())
 	f.expectMessages("b", "INSERT b 1=two")
@@ -79,15 +72,15 @@ func TestTwoStoresShareAPatternAndNoTopic(t *testing.T) {
 
 // writeFirstRegister leaves a topic, and its entries as the first format has them.
 func (f fixture) writeFirstRegister(shape string, id int64, name, key string, subscription uint64) {
-	must(f, f.CreateTopic(name, 1, nil))
-	topic := &description{name: name}
+	must(f, f.createTopic(name, 1, nil))
+	topic := &description{name: f.prefix + name}
 	must(f, describe(f.Context(), f.client(), topic))
 	for key, value := range map[string]string{
-		"topic/" + name: fmt.Sprintf(`{"format":1,"id":%q,"shape":%q,"partitions":1}`, topic.topicID.String(), shape),
-		fmt.Sprint("table/", id): fmt.Sprintf(`{"format":1,"database":"shop","table":%q,"address":%q,"subscription":"orders","subscription_id":"%d","topic":%[1]q}`,
-			name, fmt.Sprintf(`"shop".%q "id" %s`, name, key), subscription),
+		"topic/" + topic.name: fmt.Sprintf(`{"format":1,"id":%q,"shape":%q,"partitions":1}`, topic.topicID.String(), shape),
+		fmt.Sprint("table/", id): fmt.Sprintf(`{"format":1,"database":"shop","table":%q,"address":%q,"subscription":"orders","subscription_id":"%d","topic":%q}`,
+			name, fmt.Sprintf(`"shop".%q "id" %s`, name, key), subscription, topic.name),
 	} {
-		must(f, f.client().ProduceSync(f.Context(), &kgo.Record{Topic: registerName(defaultPrefix, "{table}"), Key: []byte(key), Value: []byte(value)}).FirstErr())
+		must(f, f.client().ProduceSync(f.Context(), &kgo.Record{Topic: f.prefix + f.register("{table}"), Key: []byte(key), Value: []byte(value)}).FirstErr())
 	}
 }
 
@@ -100,8 +93,8 @@ func TestEachStoreMigratesItsOwnEntriesOfTheFirstFormat(t *testing.T) {
 		f.writeFirstRegister("protocol=canal-json", int64(id), name, "VARCHAR", subscription)
 		value := `{"id":0,"database":"shop","table":"t","pkNames":["id"],"isDdl":false,"type":"INSERT","es":0,"ts":1,"sql":"",` +
 			`"sqlType":{"id":12,"v":2005},"mysqlType":{"id":"varchar","v":"text"},"old":null,"data":[{"id":"1","v":"a"}]}`
-		must(t, f.client().ProduceSync(t.Context(), &kgo.Record{Topic: name, Key: []byte(`{"database":"shop","table":"t","key":{"id":"1"}}`), Value: []byte(value), Headers: []kgo.RecordHeader{
-			{Key: "op", Value: []byte("put")}, {Key: "key_bytes", Value: rowKey(int64(id), 1)}, {Key: "written_as", Value: []byte("{table}?protocol=canal-json")},
+		must(t, f.client().ProduceSync(t.Context(), &kgo.Record{Topic: f.prefix + name, Key: []byte(`{"database":"shop","table":"t","key":{"id":"1"}}`), Value: []byte(value), Headers: []kgo.RecordHeader{
+			{Key: "op", Value: []byte("put")}, {Key: "key_bytes", Value: rowKey(int64(id), 1)}, {Key: "written_as", Value: one.writtenAs},
 		}}).FirstErr())
 	}
 	expectDeleted := func(ids ...int) {
@@ -172,7 +165,7 @@ func TestALostTopicIsFilledOnceOneOfItsTablesIsAskedFor(t *testing.T) {
 			f, catalog := newFixture(t), new(debts)
 			tables := []*fairfeedv1.Table{newDefinition(5, "t!"), newDefinition(6, "t?"), newDefinition(7, "u")}
 			w := f.openTables("{table}?", catalog.keep)
-			must(t, w.list(tables...), f.DeleteTopic("t_"), w.list(tables...), w.ClearTables(keys.Share{Ranges: keys.Set{row.Range(7)}}, nil, 0))
+			must(t, w.list(tables...), f.deleteTopic("t_"), w.list(tables...), w.ClearTables(keys.Share{Ranges: keys.Set{row.Range(7)}}, nil, 0))
 			sinktest.Fails(t, w.deliver(), "was deleted; to fill it again")
 			if w = f.openTables("{table}?", catalog.keep); request == "a rescan" {
 				catalog.owed = keys.Set{row.Range(5)}
@@ -209,31 +202,30 @@ func TestATopicWhoseNameCollidesGetsASecond(t *testing.T) {
 	w := f.openTables("{table}?")
 	must(t, w.list(tables[0]), w.replace(nil, tables[1]), w.deliver(edit(5, 1, "", "1=a"), edit(6, 1, "", "1=b")))
 	f.expectMessages("a.b", "INSERT a.b 1=a")
-	must(t, w.replace(tables[0], nil), f.DeleteTopic("a.b"), w.list(tables[1]), w.deliver(edit(6, 2, "", "2=b")))
-	f.expectMessages(secondName("a_b"), "INSERT a_b 1=b", "INSERT a_b 2=b")
+	must(t, w.replace(tables[0], nil), f.deleteTopic("a.b"), w.list(tables[1]), w.deliver(edit(6, 2, "", "2=b")))
+	f.expectMessages(strings.TrimPrefix(secondName(f.prefix+"a_b"), f.prefix), "INSERT a_b 1=b", "INSERT a_b 2=b")
 }
 
 func TestSettingsThatWouldDropWhatIsNeededAreRefused(t *testing.T) {
 	f, tables := newFixture(t), destination.Source{Name: "s", Tables: true}
-	must(t, f.CreateTopic("brief", 1, map[string]string{"cleanup.policy": "compact", "delete.retention.ms": "1000"}), f.CreateTopic(registerName(defaultPrefix, "plain"), 1, nil))
+	must(t, f.createTopic("brief", 1, map[string]string{"cleanup.policy": "compact", "delete.retention.ms": "1000"}), f.createTopic(f.register("plain"), 1, nil))
 	sinktest.Fails(t, sinktest.Check(t, f.tableSink("brief?"), noEnv, sinktest.Source), "delete.retention.ms=1000")
 	sinktest.Stops(t, f.openTables("{table}?tombstones=true").list(newDefinition(5, "brief")), "delete.retention.ms=1000")
 	sinktest.Fails(t, sinktest.Check(t, f.tableSink("plain?"), noEnv, tables), "set cleanup.policy=compact")
 	must(t, sinktest.Check(t, f.tableSink("brief?readers=events"), noEnv, sinktest.Source), sinktest.Check(t, f.tableSink("brief?"), noEnv, tables))
-	_, err := kadm.NewClient(f.client()).AlterTopicConfigs(t.Context(),
-		[]kadm.AlterConfig{{Name: "cleanup.policy", Value: new("compact")}, {Name: "delete.retention.ms", Value: new("86400000")}}, "brief", registerName(defaultPrefix, "plain"))
-	must(t, err, sinktest.Check(t, f.tableSink("brief?"), noEnv, sinktest.Source), f.openTables("plain?").list(newDefinition(5, "t")))
+	must(t, f.alter("brief", "delete.retention.ms", "86400000"), f.alter(f.register("plain"), "cleanup.policy", "compact"))
+	must(t, sinktest.Check(t, f.tableSink("brief?"), noEnv, sinktest.Source), f.openTables("plain?").list(newDefinition(5, "t")))
 
-	f.expireBelow(registerName(defaultPrefix, "plain"), 1)
+	f.expireBelow(f.register("plain"), 1)
 	sinktest.Stops(t, f.openTables("plain?").list(), "retention has dropped records from its register")
-	must(t, f.DeleteTopic(registerName(defaultPrefix, "plain")), f.openTables("plain?").list(newDefinition(5, "t")))
+	must(t, f.deleteTopic(f.register("plain")), f.openTables("plain?").list(newDefinition(5, "t")))
 }
 
 func TestOnlyItsOwnRecordsMustHaveOutlastedRetention(t *testing.T) {
 	f := newFixture(t)
-	must(t, f.CreateTopic("t", 1, nil))
+	must(t, f.createTopic("t", 1, nil))
 	for range 3 {
-		must(t, f.client().ProduceSync(t.Context(), &kgo.Record{Topic: "t", Value: []byte(`{"isDdl":true}`)}).FirstErr())
+		must(t, f.client().ProduceSync(t.Context(), &kgo.Record{Topic: f.prefix + "t", Value: []byte(`{"isDdl":true}`)}).FirstErr())
 	}
 	f.expireBelow("t", 1)
 	w := f.openTables("t?")
@@ -246,7 +238,7 @@ func TestOnlyItsOwnRecordsMustHaveOutlastedRetention(t *testing.T) {
 func TestRowsAreStillFoundOnceTheRegisterIsLost(t *testing.T) {
 	f := newFixture(t)
 	w := f.openTables("t?")
-	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")), f.DeleteTopic(w.topic))
+	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")), f.deleteTopic(f.register("t")))
 	w = f.openTables("t?")
 	must(t, w.list(newDefinition(5, "t")), w.ClearTables(allKeys, nil, 0))
 	f.expectMessages("t", "INSERT t 1=a", "DELETE t 1=a")

@@ -105,7 +105,7 @@ func TestASinkThatIsNewToAnEarlierReleasesTopicLeavesKeysInJSONAsTheyAre(t *test
 	for _, earlier := range []string{`[1,2]`, `[1, 2]`} {
 		t.Run(earlier, func(t *testing.T) {
 			f := newFixture(t)
-			must(t, f.CreateTopic("orders", 3, nil), deliver(f.begin(jsonKeys, 8, fromEarlierRelease), earlier+"=1"))
+			must(t, f.createTopic("orders", 3, nil), deliver(f.begin(jsonKeys, 8, fromEarlierRelease), earlier+"=1"))
 			must(t, deliver(f.begin(jsonKeys, 9, withID(9)), `[3, 4]=1`))
 			f.expectRows(`{"key":[1,2]}`, `{"key":[3,4]}`)
 		})

@@ -39,7 +39,7 @@ func TestEveryPartitionEndsWithARowsLastValuesWhateverItsKeys(t *testing.T) {
 	} {
 		t.Run(history, func(t *testing.T) {
 			f := newFixture(t)
-			must(t, f.CreateTopic("orders", partitions, nil))
+			must(t, f.createTopic("orders", partitions, nil))
 			table := keyedBy(5, "V id") // It has no rows, and so leaves no trace.
 			var want []string
 			for step, columns := range strings.Split(history, ",") {
@@ -91,7 +91,7 @@ func TestAReplacedKeyStopsTheSinkBeforeItDeletesAnything(t *testing.T) {
 		for _, after := range []*fairfeedv1.Table{keyedBy(5, "v"), keyedBy(6, "v"), keyedBy(5, "")} {
 			t.Run(name, func(t *testing.T) {
 				f := newFixture(t)
-				must(t, f.CreateTopic("orders", 3, nil))
+				must(t, f.createTopic("orders", 3, nil))
 				w := f.openTables("orders?")
 				must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")))
 				sinktest.Stops(t, step(w, after), "replaced-key=broadcast")
@@ -111,7 +111,7 @@ func TestAReplacedKeyStopsTheSinkBeforeItDeletesAnything(t *testing.T) {
 
 func TestAKeyMayBeReplacedIfNoRowCanBeInTwoPartitions(t *testing.T) {
 	f, before, after := newFixture(t), keyedBy(5, "id"), keyedBy(5, "v")
-	must(t, f.CreateTopic("events", 3, nil))
+	must(t, f.createTopic("events", 3, nil))
 	for _, rest := range []string{"single?", "events?readers=events"} {
 		w := f.openTables(rest)
 		must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")), w.replace(before, after), w.deliver(edit(5, 2, "", "2=b")))
@@ -120,17 +120,17 @@ func TestAKeyMayBeReplacedIfNoRowCanBeInTwoPartitions(t *testing.T) {
 
 func TestATableThatReturnsWithAnotherKeyStopsTheSink(t *testing.T) {
 	f, before := newFixture(t), keyedBy(5, "id")
-	must(t, f.CreateTopic("orders", 3, nil))
+	must(t, f.createTopic("orders", 3, nil))
 	w := f.openTables("orders?")
 	must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")), w.replace(before, nil))
 	sinktest.Stops(t, w.replace(nil, keyedBy(6, "v")), "replaced-key=broadcast")
 }
 
 func TestAnUpdateThatOnlyTheBrokersRefuseDeletesNothing(t *testing.T) {
-	f := newFixture(t)
-	must(t, f.CreateTopic("all", 1, map[string]string{"max.message.bytes": "20000"}))
-	f.ControlKey(kmsg.DescribeConfigs.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-		f.KeepControl()
+	f := newFake(t)
+	must(t, f.createTopic("all", 1, map[string]string{"max.message.bytes": "20000"}))
+	f.fake.ControlKey(kmsg.DescribeConfigs.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.fake.KeepControl()
 		return request.ResponseKind(), nil, true
 	})
 	var refused func() []string

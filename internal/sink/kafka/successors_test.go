@@ -32,7 +32,7 @@ func TestAnothersTopicForEventsIsLeftAloneUntilItGetsATable(t *testing.T) {
 	must(t, w.replace(nil, newDefinition(8, "u")), w.deliver(edit(8, 1, "", "2=c")), w.list(newDefinition(7, "t"), newDefinition(8, "u")))
 	f.expectMessages("u", "INSERT u 1=b", "DELETE u 1=b", "INSERT u 2=c")
 	catalog.expect(t)
-	sinktest.Stops(t, w.replace(nil, newDefinition(11, "clicks")), "retention has dropped records from topic clicks")
+	sinktest.Stops(t, w.replace(nil, newDefinition(11, "clicks")), "retention has dropped records from topic "+f.prefix+"clicks")
 }
 
 func TestATwinStoreIsRefusedATopicOfTheFirstFormat(t *testing.T) {
@@ -40,7 +40,7 @@ func TestATwinStoreIsRefusedATopicOfTheFirstFormat(t *testing.T) {
 	twin := f.openAt(2, "{table}?")
 	f.writeFirstRegister("protocol=canal-json", 5, "t", "VARCHAR", f.openAt(1, "{table}?").part.ID)
 	sinktest.Stops(t, twin.list(newDefinition(5, "t")), "delete that one if nobody needs it")
-	must(t, f.DeleteTopic("t"))
+	must(t, f.deleteTopic("t"))
 	twin = f.openAt(2, "{table}?")
 	must(t, twin.list(newDefinition(5, "t")), twin.deliver(edit(5, 1, "", "2=b")))
 	must(t, twin.list(newDefinition(5, "t")), twin.replace(newDefinition(5, "t"), nil))

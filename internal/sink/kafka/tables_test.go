@@ -64,10 +64,6 @@ func edit(table int64, handle int, before, after string) change.Change {
 	return c
 }
 
-func (f fixture) tableSink(rest string) destination.Destination {
-	return sinktest.Parse(f, Parse, "kafka://"+f.ListenAddrs()[0]+"/"+rest+"&partition-num=1&write-timeout=20s")
-}
-
 func (f fixture) openTables(rest string, adjust ...func(*destination.Part)) *tableWriter {
 	part := sinktest.Part(1)
 	part.Tables, part.Disk = true, scratch.Open(f.TempDir(), 1<<30)
@@ -93,6 +89,7 @@ func (w *tableWriter) deliver(changes ...change.Change) error {
 
 // messages returns each record of canal-json in a topic's first partition as "TYPE TABLE ID=V".
 func (f fixture) messages(topic string) (all []string) {
+	topic = f.prefix + topic
 	client := f.client(kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords())
 	defer client.Close()
 	ends, err := kadm.NewClient(client).ListEndOffsets(f.Context(), topic)
@@ -168,13 +165,11 @@ func TestADropReadsNothingFromBeforeItsTable(t *testing.T) {
 	f := newFixture(t)
 	w := f.openTables("all?")
 	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")), w.replace(nil, newDefinition(6, "u")), w.deliver(edit(6, 1, "", "1=b")))
-	var expired kadm.Offsets
-	expired.AddOffset("all", 0, 2, -1)
-	_, err := kadm.NewClient(f.client()).DeleteRecords(t.Context(), expired)
-	must(t, err, w.replace(newDefinition(6, "u"), nil))
+	f.expireBelow("all", 2)
+	must(t, w.replace(newDefinition(6, "u"), nil))
 	f.expectMessages("all", "INSERT u 1=b", "DELETE u 1=b")
 
-	sinktest.Stops(t, w.replace(newDefinition(5, "t"), nil), "retention has dropped records from topic all")
+	sinktest.Stops(t, w.replace(newDefinition(5, "t"), nil), "retention has dropped records from topic "+f.prefix+"all")
 	must(t, f.openTables("all?readers=events").list())
 }
 
@@ -206,17 +201,17 @@ func TestATopicOfAnotherEncodingIsRefused(t *testing.T) {
 	w := f.openTables("t?")
 	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")))
 	for topic, value := range map[string]string{"ticdc": `{"id":0,"isDdl":true}`, "logs": "GET /"} {
-		must(t, f.CreateTopic(topic, 1, nil), f.client().ProduceSync(t.Context(), &kgo.Record{Topic: topic, Value: []byte(value)}).FirstErr())
+		must(t, f.createTopic(topic, 1, nil), f.client().ProduceSync(t.Context(), &kgo.Record{Topic: f.prefix + topic, Value: []byte(value)}).FirstErr())
 	}
 	for rest, want := range map[string]string{
 		"orders?protocol=debezium&schemas=false": "another encoding", "logs?": "another encoding", "ticdc?protocol=debezium": "another encoding",
-		"t?protocol=debezium": `written as "t?protocol=canal-json"`,
+		"t?protocol=debezium": `written as "` + f.prefix + "t?protocol=canal-json",
 	} {
 		sinktest.Fails(t, sinktest.Check(t, f.tableSink(rest), noEnv, tables), want)
 	}
 	sinktest.Fails(t, sinktest.Check(t, f.tableSink("t?"), noEnv, sinktest.Source), "it holds tables' rows")
 	must(t, sinktest.Check(t, f.tableSink("ticdc?"), noEnv, tables), sinktest.Check(t, f.tableSink("t?protocol=canal-json"), noEnv, tables))
-	for name, want := range map[string]string{"logs": "another encoding", "t": "written as", registerName(defaultPrefix, "{table}"): "the sink's own use"} {
+	for name, want := range map[string]string{"logs": "another encoding", "t": "written as", f.register("{table}"): "the sink's own use"} {
 		sinktest.Stops(t, f.openTables("{table}?").list(newDefinition(6, name)), want)
 	}
 }
@@ -242,16 +237,16 @@ func TestWatermarksComeOnlyOnRequestAndReachADroppedTablesDeletes(t *testing.T) 
 func TestARowStaysInItsPartitionWhenTheTopicGrows(t *testing.T) {
 	f := newFixture(t)
 	must(t, f.openTables("{table}?").list(newDefinition(5, "t")))
-	_, err := kadm.NewClient(f.client()).UpdatePartitions(t.Context(), 50, "t")
+	err := f.grow("t", 50)
 	w := f.openTables("{table}?")
 	must(t, err, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a"), edit(5, 2, "", "2=b")))
 	f.expectMessages("t", "INSERT t 1=a", "INSERT t 2=b")
 }
 
 func TestManyTablesTakeFewRequests(t *testing.T) {
-	f := newFixture(t)
+	f := newFake(t)
 	var requests atomic.Int32
-	f.ControlKey(kmsg.CreateTopics.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+	f.fake.ControlKey(kmsg.CreateTopics.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
 		requests.Add(1)
 		return nil, nil, false
 	})

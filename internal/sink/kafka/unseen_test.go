@@ -41,17 +41,19 @@ func (r released) definition(id int64) *fairfeedv1.Table {
 	return table
 }
 
-// restore makes the topic and its register, whose records get the new topic's id.
+// restore makes the topic and its register, whose records get the new topic's name and id.
 func (r released) restore(f fixture) {
-	topic, register := &description{name: r.database + ".t"}, registerName(defaultPrefix, r.database+".{table}")
-	must(f, f.CreateTopic(topic.name, 1, nil), f.CreateTopic(register, 1, map[string]string{"cleanup.policy": "compact"}))
+	name, register := r.database+".t", f.register(r.database+".{table}")
+	topic := &description{name: f.prefix + name}
+	must(f, f.createTopic(name, 1, nil), f.createTopic(register, 1, map[string]string{"cleanup.policy": "compact"}))
 	client := f.client()
 	must(f, describe(f.Context(), client, topic))
 	stored, err := os.ReadFile("testdata/register-ef3b092d.txt")
 	must(f, err)
 	for line := range strings.Lines(regexp.MustCompile(`"[\w+/]{22}=="`).ReplaceAllLiteralString(string(stored), `"`+topic.topicID.String()+`"`)) {
+		line = strings.ReplaceAll(line, name, topic.name)
 		if key, value, _ := strings.Cut(line, " "); strings.Contains(line, r.database) || r == releasedSkipped && strings.HasPrefix(key, rowsKind) {
-			must(f, client.ProduceSync(f.Context(), &kgo.Record{Topic: register, Key: []byte(key), Value: []byte(value)}).FirstErr())
+			must(f, client.ProduceSync(f.Context(), &kgo.Record{Topic: f.prefix + register, Key: []byte(key), Value: []byte(value)}).FirstErr())
 		}
 	}
 }
