@@ -31,7 +31,7 @@ The old sweep deleted early when it had 8 MiB of keys, which is wrong as soon as
 
 The sweep makes its own fetches. The client's consumer unpacks a whole answer at once, and returns nothing while it passes aborted records.
 
-A start offset above 0 is taken to mean retention. kfake's compaction raises it too. By its source, Kafka's cleaner gives a cleaned segment the base offset of the first that it replaces, and so should not.
+A start offset above 0 is taken to mean retention. kfake's compaction raises it too. Kafka's cleaner gives a cleaned segment the base offset of the first that it replaces, and so does not: `TestAClearFindsTheKeysThatCompactionHasLeft` shows that on Apache's broker.
 
 ## One owner for each key
 

@@ -79,7 +79,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.
 - Debezium's records, like Parquet's, have no mark for a previous value that was omitted.
 - In an upgrade from `c298870`, a part can fall back to an old process, whose deletes have no epoch.
-- Seen twice: a clear wrote no tombstone for one key. It was traced to kfake in one run, and only inferred in the other.
 - Seen: a webhook with `batch-bytes=64KiB` fell behind at less than its receiver could take.
 - An upgraded sink with `schemas=true` that was once sought now counts as having skipped rows, and may read its whole topic.
 - A webhook that was quick, and slows to three quarters of its timeout without ever missing it, keeps the size of batch that it had.
@@ -103,7 +102,6 @@ These come from the fixes' authors and from independent model-run tests. Each is
 Restores, imports and holds:
 
 - A seek to before the rules that is refused late has already taught the lineage, so it may [narrow a whole table](bugs/seek-before-rules-narrows-whole-table.md) with no scan.
-- Seen: deleting a Kafka sink with no snapshot, and creating it again with fewer tables, deletes the other tables' inherited rows for its readers, as `--remove-table` does.
 - Seen: with 200 streams of tables on overloaded pullers of 128 MiB, many stalled and one puller reached 161 MiB. Once, streams waited 25 s on `not_leader` with no fault.
 - Seen once: a puller was gone during an online schema change, and its log was lost. A replay, reruns and the race detector showed nothing.
 - `tables.TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL` fails with `-seed 5`, since its model does not know the stop at a staging table.
@@ -115,8 +113,6 @@ Sinks:
 
 - If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
 - A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed. The manual promises that check only when a sink begins, and no stop would keep the brokers from dropping the tombstones that are there.
-- For [rows from before their topic](bugs/skipped-changes-hide-inherited-rows.md), a sink that returns to topics which it has left does not list those that went meanwhile. Nor does it know of a table that was added with `--changes-only` and scanned before it ran.
-- A [listed key that is spared](bugs/listed-key-deleted-from-other-partition.md) stays with readers when its new partition goes too, if a seek skipped its move there and that partition has no inherited rows.
 - Seen once: a file sink's late uploads stay unlisted.
 - Seen: 150 `CREATE TABLE`s took a replica 7.7 s, against 2.1 s on `f4bab5e9`. That was one run each, on busy cores, and with the [trace views](bugs/restore-and-seek-leave-dropped-table.md) that have since been undone.
 - The name of a partial index's condition was not checked against TiDB.
@@ -147,6 +143,8 @@ Widening in MySQL and MariaDB:
 
 ## Ruled out
 
+- A Kafka clear was twice seen to write no tombstone for one key. kfake leaves the aborted transactions out of an answer that is full. With the sink's limit on an answer lowered to 1 MiB, `TestAClearDeletesTheKeysWhoseDeletesWereAborted` left 9 keys of 2,000 on kfake, and none on Apache's broker. With the usual limit it leaves none on either.
+- A Kafka sink with no snapshot that was created again with fewer tables was seen to delete the others' rows from before the topic. A sink [no longer deletes such rows](only-what-it-wrote.md), and stops there. Those that it has written still go, as after `--remove-table`.
 - A change of a `*.*` subscription across many wide DDLs once took 15.1 s, which was thought to be near its timeout. The command gives a change two minutes more than the usual 15 s. Across 678 DDLs of a table of 900 columns, two changes took 0.6 and 1.2 s, and one after a restart 4.9 s.
 - A piece waits for its consumer with a message in hand. By reading, that holds only its own stream's turn to send pages, and the message's memory. The port ends a call that sits on memory which another wants, as `memory.TestACallThatSitsOnItsClaimIsEndedOnlyWhenAnotherWaits` and `TestSlowReadersHoldUpNoQuickOne` show.
 
