@@ -161,7 +161,8 @@ func (w *writer) saveWhenDue(reading *pass) {
 		w.progress.due = now.Add(w.checkpointInterval)
 	case now.After(w.progress.due):
 		w.savePass(reading)
-		w.progress.due = time.Now().Add(w.checkpointInterval * max(1, time.Since(now)/checkpointShare))
+		intervals := max(1, int(time.Since(now)/checkpointShare))
+		w.progress.due = time.Now().Add(time.Duration(intervals) * w.checkpointInterval)
 	}
 }
 
