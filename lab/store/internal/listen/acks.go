@@ -9,13 +9,13 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// settingsAck is a whole HTTP/2 frame.
-var settingsAck = []byte{0, 0, 0, 4, 1, 0, 0, 0, 0}
+// ackFrame is a whole HTTP/2 frame.
+var ackFrame = []byte{0, 0, 0, 4, 1, 0, 0, 0, 0}
 
-// lateAcks keeps acknowledgements of empty settings until there is something else to write. It has one reader and one writer.
+// heldAcks keeps acknowledgements of empty settings until there is something else to write. It has one reader and one writer.
 //
 // The C core keeps those of other settings too. But a message that meets a closed window flushes them, which cannot be seen from here.
-type lateAcks struct {
+type heldAcks struct {
 	net.Conn
 	held []byte
 	// header is as much of the client's next frame header as has come, after skip more bytes.
@@ -25,15 +25,15 @@ type lateAcks struct {
 	changed atomic.Bool
 }
 
-func withLateAcks(c net.Conn) *lateAcks { return &lateAcks{Conn: c, skip: len(http2.ClientPreface)} }
+func holdAcks(c net.Conn) *heldAcks { return &heldAcks{Conn: c, skip: len(http2.ClientPreface)} }
 
-func (c *lateAcks) Read(p []byte) (int, error) {
+func (c *heldAcks) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	rest := p[:n]
 	for len(rest) > c.skip {
 		rest, c.skip = rest[c.skip:], 0
-		taken := min(len(settingsAck)-len(c.header), len(rest))
-		if c.header, rest = append(c.header, rest[:taken]...), rest[taken:]; len(c.header) == len(settingsAck) {
+		taken := min(len(ackFrame)-len(c.header), len(rest))
+		if c.header, rest = append(c.header, rest[:taken]...), rest[taken:]; len(c.header) == len(ackFrame) {
 			c.skip = int(binary.BigEndian.Uint32(c.header) >> 8)
 			if http2.FrameType(c.header[3]) == http2.FrameSettings && c.skip > 0 {
 				c.changed.Store(true)
@@ -45,16 +45,16 @@ func (c *lateAcks) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *lateAcks) Write(p []byte) (int, error) {
+func (c *heldAcks) Write(p []byte) (int, error) {
 	rest := p
-	for bytes.HasPrefix(rest, settingsAck) {
-		rest = rest[len(settingsAck):]
+	for bytes.HasPrefix(rest, ackFrame) {
+		rest = rest[len(ackFrame):]
 	}
 	if len(rest) == 0 && !c.changed.Load() {
 		c.held = append(c.held, p...)
 		return len(p), nil
 	}
-	if c.changed.Load() && bytes.Contains(p, settingsAck) {
+	if c.changed.Load() && bytes.Contains(p, ackFrame) {
 		c.changed.Store(false)
 	}
 	if len(c.held) > 0 {

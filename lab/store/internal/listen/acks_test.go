@@ -23,8 +23,8 @@ func (c *recordingConn) Write(p []byte) (int, error) { return c.written.Write(p)
 
 func TestSettingsAreAcknowledgedOnlyWithTheNextWrite(t *testing.T) {
 	socket := &recordingConn{}
-	conn, frame := withLateAcks(socket), slices.Concat(settingsAck, []byte("frame"))
-	for _, p := range [][]byte{settingsAck, bytes.Repeat(settingsAck, 2), frame} {
+	conn, frame := holdAcks(socket), slices.Concat(ackFrame, []byte("frame"))
+	for _, p := range [][]byte{ackFrame, bytes.Repeat(ackFrame, 2), frame} {
 		if socket.written.Len() > 0 {
 			t.Fatal("an acknowledgement went alone")
 		}
@@ -32,7 +32,7 @@ func TestSettingsAreAcknowledgedOnlyWithTheNextWrite(t *testing.T) {
 			t.Fatal(n, err)
 		}
 	}
-	if want := slices.Concat(bytes.Repeat(settingsAck, 3), frame); !bytes.Equal(socket.written.Bytes(), want) {
+	if want := slices.Concat(bytes.Repeat(ackFrame, 3), frame); !bytes.Equal(socket.written.Bytes(), want) {
 		t.Errorf("wrote %q, want %q", socket.written.Bytes(), want)
 	}
 }
@@ -44,9 +44,9 @@ func TestAChangeOfTheWindowIsAcknowledgedAtOnce(t *testing.T) {
 		_ = framer.WriteData(1, false, []byte{0, 0, 6, 4, 0, 0, 0, 0, 0}) // It only looks like settings.
 		_ = framer.WriteSettings(settings...)
 		socket := &recordingConn{sent: iotest.HalfReader(sent)}
-		conn := withLateAcks(socket)
+		conn := holdAcks(socket)
 		_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, conn, make([]byte, 14))
-		_, _ = conn.Write(settingsAck)
+		_, _ = conn.Write(ackFrame)
 		if acknowledged := socket.written.Len() > 0; acknowledged != (settings != nil) {
 			t.Errorf("the settings %v are acknowledged: %t", settings, acknowledged)
 		}

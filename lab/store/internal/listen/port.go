@@ -56,7 +56,7 @@ func (p *Port) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	if p.lateAcks {
-		c = withLateAcks(c)
+		c = holdAcks(c)
 	}
 	return conn{c, p, context.AfterFunc(p.open, func() { _ = c.Close() })}, nil
 }
