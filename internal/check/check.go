@@ -69,7 +69,11 @@ type Finding struct {
 	Remedy  string  `json:"remedy,omitempty"`
 }
 
-const reportBug = "Report this as a bug in fairfeed, with this output."
+// These remedies serve several checks.
+const (
+	reportBug  = "Report this as a bug in fairfeed, with this output."
+	findLeader = "See whether PD has a leader, with `pd-ctl member`."
+)
 
 type checker struct {
 	Config
@@ -94,18 +98,18 @@ func Run(ctx context.Context, config Config) {
 	}
 	defer c.store.Close()
 	nodes, fit := c.checkReleases()
-	holdTS, release := c.checkSafepoint()
+	held, release := c.checkSafepoint()
 	defer release()
 	switch {
 	case !fit:
 		c.say(Skipped, "nodes", "", "nothing was asked of them, since that could crash them")
-	case !c.checkNodes(nodes) || holdTS == 0:
+	case !c.checkNodes(nodes) || !held:
 		c.say(Skipped, "changes", "", "put right what failed above, and run this again")
 	case len(c.Keys) == 0 && c.Tables == nil:
 		c.say(Skipped, "changes", "", "give --table or --prefix to follow some rows, and prove that none is lost")
 		c.adviseOnRounds()
 	default:
-		c.prove(holdTS)
+		c.prove()
 		c.adviseOnRounds()
 	}
 }

@@ -17,18 +17,19 @@ const (
 	holdTimeout = 5 * time.Second
 )
 
-// checkSafepoint places a GC hold at the store's time, and keeps it until release. The timestamp is 0 if there is no hold.
-func (c *checker) checkSafepoint() (ts uint64, release func()) {
+// checkSafepoint places a GC hold at the store's time, and keeps it until release.
+func (c *checker) checkSafepoint() (held bool, release func()) {
 	ctx, cancel := c.briefly()
 	defer cancel()
 	fail := func(remedy string, problem any) { c.say(Failed, "safepoint", remedy, "%v", problem) }
+	var ts uint64
 	safepoint, err := c.store.Safepoint(ctx)
 	if err == nil {
 		ts, err = c.store.Now(ctx)
 	}
 	if err != nil {
 		fail("Let this machine reach PD's leader, and the etcd API that it serves on the same port.", err)
-		return 0, func() {}
+		return false, func() {}
 	}
 
 	name := fmt.Sprintf("fairfeed-check-%d", ts)
@@ -38,11 +39,11 @@ func (c *checker) checkSafepoint() (ts uint64, release func()) {
 	switch {
 	case err != nil:
 		fail("Let this client call UpdateServiceGCSafePoint, and see whether PD's etcd is full.", err)
-		return 0, release
+		return false, release
 	case max(safepoint, lowest) > ts:
 		fail("Find out what set it, with `pd-ctl service-gc-safepoint`, and whether PD's clock has gone back.",
 			"it lies in the future, so no history can be held")
-		return 0, release
+		return false, release
 	case safepoint == 0:
 		c.pass("safepoint", "nothing has been collected yet, and a hold is accepted")
 	case lowest < safepoint:
@@ -51,7 +52,7 @@ func (c *checker) checkSafepoint() (ts uint64, release func()) {
 	default:
 		c.pass("safepoint", "it is %s old, and the collector heeds holds", age)
 	}
-	return ts, release
+	return true, release
 }
 
 func (c *checker) hold(name string, ts uint64, ttl time.Duration) (lowest uint64, _ error) {

@@ -128,7 +128,7 @@ func (c *checker) checkReleases() (_ []tikv.Node, fit bool) {
 	nodes, nodesErr := c.store.Nodes(ctx)
 	placement, err := c.store.PlacementReleases(ctx)
 	if err = errors.Join(nodesErr, err); err != nil {
-		c.say(Failed, "versions", "See whether PD has a leader, with `pd-ctl member`.", "%v", err)
+		c.say(Failed, "versions", findLeader, "%v", err)
 		return nil, false
 	}
 	if len(nodes) == 0 {

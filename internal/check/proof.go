@@ -40,8 +40,13 @@ type proof struct {
 	tables *tables
 }
 
-// prove needs a GC hold at from.
-func (c *checker) prove(from uint64) {
+// prove needs a GC hold. It begins later than that, to spare busy shards a long catch-up.
+func (c *checker) prove() {
+	from, err := c.store.Now(c.ctx)
+	if err != nil {
+		c.say(Failed, "changes", findLeader, "%v", err)
+		return
+	}
 	c.reader.Use(c.ctx, c.store, from, func(ctx context.Context, f *feed.Feed, legs *leg.Service) {
 		p := &proof{checker: c, ctx: ctx, feed: f, legs: legs, from: from}
 		s, ok := p.chooseShards()
@@ -88,7 +93,7 @@ func (p *proof) chooseShards() (_ sample, ok bool) {
 	}
 	s, err := p.sampleShards(ctx, wanted)
 	if err != nil {
-		p.say(Failed, "changes", "See whether PD has a leader, with `pd-ctl member`.", "the shards cannot be looked up (%s)", status.Code(err))
+		p.say(Failed, "changes", findLeader, "the shards cannot be looked up (%s)", status.Code(err))
 	}
 	return s, err == nil
 }
