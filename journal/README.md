@@ -17,6 +17,7 @@ These pages stay for their measurements. What the middle column does not name st
 | [Imports](sink-imports.md) | `import --current` | [One owner](one-owner.md), which knows whether an export is current |
 | [The memory limit](memory-limit.md) | Two budgets for messages, and the rules for slow readers | [Frames](frames.md) |
 | [Many consumers](many-consumers.md) | A stream for each slice, however light | [Joined legs](joined-legs.md) |
+| [Noticing sooner](noticing.md) | Pinging a quiet node with empty SETTINGS | [PING frames](real-transport.md) |
 | [Pacing](pacing.md) | Reading each node as its packets come | [Reading once a tick](ticks.md) |
 | [The log's storage](log-storage.md) | Dropping only the oldest changes from a full disk | [Keeping what streams wait for](log-by-slice.md) |
 | [Fitting a destination](sink-convergence.md) | A way for each sink to learn a limit on size | [One way for all](size-limits.md) |
@@ -28,7 +29,7 @@ Every design that is not named above stands.
 
 | Topic | Pages |
 |---|---|
-| Following the store | [Delivery at commit](deliver-at-commit.md), [gaps](gaps.md), [the feed's mutexes](feed-concurrency.md), [start and resolved](start-and-resolved.md), [silent nodes](silent-nodes.md), [keys that begin with `r`](r-keys.md), [latency](latency.md), [missed rounds](missed-rounds.md), [what pullers cost the store](cost-to-the-store.md), [pipelined transactions](pipelined.md), [pacing the feeds](pacing.md), [reading once a tick](ticks.md), [the cost of a round](rounds.md), [a puller that reads too slowly](slow-readers.md), [long transactions](long-transactions.md), [previous values](previous-values.md) |
+| Following the store | [Delivery at commit](deliver-at-commit.md), [gaps](gaps.md), [the feed's mutexes](feed-concurrency.md), [start and resolved](start-and-resolved.md), [silent nodes](silent-nodes.md), [keys that begin with `r`](r-keys.md), [latency](latency.md), [missed rounds](missed-rounds.md), [what pullers cost the store](cost-to-the-store.md), [TiKV's own gRPC](real-transport.md), [a first trial](first-trial.md), [pipelined transactions](pipelined.md), [pacing the feeds](pacing.md), [reading once a tick](ticks.md), [the cost of a round](rounds.md), [a puller that reads too slowly](slow-readers.md), [long transactions](long-transactions.md), [previous values](previous-values.md) |
 | The log, and catching up | [Progress by key range](range-progress.md), [the log's storage](log-storage.md), [what a full disk keeps](log-by-slice.md), [replay after a scan](replay-after-scan.md), [shared history](shared-history.md), [catch-up that keeps its progress](catch-up.md), [a catch-up of minutes](long-catch-up.md), [reading history once](reading-history-once.md) |
 | Snapshots | [Rolling snapshots](rolling-snapshots.md), [shared scans](shared-scans.md), [admission](admission.md), [counting shards](census.md), [progress](progress.md), [shards of real size](real-size.md), [passed-over shards, large shards and slow pullers](idle-slots.md), [the tail of a snapshot](snapshot-tail.md), [priority among backfills](backfill-priority.md) |
 | Who waits | [The first rule](scheduler.md), [small scans](newcomers.md), [one order](one-order.md), [the scan cap](scan-cap.md), [windows of registrations](registration-window.md), [headroom](headroom.md), [steering by the outcome](paths.md), [no CPU to spare](overload.md), [crowding](crowding.md), [what streams share](shared-resources.md), [what fails without each mechanism](mechanisms.md) |

@@ -81,6 +81,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Following the store
 
 - [A silent rollback held a watermark without end](silent-rollback-holds-watermark.md)
+- [A quiet node seemed lost, and its slow pages never ended](quiet-node-seems-lost.md)
+- [A reader that paused for seconds lost its feed](paused-reader-loses-its-feed.md)
+- [Releases of TiKV whose feed can crash them were followed](crashing-releases-were-followed.md)
 - [Three slow pullers filled a node's quota](slow-pullers-fill-the-quota.md)
 - [Under API v2, a snapshot could not pass a boundary that is not an encoded key](api-v2-refuses-page-at-odd-boundary.md)
 - [Ending a read of history could end other registrations](first-catch-up-ends-others.md)
