@@ -63,6 +63,5 @@ It requires every row after an outdated import. It still seeks and moves its sin
 
 ## What is left
 
-- A replay to before a bulk import brings the older rows back, if no rescan was asked for. The subscription cannot know.
 - A copy that several parts share keeps keys that are not followed, if it was restored from before their removal, or etcd was lost after they were added. Only its owner can tell them from another subscription's.
 - If etcd is lost with all its [witnesses](witnesses.md), a subscription that is created afresh does not know that its copy was used.

@@ -53,3 +53,21 @@ func TestAKeyThatIsNotInBase64IsRefusedOverHTTP(t *testing.T) {
 	}
 	sh.ok(`fairfeed subscription delete unencoded --force`)
 }
+
+// Another subscription keeps the deleted row's change in the pullers' log.
+func TestAReplayToBeforeASnapshotBringsNoRowBackThatARangeDeleteTook(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`fairfeed subscription create keeps-the-log --prefix reloaded/ --start now; fairfeed consume keeps-the-log --ack --until now`)
+	before := strings.TrimSpace(sh.ok(`put reloaded/first a; fairfeed consume keeps-the-log --until now | cut -f2 | tail -1`))
+	sh.ok(`put reloaded/old a; fairfeed consume keeps-the-log --until now`)
+	store, err := txnkv.NewClient([]string{demo.pd})
+	check(t, err)
+	defer store.Close()
+	_, err = store.DeleteRange(t.Context(), []byte("reloaded/"), []byte("reloaded0"), 1)
+	check(t, err)
+	sh.ok(`put reloaded/new b; fairfeed subscription create reloaded --prefix reloaded/; fairfeed consume reloaded --ack --until now`)
+
+	sh.ok(`fairfeed subscription seek reloaded --to now --force; fairfeed subscription seek reloaded --force --to ` + before)
+	sh.equals(`fairfeed consume reloaded --until now | cut -f4`, "reloaded/new")
+	sh.ok(`fairfeed subscription delete reloaded --force; fairfeed subscription delete keeps-the-log --force`)
+}

@@ -258,7 +258,7 @@ func (p *Puller) assemble(now uint64) {
 	p.tables = tables.New(tables.Config{
 		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, MemoryBytes: p.definitionBytes(), Logger: config.Logger,
 		Imports: imports.New(imports.Config{
-			Etcd: p.pdEtcd, Placement: p.store, FirstRow: p.backfill.FirstRow, Copy: scratch.Keep(filepath.Join(config.DataDir, "imports.json")), Logger: config.Logger,
+			History: history{p}, Etcd: p.pdEtcd, Placement: p.store, FirstRow: p.backfill.FirstRow, Copy: scratch.Keep(filepath.Join(config.DataDir, "imports.json")), Logger: config.Logger,
 		}),
 		Read: func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error {
 			leases.AwaitFirstListing(ctx) // A request may come sooner, and its client does not try again as a stream does.

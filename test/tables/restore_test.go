@@ -67,7 +67,7 @@ func TestARestoresRenameIsSeenThoughItsStartIsCollected(t *testing.T) {
 }
 
 func TestARestoresRenameIsSeenThoughItUndoesOneOfItsOwnTime(t *testing.T) {
-	testtool.KnownIssue(t, "ingested-rename-brings-no-rows", renameByRestore(t, "renamed", func(im *importer, _ uint64) uint64 {
+	check(t, renameByRestore(t, "renamed", func(im *importer, _ uint64) uint64 {
 		im.define(busy, "busy", "")
 		return im.now()
 	}))

@@ -3609,6 +3609,8 @@ type ExportedSubscription struct {
 	Epoch uint64 `protobuf:"varint,18,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Whether an earlier generation had a snapshot, if the spec asks for none.
 	HadSnapshot bool `protobuf:"varint,19,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
+	// Where the last of the earlier generations with a snapshot began. Format 6 adds it.
+	SnapshotTs uint64 `protobuf:"varint,180,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	// Whether it has had a snapshot, but has since been asked to do without some rows or changes.
 	SkippedRows bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3" json:"skipped_rows,omitempty"`
 	// Covers the keys that have left a part, where edits no longer tell of that.
@@ -3824,6 +3826,13 @@ func (x *ExportedSubscription) GetHadSnapshot() bool {
 		return x.HadSnapshot
 	}
 	return false
+}
+
+func (x *ExportedSubscription) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
 }
 
 func (x *ExportedSubscription) GetSkippedRows() bool {
@@ -7967,7 +7976,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\x9a\r\n" +
+	"\x11_old_cluster_gone\"\xbc\r\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -7995,7 +8004,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\vleft_topics\x18+ \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x12\x14\n" +
 	"\x05epoch\x18\x12 \x01(\x04R\x05epoch\x12!\n" +
-	"\fhad_snapshot\x18\x13 \x01(\bR\vhadSnapshot\x12!\n" +
+	"\fhad_snapshot\x18\x13 \x01(\bR\vhadSnapshot\x12 \n" +
+	"\vsnapshot_ts\x18\xb4\x01 \x01(\x04R\n" +
+	"snapshotTs\x12!\n" +
 	"\fskipped_rows\x18F \x01(\bR\vskippedRows\x126\n" +
 	"\vformer_keys\x18\x14 \x03(\v2\x15.fairfeed.v1.KeyRangeR\n" +
 	"formerKeys\x12A\n" +

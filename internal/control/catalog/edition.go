@@ -50,13 +50,17 @@ func (e edit) fromStore() keys.Set {
 }
 
 // FromStore returns the keys whose changes above ts must be read from the store, and up to when.
+// Before a snapshot that is all of them, since its rows may have come by a range delete or an ingest that no log shows.
 func (s *Subscription) FromStore(ts uint64) (set keys.Set, upTo uint64) {
+	if ts < s.SnapshotTS {
+		set, upTo = s.Ranges, s.SnapshotTS
+	}
 	if ts >= s.Edition { // A puller reads for itself with no shape.
-		return nil, 0
+		return set, upTo
 	}
 	for _, edit := range s.shape.editions.after(ts) {
 		if some := edit.fromStore(); len(some) > 0 {
-			set, upTo = set.Union(some), edit.edition
+			set, upTo = set.Union(some), max(upTo, edit.edition)
 		}
 	}
 	return set, upTo

@@ -196,6 +196,7 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 		}
 	}
 	head.SkippedRows, head.Departure = new(s.leavesSkipped(e)), nil
+	head.SnapshotTs = lastSnapshotTS(head)
 	head.HadSnapshot = wantsRows(head) && !startsWithRows(head.Spec)
 	head.StartTs, head.Snapshot = s.ts, s.snapshot || positions.owesSnapshot(head)
 	head.Rolling, head.Failure, head.Lost = head.Snapshot && s.rolling, "", false
@@ -215,4 +216,15 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 	head.NoEmptyValues = s.snapshot && head.Spec.Sink != ""
 	head.HasStrays = e.hasStrays() || s.snapshot && next.rebuildLeavesStrays(head)
 	return checkCopyIsKnown(e.sub.Name, head)
+}
+
+// lastSnapshotTS returns when the last snapshot that head has had began, or 0. If ef3b092d has forgotten that, its creation stands in.
+func lastSnapshotTS(head *catalogv1.Head) uint64 {
+	switch {
+	case head.Snapshot:
+		return max(head.SnapshotTs, head.StartTs)
+	case head.SnapshotTs == 0 && wantsRows(head):
+		return head.Id
+	}
+	return head.SnapshotTs
 }

@@ -30,6 +30,8 @@ type Subscription struct {
 	// StartTS is where this generation began, and Snapshot whether with the rows as of then.
 	StartTS                          uint64
 	Snapshot, PreviousValues, Paused bool
+	// SnapshotTS is where an earlier generation's snapshot began, or 0. See FromStore.
+	SnapshotTS uint64
 	// KeysOnly says that its consumers get no values.
 	KeysOnly bool
 	// Rolling says that the snapshot's pages are read at recent timestamps, beside the changes.
@@ -76,7 +78,7 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 	}
 	return &Subscription{
 		ID: head.Id, Generation: head.Generation, Edition: shape.editions.current(), Division: shape.editions.division,
-		Epoch: head.AcceptTs, Name: name, Ranges: shape.ranges, Parts: parts,
+		SnapshotTS: head.SnapshotTs, Epoch: head.AcceptTs, Name: name, Ranges: shape.ranges, Parts: parts,
 		StartTS: head.StartTs, Snapshot: head.Snapshot, Rolling: head.Rolling, Tables: head.Spec.Tables, KeysOnly: head.Spec.KeysOnly,
 		PreviousValues: head.Spec.PreviousValues || len(head.Spec.Tables) > 0, // A deleted row's key seldom has all of its primary key.
 		Paused:         head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Priority: head.Priority, Failure: head.Failure, Lost: head.Lost,

@@ -48,6 +48,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()
 	out.SinkReceipts, out.Lineage, out.PositionKey = e.exportedReceipts(), sub.head.Lineage, sub.head.PositionKey
 	out.ChangesOnlyKeys = editions.changesOnly.Proto()
+	out.SnapshotTs = sub.SnapshotTS
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
 	out.UpdateUnixMs, out.Stamp = sub.head.UpdateUnixMs, sub.stamp()
@@ -304,6 +305,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond, Priority: spec.Options.Priority, Lost: exported.Loss != "", Failure: exported.Loss,
 	}}}
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
+	in.head.SnapshotTs = exported.SnapshotTs
 	in.epoch, in.head.HadSnapshot, in.head.PassedKeys = exported.Epoch, exported.HadSnapshot, exported.PassedKeys
 	var takeovers catalogv1.Tombstone
 	if proto.Unmarshal(exported.Takeovers, &takeovers) != nil || len(exported.Takeovers) > maxTakeoverBytes {

@@ -53,7 +53,7 @@ type Record struct {
 	// Occupied has the ids that are proved to have had rows when a task began. Once it has ended, Filled has those that it may have filled.
 	Occupied idSet `json:"occupied,omitempty"`
 	Filled   idSet `json:"filled,omitempty"`
-	// Marks has the schema.Homes.Mark of each of Occupied from before a restore began. Earlier releases stored none.
+	// Marks has the schema.Homes.Mark of each of Occupied from before a restore began.
 	Marks []byte `json:"marks,omitempty"`
 	// Labelled is the keys of the labels whose own scans follow the task's end.
 	Labelled ranges `json:"labelled,omitempty"`
@@ -100,19 +100,6 @@ func (r *Record) FilledKeys() schema.Filled {
 		filled = append(filled, schema.IDKeys(id, id))
 	}
 	return schema.Filled{Keys: keys.NewSet(filled...), Labelled: r.Labelled.keys()}
-}
-
-// Moved returns the keys of the rows that were spared a scan, and that a restore may have put under another name.
-// first, unless nil, and last are what the store now says of its start and its end. An ingested definition can have changed both.
-func (r *Record) Moved(first, last schema.Homes) keys.Set {
-	var moved []keys.Range
-	for id, noted := range r.marks() {
-		_, isDefined := last[id]
-		if mark := last.Mark(id); isDefined && (len(r.Marks) > 0 && mark != noted || first != nil && mark != first.Mark(id)) {
-			moved = append(moved, schema.IDKeys(id, id))
-		}
-	}
-	return keys.NewSet(moved...)
 }
 
 // marks has every id of Occupied, with 0 if it has no mark.

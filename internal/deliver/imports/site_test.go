@@ -37,6 +37,7 @@ type site struct {
 	mu       sync.Mutex
 	versions map[string][]version
 	cutOff   keys.Set
+	holds    atomic.Int32
 }
 
 type version struct {
@@ -66,7 +67,7 @@ func (s *site) check(err error) {
 
 // start returns once the watcher knows the records, and has its witnesses.
 func (s *site) start() {
-	w := New(Config{Etcd: s.etcd, Placement: s, FirstRow: s.firstRow, Copy: scratch.Keep(filepath.Join(s.dataDir, "copy")), Logger: slog.New(slog.DiscardHandler)})
+	w := New(Config{Etcd: s.etcd, Placement: s, History: s, FirstRow: s.firstRow, Copy: scratch.Keep(filepath.Join(s.dataDir, "copy")), Logger: slog.New(slog.DiscardHandler)})
 	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Minute)
 	var running sync.WaitGroup
 	s.Watcher, s.stop = w, func() {

@@ -42,6 +42,9 @@ func (s *session) surveyed(life, call context.Context, r *Record, gone bool) (*R
 		p = new(proof)
 		p.job = startJob(life, s, func(ctx context.Context) (map[int64]uint32, error) { return s.occupied(ctx, r, &p.goneTS) })
 		s.proofs[r.Name()] = p
+		if p.release = func() {}; r.MayDefine() && !r.Found {
+			p.release = s.holdHistory(life, r.From)
+		}
 	}
 	if gone && p.goneTS.Load() == 0 {
 		now, err := s.config.Placement.Now(call)
@@ -124,6 +127,7 @@ func (s *session) dropJobs() (failure error) {
 	for name, p := range s.proofs {
 		if r := s.records[name]; r == nil || r.Ended {
 			p.stop()
+			p.release()
 			delete(s.proofs, name)
 		}
 	}
@@ -159,7 +163,11 @@ func (c *Config) findFilled(ctx context.Context, r Record, others []*Record) (Re
 			}
 		}
 	}
-	r.Surveyed, r.Ended, r.Filled = true, true, newIDSet(filled)
+	moved, err := c.moved(ctx, &r, now)
+	if err != nil {
+		return r, err
+	}
+	r.Surveyed, r.Ended, r.Filled = true, true, newIDSet(slices.Compact(slices.Sorted(slices.Values(append(filled, moved...)))))
 	return r, nil
 }
 

@@ -42,6 +42,7 @@ type Config struct {
 	Placement Placement
 	// FirstRow is backfill.Pool.FirstRow.
 	FirstRow func(ctx context.Context, span keys.Range, ts uint64, keyOnly bool) (key, value []byte, _ error)
+	History  History
 	// Copy, if set, is where the puller keeps its copy of the records.
 	Copy   *scratch.Kept
 	Logger *slog.Logger

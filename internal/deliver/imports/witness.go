@@ -120,6 +120,8 @@ type proof struct {
 	*job[map[int64]uint32]
 	// goneTS is from after the task's key went, or 0.
 	goneTS atomic.Uint64
+	// release ends the GC hold of a restore.
+	release func()
 }
 
 // occupied returns the ids whose witnesses were there when r began, with their marks. Once r has gone, it waits for no shard.

@@ -122,7 +122,16 @@ var errReached = errors.New("the changes have been read")
 // Changes gives take those of set above from, with their previous values, until it has had all up to to. It is for no stream.
 // They come in no order, some again, and some from after to.
 func (s *Service) Changes(ctx context.Context, set keys.Set, from, to uint64, take func(encoded []byte)) error {
-	sub := &catalog.Subscription{Ranges: set, Parts: []catalog.Part{{Ranges: set}}, PreviousValues: true, StartTime: tso.Time(s.config.Feed.Now())}
+	return s.changes(ctx, &catalog.Subscription{PreviousValues: true}, set, from, to, take)
+}
+
+// Versions is Changes with no previous values, and from the store, whose history has ingested versions too.
+func (s *Service) Versions(ctx context.Context, set keys.Set, from, to uint64, take func(encoded []byte)) error {
+	return s.changes(ctx, &catalog.Subscription{SnapshotTS: to, Priority: fairfeedv1.SubscriptionSpec_HIGH}, set, from, to, take)
+}
+
+func (s *Service) changes(ctx context.Context, sub *catalog.Subscription, set keys.Set, from, to uint64, take func(encoded []byte)) error {
+	sub.Ranges, sub.Parts, sub.StartTime = set, []catalog.Part{{Ranges: set}}, tso.Time(s.config.Feed.Now())
 	request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Span: set.Span().Proto(), ProgressTs: from}, Remembers: true}
 	err := newLeg(s, sub, request, func(message *pullerv1.ReadResponse) error {
 		if take(message.Changes); message.ResolvedTs < to {

@@ -7,12 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
-	"github.com/fairfeed/fairfeed/internal/deliver/imports"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -63,13 +59,6 @@ func (f *follower) scheduleRecorded(ctx context.Context, ts uint64) error {
 		}
 		if r.MayDefine() {
 			u.Whole, u.WithRows = true, append(u.WithRows, r.WithRows()...)
-			moved, err := f.service.movedDuring(ctx, r)
-			if err != nil {
-				return err
-			}
-			if len(moved) > 0 {
-				u.Filled = append(u.Filled, schema.Filled{Keys: moved})
-			}
 		}
 	}
 	for name := range lost { // etcd has been restored.
@@ -77,23 +66,6 @@ func (f *follower) scheduleRecorded(ctx context.Context, ts uint64) error {
 		f.update(first).Imports[name] = nil
 	}
 	return nil
-}
-
-// movedDuring returns the keys of the old rows that came under another table's name while a restore ran. Those may be new to a copy,
-// and a follower that has loaded since an ingested rename sees no DDL.
-func (s *Service) movedDuring(ctx context.Context, r *imports.Record) (keys.Set, error) {
-	if len(r.Occupied) == 0 {
-		return nil, nil
-	}
-	before, after := make(schema.Homes), make(schema.Homes)
-	err := s.scan(ctx, keys.Set{schema.Keys}, r.From, before.Load)
-	if status.Code(err) == codes.OutOfRange { // The record's marks outlast that history.
-		before, err = nil, nil
-	}
-	if err == nil {
-		err = s.scan(ctx, keys.Set{schema.Keys}, r.Until, after.Load)
-	}
-	return r.Moved(before, after), err
 }
 
 // readWhole puts every definition among the changes at ts.

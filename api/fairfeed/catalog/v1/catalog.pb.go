@@ -908,6 +908,8 @@ type Head struct {
 	RenewedFrom map[uint32]uint64 `protobuf:"bytes,30,rep,name=renewed_from,json=renewedFrom,proto3" json:"renewed_from,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Whether an earlier generation had a snapshot, if the spec asks for none.
 	HadSnapshot bool `protobuf:"varint,27,opt,name=had_snapshot,json=hadSnapshot,proto3" json:"had_snapshot,omitempty"`
+	// Where the last of the earlier generations with a snapshot began.
+	SnapshotTs uint64 `protobuf:"varint,180,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	// Whether it was asked to do without some rows or changes, and has not been asked for all its rows since.
 	// Unset if only an earlier release has had a say.
 	SkippedRows *bool `protobuf:"varint,70,opt,name=skipped_rows,json=skippedRows,proto3,oneof" json:"skipped_rows,omitempty"`
@@ -1175,6 +1177,13 @@ func (x *Head) GetHadSnapshot() bool {
 		return x.HadSnapshot
 	}
 	return false
+}
+
+func (x *Head) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
 }
 
 func (x *Head) GetSkippedRows() bool {
@@ -2272,7 +2281,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xe5\x12\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x87\x13\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2303,7 +2312,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +
 	"\x0fhas_predecessor\x18\x1a \x01(\bR\x0ehasPredecessor\x12M\n" +
 	"\frenewed_from\x18\x1e \x03(\v2*.fairfeed.catalog.v1.Head.RenewedFromEntryR\vrenewedFrom\x12!\n" +
-	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12&\n" +
+	"\fhad_snapshot\x18\x1b \x01(\bR\vhadSnapshot\x12 \n" +
+	"\vsnapshot_ts\x18\xb4\x01 \x01(\x04R\n" +
+	"snapshotTs\x12&\n" +
 	"\fskipped_rows\x18F \x01(\bH\x00R\vskippedRows\x88\x01\x01\x12#\n" +
 	"\rskips_checked\x18G \x01(\bR\fskipsChecked\x12%\n" +
 	"\x0erestored_epoch\x18\x1c \x01(\x04R\rrestoredEpoch\x12%\n" +
