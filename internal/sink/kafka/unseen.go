@@ -1,8 +1,6 @@
 package kafka
 
 import (
-	"slices"
-
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -64,17 +62,17 @@ func (w *tableWriter) checkSeen(ids []int64) error {
 	return nil
 }
 
-// checkChangesSeen also keeps back the old rows of a table that a schema change brings, since nobody has said who the readers are.
+// checkChangesSeen also keeps back any rows that a schema change would send again, since nobody has said who the readers are.
 func (w *tableWriter) checkChangesSeen(s destination.Schema) error {
 	for _, c := range s.Changes {
-		ids := slices.Concat(c.EmptiedPartitions, schema.Scanned(c))
+		ids := c.EmptiedPartitions
 		if c.Emptied {
-			ids = append(ids, schema.PhysicalIDs(c.Before)...)
+			ids = schema.PhysicalIDs(c.Before)
 		}
 		if err := w.checkSeen(ids); err != nil {
 			return err
 		}
-		if c.Before == nil && c.Snapshot && w.mayLackRows {
+		if c.Snapshot && w.mayLackRows {
 			return w.errUnseen(tableName{c.After.Database, c.After.Name})
 		}
 	}
@@ -93,8 +91,8 @@ func (w *tableWriter) errUnseen(name tableName) error {
 }
 
 func errUnseen(name tableName, remedy string) error {
-	return destination.Permanentf("the rows of table %q.%q must be deleted or sent again, and its topic began with no snapshot, "+
-		"so readers may have some that the sink has never seen; %s", name.Database, name.Table, remedy)
+	return destination.Permanentf("the rows of table %q.%q must be deleted or sent again, and the sink began with no snapshot, "+
+		"so readers may have rows that it has never seen; %s", name.Database, name.Table, remedy)
 }
 
 // checkKeysSeen is checkSeen for a clear of raw keys, whose topic has no register.

@@ -81,10 +81,11 @@ func TestAReleasedTopicWithNoSnapshotGoesOnAndAsksBeforeItsRowsGo(t *testing.T) 
 		}
 	}
 	for name, step := range map[string]func(*tableWriter) error{
-		"a truncation":          define(&fairfeedv1.TableChange{Before: table, After: r.definition(99), Emptied: true}),
-		"a column with a value": define(&fairfeedv1.TableChange{Before: table, After: table, Emptied: true, Snapshot: true, Overwritten: true}),
-		"a table with old rows": define(&fairfeedv1.TableChange{After: newDefinition(99, "u"), Snapshot: true}),
-		"a removal":             func(w *tableWriter) error { return w.list() },
+		"a truncation":              define(&fairfeedv1.TableChange{Before: table, After: r.definition(99), Emptied: true}),
+		"a column with a value":     define(&fairfeedv1.TableChange{Before: table, After: table, Emptied: true, Snapshot: true, Overwritten: true}),
+		"a table with old rows":     define(&fairfeedv1.TableChange{After: newDefinition(99, "u"), Snapshot: true}),
+		"a partition with old rows": define(&fairfeedv1.TableChange{Before: newDefinition(98, "u"), After: newDefinition(99, "u"), Snapshot: true}),
+		"a removal":                 func(w *tableWriter) error { return w.list() },
 		"a rescan": func(w *tableWriter) error {
 			w.part.Owed = func(context.Context) (keys.Set, error) { return keys.Set{row.Range(r.table)}, nil }
 			return w.list(table)
