@@ -10,11 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kfake"
-
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/lab/pgserver"
 	"github.com/fairfeed/fairfeed/lab/proc"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 var (
@@ -72,8 +71,7 @@ func TestManualCommandsWork(t *testing.T) {
 
 func TestRecipesWork(t *testing.T) {
 	t.Parallel()
-	kafka := kfake.MustCluster(kfake.NumBrokers(1))
-	defer kafka.Close()
+	kafka := kafkaserver.StartFor(t, kafkaserver.Config{})
 	testtool.Find(t, "psql")
 	database, err := pgserver.New(t.Context(), "fsync=off")
 	if errors.Is(err, pgserver.ErrNotInstalled) {
@@ -81,7 +79,7 @@ func TestRecipesWork(t *testing.T) {
 	}
 	check(t, err)
 	defer database.Close()
-	playPage(t, "docs/recipes.md", "127.0.0.1:5433", database.Address, "127.0.0.1:9092", kafka.ListenAddrs()[0], "127.0.0.1:8080", proc.NewAddress())
+	playPage(t, "docs/recipes.md", "127.0.0.1:5433", database.Address, "127.0.0.1:9092", kafka.Addrs[0], "127.0.0.1:8080", proc.NewAddress())
 }
 
 func TestFirstTrialWorks(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -46,13 +45,19 @@ type Cluster struct {
 	Addrs []string
 	// Admin may do anything.
 	Admin *kadm.Client
+	// Properties sign librdkafka in as the Admin.
+	Properties []string
 
 	dir       string
 	options   []kgo.Opt
 	processes []*proc.Process
 }
 
-const superuser = "admin"
+const (
+	superuser = "admin"
+	// patience only ends a hang.
+	patience = 3 * time.Minute
+)
 
 // Start returns a cluster whose brokers are all ready. Their data and logs go in dir, which the caller removes.
 func Start(ctx context.Context, dir string, config Config) (_ *Cluster, err error) {
@@ -77,69 +82,33 @@ func Start(ctx context.Context, dir string, config Config) (_ *Cluster, err erro
 	c.options = []kgo.Opt{kgo.SeedBrokers(c.Addrs...), kgo.MetadataMinAge(50 * time.Millisecond)}
 	if config.Passwords != nil {
 		c.options = append(c.options, kgo.SASL(plain.Auth{User: superuser, Pass: superuser}.AsMechanism()))
+		c.Properties = []string{
+			"security.protocol=SASL_PLAINTEXT", "sasl.mechanism=PLAIN", "sasl.username=" + superuser, "sasl.password=" + superuser,
+		}
 	}
 	if c.Admin, err = kadm.NewOptClient(c.options...); err != nil {
 		return nil, err
 	}
-	return c, c.awaitReady(ctx)
+	if err := c.awaitReady(ctx); err != nil {
+		return nil, err
+	}
+	return c, c.awaitCoordinator(ctx)
 }
 
-// configure chooses the addresses, and returns each broker's settings.
-func (c *Cluster) configure(config Config) []map[string]string {
-	replicas := min(len(c.processes), 3)
-	copies, quorum := strconv.Itoa(replicas), strconv.Itoa(replicas/2+1)
-	all, voters := make([]map[string]string, len(c.processes)), make([]string, len(c.processes))
-	for id := range all {
-		clients, peers, controller := proc.NewAddress(), proc.NewAddress(), proc.NewAddress()
-		advertised := clients
-		if config.Route != nil {
-			advertised = config.Route(clients)
+// awaitCoordinator has the brokers make their topic of transactions, which they otherwise do for the first sink.
+func (c *Cluster) awaitCoordinator(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		client, err := c.Client(kgo.TransactionalID("first"))
+		if err != nil {
+			return err
 		}
-		c.Addrs, voters[id] = append(c.Addrs, advertised), fmt.Sprint(id, "@", controller)
-		all[id] = map[string]string{
-			"node.id":                        strconv.Itoa(id),
-			"process.roles":                  "broker,controller",
-			"log.dirs":                       c.path(id, "data"),
-			"listeners":                      fmt.Sprintf("CLIENTS://%s,PEERS://%s,CONTROLLER://%s", clients, peers, controller),
-			"advertised.listeners":           fmt.Sprintf("CLIENTS://%s,PEERS://%s", advertised, peers),
-			"listener.security.protocol.map": "CLIENTS:PLAINTEXT,PEERS:PLAINTEXT,CONTROLLER:PLAINTEXT",
-			"inter.broker.listener.name":     "PEERS",
-			"controller.listener.names":      "CONTROLLER",
-
-			"default.replication.factor":               copies,
-			"offsets.topic.replication.factor":         copies,
-			"transaction.state.log.replication.factor": copies,
-			"min.insync.replicas":                      quorum,
-			"transaction.state.log.min.isr":            quorum,
-
-			// These only save memory and time at the start.
-			"offsets.topic.num.partitions":         "3",
-			"transaction.state.log.num.partitions": "3",
-			"log.cleaner.dedupe.buffer.size":       "16777216",
+		_, _, err = client.ProducerID(ctx)
+		if client.Close(); err == nil || ctx.Err() != nil {
+			return err
 		}
-	}
-	for _, settings := range all {
-		settings["controller.quorum.voters"] = strings.Join(voters, ",")
-		if config.Passwords != nil {
-			maps.Copy(settings, secured(config.Passwords))
-		}
-		maps.Copy(settings, config.Settings)
-	}
-	return all
-}
-
-// secured returns the settings for SASL and ACLs. The brokers call each other anonymously, on other ports.
-func secured(passwords map[string]string) map[string]string {
-	login := fmt.Sprintf("org.apache.kafka.common.security.plain.PlainLoginModule required user_%s=%[1]q", superuser)
-	for user, password := range passwords {
-		login += fmt.Sprintf(" user_%s=%q", user, password)
-	}
-	return map[string]string{
-		"listener.security.protocol.map":                "CLIENTS:SASL_PLAINTEXT,PEERS:PLAINTEXT,CONTROLLER:PLAINTEXT",
-		"listener.name.clients.sasl.enabled.mechanisms": "PLAIN",
-		"listener.name.clients.plain.sasl.jaas.config":  login + ";",
-		"authorizer.class.name":                         "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
-		"super.users":                                   "User:ANONYMOUS;User:" + superuser,
+		time.Sleep(100 * time.Millisecond)
 	}
 }
 
@@ -185,6 +154,8 @@ func (c *Cluster) launch(id int) (err error) {
 
 // awaitReady returns once each broker answers, and lists all the others.
 func (c *Cluster) awaitReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	for id := 0; id < len(c.Addrs); {
 		if c.isReady(ctx, id) {
 			id++
@@ -213,6 +184,47 @@ func (c *Cluster) Client(options ...kgo.Opt) (*kgo.Client, error) {
 	return kgo.NewClient(slices.Concat(c.options, options)...)
 }
 
+// AwaitMarkers returns once a reader of committed records can read all that the topics have now.
+// A broker answers a commit before it has marked the partitions, so a reader that stops at the end could miss the last.
+func (c *Cluster) AwaitMarkers(ctx context.Context, topics ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var ends kadm.ListedOffsets
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if ends == nil {
+			if listed, err := c.Admin.ListEndOffsets(ctx, topics...); err == nil && listed.Error() == nil {
+				ends = listed
+			}
+			continue
+		}
+		stable, err := c.Admin.ListCommittedOffsets(ctx, topics...)
+		isReadable := err == nil
+		ends.Each(func(end kadm.ListedOffset) {
+			at, found := stable.Lookup(end.Topic, end.Partition)
+			isReadable = isReadable && found && at.Err == nil && at.Offset >= end.Offset
+		})
+		if isReadable {
+			return nil
+		}
+	}
+	return fmt.Errorf("waiting for the open transactions of %v: %w", topics, context.Cause(ctx))
+}
+
+// AwaitReplicas returns once every replica is in sync, so that the cluster can lose another broker.
+func (c *Cluster) AwaitReplicas(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		topics, err := c.Admin.ListTopicsWithInternal(ctx)
+		isInSync := err == nil
+		topics.EachPartition(func(p kadm.PartitionDetail) { isInSync = isInSync && len(p.ISR) == len(p.Replicas) })
+		if isInSync {
+			return nil
+		}
+	}
+	return fmt.Errorf("waiting for the replicas: %w", context.Cause(ctx))
+}
+
 // Kill ends a broker with SIGKILL.
 func (c *Cluster) Kill(id int) { c.processes[id].Kill() }
 
@@ -224,11 +236,10 @@ func (c *Cluster) Restart(ctx context.Context, id int) error {
 	return c.awaitReady(ctx)
 }
 
-// Pause freezes a broker for a while.
-func (c *Cluster) Pause(id int, d time.Duration) {
+// Pause freezes a broker until resume is called.
+func (c *Cluster) Pause(id int) (resume func()) {
 	c.processes[id].Pause()
-	time.Sleep(d)
-	c.processes[id].Resume()
+	return c.processes[id].Resume
 }
 
 // Err says why a broker has ended by itself, if one has.

@@ -1,4 +1,4 @@
-<!-- What the tests need to run Apache's broker, and to let Flink read from it. CONTRIBUTING.md says how to install it. -->
+<!-- The jars of Apache's broker. .ci/run installs them. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>fairfeed</groupId>

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fairfeed/fairfeed/lab/proc"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 const (
@@ -82,7 +83,7 @@ func startAwkward(t *testing.T, r *rig, kind string, awkward awkwardness) subjec
 	switch {
 	case kind == "webhook":
 		return subject{to: startReceiver(r, overHTTP), params: "key-format=text&watermarks=true&timeout=3s"}
-	case kind == "kafka" && have(t, "kcat"):
+	case kind == "kafka" && have(t, "kcat", kafkaserver.Program):
 		return subject{to: startKafka(r, overTCP), params: "key-format=text&watermarks=true&write-timeout=3s&compression=none"}
 	case kind == "s3" && have(t, "duckdb", "minio"):
 		return subject{to: startMinIO(r, overHTTP), params: "key-format=text&flush-interval=2s", once: true}

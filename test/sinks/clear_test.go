@@ -8,6 +8,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/lab/writer"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 // readersAreToldWhatToClear keeps a copy from each kind of sink while keys are removed, scanned again, divided anew and sought past.
@@ -18,7 +19,7 @@ func readersAreToldWhatToClear(t *testing.T, r *rig) {
 	sources := map[string]func(name string) []delivery{"the webhook": hook.deliveries, "the files": files.deliveries}
 	// stock has the readers that do not apply the rule themselves.
 	stock := map[string]func() table{}
-	if have(t, "kcat") {
+	if have(t, "kcat", kafkaserver.Program) {
 		kafka := startKafka(r, direct)
 		sources["Kafka"], uris["clear-kafka"] = kafka.deliveries, kafka.uri("clear", params)
 		uris["clear-debezium"] = kafka.uri("clear-debezium", params+"&protocol=debezium")

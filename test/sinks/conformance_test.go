@@ -12,6 +12,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 // subject is one sink under test.
@@ -45,10 +46,16 @@ func startDestinations(t *testing.T, r *rig) (subjects []subject, kafka *brokers
 	hook := startReceiver(r, r.expose)
 	subjects = []subject{{name: "webhook", to: hook, params: streamed + "&batch-rows=20&concurrency=4&timeout=3s", flags: []string{previous}}}
 	if have(t, "kcat") {
-		kafka = startKafka(r, r.expose)
+		kafka = startFakeKafka(r, r.expose)
 		subjects = append(subjects,
 			subject{name: "kafka-raw", to: kafka, params: streamed + "&write-timeout=3s", flags: []string{"--snapshot"}},
 			subject{name: "kafka-debezium", to: kafka, params: streamed + "&write-timeout=3s&protocol=debezium", flags: []string{previous}})
+	}
+	if have(t, "kcat", kafkaserver.Program) {
+		three := startKafkaWith(r, kafkaserver.Config{Brokers: 3, Route: r.expose})
+		subjects = append(subjects,
+			subject{name: "real-kafka-raw", to: three, params: streamed + "&write-timeout=3s", flags: []string{"--snapshot"}},
+			subject{name: "real-kafka-debezium", to: three, params: streamed + "&write-timeout=3s&protocol=debezium", flags: []string{previous}})
 	}
 	if have(t, "duckdb") {
 		subjects = append(subjects, subject{name: "directory-ndjson", to: directory{r.fileDir}, params: files, once: true, flags: []string{"--snapshot"}})

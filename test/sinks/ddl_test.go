@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/tikv/client-go/v2/util/codec"
+
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 // TestSinksOfRawKeysFollowADropAndAnImport keeps a copy of two tables' keys from each kind of sink.
@@ -45,7 +47,7 @@ func TestSinksOfRawKeysFollowADropAndAnImport(t *testing.T) {
 	copies := map[string]func() table{
 		"hook": func() table { return byVersions(hook.deliveries("ddl")) }, "files": func() table { return byVersions(files.deliveries("ddl")) },
 	}
-	if have(t, "kcat") {
+	if have(t, "kcat", kafkaserver.Program) {
 		kafka := startKafka(r, direct)
 		uris["kafka"], copies["kafka"] = kafka.uri("ddl", params), func() table {
 			rows := table{}

@@ -10,6 +10,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 const quickFiles = "key-format=text&flush-interval=100ms"
@@ -71,7 +72,7 @@ func placeKeepsItsShape(t *testing.T, r *rig) {
 	expectInAnyOrder(t, "the second place", files.deliveries("shape-b"), table{"shape/1": "a", "shape/2": "b", "shape/3": "c"})
 	r.fails("would leave a hole", update(files.uri("shape-a", quickFiles))...)
 
-	if have(t, "kcat") {
+	if have(t, "kcat", kafkaserver.Program) {
 		kafka := startKafka(r, direct)
 		r.run(update(kafka.uri("shape", ""))...)
 		r.awaitDelivery("shape")

@@ -23,6 +23,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/fairfeed/fairfeed/lab/proc"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 // brokersVariable makes the test's own program a Kafka cluster. It lists LISTEN=ADVERTISE for each broker.
@@ -54,17 +55,33 @@ type advertising struct {
 
 func (a advertising) Addr() net.Addr { return a.address }
 
-// brokers is kfake in a process of its own. kcat reads it back, with librdkafka.
+// brokers is a cluster of Kafka. kcat reads it back, with librdkafka.
 type brokers struct {
-	*child
+	address string
+	// Only one of these is set.
+	kafka *kafkaserver.Cluster
+	fake  *child
+
 	rig   *rig
 	admin *kadm.Client
 	// debezium has the topics that hold that encoding.
 	debezium map[string]bool
 }
 
-// startKafka's route gives the address at which others reach a broker.
+// startKafka starts one real broker. The route gives the address at which others reach it.
 func startKafka(r *rig, route func(string) string) *brokers {
+	return startKafkaWith(r, kafkaserver.Config{Route: route})
+}
+
+func startKafkaWith(r *rig, config kafkaserver.Config) *brokers {
+	cluster := kafkaserver.StartFor(r, config)
+	b := newBrokers(r, cluster.Addrs)
+	b.kafka = cluster
+	return b
+}
+
+// startFakeKafka runs kfake in a process of its own, for the faults of upset, which a real broker cannot be made to show.
+func startFakeKafka(r *rig, route func(string) string) *brokers {
 	var pairs, advertised []string
 	for range 3 {
 		listen := proc.NewAddress()
@@ -73,11 +90,13 @@ func startKafka(r *rig, route func(string) string) *brokers {
 	}
 	process := r.spawn("kafka", []string{brokersVariable + "=" + strings.Join(pairs, " ")}, must(os.Executable()), r.TempDir())
 	r.await("Kafka", func() bool { return strings.Contains(process.log(), "ready") })
-	return newBrokers(r, process, advertised)
+	b := newBrokers(r, advertised)
+	b.fake = process
+	return b
 }
 
-func newBrokers(r *rig, process *child, addresses []string) *brokers {
-	b := &brokers{child: process, rig: r, admin: must(kadm.NewOptClient(kgo.SeedBrokers(addresses...))), debezium: map[string]bool{}}
+func newBrokers(r *rig, addresses []string) *brokers {
+	b := &brokers{rig: r, admin: must(kadm.NewOptClient(kgo.SeedBrokers(addresses...))), debezium: map[string]bool{}}
 	b.address = strings.Join(addresses, ",")
 	r.Cleanup(b.admin.Close)
 	return b
@@ -88,12 +107,25 @@ func (b *brokers) uri(topic, params string) string {
 	return fmt.Sprintf("kafka://%s/%s?partition-num=%d&%s", b.address, topic, partitions, params)
 }
 
-func (b *brokers) upset() { check(syscall.Kill(b.pid, syscall.SIGUSR1)) }
+func (b *brokers) upset() { check(syscall.Kill(b.fake.pid, syscall.SIGUSR1)) }
 
+// fail freezes the brokers, but kills the first of several real ones.
 func (b *brokers) fail() func() {
-	b.upset()
-	b.process().Pause()
-	return b.process().Resume
+	if b.fake != nil {
+		b.upset()
+		b.fake.process().Pause()
+		return b.fake.process().Resume
+	}
+	if len(b.kafka.Addrs) == 1 {
+		return b.kafka.Pause(0)
+	}
+	b.kafka.Kill(0)
+	resumeSecond, resumeThird := b.kafka.Pause(1), b.kafka.Pause(2)
+	return func() {
+		resumeSecond()
+		resumeThird()
+		check(b.kafka.Restart(b.rig.Context(), 0))
+	}
 }
 
 // message is a record as kcat prints it. A tombstone's value is nil.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 func TestASinkSaysThatItHasNoValuesOrIsRefused(t *testing.T) {
@@ -39,7 +41,7 @@ func TestASinkSaysThatItHasNoValuesOrIsRefused(t *testing.T) {
 		}
 		return bytes.Contains(all, []byte(`"op":"snapshot"`)) && bytes.Contains(all, []byte(`"op":"put"`)) && bytes.Contains(all, []byte(`"op":"delete"`))
 	})
-	if !have(t, "kcat") {
+	if !have(t, "kcat", kafkaserver.Program) {
 		return
 	}
 	kafka, rows := startKafka(r, r.expose), 0

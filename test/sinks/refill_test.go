@@ -11,6 +11,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/fairfeed/fairfeed/lab/writer"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 // keeper is a destination from which a reader keeps a copy.
@@ -23,7 +24,7 @@ type keeper interface {
 func forSharedDestinations(t *testing.T, test func(t *testing.T, r *rig, to keeper)) {
 	t.Parallel()
 	start := map[string]func(*rig) keeper{"webhook": func(r *rig) keeper { return startReceiver(r, direct) }}
-	if have(t, "kcat") {
+	if have(t, "kcat", kafkaserver.Program) {
 		start["Kafka"] = func(r *rig) keeper { return startKafka(r, direct) }
 	}
 	for name, startDestination := range start {

@@ -13,11 +13,12 @@ import (
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 func startTopics(t *testing.T) (*rig, *brokers) {
 	t.Parallel()
-	if !have(t, "kcat") {
+	if !have(t, "kcat", kafkaserver.Program) {
 		t.Skip("kcat is not installed")
 	}
 	r := startQuietRig(t)
@@ -84,7 +85,7 @@ func TestATopicWithNoIDThatIsMadeAgainIsFilledByAnUpdate(t *testing.T) {
 	}
 	r, cluster := startQuietRig(t), kfake.MustCluster(kfake.MaxVersions(kversion.FromString("v2.7")))
 	t.Cleanup(cluster.Close)
-	kafka := newBrokers(r, &child{}, cluster.ListenAddrs()[:1])
+	kafka := newBrokers(r, cluster.ListenAddrs()[:1])
 	uri := kafka.uri("shop", quickFiles+"&watermarks=true")
 	r.put("shop/1", "v")
 	r.create("shop", uri)

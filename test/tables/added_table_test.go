@@ -45,7 +45,7 @@ const tablesToAdd = `CREATE TABLE kept (id INT PRIMARY KEY, n INT); CREATE TABLE
 
 func TestTablesAreAddedWhileAPartIsBehindTheirDDLs(t *testing.T) {
 	t.Parallel()
-	k := startTopics(t)
+	k := startTopicsOn(t, startFakeBrokers(t))
 	create := func(t *testing.T, name, uri string) *session {
 		s := k.createDatabase(t, name)
 		s.run(tablesToAdd)
@@ -69,11 +69,11 @@ func TestTablesAreAddedWhileAPartIsBehindTheirDDLs(t *testing.T) {
 	t.Run("Kafka", func(t *testing.T) {
 		t.Parallel()
 		var stall atomic.Bool
-		k.ControlKey(kmsg.EndTxn.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		k.fake.ControlKey(kmsg.EndTxn.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
 			if !stall.Load() || !strings.HasSuffix(request.(*kmsg.EndTxnRequest).TransactionalID, "-1") {
 				return nil, nil, false
 			}
-			k.KeepControl()
+			k.fake.KeepControl()
 			return nil, net.ErrClosed, true
 		})
 		s := create(t, "topic", k.uri("topic.all"))

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -30,7 +29,6 @@ var flinkColumns = []struct {
 	{"doc", "JSON", [2]string{"STRING", "doc"}, [2]string{"STRING", "doc"}},
 }
 
-// Flink has no connector for Kafka here, so it reads each topic's values from a file.
 func TestFlinkReadsTopicsIntoTheRightTable(t *testing.T) {
 	t.Parallel()
 	python := testtool.Find(t, "flink-python")
@@ -58,22 +56,19 @@ func TestFlinkReadsTopicsIntoTheRightTable(t *testing.T) {
 	s.run(`TRUNCATE orders; INSERT INTO orders (id) VALUES (1), (91); RENAME TABLE orders TO aside, next TO orders; INSERT INTO orders (id) VALUES (5);
 		UPDATE orders SET note = NULL, price = -0.5 WHERE id = 1; UPDATE orders SET id = id + 1 ORDER BY id DESC; DELETE FROM orders WHERE id = 4`)
 
-	flink, want, dir := exec.CommandContext(t.Context(), python, "testdata/flink_rows.py"), []string(nil), t.TempDir()
+	flink, want, dir := exec.CommandContext(t.Context(), python, "testdata/flink_rows.py", k.addresses), []string(nil), t.TempDir()
 	for name, sink := range sinks {
 		k.awaitSink(t, name, s.landed())
-		var lines, columns, selected []string
-		for _, record := range k.records(t, name+".orders") {
-			lines = append(lines, record.Payload)
-		}
+		topic := name + ".orders"
+		check(t, k.kafka.AwaitMarkers(t.Context(), topic))
+		var columns, selected []string
 		for _, c := range flinkColumns {
 			as := map[bool][2]string{true: c.canal, false: c.debezium}[name == "canal"]
 			columns, selected = append(columns, quote(c.name)+" "+as[0]), append(selected, as[1])
 		}
-		file := filepath.Join(dir, name)
-		check(t, os.WriteFile(file, []byte(strings.Join(lines, "\n")), 0o600))
-		flink.Args = append(flink.Args, fmt.Sprintf("%s:%s:%s, PRIMARY KEY (id) NOT ENFORCED", file, sink[1], strings.Join(columns, ", ")))
+		flink.Args = append(flink.Args, fmt.Sprintf("%s:%s:%s, PRIMARY KEY (id) NOT ENFORCED", topic, sink[1], strings.Join(columns, ", ")))
 		for _, row := range s.query("SELECT " + strings.Join(selected, ", ") + " FROM orders") {
-			want = append(want, file+"\t"+strings.ReplaceAll(strings.Join(row, "|"), null, "NULL"))
+			want = append(want, topic+"\t"+strings.ReplaceAll(strings.Join(row, "|"), null, "NULL"))
 		}
 	}
 	var log strings.Builder

@@ -22,8 +22,9 @@ type topics struct {
 	*brokers
 }
 
-func startTopics(t *testing.T) topics {
-	brokers := startBrokers(t)
+func startTopics(t *testing.T) topics { return startTopicsOn(t, startBrokers(t)) }
+
+func startTopicsOn(t *testing.T, brokers *brokers) topics {
 	return topics{startFront(t, "--row-format", "mixed"), brokers}
 }
 
@@ -67,7 +68,7 @@ func TestTopicsEqualMySQLsOwnSelect(t *testing.T) {
 func TestTopicsEqualMySQLAfterRandomSQLAndFailures(t *testing.T) {
 	t.Parallel()
 	const betweenComparisons, betweenFailures = 50, 20
-	k := startTopics(t)
+	k := startTopicsOn(t, startFakeBrokers(t))
 	s, random := k.createDatabase(t, "shop"), rand.New(rand.NewPCG(*seed, 1))
 	s.run("CREATE DATABASE elsewhere; SET sql_mode = ''")
 	s.run("CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id; CREATE TABLE u SELECT * FROM t; CREATE TABLE elsewhere.v LIKE t")
@@ -80,7 +81,7 @@ func TestTopicsEqualMySQLAfterRandomSQLAndFailures(t *testing.T) {
 			t.FailNow()
 		}
 		if s.run("COMMIT"); i%betweenFailures == 0 {
-			k.Fault(kfake.Fault{Keys: []kmsg.Key{[]kmsg.Key{kmsg.Produce, kmsg.EndTxn}[random.IntN(2)]}, Err: kerr.InvalidTxnState, Count: 1})
+			k.fake.Fault(kfake.Fault{Keys: []kmsg.Key{[]kmsg.Key{kmsg.Produce, kmsg.EndTxn}[random.IntN(2)]}, Err: kerr.InvalidTxnState, Count: 1})
 		}
 		if i%betweenComparisons == 0 {
 			k.mustEqual(s, "each", "one")
@@ -142,7 +143,7 @@ func TestTopicsStayRightThroughEveryOperation(t *testing.T) {
 			compareLines(t, "the removed table", canalCopy(t, k.records(t, name+".b")), nil)
 			step("the table's return", "DELETE FROM b WHERE id > 60;", [2]string{"change", "--add-table " + name + ".b"})
 
-			check(t, k.DeleteTopic(name+".c"))
+			k.deleteTopic(t, name+".c")
 			s.run(fill("c", 1, 2))
 			k.expect(t, fmt.Sprintf("until fairfeed subscription describe %s | grep -q 'was deleted; to fill it again'; do sleep 0.2; done", name))
 			step("a topic that was deleted", "", [2]string{"seek", "--force --to now --snapshot=rolling"})

@@ -61,7 +61,7 @@ func TestNoPurgeGoesWithoutItsScan(t *testing.T) {
 			c.same()
 			for _, remedy := range [][]string{{"--rescan-table lost.a"}, {"--remove-table lost.a", "--add-table lost.a"}} {
 				c.ask("pause", "")
-				check(t, c.DeleteTopic("lost.all"))
+				c.deleteTopic(t, "lost.all")
 				for _, flags := range remedy {
 					c.ask("change", "--force "+flags)
 				}

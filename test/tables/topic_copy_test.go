@@ -15,37 +15,78 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
-// brokers is kfake. kcat reads it back, with librdkafka.
-type brokers struct{ *kfake.Cluster }
+// brokers is a cluster of Kafka. kcat reads it back, with librdkafka.
+type brokers struct {
+	addresses string
+	// Only one of these is set.
+	kafka *kafkaserver.Cluster
+	fake  *kfake.Cluster
+}
 
-func startBrokers(t *testing.T) *brokers {
+func startBrokers(t *testing.T) *brokers { return startBrokersWith(t, kafkaserver.Config{}) }
+
+func startBrokersWith(t *testing.T, config kafkaserver.Config) *brokers {
+	testtool.Find(t, "kcat")
+	cluster := kafkaserver.StartFor(t, config)
+	return &brokers{addresses: strings.Join(cluster.Addrs, ","), kafka: cluster}
+}
+
+// startFakeBrokers is for faults at a chosen request, which a real broker cannot be made to show.
+func startFakeBrokers(t *testing.T) *brokers {
 	testtool.Find(t, "kcat")
 	cluster := kfake.MustCluster()
 	t.Cleanup(cluster.Close)
-	return &brokers{cluster}
+	return &brokers{addresses: cluster.ListenAddrs()[0], fake: cluster}
 }
 
-func (b *brokers) uri(rest string) string { return "'kafka://" + b.ListenAddrs()[0] + "/" + rest + "'" }
+func (b *brokers) uri(rest string) string { return "'kafka://" + b.addresses + "/" + rest + "'" }
+
+func (b *brokers) deleteTopic(t *testing.T, topic string) {
+	must(b.kafka.Admin.DeleteTopic(t.Context(), topic))
+	await(t, "the broker has forgotten "+topic, func() bool { return !slices.Contains(b.topicsWith(t, topic), topic) })
+}
+
+func (b *brokers) kcat(t *testing.T, arguments ...string) *json.Decoder {
+	if b.kafka != nil {
+		for _, property := range b.kafka.Properties {
+			arguments = append(arguments, "-X", property)
+		}
+	}
+	kcat := exec.CommandContext(t.Context(), "kcat", append(arguments, "-qJ", "-m", "120", "-b", b.addresses)...)
+	var log strings.Builder
+	kcat.Stderr = &log
+	output, err := kcat.Output()
+	if err != nil {
+		t.Fatalf("%s: %v: %s", kcat, err, &log)
+	}
+	return json.NewDecoder(bytes.NewReader(output))
+}
+
+func (b *brokers) topicsWith(t *testing.T, prefix string) (names []string) {
+	var listing struct{ Topics []struct{ Topic string } }
+	check(t, b.kcat(t, "-L").Decode(&listing))
+	for _, topic := range listing.Topics {
+		if strings.HasPrefix(topic.Topic, prefix) {
+			names = append(names, topic.Topic)
+		}
+	}
+	return names
+}
 
 type kafkaRecord struct{ Topic, Key, Payload string }
 
 // records returns all that is committed in the topics with a prefix, a partition at a time, which is the worst order that Kafka allows.
 func (b *brokers) records(t *testing.T, prefix string) (all []kafkaRecord) {
-	kcat := func(arguments ...string) *json.Decoder {
-		output, err := exec.CommandContext(t.Context(), "kcat", append(arguments, "-qJ", "-b", b.ListenAddrs()[0])...).Output()
-		check(t, err)
-		return json.NewDecoder(bytes.NewReader(output))
+	names := b.topicsWith(t, prefix)
+	if b.kafka != nil && names != nil {
+		check(t, b.kafka.AwaitMarkers(t.Context(), names...))
 	}
-	var listing struct{ Topics []struct{ Topic string } }
-	check(t, kcat("-L", "-m", "120").Decode(&listing))
-	for _, topic := range listing.Topics {
-		if !strings.HasPrefix(topic.Topic, prefix) {
-			continue
-		}
+	for _, topic := range names {
 		partitions := map[int][]kafkaRecord{}
-		for lines := kcat("-Ce", "-m", "120", "-t", topic.Topic, "-X", "fetch.wait.max.ms=5"); lines.More(); {
+		for lines := b.kcat(t, "-Ce", "-t", topic, "-X", "fetch.wait.max.ms=5"); lines.More(); {
 			var record struct {
 				kafkaRecord
 				Partition int

@@ -332,11 +332,11 @@ func TestReadersOfEventsGetAllOfTheSnapshotThatTheyAskedFor(t *testing.T) {
 func TestRowsFromBeforeTheTopicGoThroughFailuresAndACrash(t *testing.T) {
 	t.Parallel()
 	testtool.Find(t, "mysqld")
-	k := topics{brokers: startBrokers(t), front: startLab(t, "--set", "pullers.flags=[--sinks, none]").addFront(t)}
+	k := topics{brokers: startFakeBrokers(t), front: startLab(t, "--set", "pullers.flags=[--sinks, none]").addFront(t)}
 	host := k.startSinks(t, t.TempDir())
 	c := k.takeOver(t, "shop", "{table}", "--parts 2")
 	commits := 0
-	k.ControlKey(int16(kmsg.EndTxn), func(kmsg.Request) (kmsg.Response, error, bool) {
+	k.fake.ControlKey(int16(kmsg.EndTxn), func(kmsg.Request) (kmsg.Response, error, bool) {
 		if commits++; commits == 2 { // The first had deletes, and the register does not say so yet.
 			host.Kill()
 		}
@@ -344,7 +344,7 @@ func TestRowsFromBeforeTheTopicGoThroughFailuresAndACrash(t *testing.T) {
 	})
 	c.run(strings.Join(takingRowsAway, ";") + "; INSERT a VALUES (7, 1, 1)")
 	await(t, "the process is killed", func() bool { return !host.Running() })
-	k.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Produce}, Err: kerr.InvalidTxnState, Count: 2})
+	k.fake.Fault(kfake.Fault{Keys: []kmsg.Key{kmsg.Produce}, Err: kerr.InvalidTxnState, Count: 2})
 	k.startSinks(t, t.TempDir())
 	c.has("the copy")
 }
