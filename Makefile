@@ -58,6 +58,8 @@ test-faults: build
 lint:
 	go vet -tags release ./...
 	golangci-lint run
+	ruff check --no-cache .
+	mypy --cache-dir /dev/null --disallow-untyped-defs --ignore-missing-imports $$(find examples -name '*.py')
 
 # Needs buf, protoc-gen-go, protoc-gen-go-grpc and protoc-gen-grpc-gateway.
 generate:

@@ -186,7 +186,8 @@ def check_chains(markers: list[Json]) -> None:
     sessions = {(m["part"], m["sequence"]): m["session"] for m in markers}
     least_later: dict[int, int] = {}
     for m in reversed(markers):
-        part, least = m["part"], least_later.get(m["part"], m["session"])
+        part: int = m["part"]
+        least = least_later.get(part, int(m["session"]))
         if m["files"] or m.keys() & {"watermark", "clear", "left_out", "schema"}:
             least_later[part] = min(least, m["session"])
             misplaced = any(sessions.get((part, t["sequence"]), t["session"]) < t.get("trial_since", t["session"]) for t in m["takeovers"])
