@@ -6,18 +6,20 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
-const replacesHelp = "in place of the present rules, which '' removes: "
+const replacesHelp = "; replaces the rules for the same tables, and '' removes all"
 
-// replacing returns nil if the flag was not given.
-func replacing(values []string) *fairfeedv1.Rules {
+// given returns nil if the flag was not given.
+func given(values []string) *fairfeedv1.Rules {
 	if len(values) == 0 {
 		return nil
 	}
-	return &fairfeedv1.Rules{Rules: slices.DeleteFunc(values, func(rule string) bool { return rule == "" })}
+	return &fairfeedv1.Rules{Rules: values}
 }
 
 func newChangeCommand() *cobra.Command {
@@ -41,26 +43,31 @@ A change of parts ends their streams.`,
 	tableFlag(flags, "add-table", "follow", &request.AddTables)
 	tableFlagFunc(flags, "remove-table", "stop following", func(rule string) {
 		if rule = strings.TrimSpace(rule); rule != "" && rule[0] != '#' {
-			request.AddTables, removes = append(request.AddTables, "!"+rule), true
+			request.AddTables, removes = append(request.AddTables, filter.Subtraction(rule)), true
 		}
 	})
 	tableFlag(flags, "rescan-table", "scan again", &request.RescanTables)
-	columns, where := flags.StringArray("columns", nil, replacesHelp+columnsHelp), flags.StringArray("where", nil, replacesHelp+whereHelp)
+	columns, where := flags.StringArray("columns", nil, columnsHelp+replacesHelp), flags.StringArray("where", nil, whereHelp+replacesHelp)
+	var newTables []string
+	permissionFlags(flags, &newTables, &request.Swaps, &request.Renames)
 	flags.Uint32Var(&request.Parts, "parts", 0, "divide the keys anew among `N` consumers")
 	flags.BoolVar(&request.ChangesOnly, "changes-only", false, "scan neither the keys that are added nor those that change parts")
 	flags.BoolVar(&request.Snapshot, "snapshot", false, "scan the keys that are added or change parts, although the subscription began with no snapshot")
 	addForceFlag(cmd)
 	return remote(cmd, func(in *invocation, args []string) error {
-		request.Name, request.Columns, request.Where = args[0], replacing(*columns), replacing(*where)
+		request.Name, request.Columns, request.Where, request.NewTables = args[0], given(*columns), given(*where), given(newTables)
+		ofRules := len(request.AddTables) > 0 || request.Columns != nil || request.Where != nil ||
+			request.NewTables != nil || request.Swaps != 0 || request.Renames != 0
 		clears := request.Columns != nil || request.Where != nil ||
 			removes || hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || len(request.GetRescanTables()) > 0 || request.GetParts() > 0 && !request.GetChangesOnly()
 		switch {
 		case flags.Changed("parts") && request.GetParts() == 0:
 			return usagef("--parts must be at least 1")
-		case !clears && !hasKeys(request.GetAdd()) && len(request.GetAddTables()) == 0 && request.GetParts() == 0:
+		case !clears && !hasKeys(request.GetAdd()) && !ofRules && request.GetParts() == 0:
 			return usagef("nothing to change: give keys to add, remove or rescan, or --parts, --columns or --where")
-		case clears && !forced(cmd):
-			if err := confirm(cmd, fmt.Sprintf("Have the consumers of subscription %s clear some of their keys?", args[0])); err != nil {
+		}
+		if !forced(cmd) {
+			if err := in.confirmChange(request, ofRules, clears); err != nil {
 				return err
 			}
 		}
@@ -71,6 +78,7 @@ A change of parts ends their streams.`,
 		return in.show(sub, func(p page) {
 			p.linef("Subscription %s is %s, and keeps its position.", args[0], state(sub))
 			p.followed(sub)
+			p.listChange(sub.GetListChange())
 			p.row("Parts:", len(sub.GetParts()))
 			if hasKeys(request.GetAdd()) && sub.GetScan() == nil && !request.GetSnapshot() && snapshotPromises[sub.GetSpec().GetStart()] == noSnapshotComes {
 				p.row("Snapshot:", "none, so the added keys' existing rows do not come; a rescan asks for them")
@@ -78,4 +86,31 @@ A change of parts ends their streams.`,
 			p.forecast(sub)
 		})
 	})
+}
+
+// confirmChange shows what a change would newly send, and asks if that may surprise or if the change clears keys.
+func (in *invocation) confirmChange(request *fairfeedv1.ChangeSubscriptionRequest, ofRules, clears bool) error {
+	question := fmt.Sprintf("Have the consumers of subscription %s clear some of their keys?", request.Name)
+	isPattern := func(names [2]filter.Pattern) bool { return names[0].Plain == "" || names[1].Plain == "" }
+	if ofRules && (clears || request.NewTables != nil || slices.ContainsFunc(filter.Accepted(request.AddTables), isPattern)) {
+		preview := proto.CloneOf(request)
+		preview.Preview = true
+		sub, err := call(in, in.api.ChangeSubscription, preview)
+		if err != nil {
+			return err
+		}
+		spec, listed := sub.GetSpec(), sub.GetListChange()
+		withholds := len(spec.GetColumns())+len(spec.GetWhere())+len(filter.Withheld(spec.GetTables())) > 0
+		if withholds {
+			request.Confirmed = listed.GetDigest()
+		}
+		if listed.GetNewlySentCount() > 0 && (withholds || clears) {
+			in.printListChange(listed)
+			question, clears = fmt.Sprintf("Change subscription %s, and send these?", request.Name), true
+		}
+	}
+	if !clears {
+		return nil
+	}
+	return confirm(in.cmd, question)
 }

@@ -20,7 +20,7 @@ func newCreateCommand() *cobra.Command {
 By default it delivers the present rows, then every later change. Repeating an
 identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGITS.`,
 		Example: `  fairfeed subscription create orders --prefix order/
-  fairfeed subscription create billing --table 'shop.order*' --table '!shop.orders_tmp'
+  fairfeed subscription create billing --table 'shop.order*' --table '!shop.orders_tmp*'
   fairfeed subscription create events --prefix order/ --sink kafka://kafka1:9092/orders
   fairfeed subscription create lake --range .. --snapshot=rolling
   fairfeed subscription create recent --range a..m --range hex:7480..hex:7481 --start 10m
@@ -59,6 +59,7 @@ func (in *invocation) create(spec *fairfeedv1.SubscriptionSpec, claim, wait bool
 	if err != nil {
 		return err
 	}
+	listed := sub.GetListChange()
 	if wait {
 		if sub, err = in.waitUntilRunning(spec.GetName()); err != nil {
 			return err
@@ -67,6 +68,7 @@ func (in *invocation) create(spec *fairfeedv1.SubscriptionSpec, claim, wait bool
 	return in.show(sub, func(p page) {
 		p.linef("Subscription %s is %s, from %s.", spec.GetName(), state(sub), notation.Timestamp(sub.GetStartTs()))
 		p.followed(sub)
+		p.listChange(listed)
 		p.row("Snapshot:", snapshotPromises[spec.GetStart()])
 		p.forecast(sub)
 		if spec.GetSink() != "" {

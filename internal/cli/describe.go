@@ -114,6 +114,15 @@ func (p page) followed(sub *fairfeedv1.Subscription) {
 	if rules := sub.GetSpec().GetWhere(); len(rules) > 0 {
 		p.row("Where:", listed(rules, strconv.Quote))
 	}
+	if rules := sub.GetSpec().GetNewTables(); len(rules) > 0 {
+		p.row("New tables:", listed(rules, strings.TrimSpace))
+	}
+	if sub.GetSpec().GetSwaps() == fairfeedv1.SubscriptionSpec_SWAPS_STOP {
+		p.row("Swaps:", "stop")
+	}
+	if sub.GetSpec().GetRenames() == fairfeedv1.SubscriptionSpec_RENAMES_DROP {
+		p.row("Renames:", "drop")
+	}
 	if sub.TableCount != nil {
 		p.row("Tables that match now:", sub.GetTableCount())
 	}

@@ -19,6 +19,7 @@ func newDraft(flags *pflag.FlagSet) *draft {
 	tableFlag(flags, "table", "follow", &d.spec.Tables)
 	flags.StringArrayVar(&d.spec.Columns, "columns", nil, columnsHelp)
 	flags.StringArrayVar(&d.spec.Where, "where", nil, whereHelp)
+	permissionFlags(flags, &d.spec.NewTables, &d.spec.Swaps, &d.spec.Renames)
 	flags.Func("start", "`TIME` above which changes are delivered: "+timeHelp, d.start.parse)
 	flags.BoolFunc("snapshot", "deliver the existing rows: "+snapshotHelp+" (default yes, but rolling with --sink, and no with --start)", d.snapshot.parse)
 	flags.BoolFunc("previous-values", "deliver the value that each change replaced", func(text string) (err error) {

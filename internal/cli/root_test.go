@@ -44,7 +44,7 @@ func TestUsageErrorsSayWhatToTry(t *testing.T) {
 }
 
 func TestNoFlagDropsItsFirstValue(t *testing.T) {
-	ofKeys := regexp.MustCompile(`(prefix|range|table)$`)
+	ofKeys := regexp.MustCompile(`(prefix|range|tables?)$`)
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {

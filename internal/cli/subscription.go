@@ -114,7 +114,7 @@ func newSeekCommand() *cobra.Command {
 		if err := in.confirmFor(args[0], "Discard the position of"); err != nil {
 			return err
 		}
-		sub, err := call(in, in.api.SeekSubscription, &fairfeedv1.SeekSubscriptionRequest{
+		sub, err := in.seek(&fairfeedv1.SeekSubscriptionRequest{
 			Name: args[0], Ts: to.ts, Snapshot: snapshot == exactSnapshot, Rolling: snapshot == rollingSnapshot,
 		})
 		if err != nil {

@@ -1,9 +1,6 @@
 package pipeline
 
 import (
-	"context"
-	"slices"
-
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -19,28 +16,12 @@ type Narrowing struct {
 	StoredBytes int
 	// Seal is set if the rules withhold rows. It hides their keys in a position.
 	Seal func(token []byte) ([]byte, error)
-	// KeepLineage stores that of Rules.
-	KeepLineage func(context.Context) error
 	// Stopped is told why the rules let the stream go no further than ts.
 	Stopped func(ts uint64, reason string)
 }
 
-// step has a rename into or out of an exclusion as one change, where the stream itself sees a table come or go.
-func (c *schemaChange) step() view.Step {
-	step, named := view.Step{TS: c.ts, Changes: slices.Clone(c.excluded), Renumbered: c.renumbered}, make(map[[2]int64]bool)
-	for _, table := range c.excluded {
-		named[[2]int64{table.Before.GetId(), 0}], named[[2]int64{0, table.After.GetId()}] = true, true
-	}
-	for _, table := range c.tables {
-		if !named[[2]int64{table.Before.GetId(), table.After.GetId()}] {
-			step.Changes = append(step.Changes, table)
-		}
-	}
-	return step
-}
-
 // narrowTo has the stream leave out the columns and rows that n's rules do.
-func (t *tableStream) narrowTo(ctx context.Context, n *Narrowing) {
+func (t *tableStream) narrowTo(n *Narrowing) {
 	stop := func(ts uint64, err error) error {
 		n.Stopped(ts, status.Convert(err).Message())
 		return status.Error(codes.FailedPrecondition, status.Convert(err).Message())
@@ -48,23 +29,19 @@ func (t *tableStream) narrowTo(ctx context.Context, n *Narrowing) {
 	if n.Seal != nil {
 		t.out = concealing(t.out, n.Seal)
 	}
-	tracer, stream, send := view.NewTracer(n.Rules, t.schemaTS), view.NewStream(n.Rules, n.ComparesBytes), t.out.Changes
-	t.schemas.amend = func(changes []*schemaChange) error {
-		learned := false
-		for _, c := range changes {
-			learned = tracer.Take(c.step()) || learned
-			for _, table := range c.tables {
-				rules := n.Rules.At(c.ts)
-				rules.Amend(table)
-				table.Snapshot = table.Snapshot && table.After != nil && rules.Sends(table.After) // Not in Amend, since a leg may have an older lineage.
+	stream, send := view.NewStream(n.Rules, n.ComparesBytes), t.out.Changes
+	// The leg has done this, but not for the differences that a stream finds between pullers after a restore.
+	t.schemas.amend = func(c *schemaChange) {
+		if c.whole && c.stop == "" {
+			if err := n.Rules.Check(view.Step{TS: c.ts, Changes: c.tables}); err != nil {
+				c.stop = err.Error()
 			}
 		}
-		if learned {
-			return n.KeepLineage(ctx)
+		for _, table := range c.tables {
+			n.Rules.At(c.ts).Amend(table)
 		}
-		return nil
 	}
-	t.shows = stream.Shows
+	t.shows, t.stopped = stream.Shows, n.Stopped
 	t.narrow = func(whole []*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error) {
 		visible, err := stream.Alter(t.schemaTS, whole)
 		if err != nil {

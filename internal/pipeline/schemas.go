@@ -24,7 +24,7 @@ var errBacklogFull = errors.New("many schema changes wait for the consumer")
 type schemaReader struct {
 	news wait.Signal
 	// amend, if set, may alter the schema changes as they come.
-	amend func([]*schemaChange) error
+	amend func(*schemaChange)
 	// unresolved is by timestamp and then by key, so that what comes twice counts once.
 	unresolved map[uint64]map[string]*pullerv1.SchemaStep
 	told       told
@@ -53,15 +53,17 @@ type schemaChange struct {
 	ts     uint64
 	tables []*fairfeedv1.TableChange
 	raw    []*pullerv1.SchemaStep
-	// excluded and renumbered are only for amend.
-	excluded, renumbered []*fairfeedv1.TableChange
+	// stop, if set, says why the rules do not let the stream pass it.
+	stop string
 	// whole says that the puller has named every table, or shown every prefix.
 	whole bool
 	// bytes is what it counts for in the backlog.
 	bytes int64
 }
 
-func (c *schemaChange) isEmpty() bool { return len(c.tables)+len(c.raw) == 0 && !c.whole }
+func (c *schemaChange) isEmpty() bool {
+	return len(c.tables)+len(c.raw) == 0 && !c.whole && c.stop == ""
+}
 
 // awaitedImport says what watermarks wait for from ts on, if anything.
 type awaitedImport struct {
@@ -129,31 +131,22 @@ func (r *schemaReader) handle(event *fairfeedv1.SubscribeResponse) error {
 				next.tables = append(next.tables, kind.Table)
 			case *pullerv1.SchemaStep_Unchanged:
 				next.tables = append(next.tables, &fairfeedv1.TableChange{Before: kind.Unchanged, After: kind.Unchanged})
-			case *pullerv1.SchemaStep_Excluded:
-				next.excluded = append(next.excluded, kind.Excluded)
-			case *pullerv1.SchemaStep_Renumbered:
-				next.renumbered = append(next.renumbered, kind.Renumbered)
+			case *pullerv1.SchemaStep_Stop:
+				next.stop = kind.Stop
 			case *pullerv1.SchemaStep_Whole:
 				next.whole = true
 			default:
 				next.raw = append(next.raw, step)
 			}
 		}
-		r.told.reconcile(next)
-		if !next.isEmpty() || len(next.excluded)+len(next.renumbered) > 0 {
-			changes = append(changes, next)
+		if r.told.reconcile(next); r.amend != nil {
+			r.amend(next)
 		}
-		delete(r.unresolved, ts)
-	}
-	if r.amend != nil {
-		if err := r.amend(changes); err != nil {
-			return err
+		if delete(r.unresolved, ts); next.isEmpty() {
+			continue
 		}
-	}
-	changes = slices.DeleteFunc(changes, (*schemaChange).isEmpty)
-	for _, c := range changes {
-		if c.excluded, c.renumbered = nil, nil; c.ts > r.startTS {
-			r.backlog.add(c)
+		if changes = append(changes, next); ts > r.startTS {
+			r.backlog.add(next)
 		}
 	}
 	r.update(func(n *schemaNews) {

@@ -22,7 +22,7 @@ import (
 
 // mergeTables is merge.Run for a subscription to tables.
 func mergeTables(ctx context.Context, config merge.Config, s *sequencer, narrow Narrow) error {
-	t := &tableStream{sequencer: s, ids: make(map[int64]bool), shows: func(int64) bool { return true }}
+	t := &tableStream{sequencer: s, ids: make(map[int64]bool), shows: func(int64) bool { return true }, stopped: func(uint64, string) {}}
 	t.filter, t.begin = t.followed, t.listTables
 	holdings := s.schemas.holdings
 	defer holdings.release()
@@ -35,7 +35,7 @@ func mergeTables(ctx context.Context, config merge.Config, s *sequencer, narrow 
 		if err != nil {
 			return err
 		}
-		t.narrowTo(ctx, n)
+		t.narrowTo(n)
 	}
 	return t.merge(ctx, config, t)
 }
@@ -49,8 +49,10 @@ type tableStream struct {
 	renewed map[int64]bool
 	// narrow returns what the consumer may see of a schema change.
 	narrow func([]*fairfeedv1.TableChange) ([]*fairfeedv1.TableChange, error)
-	// shows is false of the ids whose tables are held back.
+	// shows is false of the ids whose tables wait.
 	shows func(id int64) bool
+	// stopped is Narrowing.Stopped, if there is one.
+	stopped func(ts uint64, reason string)
 
 	// selection stands for tables, which is the keys of ids, and of those that the first few of pending bring.
 	// It has those of leaving too, which have left ids since it was made.
@@ -175,6 +177,10 @@ func (t *tableStream) followed(encoded []byte) []byte {
 
 func (t *tableStream) passSchemaChange() error {
 	next := t.pop()
+	if next.stop != "" {
+		t.stopped(next.ts-1, next.stop)
+		return status.Error(codes.FailedPrecondition, next.stop)
+	}
 	t.apply(next)
 	t.renewed = renewedBy(next)
 	tables, err := t.narrow(next.tables)

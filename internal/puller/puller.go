@@ -256,7 +256,7 @@ func (p *Puller) assemble(now uint64) {
 	p.starts, p.started = start.New(p.feed, p.catalog, layout), time.Now()
 	leases := lease.New(lease.Config{Catalog: p.catalog, Etcd: p.etcd, Self: config.Advertise, Peers: p.otherMembers, Dial: p.peers.Conn})
 	p.tables = tables.New(tables.Config{
-		Catalog: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, MemoryBytes: p.definitionBytes(), Logger: config.Logger,
+		Catalog: p.catalog, Lists: p.catalog, Now: p.feed.Now, Upcoming: p.followUpcoming, MemoryBytes: p.definitionBytes(), Logger: config.Logger,
 		Imports: imports.New(imports.Config{
 			History: history{p}, Etcd: p.pdEtcd, Placement: p.store, FirstRow: p.backfill.FirstRow, Copy: scratch.Keep(filepath.Join(config.DataDir, "imports.json")), Logger: config.Logger,
 		}),
@@ -314,7 +314,7 @@ func (p *Puller) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{p.catalog.Run, p.member.Run, p.slots.Run, p.consumers.leases.Run, p.keepHolds} {
 		group.Go(func() error { return run(ctx) })
 	}
-	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.runFeed, p.splits.Run, p.tables.Run, p.headroom.Run, p.followCluster, p.survey, p.collectGarbage, p.keepContacts, p.dateLineages} {
+	for _, run := range []func(context.Context){p.sinks.Run, p.log.Run, p.refills.Run, p.runFeed, p.splits.Run, p.tables.Run, p.headroom.Run, p.followCluster, p.survey, p.collectGarbage, p.keepContacts, p.tables.MigrateLineages} {
 		group.Go(func() error { run(ctx); return nil })
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

@@ -83,5 +83,5 @@ func (p *Puller) checkStreamsFit(spec *fairfeedv1.SubscriptionSpec, ids int) err
 }
 
 func storedBytes(rules catalog.Rules) int {
-	return len(strings.Join(rules.Columns, "")) + len(strings.Join(rules.Where, "")) + len(rules.Lineage)
+	return len(strings.Join(rules.Columns, "")) + len(strings.Join(rules.Where, "")) + len(rules.List)
 }

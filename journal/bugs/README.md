@@ -68,13 +68,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A copy that goes by names is wrong if it resumes before a rename that it has applied](copy-by-name-resumes-behind-itself.md)
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 
-### Security
-
-- [A partition that was loaded through an excluded table brings that table's hold along](loaded-partition-revives-exclusion.md)
-- [After the remedy for an exchange, a table with no partitions stops the stream again](remedy-stops-again-at-unpartitioned-table.md)
-- [A copy is sent if most of its original's rows have changed since](changed-copy-passes-for-own.md)
-- [A partition that is added and exchanged in collected history loses its rules](exchange-in-collected-history.md)
-
 ## Fixed
 
 ### Following the store
@@ -711,6 +704,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [A partition that was loaded through an excluded table brings that table's hold along](loaded-partition-revives-exclusion.md)
+- [After the remedy for an exchange, a table with no partitions stops the stream again](remedy-stops-again-at-unpartitioned-table.md)
+- [A copy is sent if most of its original's rows have changed since](changed-copy-passes-for-own.md)
+- [A partition that is added and exchanged in collected history loses its rules](exchange-in-collected-history.md)
 - [An access file that had lost its peer token made the pullers refuse each other](bad-peer-line-stops-sinks.md)
 - [Taking one subscription off a token ended the streams of the others](narrowed-token-ends-covered-streams.md)
 - [One consumer's token could use up what all the others need](one-token-stops-the-others.md)

@@ -13,4 +13,6 @@
 
 **Why no rule can tell.** Take a true shard that has its sibling's keys, tenants and names, and differs in one column, as in the test. The store holds the same definitions and rows as for this copy, and the history that would tell them apart is collected after ten minutes. The first must be sent, and the second must not. This is one of [the histories that no rule can tell apart](../held-tables.md#what-no-rule-can-tell).
 
-**Test.** The end of `stale` in `tables.TestWhatIsWithheldStaysSo` is expected to fail.
+**Fix.** [The allow-list](../allow-list.md) reads no rows. A command refuses to list by a wildcard any table that has every column of a withheld one, whatever its rows or age, and prints the list. `--remove-table` no longer withholds, which answers the objection above.
+
+**Test.** `stale` and `retired` in `tables.TestWhatIsWithheldStaysSo`.

@@ -8,11 +8,8 @@
 
 **Fix.** It has those too. A table that now has such an id gets the owner's rules, also if the owner was last seen outside the rules. In that case, or if both are partitioned, the rows have passed through a third table, so [the stream stops](shared-staging-table-narrows-whole-table.md).
 
-**What is still open.** A partition that was also added in the lost history has an id that nothing has recorded, so the fix does not find it.
+**What that missed.** A partition that was also added in the lost history has an id that nothing has recorded.
 
-- If `flat` was created in that history too, no rule can tell. The store then has a new partition and a new table, as after `ADD PARTITION` and an unrelated `CREATE TABLE`, but for the order of their ids, which either history can give.
-- If `flat` is older, its former id among the partitions of `orders` shows that an exchange took place. A lineage does not have the ids of whole tables, and recording them was not built.
+**Second fix.** [The allow-list](../allow-list.md) asks the opposite question. After lost history, a table is sent only if the list has recorded all of its ids, and the seek must be confirmed.
 
-**Cost.** A stream stores the lineage when a narrowed table's partitions change. The ids are stored as differences, which compress well (`view.TestTheLineageOfManyTablesFits`).
-
-**Test.** `tables.TestRulesFollowAPartitionThroughCollectedHistory`. Its last case, `young`, is expected to fail.
+**Test.** `tables.TestATableThatMayHaveGotAPartitionInCollectedHistoryWaits`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `recent` gets the id that `stage` had, and the lineage keeps an id's aliases while it is a partition.
 
-**Open.** Nothing has been built. The holds could end when the id becomes a partition, as a reused column's aliases do. They must then be told from those that the id's next table carries in, which can be older, and a mistake there would leak.
+**Fix.** [The allow-list](../allow-list.md) keeps nothing by descent. The first exchange stops the stream and asks. The second is between two listed tables, and passes.
 
-**Test.** `tables.TestRowsThatWereSentBringNoHoldToTheirNextTable` is expected to fail, and carries out the remedy.
+**Test.** `tables.TestRowsThatWereSentBringNoHoldToTheirNextTable`.

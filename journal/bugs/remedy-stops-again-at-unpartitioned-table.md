@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `carryBack` gives the table's former id the aliases of its present one, and the remedy settles only the guesses among those.
 
-**Open.** Nothing has been built. The remedy could settle every alias that was carried back from a guess.
+**Fix.** With [the allow-list](../allow-list.md), a command settles every DDL up to its own time, so no stream stops at one twice.
 
-**Test.** `tables.TestTheRemedyForAnExchangeWorksForATableWithNoPartitions` is expected to fail, and carries out the second remedy.
+**Test.** `tables.TestTheRemedyForAnExchangeWorksForATableWithNoPartitions`. The model in `view` also carries out each remedy that an error names.

@@ -305,7 +305,8 @@ func (r *run) startTiDB(ctx, faults context.Context) (stop func() error) {
 		if r.Extras.Has(extras.Tables) {
 			err = tidb.Run(ctx, writing, faults, tidb.Config{
 				Seed: r.Seed, Store: r.store, Rig: r.rig, Labels: !r.losesEtcd(), Tangles: r.Extras.Has(extras.Behind), Note: r.noteDDL,
-				Started: func() { r.hasDatabases.Store(true) },
+				RenamesStay: r.UpgradeFrom != "",
+				Started:     func() { r.hasDatabases.Store(true) },
 			}, &r.history)
 		}
 	})

@@ -113,7 +113,7 @@ func TestCopiesByIDAndByNameAreRightAfterASeekAmongOtherNames(t *testing.T) {
 	defer cancel()
 	source, copies := newSource(t, im.store, *seed), newPlacer()
 	first, second := source.createFilled(), source.createFilled()
-	must(im.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "shop", Tables: []string{"shop.*"}}}))
+	must(im.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "shop", Tables: []string{"shop.*"}, Renames: dropRenamed}}))
 	read := func() {
 		now := source.now()
 		stream := must(im.api.Subscribe(ctx, "shop", client.Options{}))

@@ -44,7 +44,7 @@ func TestCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 		{name: "restarting", restarts: true},
 		{name: "from-the-past", late: true},
 	} {
-		spec := &fairfeedv1.SubscriptionSpec{Name: c.name, Tables: []string{"shop.*"}, Start: c.start}
+		spec := &fairfeedv1.SubscriptionSpec{Name: c.name, Tables: []string{"shop.*"}, Start: c.start, Renames: dropRenamed}
 		if c.late {
 			spec.StartTs = source.states[stepsBetweenConsumers].ts
 		}

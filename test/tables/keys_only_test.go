@@ -15,7 +15,7 @@ import (
 
 // copyKeys follows the primary keys of the database shop.
 func (l *lab) copyKeys(t *testing.T, name string) *typedCopy {
-	must(l.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{"shop.*"}, KeysOnly: true}}))
+	must(l.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{"shop.*"}, KeysOnly: true, Renames: dropRenamed}}))
 	return l.openCopy(t, name, client.Options{})
 }
 

@@ -1,17 +1,17 @@
 package tables
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
+	"google.golang.org/grpc/codes"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 )
 
 // No puller runs during the exchanges, and the store collects them before any returns.
-func TestRulesFollowAPartitionThroughCollectedHistory(t *testing.T) {
+func TestATableThatMayHaveGotAPartitionInCollectedHistoryWaits(t *testing.T) {
 	testtool.Find(t, "mysqld")
 	im := startImporter(t)
 	f := im.addFront(t)
@@ -34,7 +34,7 @@ func TestRulesFollowAPartitionThroughCollectedHistory(t *testing.T) {
 		all[name] = n
 	}
 	all["parked"].commit(exchange + "stage")
-	all["parked"].expect(`consume`)
+	all["parked"].expect(`! consume; sub change --add-table $n.orders; consume`)
 	im.killPullers(0, 1)
 	for name, statements := range gaps {
 		all[name].commit(statements)
@@ -42,18 +42,13 @@ func TestRulesFollowAPartitionThroughCollectedHistory(t *testing.T) {
 	must(im.store.GetPDClient().UpdateGCSafePoint(t.Context(), im.now()))
 	im.startPullers(0, 1)
 
-	const seek, row = `sub seek --force --snapshot --to now; `, `{"id":1,"region":1}`
-	all["direct"].expect(seek+`consume`, row)
-	for _, name := range []string{"staged", "parked"} {
-		all[name].expect(seek+`! consume`, `"archive": it may have got withheld rows of "`+name+`"."orders"`)
-		all[name].expect(`sub change --force --columns "$n.orders: !card" --where "$n.orders: region = 1" --columns "$n.flat: *" `+
-			`--columns "$n.archive: *, !card" --where "$n.archive: region = 1"; consume`, row)
+	_, err := im.api.SeekSubscription(t.Context(), &fairfeedv1.SeekSubscriptionRequest{Name: "young", Snapshot: true})
+	catalogtest.WantError(t, err, codes.FailedPrecondition, "no longer has the DDLs")
+	all["young"].expect(`! echo y | sub seek --snapshot --to now`, "young.archive", "Send them?", "not confirmed")
+	for name, table := range map[string]string{"direct": "flat", "staged": "archive", "parked": "archive", "young": "flat"} {
+		n := all[name]
+		n.expect(`sub seek --force --snapshot --to now; consume; sub describe`, "Will wait:", name+"."+table, "--add-table")
+		n.expect(`sub change --force --columns "$n.`+table+`: *, !card" --where "$n.`+table+`: region = 1"; consume`)
 	}
-	out := filepath.Join(t.TempDir(), "out")
-	all["young"].expect(seek + `fairfeed consume $n --ack --take-over --until now >` + out)
-	var leak error
-	if strings.Contains(string(must(os.ReadFile(out))), "SECRET") {
-		leak = errors.New("the partition's rows are sent whole")
-	}
-	testtool.KnownIssue(t, "exchange-in-collected-history", leak)
+	all["direct"].expect(`sub seek --force --snapshot --to now; consume`, `{"id":1,"region":1}`)
 }

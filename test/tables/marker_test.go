@@ -114,17 +114,21 @@ func (p *plantedShop) each(script string) {
 	p.lab.expect(p.t, `set -o pipefail; for n in stream files hook canal debezium mysql postgres; do (`+script+`) 2>&1 | tee -a `+p.dir+`/$n.out & all="$all $!"; done; for pid in $all; do wait $pid; done`)
 }
 
+// seek names the narrowed table if it must, since a DDL has brought that from outside the rules.
+func (p *plantedShop) seek(flags string) {
+	seek := "fairfeed subscription seek $n --force " + flags
+	p.each(seek + " || { fairfeed subscription change $n --add-table shop." + p.table + " && " + seek + "; }")
+}
+
 func (p *plantedShop) leaveOut(column string) {
-	p.each("fairfeed subscription change $n --force --columns '!ssn, !" + column + "'")
+	p.each("fairfeed subscription change $n --force --add-table shop." + p.table + " --columns '!ssn, !" + column + "'")
 }
 
 func (p *plantedShop) commands() []func() {
 	return []func(){
-		func() { p.each("fairfeed subscription seek $n --force --snapshot --to now") },
-		func() { p.each("fairfeed subscription seek $n --force --to now") },
-		func() {
-			p.each(fmt.Sprint("fairfeed subscription seek $n --force --snapshot --to ", p.times[p.random.IntN(len(p.times))]))
-		},
+		func() { p.seek("--snapshot --to now") },
+		func() { p.seek("--to now") },
+		func() { p.seek(fmt.Sprint("--snapshot --to ", p.times[p.random.IntN(len(p.times))])) },
 		func() { p.leaveOut(p.secret) },
 		func() {
 			p.lab.expect(p.t, "fairfeed subscription export saved.json; fairfeed subscription delete stream --force; fairfeed subscription import saved.json")
@@ -212,7 +216,7 @@ func TestAMarkerInWithheldColumnsAndRowsNeverGetsOut(t *testing.T) {
 	p.times = append(p.times, p.landed())
 	p.each(`declare -A sink=([files]='file:files?` + quick + `' [hook]='` + hook.URL + `/?flush-interval=200ms&dead-letter=file:letters'
 			[canal]=` + brokers.uri("cdc.canal") + ` [debezium]=` + brokers.uri("cdc.debezium?protocol=debezium") + ` [mysql]='` + p.tap(mySQL) + `' [postgres]='` + p.tap(postgreSQL) + `')
-		fairfeed subscription create $n --timeout 2m --table 'shop.*' --table '!shop.cards' --columns '!ssn' --where 'shop.orders: tenant = 1' \
+		fairfeed subscription create $n --timeout 2m --table 'shop.*' --table '!shop.cards' --columns '!ssn' --where 'shop.orders: tenant = 1' --new-tables 'shop.g*' \
 			--previous-values --scan-rate 30 --sink "${sink[$n]}"`)
 	look := func() {
 		p.peek(p.landed(), len(p.times)%2 == 0)

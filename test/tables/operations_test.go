@@ -151,7 +151,7 @@ func newOperator(ctx context.Context, lab *lab, source *source, number int, part
 	if storesPositions {
 		o.stored, o.byEpoch = map[uint32][]byte{}, map[[2]uint64][]byte{}
 	}
-	spec := &fairfeedv1.SubscriptionSpec{Name: o.name, Tables: []string{"shop.*", "other.*"}, Parts: o.parts, Copy: fairfeedv1.SubscriptionSpec_OWN}
+	spec := &fairfeedv1.SubscriptionSpec{Name: o.name, Tables: []string{"shop.*", "other.*"}, Parts: o.parts, Copy: fairfeedv1.SubscriptionSpec_OWN, Renames: dropRenamed}
 	spec.Start = cmp.Or(start...)
 	o.noSnapshot = spec.Start == fairfeedv1.SubscriptionSpec_NOW
 	must(lab.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))

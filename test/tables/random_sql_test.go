@@ -68,7 +68,7 @@ func TestCopiesEqualMySQLAfterRandomSQL(t *testing.T) {
 	f.subscribe(t, "live", "shop")
 	f.subscribe(t, "replay", "shop")
 	must(f.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{
-		Spec: &fairfeedv1.SubscriptionSpec{Name: "halves", Tables: []string{"shop.*"}, PreviousValues: true, Parts: 2},
+		Spec: &fairfeedv1.SubscriptionSpec{Name: "halves", Tables: []string{"shop.*"}, PreviousValues: true, Parts: 2, Renames: dropRenamed},
 	}))
 	halves := []*typedCopy{f.openCopy(t, "halves", client.Options{}), f.openCopy(t, "halves", client.Options{Part: 1})}
 	live, bare := f.openCopy(t, "live", client.Options{}), f.copyKeys(t, "bare")

@@ -80,7 +80,7 @@ func renameByRestore(t *testing.T, firstName string, date func(im *importer, ear
 	earlyTS := im.now()
 	im.killPullers(0, 1) // Their first look at the tables then finds busy.
 	im.startPullers(0, 1)
-	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "renamed", Tables: []string{"shop.renamed"}}).passes(im.now())
+	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "renamed", Tables: []string{"shop.renamed"}, Renames: dropRenamed}).passes(im.now())
 	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "idle", Tables: []string{"shop.idle"}}).passes(im.now())
 	im.awaitWitnesses()
 	end := must(im.control.RegisterTask(t.Context(), "restore"))

@@ -52,7 +52,7 @@ func TestPartsShareOneCopyThroughRandomDDL(t *testing.T) {
 	t.Parallel()
 	lab := startLab(t)
 	source, shared := newSource(t, lab.store, *seed), make(documents)
-	lab.expect(t, `fairfeed subscription create shared --table 'shop.*' --parts 3`)
+	lab.expect(t, `fairfeed subscription create shared --table 'shop.*' --renames=drop --parts 3`)
 	var parts []*client.Batches
 	for part := range uint32(3) {
 		stream := must(lab.api.Subscribe(t.Context(), "shared", client.Options{Part: part}))

@@ -13,10 +13,15 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 	"github.com/tikv/client-go/v2/txnkv/transaction"
 	"github.com/tikv/client-go/v2/util/codec"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
 // The database shop is followed, and attic is not.
 const shop, attic = 1, 2
+
+// dropRenamed is for the subscriptions whose tables are renamed out of their rules with nobody to ask.
+const dropRenamed = fairfeedv1.SubscriptionSpec_RENAMES_DROP
 
 // source writes random rows and DDLs in TiDB's format, and remembers what shop was after each commit.
 type source struct {

@@ -52,7 +52,7 @@ type rowChange struct {
 
 // subscribe follows a database from now on.
 func (l *lab) subscribe(t *testing.T, name, database string) {
-	spec := &fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{quote(database) + ".*"}, PreviousValues: true}
+	spec := &fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{quote(database) + ".*"}, PreviousValues: true, Renames: dropRenamed}
 	_, err := l.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec})
 	check(t, err)
 }

@@ -65,7 +65,7 @@ func TestANarrowedCopyEqualsItsQuery(t *testing.T) {
 		{query: "id, n, note FROM t WHERE n > 4"},
 		{ddl: "ADD extra INT DEFAULT 7 FIRST", query: "extra, id, n, note FROM t WHERE n > 4"},
 		{ddl: "MODIFY n DECIMAL(5, 1)", query: "extra, id, n, note FROM t WHERE n > 4"},
-		{change: `--columns 'shop.t: id, note, extra' --where 'n < 6' --where 'id <> 3'`, query: "extra, id, note FROM t WHERE n < 6 AND id <> 3"},
+		{change: `--columns '' --columns 'shop.t: id, note, extra' --where 'n < 6' --where 'id <> 3'`, query: "extra, id, note FROM t WHERE n < 6 AND id <> 3"},
 		{ddl: "DROP note", query: "extra, id FROM t WHERE n < 6 AND id <> 3"},
 		{change: `--columns '' --where ''`, query: "* FROM t"},
 	} {
@@ -87,167 +87,64 @@ func (c *typedCopy) readToEdition(edition uint64) {
 	}
 }
 
+// At a stop, each table is given just the rules of its own name. Between the stop and that change, a copy may have less.
 func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 	t.Parallel()
 	lab := startLab(t)
 	source, random := newSource(t, lab.store, *seed), rand.New(rand.NewPCG(*seed, 4))
-	// Tables swap names, and so come under the condition. TRUE asks for every new one, whatever it looks like.
-	const create = `fairfeed subscription create --table 'shop.*' --columns '!/^c.*[0-3]$.*/' --where 'shop./[02468]$.*/: id < 3' `
-	lab.expect(t, create+`unlike; `+create+`all --where 'shop.*: TRUE'`)
-	model := narrowing{
-		narrowed: map[int64]bool{}, departed: map[int64]bool{}, held: map[*table]bool{}, alike: map[*table]bool{},
-		doubts: doubts{lastSeen: map[*table]table{}, holders: map[string][]table{}, columns: map[int64]bool{}},
-	}
-	fates := make([]map[string]fate, len(source.states))
+	const create = `fairfeed subscription create --table 'shop.*' --renames=drop --columns '!/^c.*[0-3]$.*/' `
+	lab.expect(t, create+`all --where 'id < 3'; `+create+`some --where 'shop./[02468]$.*/: id < 3' --new-tables '*.*'`)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	replicas := map[string]*replica{"all": {}, "unlike": {}}
-	for range 12 {
-		for range 40 {
-			next := model.step(source)
-			fates = append(fates, slices.Repeat([]map[string]fate{next}, len(source.states)-len(fates))...)
+	replicas, doubted := map[string]*replica{"all": {}, "some": {}}, make(map[string][][2]uint64)
+	for range 30 {
+		for range 16 {
+			source.step()
 		}
+		end := source.states[len(source.states)-1].ts
 		for _, name := range slices.Sorted(maps.Keys(replicas)) {
 			r := replicas[name]
-			done := func() bool {
-				return len(r.seen) > 0 && r.seen[len(r.seen)-1].ts >= source.states[len(source.states)-1].ts
-			}
+			done := func() bool { return len(r.seen) > 0 && r.seen[len(r.seen)-1].ts >= end }
 			for !done() {
-				check(t, consume(ctx, lab.api, name, client.Options{}, r, func() bool { return done() || random.IntN(100) == 0 }))
+				err := consume(ctx, lab.api, name, client.Options{}, r, func() bool { return done() || random.IntN(100) == 0 })
+				if status.Code(err) == codes.FailedPrecondition {
+					changed := must(lab.api.ChangeSubscription(ctx, nameAll(name, source)))
+					doubted[name], err = append(doubted[name], [2]uint64{changed.CheckpointTs, end}), nil
+				}
+				check(t, err)
 			}
 		}
 	}
 	for name, r := range replicas {
+		t.Logf("%s had %d watermarks and %d stops", name, len(r.seen), len(doubted[name]))
 		for _, seen := range r.seen {
-			state := sort.Search(len(source.states), func(i int) bool { return source.states[i].ts > seen.ts }) - 1
-			if got, want := narrowedTexts(seen.text, source.states[state].text, fates[state], name == "unlike"); got != want {
-				t.Fatalf("at %d the copy of %s was\n%s\nand should have been\n%s", seen.ts, name, got, want)
+			state := source.states[sort.Search(len(source.states), func(i int) bool { return source.states[i].ts > seen.ts })-1]
+			want := slices.DeleteFunc(strings.Split(columnLeftOut.ReplaceAllString(state.text, ""), "\n"), func(line string) bool {
+				return rowLeftOut.MatchString(line) && (name == "all" || evenName.MatchString(line))
+			})
+			isDoubted := slices.ContainsFunc(doubted[name], func(span [2]uint64) bool { return span[0] <= seen.ts && seen.ts < span[1] })
+			if slices.Sort(want); columnLeftOut.MatchString(seen.text) || !isDoubted && seen.text != strings.Join(want, "\n") {
+				t.Fatalf("at %d the copy of %s was\n%s\nand should have been\n%s", seen.ts, name, seen.text, strings.Join(want, "\n"))
 			}
 		}
 	}
 }
 
-var columnLeftOut, rowLeftOut = regexp.MustCompile(`c\d*[0-3]:\d+ `), regexp.MustCompile(`id:[345]\]`)
+var columnLeftOut, rowLeftOut, evenName = regexp.MustCompile(`c\d*[0-3]:\d+ `), regexp.MustCompile(`id:[345]\]`), regexp.MustCompile(`[02468]map`)
 
-// narrowedTexts returns what can be judged of a copy, and what that should be.
-func narrowedTexts(copied, whole string, fates map[string]fate, holdsBack bool) (got, want string) {
-	of := func(line string) fate {
-		name, _, _ := strings.Cut(line, "map")
-		return fates[name]
-	}
-	without := func(text string, goes func(line string) bool) string {
-		return strings.Join(slices.DeleteFunc(slices.Sorted(strings.SplitSeq(text, "\n")), goes), "\n")
-	}
-	for _, fate := range fates {
-		for _, id := range fate.doubted {
-			if column := fmt.Sprint("c", id, ":"); !strings.Contains(copied, column) {
-				whole = regexp.MustCompile(column+`\d+ `).ReplaceAllString(whole, "")
+// nameAll returns a change that names each table and column, so that none inherits anything.
+func nameAll(name string, source *source) *fairfeedv1.ChangeSubscriptionRequest {
+	request := &fairfeedv1.ChangeSubscriptionRequest{Name: name, Columns: new(fairfeedv1.Rules), Where: new(fairfeedv1.Rules)}
+	request.Columns.Rules, request.Where.Rules = []string{"shop.none*:"}, []string{"shop.none*:"}
+	for _, table := range source.tables {
+		if list := "shop." + table.name + ": *"; table.database == shop {
+			for _, column := range table.columns {
+				list += fmt.Sprint(", c", column)
 			}
+			request.Columns.Rules, request.Where.Rules = append(request.Columns.Rules, list), append(request.Where.Rules, "shop."+table.name+": TRUE")
 		}
 	}
-	got = without(copied, func(line string) bool { return holdsBack && of(line).alike && !of(line).held })
-	return got, without(columnLeftOut.ReplaceAllString(whole, ""), func(line string) bool {
-		return holdsBack && of(line).alike || of(line).narrowed && rowLeftOut.MatchString(line)
-	})
-}
-
-// fate says that a table is under the condition, that it has looked like one that is, and that it is surely held back for that.
-type fate struct {
-	narrowed, alike, held bool
-	// doubted columns must be right in every row, or be in none.
-	doubted []int64
-}
-
-// doubts follows the columns that may be withheld ones under new names, since they came while their table was outside the rules.
-type doubts struct {
-	lastSeen map[*table]table
-	// holders has, in order, the tables that have given up each name.
-	holders map[string][]table
-	columns map[int64]bool
-}
-
-func (d doubts) mayBeWithheld(column int64) bool { return column%10 <= 3 || d.columns[column] }
-
-// enter takes a table that is recovered, or moved into the rules.
-func (d doubts) enter(t *table) {
-	last, isShadow := d.lastSeen[t], false
-	for _, holder := range d.holders[t.name] {
-		sentOnlyKey := len(holder.columns) > 0 && len(slices.DeleteFunc(slices.Clone(holder.columns), d.mayBeWithheld)) == 0
-		isShadow = holder.id != t.id && (isShadow || sentOnlyKey && holder.id < t.id)
-	}
-	lostOne := slices.ContainsFunc(last.columns, func(id int64) bool { return d.mayBeWithheld(id) && !slices.Contains(t.columns, id) })
-	for _, id := range t.columns {
-		d.columns[id] = d.columns[id] || isShadow || lostOne && !slices.Contains(last.columns, id)
-	}
-}
-
-// step takes the tables that were within the rules before it, and all that there are now.
-func (d doubts) step(before map[*table]table, after []*table) {
-	for t, former := range before {
-		if d.lastSeen[t] = former; t.name != former.name || t.database != shop || !slices.Contains(after, t) {
-			d.holders[former.name] = append(d.holders[former.name], former)
-		}
-	}
-	for _, t := range after {
-		if _, stays := before[t]; !stays && t.database == shop {
-			d.enter(t)
-		}
-	}
-}
-
-func (d doubts) of(t *table) []int64 {
-	return slices.DeleteFunc(slices.Clone(t.columns), func(id int64) bool { return !d.columns[id] })
-}
-
-// narrowing follows the condition for names that end in an even digit.
-type narrowing struct {
-	narrowed map[int64]bool
-	// departed has the tables that have left the rules, and that a new one still looks like.
-	departed    map[int64]bool
-	alike, held map[*table]bool
-	doubts      doubts
-}
-
-// step has the source take one, and returns the tables' fates by name.
-func (n narrowing) step(source *source) map[string]fate {
-	before, was, wasAlike, lastID := make(map[*table]table), maps.Clone(n.narrowed), maps.Clone(n.alike), source.lastID
-	mayHold, holds, originals := len(n.departed) > 0, false, make(map[*table]int64)
-	for _, t := range source.tables {
-		if t.database != shop {
-			continue
-		}
-		if before[t] = (table{id: t.id, name: t.name, columns: slices.Clone(t.columns), partitions: slices.Clone(t.physical())}); len(t.columns) == 0 { // Tables share no column but the key.
-			mayHold, holds = mayHold || was[t.id] || n.alike[t], holds || was[t.id] && !n.alike[t]
-			if was[t.id] || n.alike[t] {
-				originals[t] = t.id
-			}
-		}
-	}
-	source.step()
-	n.doubts.step(before, source.tables)
-	for t, id := range originals {
-		if t.id != id || t.database != shop || !slices.Contains(source.tables, t) {
-			n.departed[id] = true
-		}
-	}
-	fates := make(map[string]fate)
-	for _, t := range source.tables {
-		if t.database != shop {
-			continue
-		}
-		old, stays := before[t]
-		n.narrowed[t.id] = was[t.id] || strings.ContainsAny(t.name[len(t.name)-1:], "02468") || was[old.id]
-		n.alike[t] = n.alike[t] || !stays && mayHold
-		n.held[t] = n.held[t] && t.name == old.name || holds && !stays && t.id > lastID && !n.narrowed[t.id]
-		for owner, other := range before {
-			if slices.ContainsFunc(t.physical(), func(id int64) bool { return slices.Contains(other.partitions, id) }) {
-				n.narrowed[t.id], n.alike[t] = n.narrowed[t.id] || was[other.id], n.alike[t] || wasAlike[owner]
-			}
-		}
-		delete(n.departed, t.id)
-		fates[t.name] = fate{n.narrowed[t.id], n.alike[t], n.held[t], n.doubts.of(t)}
-	}
-	return fates
+	return request
 }
 
 func TestAColumnThatIsLeftOutLeavesByNoInterface(t *testing.T) {

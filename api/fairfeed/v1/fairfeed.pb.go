@@ -244,6 +244,111 @@ func (SubscriptionSpec_Copy) EnumDescriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 2}
 }
 
+// What a stream does when one RENAME puts a table that is not sent in the place of one that is.
+type SubscriptionSpec_Swaps int32
+
+const (
+	// As SWAPS_ALLOW.
+	SubscriptionSpec_SWAPS_UNSPECIFIED SubscriptionSpec_Swaps = 0
+	// It goes on. If the rules withhold anything, it does so only for pt-online-schema-change and gh-ost.
+	SubscriptionSpec_SWAPS_ALLOW SubscriptionSpec_Swaps = 1
+	SubscriptionSpec_SWAPS_STOP  SubscriptionSpec_Swaps = 2
+)
+
+// Enum value maps for SubscriptionSpec_Swaps.
+var (
+	SubscriptionSpec_Swaps_name = map[int32]string{
+		0: "SWAPS_UNSPECIFIED",
+		1: "SWAPS_ALLOW",
+		2: "SWAPS_STOP",
+	}
+	SubscriptionSpec_Swaps_value = map[string]int32{
+		"SWAPS_UNSPECIFIED": 0,
+		"SWAPS_ALLOW":       1,
+		"SWAPS_STOP":        2,
+	}
+)
+
+func (x SubscriptionSpec_Swaps) Enum() *SubscriptionSpec_Swaps {
+	p := new(SubscriptionSpec_Swaps)
+	*p = x
+	return p
+}
+
+func (x SubscriptionSpec_Swaps) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SubscriptionSpec_Swaps) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[4].Descriptor()
+}
+
+func (SubscriptionSpec_Swaps) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[4]
+}
+
+func (x SubscriptionSpec_Swaps) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SubscriptionSpec_Swaps.Descriptor instead.
+func (SubscriptionSpec_Swaps) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 3}
+}
+
+// What a stream does when a table that it sends gets a name that it would not send.
+type SubscriptionSpec_Renames int32
+
+const (
+	// As RENAMES_STOP.
+	SubscriptionSpec_RENAMES_UNSPECIFIED SubscriptionSpec_Renames = 0
+	// It stops, until a change adds or removes the new name.
+	SubscriptionSpec_RENAMES_STOP SubscriptionSpec_Renames = 1
+	// It has the copy drop the table.
+	SubscriptionSpec_RENAMES_DROP SubscriptionSpec_Renames = 2
+)
+
+// Enum value maps for SubscriptionSpec_Renames.
+var (
+	SubscriptionSpec_Renames_name = map[int32]string{
+		0: "RENAMES_UNSPECIFIED",
+		1: "RENAMES_STOP",
+		2: "RENAMES_DROP",
+	}
+	SubscriptionSpec_Renames_value = map[string]int32{
+		"RENAMES_UNSPECIFIED": 0,
+		"RENAMES_STOP":        1,
+		"RENAMES_DROP":        2,
+	}
+)
+
+func (x SubscriptionSpec_Renames) Enum() *SubscriptionSpec_Renames {
+	p := new(SubscriptionSpec_Renames)
+	*p = x
+	return p
+}
+
+func (x SubscriptionSpec_Renames) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SubscriptionSpec_Renames) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
+}
+
+func (SubscriptionSpec_Renames) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
+}
+
+func (x SubscriptionSpec_Renames) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SubscriptionSpec_Renames.Descriptor instead.
+func (SubscriptionSpec_Renames) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{3, 4}
+}
+
 type Subscription_State int32
 
 const (
@@ -291,11 +396,11 @@ func (x Subscription_State) String() string {
 }
 
 func (Subscription_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[4].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
 }
 
 func (Subscription_State) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[4]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
 }
 
 func (x Subscription_State) Number() protoreflect.EnumNumber {
@@ -304,7 +409,7 @@ func (x Subscription_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Subscription_State.Descriptor instead.
 func (Subscription_State) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{4, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type SinkStatus_State int32
@@ -353,11 +458,11 @@ func (x SinkStatus_State) String() string {
 }
 
 func (SinkStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[5].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
 }
 
 func (SinkStatus_State) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[5]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
 }
 
 func (x SinkStatus_State) Number() protoreflect.EnumNumber {
@@ -366,7 +471,7 @@ func (x SinkStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkStatus_State.Descriptor instead.
 func (SinkStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // What bounds a snapshot's speed.
@@ -425,11 +530,11 @@ func (x ScanStatus_Limit) String() string {
 }
 
 func (ScanStatus_Limit) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[6].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
 }
 
 func (ScanStatus_Limit) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[6]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
 }
 
 func (x ScanStatus_Limit) Number() protoreflect.EnumNumber {
@@ -438,7 +543,7 @@ func (x ScanStatus_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanStatus_Limit.Descriptor instead.
 func (ScanStatus_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Difference_Kind int32
@@ -479,11 +584,11 @@ func (x Difference_Kind) String() string {
 }
 
 func (Difference_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[7].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
 }
 
 func (Difference_Kind) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[7]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
 }
 
 func (x Difference_Kind) Number() protoreflect.EnumNumber {
@@ -492,7 +597,7 @@ func (x Difference_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Difference_Kind.Descriptor instead.
 func (Difference_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Whose rows the new rules bring, besides those that a topic's readers find under another key.
@@ -535,11 +640,11 @@ func (x Edit_Brings) String() string {
 }
 
 func (Edit_Brings) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[8].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
 }
 
 func (Edit_Brings) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[8]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
 }
 
 func (x Edit_Brings) Number() protoreflect.EnumNumber {
@@ -548,7 +653,7 @@ func (x Edit_Brings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Brings.Descriptor instead.
 func (Edit_Brings) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type Change_Op int32
@@ -588,11 +693,11 @@ func (x Change_Op) String() string {
 }
 
 func (Change_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[9].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[11].Descriptor()
 }
 
 func (Change_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[9]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[11]
 }
 
 func (x Change_Op) Number() protoreflect.EnumNumber {
@@ -601,7 +706,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type Row_Op int32
@@ -644,11 +749,11 @@ func (x Row_Op) String() string {
 }
 
 func (Row_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[10].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[12].Descriptor()
 }
 
 func (Row_Op) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[10]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[12]
 }
 
 func (x Row_Op) Number() protoreflect.EnumNumber {
@@ -657,7 +762,7 @@ func (x Row_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Row_Op.Descriptor instead.
 func (Row_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50, 0}
 }
 
 // What follows the table's or partition's id in a row's key.
@@ -697,11 +802,11 @@ func (x Table_Handle) String() string {
 }
 
 func (Table_Handle) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[11].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[13].Descriptor()
 }
 
 func (Table_Handle) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[11]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[13]
 }
 
 func (x Table_Handle) Number() protoreflect.EnumNumber {
@@ -710,7 +815,7 @@ func (x Table_Handle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Table_Handle.Descriptor instead.
 func (Table_Handle) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type Column_Type int32
@@ -831,11 +936,11 @@ func (x Column_Type) String() string {
 }
 
 func (Column_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[12].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[14].Descriptor()
 }
 
 func (Column_Type) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[12]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[14]
 }
 
 func (x Column_Type) Number() protoreflect.EnumNumber {
@@ -844,7 +949,7 @@ func (x Column_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Column_Type.Descriptor instead.
 func (Column_Type) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type Partitioning_Method int32
@@ -886,11 +991,11 @@ func (x Partitioning_Method) String() string {
 }
 
 func (Partitioning_Method) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[13].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[15].Descriptor()
 }
 
 func (Partitioning_Method) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[13]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[15]
 }
 
 func (x Partitioning_Method) Number() protoreflect.EnumNumber {
@@ -899,7 +1004,7 @@ func (x Partitioning_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partitioning_Method.Descriptor instead.
 func (Partitioning_Method) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
 }
 
 type LossForecast_Verdict int32
@@ -936,11 +1041,11 @@ func (x LossForecast_Verdict) String() string {
 }
 
 func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[14].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[16].Descriptor()
 }
 
 func (LossForecast_Verdict) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[14]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[16]
 }
 
 func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
@@ -949,7 +1054,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -1164,7 +1269,8 @@ type SubscriptionSpec struct {
 	// The URI of a destination to which the cluster delivers, as docs/sinks.md describes.
 	// Other consumers may then only peek. ROLLING is the start that suits a sink.
 	Sink string `protobuf:"bytes,9,opt,name=sink,proto3" json:"sink,omitempty"`
-	// In place of ranges and prefixes: rules that pick TiDB's tables by name, such as "shop.*" and "!shop.tmp".
+	// In place of ranges and prefixes: rules that pick TiDB's tables by name, such as "shop.*" and "!shop.cards".
+	// A "!" before a table's full name withholds that table. A "-" only subtracts the name.
 	Tables []string `protobuf:"bytes,20,rep,name=tables,proto3" json:"tables,omitempty"`
 	// Rules that pick those tables' columns, such as "shop.orders: id, total" and "!password". No others leave the pullers.
 	Columns []string `protobuf:"bytes,21,rep,name=columns,proto3" json:"columns,omitempty"`
@@ -1173,7 +1279,12 @@ type SubscriptionSpec struct {
 	Copy     SubscriptionSpec_Copy     `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
 	Priority SubscriptionSpec_Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
 	// Changes and snapshot rows have no values. Rows of tables have just the columns of their primary key.
-	KeysOnly      bool `protobuf:"varint,11,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	KeysOnly bool `protobuf:"varint,11,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// If the rules withhold anything of a particular table, a new table waits until a change names it, unless one of
+	// these patterns admits it. They add nothing to tables, and admit no shadow table of an online schema change.
+	NewTables     []string                 `protobuf:"bytes,23,rep,name=new_tables,json=newTables,proto3" json:"new_tables,omitempty"`
+	Swaps         SubscriptionSpec_Swaps   `protobuf:"varint,24,opt,name=swaps,proto3,enum=fairfeed.v1.SubscriptionSpec_Swaps" json:"swaps,omitempty"`
+	Renames       SubscriptionSpec_Renames `protobuf:"varint,25,opt,name=renames,proto3,enum=fairfeed.v1.SubscriptionSpec_Renames" json:"renames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1313,6 +1424,118 @@ func (x *SubscriptionSpec) GetKeysOnly() bool {
 	return false
 }
 
+func (x *SubscriptionSpec) GetNewTables() []string {
+	if x != nil {
+		return x.NewTables
+	}
+	return nil
+}
+
+func (x *SubscriptionSpec) GetSwaps() SubscriptionSpec_Swaps {
+	if x != nil {
+		return x.Swaps
+	}
+	return SubscriptionSpec_SWAPS_UNSPECIFIED
+}
+
+func (x *SubscriptionSpec) GetRenames() SubscriptionSpec_Renames {
+	if x != nil {
+		return x.Renames
+	}
+	return SubscriptionSpec_RENAMES_UNSPECIFIED
+}
+
+// What a create, a change or a seek does to the list of the tables and columns that are sent.
+type ListChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each names a table, and which of it is sent that was not. There are at most 1,000.
+	NewlySent []string `protobuf:"bytes,1,rep,name=newly_sent,json=newlySent,proto3" json:"newly_sent,omitempty"`
+	// How many there are in all.
+	NewlySentCount uint64 `protobuf:"varint,2,opt,name=newly_sent_count,json=newlySentCount,proto3" json:"newly_sent_count,omitempty"`
+	// Whether the rules withhold anything of a particular table, and have a wildcard whose new tables will wait.
+	NewTablesWait bool `protobuf:"varint,3,opt,name=new_tables_wait,json=newTablesWait,proto3" json:"new_tables_wait,omitempty"`
+	// The store no longer has the DDLs since the position. newly_sent then has every table that will be sent.
+	HistoryLost bool `protobuf:"varint,4,opt,name=history_lost,json=historyLost,proto3" json:"history_lost,omitempty"`
+	// The tables that were sent, and will wait since nothing shows where their rows are from. There are at most 1,000.
+	NewlyWaiting []string `protobuf:"bytes,5,rep,name=newly_waiting,json=newlyWaiting,proto3" json:"newly_waiting,omitempty"`
+	// Stands for all of this. See ChangeSubscriptionRequest.confirmed.
+	Digest        string `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChange) Reset() {
+	*x = ListChange{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChange) ProtoMessage() {}
+
+func (x *ListChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChange.ProtoReflect.Descriptor instead.
+func (*ListChange) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListChange) GetNewlySent() []string {
+	if x != nil {
+		return x.NewlySent
+	}
+	return nil
+}
+
+func (x *ListChange) GetNewlySentCount() uint64 {
+	if x != nil {
+		return x.NewlySentCount
+	}
+	return 0
+}
+
+func (x *ListChange) GetNewTablesWait() bool {
+	if x != nil {
+		return x.NewTablesWait
+	}
+	return false
+}
+
+func (x *ListChange) GetHistoryLost() bool {
+	if x != nil {
+		return x.HistoryLost
+	}
+	return false
+}
+
+func (x *ListChange) GetNewlyWaiting() []string {
+	if x != nil {
+		return x.NewlyWaiting
+	}
+	return nil
+}
+
+func (x *ListChange) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
 type Subscription struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Spec       *SubscriptionSpec      `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -1363,14 +1586,16 @@ type Subscription struct {
 	// Its takeover_seconds are for the loss of the puller that would take longest. Unset while its shards cannot be counted.
 	Protection *Protection `protobuf:"bytes,37,opt,name=protection,proto3" json:"protection,omitempty"`
 	// How many tables it follows now. Unset if it follows keys, or the puller has yet to read the definitions.
-	TableCount    *uint32 `protobuf:"varint,50,opt,name=table_count,json=tableCount,proto3,oneof" json:"table_count,omitempty"`
+	TableCount *uint32 `protobuf:"varint,50,opt,name=table_count,json=tableCount,proto3,oneof" json:"table_count,omitempty"`
+	// Set only in the reply to a create, a change or a seek of tables.
+	ListChange    *ListChange `protobuf:"bytes,150,opt,name=list_change,json=listChange,proto3" json:"list_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[4]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1607,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[4]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1620,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Subscription) GetSpec() *SubscriptionSpec {
@@ -1580,6 +1805,13 @@ func (x *Subscription) GetTableCount() uint32 {
 	return 0
 }
 
+func (x *Subscription) GetListChange() *ListChange {
+	if x != nil {
+		return x.ListChange
+	}
+	return nil
+}
+
 // Something that a subscription's rules ask for, and that its watermark does not cover.
 type Lack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1595,7 +1827,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1839,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1852,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lack) GetDatabase() string {
@@ -1671,7 +1903,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1915,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1928,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Part) GetRanges() []*KeyRange {
@@ -1771,7 +2003,7 @@ type SinkStatus struct {
 
 func (x *SinkStatus) Reset() {
 	*x = SinkStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +2015,7 @@ func (x *SinkStatus) String() string {
 func (*SinkStatus) ProtoMessage() {}
 
 func (x *SinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +2028,7 @@ func (x *SinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkStatus.ProtoReflect.Descriptor instead.
 func (*SinkStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SinkStatus) GetState() SinkStatus_State {
@@ -1867,7 +2099,7 @@ type PassedKey struct {
 
 func (x *PassedKey) Reset() {
 	*x = PassedKey{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2111,7 @@ func (x *PassedKey) String() string {
 func (*PassedKey) ProtoMessage() {}
 
 func (x *PassedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2124,7 @@ func (x *PassedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedKey.ProtoReflect.Descriptor instead.
 func (*PassedKey) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PassedKey) GetKey() []byte {
@@ -1947,7 +2179,7 @@ type ScanStatus struct {
 
 func (x *ScanStatus) Reset() {
 	*x = ScanStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2191,7 @@ func (x *ScanStatus) String() string {
 func (*ScanStatus) ProtoMessage() {}
 
 func (x *ScanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2204,7 @@ func (x *ScanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanStatus.ProtoReflect.Descriptor instead.
 func (*ScanStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanStatus) GetShardsTotal() uint64 {
@@ -2126,7 +2358,7 @@ type Pacing struct {
 
 func (x *Pacing) Reset() {
 	*x = Pacing{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2370,7 @@ func (x *Pacing) String() string {
 func (*Pacing) ProtoMessage() {}
 
 func (x *Pacing) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2383,7 @@ func (x *Pacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pacing.ProtoReflect.Descriptor instead.
 func (*Pacing) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pacing) GetReason() string {
@@ -2191,7 +2423,7 @@ type ShardCounts struct {
 
 func (x *ShardCounts) Reset() {
 	*x = ShardCounts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2435,7 @@ func (x *ShardCounts) String() string {
 func (*ShardCounts) ProtoMessage() {}
 
 func (x *ShardCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2448,7 @@ func (x *ShardCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCounts.ProtoReflect.Descriptor instead.
 func (*ShardCounts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardCounts) GetTotal() uint64 {
@@ -2266,7 +2498,7 @@ type Protection struct {
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2510,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2523,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Protection) GetUnprotectedShards() uint64 {
@@ -2323,7 +2555,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2567,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2580,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardStatus) GetShardId() uint64 {
@@ -2411,7 +2643,7 @@ type VerifySubscriptionRequest struct {
 
 func (x *VerifySubscriptionRequest) Reset() {
 	*x = VerifySubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2655,7 @@ func (x *VerifySubscriptionRequest) String() string {
 func (*VerifySubscriptionRequest) ProtoMessage() {}
 
 func (x *VerifySubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2668,7 @@ func (x *VerifySubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifySubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*VerifySubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VerifySubscriptionRequest) GetName() string {
@@ -2482,7 +2714,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2726,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2739,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Verification) GetActivity() string {
@@ -2610,7 +2842,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2854,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2867,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Difference) GetKind() Difference_Kind {
@@ -2683,7 +2915,7 @@ type ClaimSubscriptionsRequest struct {
 
 func (x *ClaimSubscriptionsRequest) Reset() {
 	*x = ClaimSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2927,7 @@ func (x *ClaimSubscriptionsRequest) String() string {
 func (*ClaimSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ClaimSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2940,7 @@ func (x *ClaimSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ClaimSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClaimSubscriptionsRequest) GetNames() []string {
@@ -2729,7 +2961,7 @@ type CreateSubscriptionRequest struct {
 
 func (x *CreateSubscriptionRequest) Reset() {
 	*x = CreateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2973,7 @@ func (x *CreateSubscriptionRequest) String() string {
 func (*CreateSubscriptionRequest) ProtoMessage() {}
 
 func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2986,7 @@ func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*CreateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateSubscriptionRequest) GetSpec() *SubscriptionSpec {
@@ -2779,7 +3011,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +3023,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +3036,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
 }
 
 // A listing leaves out key ranges and slowest shards; describe has them.
@@ -2817,7 +3049,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3061,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3074,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -2865,7 +3097,7 @@ type DescribeSubscriptionRequest struct {
 
 func (x *DescribeSubscriptionRequest) Reset() {
 	*x = DescribeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3109,7 @@ func (x *DescribeSubscriptionRequest) String() string {
 func (*DescribeSubscriptionRequest) ProtoMessage() {}
 
 func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3122,7 @@ func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DescribeSubscriptionRequest) GetName() string {
@@ -2941,7 +3173,7 @@ type UpdateSubscriptionRequest struct {
 
 func (x *UpdateSubscriptionRequest) Reset() {
 	*x = UpdateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3185,7 @@ func (x *UpdateSubscriptionRequest) String() string {
 func (*UpdateSubscriptionRequest) ProtoMessage() {}
 
 func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3198,7 @@ func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateSubscriptionRequest) GetName() string {
@@ -3059,9 +3291,19 @@ type ChangeSubscriptionRequest struct {
 	RescanTables []string `protobuf:"bytes,20,rep,name=rescan_tables,json=rescanTables,proto3" json:"rescan_tables,omitempty"`
 	// Rules to put after its own, so that they decide. The rows of the tables that they add come, and no other table's.
 	AddTables []string `protobuf:"bytes,21,rep,name=add_tables,json=addTables,proto3" json:"add_tables,omitempty"`
-	// If set, these replace the spec's. The tables for which that makes a difference are cleared, and their rows come again.
+	// Each of these replaces the spec's rules that have the same tables before their colon, or that likewise name none.
+	// One with nothing after its colon only removes those. An empty rule, or an empty list, removes all the spec's.
+	// The tables for which that makes a difference are cleared, and their rows come again.
 	Columns *Rules `protobuf:"bytes,22,opt,name=columns,proto3" json:"columns,omitempty"`
 	Where   *Rules `protobuf:"bytes,23,opt,name=where,proto3" json:"where,omitempty"`
+	// These are added to the spec's. An empty rule, or an empty list, removes all the spec's.
+	NewTables *Rules                   `protobuf:"bytes,24,opt,name=new_tables,json=newTables,proto3" json:"new_tables,omitempty"`
+	Swaps     SubscriptionSpec_Swaps   `protobuf:"varint,25,opt,name=swaps,proto3,enum=fairfeed.v1.SubscriptionSpec_Swaps" json:"swaps,omitempty"`
+	Renames   SubscriptionSpec_Renames `protobuf:"varint,26,opt,name=renames,proto3,enum=fairfeed.v1.SubscriptionSpec_Renames" json:"renames,omitempty"`
+	// Changes nothing, and replies with the list_change that this change of rules would make.
+	Preview bool `protobuf:"varint,27,opt,name=preview,proto3" json:"preview,omitempty"`
+	// If set, the change fails with ABORTED unless its list_change has this digest, as that of a preview had.
+	Confirmed string `protobuf:"bytes,28,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// If not 0, divides the keys anew among this many parts. Those that change parts are scanned again.
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	// Scans neither what is added, nor what changes parts, columns or conditions. Once the call has
@@ -3077,7 +3319,7 @@ type ChangeSubscriptionRequest struct {
 
 func (x *ChangeSubscriptionRequest) Reset() {
 	*x = ChangeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3331,7 @@ func (x *ChangeSubscriptionRequest) String() string {
 func (*ChangeSubscriptionRequest) ProtoMessage() {}
 
 func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3344,7 @@ func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeSubscriptionRequest) GetName() string {
@@ -3161,6 +3403,41 @@ func (x *ChangeSubscriptionRequest) GetWhere() *Rules {
 	return nil
 }
 
+func (x *ChangeSubscriptionRequest) GetNewTables() *Rules {
+	if x != nil {
+		return x.NewTables
+	}
+	return nil
+}
+
+func (x *ChangeSubscriptionRequest) GetSwaps() SubscriptionSpec_Swaps {
+	if x != nil {
+		return x.Swaps
+	}
+	return SubscriptionSpec_SWAPS_UNSPECIFIED
+}
+
+func (x *ChangeSubscriptionRequest) GetRenames() SubscriptionSpec_Renames {
+	if x != nil {
+		return x.Renames
+	}
+	return SubscriptionSpec_RENAMES_UNSPECIFIED
+}
+
+func (x *ChangeSubscriptionRequest) GetPreview() bool {
+	if x != nil {
+		return x.Preview
+	}
+	return false
+}
+
+func (x *ChangeSubscriptionRequest) GetConfirmed() string {
+	if x != nil {
+		return x.Confirmed
+	}
+	return ""
+}
+
 func (x *ChangeSubscriptionRequest) GetParts() uint32 {
 	if x != nil {
 		return x.Parts
@@ -3198,7 +3475,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3487,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3500,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Rules) GetRules() []string {
@@ -3245,14 +3522,17 @@ type SeekSubscriptionRequest struct {
 	// Acts only if this is the subscription's epoch, and otherwise fails with ABORTED, which names that. Begin with 0.
 	// After a change that found nothing to do, the time of that change stands in for the epoch.
 	// A try that arrives after its repeat then changes nothing. The Go client sets it for you.
-	IfEpoch       *uint64 `protobuf:"varint,5,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	IfEpoch *uint64 `protobuf:"varint,5,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	// As in a change. A seek needs confirmed only if the list_change has history_lost, and then an administrator's rights.
+	Preview       bool   `protobuf:"varint,6,opt,name=preview,proto3" json:"preview,omitempty"`
+	Confirmed     string `protobuf:"bytes,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SeekSubscriptionRequest) Reset() {
 	*x = SeekSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3544,7 @@ func (x *SeekSubscriptionRequest) String() string {
 func (*SeekSubscriptionRequest) ProtoMessage() {}
 
 func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3557,7 @@ func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SeekSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SeekSubscriptionRequest) GetName() string {
@@ -3315,6 +3595,20 @@ func (x *SeekSubscriptionRequest) GetIfEpoch() uint64 {
 	return 0
 }
 
+func (x *SeekSubscriptionRequest) GetPreview() bool {
+	if x != nil {
+		return x.Preview
+	}
+	return false
+}
+
+func (x *SeekSubscriptionRequest) GetConfirmed() string {
+	if x != nil {
+		return x.Confirmed
+	}
+	return ""
+}
+
 type DeleteSubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3326,7 +3620,7 @@ type DeleteSubscriptionRequest struct {
 
 func (x *DeleteSubscriptionRequest) Reset() {
 	*x = DeleteSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3632,7 @@ func (x *DeleteSubscriptionRequest) String() string {
 func (*DeleteSubscriptionRequest) ProtoMessage() {}
 
 func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3645,7 @@ func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeleteSubscriptionRequest) GetName() string {
@@ -3376,7 +3670,7 @@ type DeleteSubscriptionResponse struct {
 
 func (x *DeleteSubscriptionResponse) Reset() {
 	*x = DeleteSubscriptionResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3682,7 @@ func (x *DeleteSubscriptionResponse) String() string {
 func (*DeleteSubscriptionResponse) ProtoMessage() {}
 
 func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3695,7 @@ func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 type ExportSubscriptionsRequest struct {
@@ -3415,7 +3709,7 @@ type ExportSubscriptionsRequest struct {
 
 func (x *ExportSubscriptionsRequest) Reset() {
 	*x = ExportSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3721,7 @@ func (x *ExportSubscriptionsRequest) String() string {
 func (*ExportSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3734,7 @@ func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportSubscriptionsRequest) GetAfter() string {
@@ -3475,7 +3769,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3781,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3794,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Export) GetFormatVersion() uint32 {
@@ -3637,8 +3931,10 @@ type ExportedSubscription struct {
 	Takeovers []byte `protobuf:"bytes,104,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// Its keys within these ranges had shards that had been split or merged. An import fails it if an unsafe recovery has replaced one.
 	SplitKeys []*KeyRange `protobuf:"bytes,105,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
-	// The other names under which the spec's columns and where hold for its tables and columns. It is opaque.
+	// What format 5 had in place of allow_list. It is migrated when the subscription is next read or changed.
 	Lineage []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The tables and columns that its rules were resolved to. It is opaque. Format 6 adds it.
+	AllowList []byte `protobuf:"bytes,122,opt,name=allow_list,json=allowList,proto3" json:"allow_list,omitempty"`
 	// The secret that hides the keys of withheld rows in its positions.
 	PositionKey []byte `protobuf:"bytes,121,opt,name=position_key,json=positionKey,proto3" json:"position_key,omitempty"`
 	// Only formats 4 and 5 have this, if a seek was still to be acknowledged by a Kafka sink.
@@ -3653,7 +3949,7 @@ type ExportedSubscription struct {
 
 func (x *ExportedSubscription) Reset() {
 	*x = ExportedSubscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3961,7 @@ func (x *ExportedSubscription) String() string {
 func (*ExportedSubscription) ProtoMessage() {}
 
 func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3974,7 @@ func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedSubscription.ProtoReflect.Descriptor instead.
 func (*ExportedSubscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportedSubscription) GetSpec() *SubscriptionSpec {
@@ -3933,6 +4229,13 @@ func (x *ExportedSubscription) GetLineage() []byte {
 	return nil
 }
 
+func (x *ExportedSubscription) GetAllowList() []byte {
+	if x != nil {
+		return x.AllowList
+	}
+	return nil
+}
+
 func (x *ExportedSubscription) GetPositionKey() []byte {
 	if x != nil {
 		return x.PositionKey
@@ -3976,7 +4279,7 @@ type SinkReceipts struct {
 
 func (x *SinkReceipts) Reset() {
 	*x = SinkReceipts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4291,7 @@ func (x *SinkReceipts) String() string {
 func (*SinkReceipts) ProtoMessage() {}
 
 func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4304,7 @@ func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
 func (*SinkReceipts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SinkReceipts) GetParts() []*SinkReceipt {
@@ -4044,7 +4347,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4359,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4372,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SinkReceipt) GetEpoch() uint64 {
@@ -4133,7 +4436,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4448,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4461,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -4208,12 +4511,14 @@ type Edit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Edition uint64                 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The rules for tables, columns and rows, if it replaced any of them.
-	FormerTables  []string    `protobuf:"bytes,30,rep,name=former_tables,json=formerTables,proto3" json:"former_tables,omitempty"`
-	FormerColumns []string    `protobuf:"bytes,31,rep,name=former_columns,json=formerColumns,proto3" json:"former_columns,omitempty"`
-	FormerWhere   []string    `protobuf:"bytes,32,rep,name=former_where,json=formerWhere,proto3" json:"former_where,omitempty"`
-	Brings        Edit_Brings `protobuf:"varint,40,opt,name=brings,proto3,enum=fairfeed.v1.Edit_Brings" json:"brings,omitempty"`
-	Scan          []*KeyRange `protobuf:"bytes,2,rep,name=scan,proto3" json:"scan,omitempty"`
-	Clear         []*KeyRange `protobuf:"bytes,3,rep,name=clear,proto3" json:"clear,omitempty"`
+	FormerTables    []string    `protobuf:"bytes,30,rep,name=former_tables,json=formerTables,proto3" json:"former_tables,omitempty"`
+	FormerColumns   []string    `protobuf:"bytes,31,rep,name=former_columns,json=formerColumns,proto3" json:"former_columns,omitempty"`
+	FormerWhere     []string    `protobuf:"bytes,32,rep,name=former_where,json=formerWhere,proto3" json:"former_where,omitempty"`
+	FormerNewTables []string    `protobuf:"bytes,33,rep,name=former_new_tables,json=formerNewTables,proto3" json:"former_new_tables,omitempty"`
+	FormerAllowList []byte      `protobuf:"bytes,34,opt,name=former_allow_list,json=formerAllowList,proto3" json:"former_allow_list,omitempty"`
+	Brings          Edit_Brings `protobuf:"varint,40,opt,name=brings,proto3,enum=fairfeed.v1.Edit_Brings" json:"brings,omitempty"`
+	Scan            []*KeyRange `protobuf:"bytes,2,rep,name=scan,proto3" json:"scan,omitempty"`
+	Clear           []*KeyRange `protobuf:"bytes,3,rep,name=clear,proto3" json:"clear,omitempty"`
 	// Whether the keys were divided anew.
 	Divided bool `protobuf:"varint,4,opt,name=divided,proto3" json:"divided,omitempty"`
 	// The keys of scan that are cleared once a stream has reached the edition.
@@ -4236,7 +4541,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4553,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4566,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -4288,6 +4593,20 @@ func (x *Edit) GetFormerColumns() []string {
 func (x *Edit) GetFormerWhere() []string {
 	if x != nil {
 		return x.FormerWhere
+	}
+	return nil
+}
+
+func (x *Edit) GetFormerNewTables() []string {
+	if x != nil {
+		return x.FormerNewTables
+	}
+	return nil
+}
+
+func (x *Edit) GetFormerAllowList() []byte {
+	if x != nil {
+		return x.FormerAllowList
 	}
 	return nil
 }
@@ -4385,7 +4704,7 @@ type FormerDivision struct {
 
 func (x *FormerDivision) Reset() {
 	*x = FormerDivision{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4716,7 @@ func (x *FormerDivision) String() string {
 func (*FormerDivision) ProtoMessage() {}
 
 func (x *FormerDivision) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4729,7 @@ func (x *FormerDivision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
 func (*FormerDivision) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FormerDivision) GetDivision() uint64 {
@@ -4461,7 +4780,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4792,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4805,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -4574,7 +4893,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4905,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4918,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -4703,7 +5022,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +5034,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +5047,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -4973,7 +5292,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5304,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5317,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -5080,7 +5399,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5411,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5424,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -5132,7 +5451,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5144,7 +5463,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5157,7 +5476,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Change) GetKey() []byte {
@@ -5211,7 +5530,7 @@ type Transactions struct {
 
 func (x *Transactions) Reset() {
 	*x = Transactions{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5542,7 @@ func (x *Transactions) String() string {
 func (*Transactions) ProtoMessage() {}
 
 func (x *Transactions) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5555,7 @@ func (x *Transactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
 func (*Transactions) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Transactions) GetTransactions() []*Transaction {
@@ -5261,7 +5580,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5273,7 +5592,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5286,7 +5605,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Transaction) GetChanges() []*Change {
@@ -5340,7 +5659,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5352,7 +5671,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5365,7 +5684,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -5398,7 +5717,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5410,7 +5729,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5423,7 +5742,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -5444,7 +5763,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5456,7 +5775,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5469,7 +5788,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -5496,7 +5815,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5508,7 +5827,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5521,7 +5840,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -5540,7 +5859,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5552,7 +5871,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5565,7 +5884,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Rows) GetRows() []*Row {
@@ -5597,7 +5916,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5609,7 +5928,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5622,7 +5941,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Row) GetTableId() int64 {
@@ -5699,7 +6018,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5711,7 +6030,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5724,7 +6043,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -5843,7 +6162,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5855,7 +6174,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5868,7 +6187,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Tables) GetTables() []*Table {
@@ -5899,7 +6218,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5911,7 +6230,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5924,7 +6243,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SchemaChange) GetTs() uint64 {
@@ -5971,7 +6290,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5983,7 +6302,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5996,7 +6315,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TableChange) GetBefore() *Table {
@@ -6079,7 +6398,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6091,7 +6410,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6104,7 +6423,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Table) GetId() int64 {
@@ -6222,7 +6541,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6234,7 +6553,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6247,7 +6566,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Column) GetId() int64 {
@@ -6411,7 +6730,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6423,7 +6742,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6436,7 +6755,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Index) GetName() string {
@@ -6487,7 +6806,7 @@ type Partitioning struct {
 
 func (x *Partitioning) Reset() {
 	*x = Partitioning{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6499,7 +6818,7 @@ func (x *Partitioning) String() string {
 func (*Partitioning) ProtoMessage() {}
 
 func (x *Partitioning) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6512,7 +6831,7 @@ func (x *Partitioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning.ProtoReflect.Descriptor instead.
 func (*Partitioning) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Partitioning) GetMethod() Partitioning_Method {
@@ -6553,7 +6872,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6565,7 +6884,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6578,7 +6897,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AckRequest) GetName() string {
@@ -6603,7 +6922,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6615,7 +6934,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6628,7 +6947,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
 }
 
 type GetClusterStatusRequest struct {
@@ -6642,7 +6961,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6654,7 +6973,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6667,7 +6986,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -6687,7 +7006,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6699,7 +7018,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6712,7 +7031,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -6749,7 +7068,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6761,7 +7080,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6774,7 +7093,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -6888,7 +7207,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6900,7 +7219,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6913,7 +7232,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -6967,7 +7286,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6979,7 +7298,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6992,7 +7311,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -7121,7 +7440,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7133,7 +7452,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7146,7 +7465,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -7181,7 +7500,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7193,7 +7512,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7206,7 +7525,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -7238,7 +7557,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7250,7 +7569,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7263,7 +7582,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -7320,7 +7639,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7332,7 +7651,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7345,7 +7664,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -7388,7 +7707,7 @@ type FormerDivision_Acknowledged struct {
 
 func (x *FormerDivision_Acknowledged) Reset() {
 	*x = FormerDivision_Acknowledged{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7400,7 +7719,7 @@ func (x *FormerDivision_Acknowledged) String() string {
 func (*FormerDivision_Acknowledged) ProtoMessage() {}
 
 func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7413,7 +7732,7 @@ func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision_Acknowledged.ProtoReflect.Descriptor instead.
 func (*FormerDivision_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *FormerDivision_Acknowledged) GetTs() uint64 {
@@ -7450,7 +7769,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7462,7 +7781,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7475,7 +7794,7 @@ func (x *Index_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index_Part.ProtoReflect.Descriptor instead.
 func (*Index_Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *Index_Part) GetColumn() string {
@@ -7511,7 +7830,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7523,7 +7842,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7536,7 +7855,7 @@ func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning_Partition.ProtoReflect.Descriptor instead.
 func (*Partitioning_Partition) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *Partitioning_Partition) GetId() int64 {
@@ -7584,7 +7903,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7596,7 +7915,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7609,7 +7928,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -7685,7 +8004,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
 	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\x12\x10\n" +
-	"\x03ids\x18\x06 \x03(\x03R\x03ids\"\xc6\x05\n" +
+	"\x03ids\x18\x06 \x03(\x03R\x03ids\"\xea\a\n" +
 	"\x10SubscriptionSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
@@ -7702,7 +8021,11 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12B\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\x12\x1b\n" +
-	"\tkeys_only\x18\v \x01(\bR\bkeysOnly\":\n" +
+	"\tkeys_only\x18\v \x01(\bR\bkeysOnly\x12\x1d\n" +
+	"\n" +
+	"new_tables\x18\x17 \x03(\tR\tnewTables\x129\n" +
+	"\x05swaps\x18\x18 \x01(\x0e2#.fairfeed.v1.SubscriptionSpec.SwapsR\x05swaps\x12?\n" +
+	"\arenames\x18\x19 \x01(\x0e2%.fairfeed.v1.SubscriptionSpec.RenamesR\arenames\":\n" +
 	"\x05Start\x12\f\n" +
 	"\bSNAPSHOT\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\r\n" +
@@ -7717,7 +8040,26 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x10COPY_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWN\x10\x01\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x02\"\xe4\t\n" +
+	"\x06SHARED\x10\x02\"?\n" +
+	"\x05Swaps\x12\x15\n" +
+	"\x11SWAPS_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vSWAPS_ALLOW\x10\x01\x12\x0e\n" +
+	"\n" +
+	"SWAPS_STOP\x10\x02\"F\n" +
+	"\aRenames\x12\x17\n" +
+	"\x13RENAMES_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fRENAMES_STOP\x10\x01\x12\x10\n" +
+	"\fRENAMES_DROP\x10\x02\"\xdd\x01\n" +
+	"\n" +
+	"ListChange\x12\x1d\n" +
+	"\n" +
+	"newly_sent\x18\x01 \x03(\tR\tnewlySent\x12(\n" +
+	"\x10newly_sent_count\x18\x02 \x01(\x04R\x0enewlySentCount\x12&\n" +
+	"\x0fnew_tables_wait\x18\x03 \x01(\bR\rnewTablesWait\x12!\n" +
+	"\fhistory_lost\x18\x04 \x01(\bR\vhistoryLost\x12#\n" +
+	"\rnewly_waiting\x18\x05 \x03(\tR\fnewlyWaiting\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\tR\x06digest\"\x9f\n" +
+	"\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -7755,7 +8097,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"protection\x18% \x01(\v2\x17.fairfeed.v1.ProtectionR\n" +
 	"protection\x12$\n" +
 	"\vtable_count\x182 \x01(\rH\x00R\n" +
-	"tableCount\x88\x01\x01\"h\n" +
+	"tableCount\x88\x01\x01\x129\n" +
+	"\vlist_change\x18\x96\x01 \x01(\v2\x17.fairfeed.v1.ListChangeR\n" +
+	"listChange\"h\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\f\n" +
@@ -7926,7 +8270,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05_sinkB\v\n" +
 	"\t_if_epochB\x0e\n" +
 	"\f_if_revisionB\v\n" +
-	"\t_priority\"\xc8\x03\n" +
+	"\t_priority\"\xaf\x05\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
@@ -7936,20 +8280,28 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"add_tables\x18\x15 \x03(\tR\taddTables\x12,\n" +
 	"\acolumns\x18\x16 \x01(\v2\x12.fairfeed.v1.RulesR\acolumns\x12(\n" +
-	"\x05where\x18\x17 \x01(\v2\x12.fairfeed.v1.RulesR\x05where\x12\x14\n" +
+	"\x05where\x18\x17 \x01(\v2\x12.fairfeed.v1.RulesR\x05where\x121\n" +
+	"\n" +
+	"new_tables\x18\x18 \x01(\v2\x12.fairfeed.v1.RulesR\tnewTables\x129\n" +
+	"\x05swaps\x18\x19 \x01(\x0e2#.fairfeed.v1.SubscriptionSpec.SwapsR\x05swaps\x12?\n" +
+	"\arenames\x18\x1a \x01(\x0e2%.fairfeed.v1.SubscriptionSpec.RenamesR\arenames\x12\x18\n" +
+	"\apreview\x18\x1b \x01(\bR\apreview\x12\x1c\n" +
+	"\tconfirmed\x18\x1c \x01(\tR\tconfirmed\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12!\n" +
 	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12\x1a\n" +
 	"\bsnapshot\x18\x1e \x01(\bR\bsnapshot\x12\x1e\n" +
 	"\bif_epoch\x18\a \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
 	"\t_if_epoch\"\x1d\n" +
 	"\x05Rules\x12\x14\n" +
-	"\x05rules\x18\x01 \x03(\tR\x05rules\"\xa0\x01\n" +
+	"\x05rules\x18\x01 \x03(\tR\x05rules\"\xd8\x01\n" +
 	"\x17SeekSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\bR\bsnapshot\x12\x18\n" +
 	"\arolling\x18\x04 \x01(\bR\arolling\x12\x1e\n" +
-	"\bif_epoch\x18\x05 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
+	"\bif_epoch\x18\x05 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x12\x18\n" +
+	"\apreview\x18\x06 \x01(\bR\apreview\x12\x1c\n" +
+	"\tconfirmed\x18\a \x01(\tR\tconfirmedB\v\n" +
 	"\t_if_epoch\"\\\n" +
 	"\x19DeleteSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -7976,7 +8328,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xbc\r\n" +
+	"\x11_old_cluster_gone\"\xdb\r\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -8023,7 +8375,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\ttakeovers\x18h \x01(\fR\ttakeovers\x124\n" +
 	"\n" +
 	"split_keys\x18i \x03(\v2\x15.fairfeed.v1.KeyRangeR\tsplitKeys\x12\x18\n" +
-	"\alineage\x18x \x01(\fR\alineage\x12!\n" +
+	"\alineage\x18x \x01(\fR\alineage\x12\x1d\n" +
+	"\n" +
+	"allow_list\x18z \x01(\fR\tallowList\x12!\n" +
 	"\fposition_key\x18y \x01(\fR\vpositionKey\x12\x1d\n" +
 	"\tdeparture\x18\x82\x01 \x01(\fR\tdeparture\x129\n" +
 	"\vunseen_rows\x18\x83\x01 \x01(\x0e2\x17.fairfeed.v1.UnseenRowsR\n" +
@@ -8054,12 +8408,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\tR\x04mark\x12&\n" +
 	"\x0fkey_schema_name\x18\v \x01(\tR\rkeySchemaName\x12\x1f\n" +
 	"\vspaced_keys\x18\f \x01(\bR\n" +
-	"spacedKeys\"\xc3\x05\n" +
+	"spacedKeys\"\x9b\x06\n" +
 	"\x04Edit\x12\x18\n" +
 	"\aedition\x18\x01 \x01(\x04R\aedition\x12#\n" +
 	"\rformer_tables\x18\x1e \x03(\tR\fformerTables\x12%\n" +
 	"\x0eformer_columns\x18\x1f \x03(\tR\rformerColumns\x12!\n" +
-	"\fformer_where\x18  \x03(\tR\vformerWhere\x120\n" +
+	"\fformer_where\x18  \x03(\tR\vformerWhere\x12*\n" +
+	"\x11former_new_tables\x18! \x03(\tR\x0fformerNewTables\x12*\n" +
+	"\x11former_allow_list\x18\" \x01(\fR\x0fformerAllowList\x120\n" +
 	"\x06brings\x18( \x01(\x0e2\x18.fairfeed.v1.Edit.BringsR\x06brings\x12)\n" +
 	"\x04scan\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04scan\x12+\n" +
 	"\x05clear\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05clear\x12\x18\n" +
@@ -8468,252 +8824,261 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 15)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 17)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(UnseenRows)(0),                     // 0: fairfeed.v1.UnseenRows
 	(SubscriptionSpec_Start)(0),         // 1: fairfeed.v1.SubscriptionSpec.Start
 	(SubscriptionSpec_Priority)(0),      // 2: fairfeed.v1.SubscriptionSpec.Priority
 	(SubscriptionSpec_Copy)(0),          // 3: fairfeed.v1.SubscriptionSpec.Copy
-	(Subscription_State)(0),             // 4: fairfeed.v1.Subscription.State
-	(SinkStatus_State)(0),               // 5: fairfeed.v1.SinkStatus.State
-	(ScanStatus_Limit)(0),               // 6: fairfeed.v1.ScanStatus.Limit
-	(Difference_Kind)(0),                // 7: fairfeed.v1.Difference.Kind
-	(Edit_Brings)(0),                    // 8: fairfeed.v1.Edit.Brings
-	(Change_Op)(0),                      // 9: fairfeed.v1.Change.Op
-	(Row_Op)(0),                         // 10: fairfeed.v1.Row.Op
-	(Table_Handle)(0),                   // 11: fairfeed.v1.Table.Handle
-	(Column_Type)(0),                    // 12: fairfeed.v1.Column.Type
-	(Partitioning_Method)(0),            // 13: fairfeed.v1.Partitioning.Method
-	(LossForecast_Verdict)(0),           // 14: fairfeed.v1.LossForecast.Verdict
-	(*KeyRange)(nil),                    // 15: fairfeed.v1.KeyRange
-	(*Keys)(nil),                        // 16: fairfeed.v1.Keys
-	(*PartKeys)(nil),                    // 17: fairfeed.v1.PartKeys
-	(*SubscriptionSpec)(nil),            // 18: fairfeed.v1.SubscriptionSpec
-	(*Subscription)(nil),                // 19: fairfeed.v1.Subscription
-	(*Lack)(nil),                        // 20: fairfeed.v1.Lack
-	(*Part)(nil),                        // 21: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 22: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 23: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 24: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 25: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 26: fairfeed.v1.ShardCounts
-	(*Protection)(nil),                  // 27: fairfeed.v1.Protection
-	(*ShardStatus)(nil),                 // 28: fairfeed.v1.ShardStatus
-	(*VerifySubscriptionRequest)(nil),   // 29: fairfeed.v1.VerifySubscriptionRequest
-	(*Verification)(nil),                // 30: fairfeed.v1.Verification
-	(*Difference)(nil),                  // 31: fairfeed.v1.Difference
-	(*ClaimSubscriptionsRequest)(nil),   // 32: fairfeed.v1.ClaimSubscriptionsRequest
-	(*CreateSubscriptionRequest)(nil),   // 33: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 34: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 35: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 36: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 37: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 38: fairfeed.v1.ChangeSubscriptionRequest
-	(*Rules)(nil),                       // 39: fairfeed.v1.Rules
-	(*SeekSubscriptionRequest)(nil),     // 40: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 41: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 42: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 43: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 44: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 45: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 46: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 47: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 48: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 49: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 50: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 51: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 52: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 53: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 54: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 55: fairfeed.v1.Changes
-	(*Change)(nil),                      // 56: fairfeed.v1.Change
-	(*Transactions)(nil),                // 57: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 58: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 59: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 60: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 61: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 62: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 63: fairfeed.v1.Rows
-	(*Row)(nil),                         // 64: fairfeed.v1.Row
-	(*Value)(nil),                       // 65: fairfeed.v1.Value
-	(*Tables)(nil),                      // 66: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 67: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 68: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 69: fairfeed.v1.Table
-	(*Column)(nil),                      // 70: fairfeed.v1.Column
-	(*Index)(nil),                       // 71: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 72: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 73: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 74: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 75: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 76: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 77: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 78: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 79: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 80: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 81: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 82: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 83: fairfeed.v1.QueueStatus
-	(*FormerDivision_Acknowledged)(nil), // 84: fairfeed.v1.FormerDivision.Acknowledged
-	(*Index_Part)(nil),                  // 85: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 86: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 87: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 88: google.protobuf.Timestamp
+	(SubscriptionSpec_Swaps)(0),         // 4: fairfeed.v1.SubscriptionSpec.Swaps
+	(SubscriptionSpec_Renames)(0),       // 5: fairfeed.v1.SubscriptionSpec.Renames
+	(Subscription_State)(0),             // 6: fairfeed.v1.Subscription.State
+	(SinkStatus_State)(0),               // 7: fairfeed.v1.SinkStatus.State
+	(ScanStatus_Limit)(0),               // 8: fairfeed.v1.ScanStatus.Limit
+	(Difference_Kind)(0),                // 9: fairfeed.v1.Difference.Kind
+	(Edit_Brings)(0),                    // 10: fairfeed.v1.Edit.Brings
+	(Change_Op)(0),                      // 11: fairfeed.v1.Change.Op
+	(Row_Op)(0),                         // 12: fairfeed.v1.Row.Op
+	(Table_Handle)(0),                   // 13: fairfeed.v1.Table.Handle
+	(Column_Type)(0),                    // 14: fairfeed.v1.Column.Type
+	(Partitioning_Method)(0),            // 15: fairfeed.v1.Partitioning.Method
+	(LossForecast_Verdict)(0),           // 16: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 17: fairfeed.v1.KeyRange
+	(*Keys)(nil),                        // 18: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 19: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 20: fairfeed.v1.SubscriptionSpec
+	(*ListChange)(nil),                  // 21: fairfeed.v1.ListChange
+	(*Subscription)(nil),                // 22: fairfeed.v1.Subscription
+	(*Lack)(nil),                        // 23: fairfeed.v1.Lack
+	(*Part)(nil),                        // 24: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 25: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 26: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 27: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 28: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 29: fairfeed.v1.ShardCounts
+	(*Protection)(nil),                  // 30: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 31: fairfeed.v1.ShardStatus
+	(*VerifySubscriptionRequest)(nil),   // 32: fairfeed.v1.VerifySubscriptionRequest
+	(*Verification)(nil),                // 33: fairfeed.v1.Verification
+	(*Difference)(nil),                  // 34: fairfeed.v1.Difference
+	(*ClaimSubscriptionsRequest)(nil),   // 35: fairfeed.v1.ClaimSubscriptionsRequest
+	(*CreateSubscriptionRequest)(nil),   // 36: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 37: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 38: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 39: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 40: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 41: fairfeed.v1.ChangeSubscriptionRequest
+	(*Rules)(nil),                       // 42: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 43: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 44: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 45: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 46: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 47: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 48: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 49: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 50: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 51: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 52: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 53: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 54: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 55: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 56: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 57: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 58: fairfeed.v1.Changes
+	(*Change)(nil),                      // 59: fairfeed.v1.Change
+	(*Transactions)(nil),                // 60: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 61: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 62: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 63: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 64: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 65: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 66: fairfeed.v1.Rows
+	(*Row)(nil),                         // 67: fairfeed.v1.Row
+	(*Value)(nil),                       // 68: fairfeed.v1.Value
+	(*Tables)(nil),                      // 69: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 70: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 71: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 72: fairfeed.v1.Table
+	(*Column)(nil),                      // 73: fairfeed.v1.Column
+	(*Index)(nil),                       // 74: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 75: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 76: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 77: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 78: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 79: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 80: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 81: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 82: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 83: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 84: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 85: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 86: fairfeed.v1.QueueStatus
+	(*FormerDivision_Acknowledged)(nil), // 87: fairfeed.v1.FormerDivision.Acknowledged
+	(*Index_Part)(nil),                  // 88: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 89: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 90: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 91: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	15,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
-	15,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
-	15,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	15,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	17,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	17,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	17,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	17,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
 	1,   // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
 	3,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	2,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	18,  // 7: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	88,  // 8: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
-	4,   // 9: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	21,  // 10: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	24,  // 11: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	26,  // 12: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	28,  // 13: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	88,  // 14: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	23,  // 15: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	20,  // 16: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
-	27,  // 17: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
-	15,  // 18: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	15,  // 19: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	22,  // 20: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	5,   // 21: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	88,  // 22: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	25,  // 23: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	6,   // 24: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	15,  // 25: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	15,  // 26: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	31,  // 27: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
-	31,  // 28: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
-	15,  // 29: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
-	20,  // 30: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
-	7,   // 31: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
-	18,  // 32: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	19,  // 33: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	3,   // 34: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	2,   // 35: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	16,  // 36: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	16,  // 37: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	16,  // 38: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	39,  // 39: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	39,  // 40: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	45,  // 41: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	18,  // 42: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	88,  // 43: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	51,  // 44: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	49,  // 45: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	48,  // 46: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	23,  // 47: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	48,  // 48: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	15,  // 49: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	15,  // 50: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	2,   // 51: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	15,  // 52: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
-	0,   // 53: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	46,  // 54: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	47,  // 55: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	8,   // 56: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	15,  // 57: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	15,  // 58: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	15,  // 59: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	15,  // 60: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	15,  // 61: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	50,  // 62: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	16,  // 63: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	84,  // 64: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	15,  // 65: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	15,  // 66: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	54,  // 67: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	55,  // 68: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	59,  // 69: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	60,  // 70: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	61,  // 71: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	62,  // 72: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	17,  // 73: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	17,  // 74: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	17,  // 75: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	63,  // 76: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	66,  // 77: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	67,  // 78: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	57,  // 79: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	17,  // 80: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	56,  // 81: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	9,   // 82: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	58,  // 83: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	56,  // 84: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	64,  // 85: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	15,  // 86: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	64,  // 87: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	10,  // 88: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	65,  // 89: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	65,  // 90: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	69,  // 91: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	68,  // 92: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	69,  // 93: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	69,  // 94: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	70,  // 95: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	70,  // 96: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	71,  // 97: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	11,  // 98: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	72,  // 99: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	12,  // 100: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	65,  // 101: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	85,  // 102: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	13,  // 103: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	86,  // 104: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	79,  // 105: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	81,  // 106: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	82,  // 107: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	83,  // 108: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	78,  // 109: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	14,  // 110: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	26,  // 111: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	80,  // 112: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	27,  // 113: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	26,  // 114: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	87,  // 115: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	15,  // 116: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	33,  // 117: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	34,  // 118: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	36,  // 119: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	37,  // 120: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	38,  // 121: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	40,  // 122: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	29,  // 123: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	41,  // 124: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	43,  // 125: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	44,  // 126: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	32,  // 127: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	52,  // 128: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	73,  // 129: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	75,  // 130: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	76,  // 131: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	19,  // 132: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	35,  // 133: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	19,  // 134: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	19,  // 135: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	19,  // 136: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	19,  // 137: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	30,  // 138: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	42,  // 139: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	44,  // 140: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	35,  // 141: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	35,  // 142: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	53,  // 143: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	74,  // 144: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	77,  // 145: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	77,  // 146: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	132, // [132:147] is the sub-list for method output_type
-	117, // [117:132] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	4,   // 7: fairfeed.v1.SubscriptionSpec.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
+	5,   // 8: fairfeed.v1.SubscriptionSpec.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
+	20,  // 9: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	91,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	6,   // 11: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
+	24,  // 12: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	27,  // 13: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	29,  // 14: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	31,  // 15: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	91,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	26,  // 17: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	23,  // 18: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
+	30,  // 19: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	21,  // 20: fairfeed.v1.Subscription.list_change:type_name -> fairfeed.v1.ListChange
+	17,  // 21: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	17,  // 22: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	25,  // 23: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	7,   // 24: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	91,  // 25: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	28,  // 26: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	8,   // 27: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	17,  // 28: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	17,  // 29: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	34,  // 30: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
+	34,  // 31: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
+	17,  // 32: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
+	23,  // 33: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
+	9,   // 34: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
+	20,  // 35: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	22,  // 36: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	3,   // 37: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	2,   // 38: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	18,  // 39: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	18,  // 40: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	18,  // 41: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	42,  // 42: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	42,  // 43: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	42,  // 44: fairfeed.v1.ChangeSubscriptionRequest.new_tables:type_name -> fairfeed.v1.Rules
+	4,   // 45: fairfeed.v1.ChangeSubscriptionRequest.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
+	5,   // 46: fairfeed.v1.ChangeSubscriptionRequest.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
+	48,  // 47: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	20,  // 48: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	91,  // 49: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	54,  // 50: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	52,  // 51: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	51,  // 52: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	26,  // 53: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	51,  // 54: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	17,  // 55: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	17,  // 56: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	2,   // 57: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	17,  // 58: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
+	0,   // 59: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	49,  // 60: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	50,  // 61: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	10,  // 62: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	17,  // 63: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	17,  // 64: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	17,  // 65: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	17,  // 66: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	17,  // 67: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	53,  // 68: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	18,  // 69: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	87,  // 70: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	17,  // 71: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	17,  // 72: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	57,  // 73: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	58,  // 74: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	62,  // 75: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	63,  // 76: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	64,  // 77: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	65,  // 78: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	19,  // 79: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	19,  // 80: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	19,  // 81: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	66,  // 82: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	69,  // 83: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	70,  // 84: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	60,  // 85: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	19,  // 86: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	59,  // 87: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	11,  // 88: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	61,  // 89: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	59,  // 90: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	67,  // 91: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	17,  // 92: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	67,  // 93: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	12,  // 94: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	68,  // 95: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	68,  // 96: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	72,  // 97: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	71,  // 98: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	72,  // 99: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	72,  // 100: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	73,  // 101: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	73,  // 102: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	74,  // 103: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	13,  // 104: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	75,  // 105: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	14,  // 106: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	68,  // 107: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	88,  // 108: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	15,  // 109: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	89,  // 110: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	82,  // 111: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	84,  // 112: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	85,  // 113: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	86,  // 114: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	81,  // 115: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	16,  // 116: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	29,  // 117: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	83,  // 118: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	30,  // 119: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	29,  // 120: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	90,  // 121: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	17,  // 122: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	36,  // 123: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	37,  // 124: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	39,  // 125: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	40,  // 126: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	41,  // 127: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	43,  // 128: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	32,  // 129: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	44,  // 130: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	46,  // 131: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	47,  // 132: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	35,  // 133: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	55,  // 134: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	76,  // 135: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	78,  // 136: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	79,  // 137: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	22,  // 138: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	38,  // 139: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	22,  // 140: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	22,  // 141: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	22,  // 142: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	22,  // 143: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	33,  // 144: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	45,  // 145: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	47,  // 146: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	38,  // 147: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	38,  // 148: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	56,  // 149: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	77,  // 150: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	80,  // 151: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	80,  // 152: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	138, // [138:153] is the sub-list for method output_type
+	123, // [123:138] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -8721,16 +9086,16 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	if File_fairfeed_v1_fairfeed_proto != nil {
 		return
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[4].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[22].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[5].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[25].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[24].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[26].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[28].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[27].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[29].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[30].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[37].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[38].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[31].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[38].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[39].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -8745,7 +9110,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_SchemaChange)(nil),
 		(*SubscribeResponse_Transactions)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[50].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[51].OneofWrappers = []any{
 		(*Value_Int)(nil),
 		(*Value_Uint)(nil),
 		(*Value_Float)(nil),
@@ -8753,15 +9118,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*Value_Text)(nil),
 		(*Value_Binary)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[55].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[61].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[56].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[62].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      15,
-			NumMessages:   73,
+			NumEnums:      17,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,7 +16,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
-	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // maxDivisionBytes bounds the spans that added keys bring, which an export must have room for beside the keys.
@@ -28,10 +27,16 @@ type Change struct {
 	Add, Remove, Rescan keys.Set
 	// AddTables is rules to put after the subscription's.
 	AddTables []string
-	// Columns and Where, unless nil, replace the subscription's. They go only with AddTables.
-	Columns, Where *fairfeedv1.Rules
-	// Lineage, unless nil, is that of the new rules.
-	Lineage []byte
+	// These are as in the request. They go only with AddTables.
+	Columns, Where, NewTables *fairfeedv1.Rules
+	Swaps                     fairfeedv1.SubscriptionSpec_Swaps
+	Renames                   fairfeedv1.SubscriptionSpec_Renames
+	// List, unless nil, is that of the new rules, as resolved for ListOf. ListDiffers says that it is a change by itself.
+	List        []byte
+	ListOf      *Subscription
+	ListDiffers bool
+	// ListAdds says that the list has tables which were not sent.
+	ListAdds bool
 	// Parts is 0 unless the keys are to be divided anew.
 	Parts int
 	// ChangesOnly scans no key for being added, or changing parts or rules. Failing that, Snapshot scans them all.
@@ -54,6 +59,8 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 	}
 	change.Add, change.Remove, change.Rescan = parse(request.GetAdd()), parse(request.GetRemove()), parse(request.GetRescan())
 	change.AddTables, change.Columns, change.Where = request.GetAddTables(), request.GetColumns(), request.GetWhere()
+	change.NewTables, change.Swaps, change.Renames = request.GetNewTables(), request.GetSwaps(), request.GetRenames()
+	err = cmp.Or(err, checkChoices(change.Swaps, change.Renames))
 	others := len(change.Add) + len(change.Remove) + len(change.Rescan) + change.Parts
 	switch both := change.Add.Intersect(change.Remove); {
 	case err != nil:
@@ -66,6 +73,8 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 		return Change{}, invalid("the keys from %.80q are both added and removed", both[0].Start)
 	case change.OfRules() && others > 0:
 		return Change{}, invalid("add or remove tables, or set columns or where, in a change of its own")
+	case !change.OfRules() && (request.GetPreview() || request.GetConfirmed() != ""):
+		return Change{}, invalid("only a change of tables, columns or conditions takes preview or confirmed")
 	case others == 0 && !change.OfRules():
 		return Change{}, invalid("a change needs keys to add, remove or scan again, or a number of parts")
 	}
@@ -103,6 +112,11 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	}
 	if _, err := change.unseenAfter(e, edit); err != nil {
 		return nil, err
+	}
+	if change.OfRules() {
+		if err := c.requireFormatFor(ctx, change.RulesFor(e.sub)); err != nil {
+			return nil, err
+		}
 	}
 	if change.CheckClear != nil && (len(edit.scan)+len(edit.clear) > 0 || edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED) {
 		if err := change.CheckClear(e.sub.head.Spec.Sink); err != nil {
@@ -144,15 +158,9 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	}
 	if changed, err := c.publishOver(ctx, a, e, fits, func(e entry) (err error) {
 		a.head, a.positions = change.head(e, staged, shape, edit), e.carryPositions(shape, edit.divided)
-		if a.head.UnseenRows, err = change.unseenAfter(e, edit); err != nil {
-			return err
-		}
-		if shape.noteScansIn(a.head, a.positions); change.OfRules() {
-			if a.head.Lineage, err = view.InheritLineage(change.Lineage, e.sub.head.Lineage); err != nil {
-				return refused("subscription %q: %v", change.Name, err)
-			}
-		}
-		return nil
+		shape.noteScansIn(a.head, a.positions)
+		a.head.UnseenRows, err = change.unseenAfter(e, edit)
+		return err
 	}); changed != nil || err != nil {
 		return changed, err
 	}
@@ -342,8 +350,9 @@ func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit ed
 	if len(head.CreatedDigest) == 0 {
 		head.CreatedDigest = digest(e.sub.Ranges, e.sub.Rules(), len(e.sub.Parts))
 	}
-	rules := change.RulesFor(e.sub)
-	head.Spec.Tables, head.Spec.Columns, head.Spec.Where = rules.Tables, rules.Columns, rules.Where
+	if change.applyTo(head.Spec); change.List != nil {
+		head.AllowList, head.Lineage = change.List, nil
+	}
 	if edit.divided {
 		head.Spec.Parts = uint32(len(shape.parts))
 		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.sub.ID)}, len(shape.parts))

@@ -103,12 +103,6 @@ func (s *Subscription) mayGoByNames() bool {
 	return len(s.Tables) > 0 && s.WantsRows() && (!s.IsSink() || s.SinkKind().GetsLists)
 }
 
-// mayNarrowAt reports whether a seek to ts may have put a table that came whole under a condition, by a name from before the rules were set.
-func (s *Subscription) mayNarrowAt(ts uint64) bool {
-	inherited, _ := s.Inherited()
-	return len(s.Rules().Where) > 0 && len(inherited) > 0 && ts < max(s.ID, s.Edition)
-}
-
 // mayHaveMissedList reports whether a copy may have tables that an earlier seek's list lacked. That seek has left their ids owed.
 func (e entry) mayHaveMissedList() bool {
 	return slices.ContainsFunc(e.progress, func(p PartProgress) bool { return !p.Acknowledged() && len(p.Owed) > 0 })
@@ -119,8 +113,8 @@ func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, request seek, 
 	ts, from, edition := request.ts, e.progress.Slowest().TS, e.progress.oldestEdition()
 	byNames := e.sub.mayGoByNames() && request.move == nil
 	_, ofRules := e.sub.shape.editions.splitTables(edition)
-	narrows := e.sub.mayNarrowAt(ts) && request.move == nil
-	if !c.hasDefinitions() || ts <= from && len(ofRules) == 0 && !byNames && !narrows {
+	e.sub = e.sub.WithList(request.list)
+	if !c.hasDefinitions() || ts <= from && len(ofRules) == 0 && !byNames {
 		return nil, nil
 	}
 	if e.sub.SinkKind().EventsOnly && len(ofRules) == 0 && len(e.allOwedRows()) == 0 { // It has no copy that DDLs could leave wrong.
@@ -142,9 +136,6 @@ func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, request seek, 
 		var renamed keys.Set // The copy may be anywhere beyond its position.
 		renamed, err = c.config.Definitions().Renamed(ctx, e.sub, min(from, ts), ts, now, e.mayHaveMissedList())
 		owed = owed.Union(renamed.Subtract(e.sub.ChangesOnlyKeys()))
-	}
-	if narrows {
-		owed = owed.Union(tableKeys.Subtract(e.sub.ChangesOnlyKeys()))
 	}
 	if isGone || status.Code(err) == codes.OutOfRange {
 		unasked := tableKeys.Intersect(e.sub.ChangesOnlyKeys())

@@ -163,6 +163,7 @@ func (e edit) unheardBy(at position.Position) position.Position {
 func (e editions) keyBytes() (size int) {
 	for _, edit := range e.edits {
 		size += len(strings.Join(slices.Concat(edit.formerRules.Tables, edit.formerRules.Columns, edit.formerRules.Where), " "))
+		size += len(edit.formerRules.List)
 		size += keyBytes(edit.scan) + keyBytes(edit.clear) + keyBytes(edit.rescan) + keyBytes(edit.unscannedAdds) + keyBytes(edit.passed)
 		size += keyBytes(slices.Concat(edit.former.parts...))
 	}
@@ -176,6 +177,7 @@ func (e editions) proto() (edits []*fairfeedv1.Edit) {
 			Rescan: edit.rescan.Proto(), UnscannedAdds: edit.unscannedAdds.Proto(), Passed: edit.passed.Proto(),
 			Reassigns: edit.reassigns, Merged: edit.merged, ScansMoved: edit.scansMoved, FormerDivision: edit.former.proto(),
 			FormerTables: edit.formerRules.Tables, FormerColumns: edit.formerRules.Columns, FormerWhere: edit.formerRules.Where, Brings: edit.brings,
+			FormerNewTables: edit.formerRules.NewTables, FormerAllowList: edit.formerRules.List,
 		})
 	}
 	return edits
@@ -206,8 +208,9 @@ func editionsFromProto(stored storedEditions) editions {
 			edition: wire.GetEdition(), divided: wire.GetDivided(), unscannedAdds: keys.SetFromProto(wire.GetUnscannedAdds()),
 			scan: keys.SetFromProto(wire.GetScan()), clear: keys.SetFromProto(wire.GetClear()), rescan: keys.SetFromProto(wire.GetRescan()),
 			passed: keys.SetFromProto(wire.GetPassed()), reassigns: wire.GetReassigns(), merged: wire.GetMerged(),
-			formerRules: Rules{Tables: wire.GetFormerTables(), Columns: wire.GetFormerColumns(), Where: wire.GetFormerWhere()},
-			scansMoved:  wire.GetScansMoved(), brings: bringsOf(wire),
+			formerRules: Rules{Tables: wire.GetFormerTables(), Columns: wire.GetFormerColumns(), Where: wire.GetFormerWhere(),
+				NewTables: wire.GetFormerNewTables(), List: wire.GetFormerAllowList()},
+			scansMoved: wire.GetScansMoved(), brings: bringsOf(wire),
 			former: formerDivisionFromProto(wire.GetFormerDivision()),
 		})
 	}

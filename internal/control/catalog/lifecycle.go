@@ -34,13 +34,16 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 	if spec.Options.Copy != copyUnsaid && spec.Options.Sink != "" {
 		return nil, errSinksCopy
 	}
+	if err := c.requireFormatFor(ctx, RulesOf(spec.Options)); err != nil {
+		return nil, err
+	}
 	if !spec.Snapshot() {
 		census = admission.Census{}
 	}
 	a := &acceptance{name: spec.Name, shape: newShape(spec.Ranges, division, census), head: &catalogv1.Head{
 		Generation:        1,
 		Spec:              spec.Options,
-		Lineage:           spec.Lineage,
+		AllowList:         spec.List,
 		StartTs:           spec.Options.StartTs,
 		Snapshot:          spec.Snapshot(),
 		HasStrays:         spec.Snapshot() && spec.Options.Copy != copyUnsaid,

@@ -13,10 +13,10 @@ import (
 )
 
 // WithholdRows reports whether the legs may read rows of which the consumer must not see even the keys.
-// A rule for the columns of some tables holds back their copies.
+// Under a rule for the columns of some tables, new tables wait.
 func (r Rules) WithholdRows() bool {
 	picksTables := func(rule string) bool { return strings.Contains(rule, ":") }
-	return len(r.Where) > 0 || slices.ContainsFunc(r.Columns, picksTables) || filter.Withholds(r.Tables)
+	return len(r.Where) > 0 || slices.ContainsFunc(r.Columns, picksTables) || len(filter.Withheld(r.Tables)) > 0
 }
 
 // PositionKey returns the one that opens s's positions, or nil.

@@ -26,6 +26,8 @@ type seek struct {
 	everyRow bool
 	// owed is acceptance.alsoOwed, once ts is known.
 	owed keys.Set
+	// list, unless nil, is what the rules have been resolved to for this seek.
+	list []byte
 }
 
 // Seek starts a new generation of sub at ts, or now if ts is 0. The census is
@@ -50,6 +52,12 @@ func (c *Catalog) OwedAt(sub *Subscription, ts uint64) keys.Set {
 }
 
 func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (*Subscription, error) {
+	if checked.newList != nil {
+		if err := c.requireFormatFor(ctx, checked.Rules()); err != nil {
+			return nil, err
+		}
+		asked.list = checked.newList
+	}
 	request := asked
 	if checked.head.Held != "" && checked.Failure != "" && request.snapshot { // Nothing but a later export could save its copy.
 		if err := c.mendAll(ctx, []*Subscription{checked}, mending{count: uncounted, asked: true}); err != nil {
@@ -137,6 +145,8 @@ func (s seek) fits(e entry, checked *Subscription) error {
 		return status.Errorf(codes.NotFound, "subscription %q was deleted during the seek", checked.Name)
 	case !current.isAsAsked(checked) && (s.move != nil || current.Generation == checked.Generation || !slices.Equal(current.Ranges, checked.Ranges)):
 		return aborted("subscription %q was changed during the seek; try again", checked.Name)
+	case s.list != nil && !current.Rules().equal(checked.Rules()):
+		return aborted("subscription %q was changed during the seek; try again", checked.Name)
 	case current.Lost && s.move != nil && !s.snapshot:
 		return refused("subscription %q has failed: %s", checked.Name, current.Failure)
 	case !s.snapshot:
@@ -187,6 +197,11 @@ func (s seek) positions(e entry, next *shape, heard uint64) Progress {
 
 // complete makes a copy of e's head that of the new generation.
 func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Progress) error {
+	if list, err := s.listAfter(e); err != nil {
+		return err
+	} else if list != nil {
+		head.AllowList, head.Lineage = list, nil
+	}
 	head.Generation = max(head.Generation+1, head.ImportTs)
 	head.ReplayedStamp, head.ReplayedFromTs = 0, 0
 	// A consumer that reconnects without a position has only its session to be known by.

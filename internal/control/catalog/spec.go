@@ -46,8 +46,8 @@ type Spec struct {
 	SinkPlace string
 	// Claim takes the name, and the keys at that place, from any other catalog.
 	Claim bool
-	// Lineage is that of its rules.
-	Lineage []byte
+	// List is what its rules were resolved to.
+	List []byte
 }
 
 // ParseSpec checks everything that can be checked without the store.
@@ -68,7 +68,7 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		return Spec{}, overLimit("parts", int(spec.Parts), MaxParts)
 	}
 	ranges, err := parseKeys(spec.Ranges, spec.Prefixes)
-	if err := cmp.Or(CheckPriority(spec.Priority), checkCopy(spec.Copy), err); err != nil {
+	if err := cmp.Or(CheckPriority(spec.Priority), checkCopy(spec.Copy), checkChoices(spec.Swaps, spec.Renames), err); err != nil {
 		return Spec{}, err
 	}
 	switch {
@@ -98,6 +98,9 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		Tables:            spec.Tables,
 		Columns:           spec.Columns,
 		Where:             spec.Where,
+		NewTables:         spec.NewTables,
+		Swaps:             spec.Swaps,
+		Renames:           spec.Renames,
 		Priority:          spec.Priority,
 	}}, nil
 }
@@ -164,7 +167,16 @@ const digestBytes = 16
 
 // digest stands for a subscription's keys, rules and number of parts.
 func digest(ranges keys.Set, rules Rules, parts int) []byte {
-	sum := sha256.Sum256(marshal(&fairfeedv1.SubscriptionSpec{Ranges: ranges.Proto(), Tables: rules.Tables, Columns: rules.Columns, Where: rules.Where, Parts: uint32(parts)}))
+	spec := &fairfeedv1.SubscriptionSpec{
+		Ranges: ranges.Proto(), Tables: rules.Tables, Columns: rules.Columns, Where: rules.Where, NewTables: rules.NewTables, Parts: uint32(parts),
+	}
+	if rules.StopsAtSwaps {
+		spec.Swaps = fairfeedv1.SubscriptionSpec_SWAPS_STOP
+	}
+	if rules.DropsRenamed {
+		spec.Renames = fairfeedv1.SubscriptionSpec_RENAMES_DROP
+	}
+	sum := sha256.Sum256(marshal(spec))
 	return sum[:digestBytes]
 }
 
@@ -180,7 +192,7 @@ func (s Spec) conflict(sub *Subscription) error {
 	}{
 		{"ranges", !asCreated && !slices.Equal(s.Ranges, sub.Ranges)},
 		{"tables", !asCreated && !slices.Equal(ours.Tables, theirs.Tables)},
-		{"columns or where", !asCreated && !RulesOf(ours).equal(RulesOf(theirs))},
+		{"columns, where, new_tables, swaps or renames", !asCreated && !RulesOf(ours).equal(RulesOf(theirs))},
 		{"start", ours.Start != theirs.Start || ours.StartTs != theirs.StartTs},
 		{"previous_values", ours.PreviousValues != theirs.PreviousValues},
 		{"keys_only", ours.KeysOnly != theirs.KeysOnly},

@@ -57,7 +57,8 @@ type Subscription struct {
 	outdated chan struct{}
 	// takeovers is empty unless the cache had an earlier revision.
 	takeovers []Takeover
-	inherited func() (names, held []string)
+	// newList is set by WithList.
+	newList []byte
 }
 
 // Part is one consumer's share of a subscription.
@@ -83,7 +84,7 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 		PreviousValues: head.Spec.PreviousValues || len(head.Spec.Tables) > 0, // A deleted row's key seldom has all of its primary key.
 		Paused:         head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Priority: head.Priority, Failure: head.Failure, Lost: head.Lost,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.census,
-		Learned: time.Now(), head: head, shape: shape, revision: revision, outdated: make(chan struct{}), inherited: inheritedBy(head),
+		Learned: time.Now(), head: head, shape: shape, revision: revision, outdated: make(chan struct{}),
 	}
 }
 

@@ -1,9 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -11,68 +11,108 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
-// Rules pick a subscription's tables, and their columns and rows.
-type Rules struct {
-	Tables, Columns, Where []string
-	// KeysOnly keeps just the primary keys. It never changes, so former rules lack it.
-	KeysOnly bool
-	// Lineage is that of view.Rules. Former rules share the present ones'.
-	Lineage []byte
-}
+// Rules pick a subscription's tables, and their columns and rows. KeysOnly never changes, so former rules lack it.
+type Rules view.Spec
 
-// RulesOf returns a spec's.
+// RulesOf returns a spec's, with no list.
 func RulesOf(spec *fairfeedv1.SubscriptionSpec) Rules {
-	return Rules{spec.GetTables(), spec.GetColumns(), spec.GetWhere(), spec.GetKeysOnly() && len(spec.Tables) > 0, nil}
+	return Rules{
+		Tables: spec.GetTables(), Columns: spec.GetColumns(), Where: spec.GetWhere(), NewTables: spec.GetNewTables(),
+		KeysOnly:     spec.GetKeysOnly() && len(spec.Tables) > 0,
+		StopsAtSwaps: spec.GetSwaps() == fairfeedv1.SubscriptionSpec_SWAPS_STOP,
+		DropsRenamed: spec.GetRenames() == fairfeedv1.SubscriptionSpec_RENAMES_DROP,
+	}
 }
 
 // Rules returns the present ones.
-func (s *Subscription) Rules() Rules { return rulesIn(s.head) }
-
-func rulesIn(head *catalogv1.Head) Rules {
-	rules := RulesOf(head.GetSpec())
-	rules.Lineage = head.GetLineage()
+func (s *Subscription) Rules() Rules {
+	rules := rulesIn(s.head)
+	if s.newList != nil {
+		rules.List, rules.Lineage = s.newList, nil
+	}
 	return rules
 }
 
-// Narrow reports whether they may leave out some of a table that they follow, or hold it back.
+func rulesIn(head *catalogv1.Head) Rules {
+	rules := RulesOf(head.GetSpec())
+	rules.List, rules.Lineage = head.GetAllowList(), head.GetLineage()
+	return rules
+}
+
+// Narrow reports whether they may leave out some of a table that they match, or all of it.
 func (r Rules) Narrow() bool {
-	return len(r.Columns)+len(r.Where) > 0 || r.KeysOnly || filter.Withholds(r.Tables)
+	return len(r.Columns)+len(r.Where) > 0 || r.KeysOnly || len(filter.Withheld(r.Tables)) > 0
 }
 
 func (r Rules) equal(other Rules) bool {
-	return slices.Equal(r.Tables, other.Tables) && slices.Equal(r.Columns, other.Columns) && slices.Equal(r.Where, other.Where)
+	return slices.Equal(r.Tables, other.Tables) && slices.Equal(r.Columns, other.Columns) && slices.Equal(r.Where, other.Where) &&
+		slices.Equal(r.NewTables, other.NewTables) && r.StopsAtSwaps == other.StopsAtSwaps && r.DropsRenamed == other.DropsRenamed
 }
 
-// View parses those for columns and rows.
+// View parses them.
 func (r Rules) View() (*view.Rules, error) {
-	parsed, err := view.Parse(r.Tables, r.Columns, r.Where, r.KeysOnly, r.Lineage)
+	parsed, err := view.Parse(view.Spec(r))
+	if err == nil {
+		_, err = filter.ParseSome(r.NewTables)
+	}
 	switch {
-	case r.Narrow() && len(r.Tables) == 0:
-		return nil, invalid("columns and where need a subscription to tables")
+	case len(r.Tables) == 0 && (r.Narrow() || len(r.NewTables) > 0 || r.StopsAtSwaps || r.DropsRenamed):
+		return nil, invalid("columns, where, new_tables, swaps and renames need a subscription to tables")
 	case err != nil:
 		return nil, invalid("%v", err)
 	}
 	return parsed, nil
 }
 
+func checkChoices(swaps fairfeedv1.SubscriptionSpec_Swaps, renames fairfeedv1.SubscriptionSpec_Renames) error {
+	if fairfeedv1.SubscriptionSpec_Swaps_name[int32(swaps)] == "" || fairfeedv1.SubscriptionSpec_Renames_name[int32(renames)] == "" {
+		return invalid("swaps must be SWAPS_ALLOW or SWAPS_STOP, and renames RENAMES_STOP or RENAMES_DROP")
+	}
+	return nil
+}
+
 // OfRules reports whether it changes the rules, and so nothing else.
 func (change Change) OfRules() bool {
-	return len(change.AddTables) > 0 || change.Columns != nil || change.Where != nil
+	return len(change.AddTables) > 0 || change.Columns != nil || change.Where != nil || change.setsPermissions()
+}
+
+func (change Change) setsPermissions() bool {
+	return change.NewTables != nil || change.Swaps != 0 || change.Renames != 0
+}
+
+// Given returns the rules that the change itself has.
+func (change Change) Given() Rules {
+	return Rules{
+		Tables: change.AddTables, NewTables: change.NewTables.GetRules(),
+		Columns: view.Merge(nil, change.Columns.GetRules()), Where: view.Merge(nil, change.Where.GetRules()),
+	}
 }
 
 // RulesFor returns those that sub has after the change.
 func (change Change) RulesFor(sub *Subscription) Rules {
-	rules := sub.Rules()
-	if rules.Tables = filter.Append(rules.Tables, change.AddTables); change.Columns != nil {
-		rules.Columns = change.Columns.Rules
-	}
-	if change.Where != nil {
-		rules.Where = change.Where.Rules
-	}
-	if change.Lineage != nil {
-		rules.Lineage = change.Lineage
+	spec := sub.Options()
+	change.applyTo(spec)
+	rules := RulesOf(spec)
+	if rules.List, rules.Lineage = sub.head.AllowList, sub.head.Lineage; change.List != nil {
+		rules.List, rules.Lineage = change.List, nil
 	}
 	return rules
+}
+
+func (change Change) applyTo(spec *fairfeedv1.SubscriptionSpec) {
+	if spec.Tables = filter.Append(spec.Tables, change.AddTables); change.Columns != nil {
+		spec.Columns = view.Merge(spec.Columns, change.Columns.Rules)
+	}
+	if change.Where != nil {
+		spec.Where = view.Merge(spec.Where, change.Where.Rules)
+	}
+	if given := change.NewTables.GetRules(); change.NewTables != nil {
+		if len(given) == 0 || slices.Contains(given, "") {
+			spec.NewTables = nil
+		}
+		spec.NewTables = slices.DeleteFunc(filter.Append(spec.NewTables, given), func(rule string) bool { return rule == "" })
+	}
+	spec.Swaps, spec.Renames = cmp.Or(change.Swaps, spec.Swaps), cmp.Or(change.Renames, spec.Renames)
 }
 
 // A change of rules concerns other keys at each position, and only TiDB's definitions say which (definitions.go). So its edit scans none.
@@ -91,7 +131,9 @@ func (change Change) reshapeTables(sub *Subscription) (*shape, edit, error) {
 		return nil, edit{}, invalid("%v", err)
 	case change.ChangesOnly && sub.SinkKind().Mirrors:
 		return nil, edit{}, refused("subscription %q fills a replica, whose tables must match its rules; leave out --changes-only", sub.Name)
-	case rules.equal(sub.Rules()):
+	case change.ListOf != nil && !sub.isAsAsked(change.ListOf):
+		return nil, edit{}, aborted("subscription %q was changed or repositioned meanwhile; look at it and try again", sub.Name)
+	case rules.equal(sub.Rules()) && !change.ListDiffers:
 		return nil, edit{}, nil
 	}
 	edit := edit{edition: math.MaxUint64, formerRules: sub.Rules(), brings: change.brings(sub)}
@@ -130,7 +172,8 @@ func bringsOf(stored *fairfeedv1.Edit) fairfeedv1.Edit_Brings {
 // MustBeHeard reports whether a stream that has yet to hear of the change would send what it must not, or pass changes that no scan makes up for.
 func (change Change) MustBeHeard(changed *Subscription) bool {
 	if change.OfRules() {
-		return change.Columns != nil || change.Where != nil || hasRemovedTables(nil, change.AddTables) || change.brings(changed) != fairfeedv1.Edit_BRINGS_ALL
+		return change.Columns != nil || change.Where != nil || change.setsPermissions() ||
+			hasRemovedTables(nil, change.AddTables) || change.brings(changed) != fairfeedv1.Edit_BRINGS_ALL
 	}
 	return len(change.Remove) > 0 || change.ChangesOnly && len(change.Add) > 0 || len(change.Add.Intersect(changed.ChangesOnlyKeys())) > 0
 }
@@ -155,7 +198,7 @@ func hasRemovedTables(created, present []string) bool {
 			present = present[1:]
 		}
 	}
-	return slices.ContainsFunc(present, func(rule string) bool { return strings.HasPrefix(rule, "!") })
+	return slices.ContainsFunc(present, filter.Excludes)
 }
 
 // splitTables returns e without its changes of rules, and those of them that are after edition.

@@ -47,8 +47,8 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	editions := sub.shape.editions
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.base, editions.forgottenDivision(), editions.proto()
 	out.SinkReceipts, out.Lineage, out.PositionKey = e.exportedReceipts(), sub.head.Lineage, sub.head.PositionKey
-	out.ChangesOnlyKeys = editions.changesOnly.Proto()
 	out.SnapshotTs = sub.SnapshotTS
+	out.ChangesOnlyKeys, out.AllowList = editions.changesOnly.Proto(), sub.head.AllowList
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.head.HadSnapshot, editions.former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
 	out.UpdateUnixMs, out.Stamp = sub.head.UpdateUnixMs, sub.stamp()
@@ -116,6 +116,11 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 	all, err := c.parseExport(export)
 	if err != nil {
 		return nil, err
+	}
+	for _, in := range all {
+		if err := c.requireFormatFor(ctx, rulesIn(in.head)); err != nil {
+			return nil, err
+		}
 	}
 	names := each(all, func(in *imported) string { return in.name })
 	if err := c.settle(ctx, names...); err != nil {
@@ -315,7 +320,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	if size := len(exported.PositionKey); size != 0 && size != position.KeyBytes {
 		return nil, invalid("its position_key is damaged; remove that field")
 	}
-	in.head.Lineage, in.head.PositionKey = exported.Lineage, exported.PositionKey
+	in.head.AllowList, in.head.Lineage, in.head.PositionKey = exported.AllowList, exported.Lineage, exported.PositionKey
 	if _, err := rulesIn(in.head).View(); err != nil {
 		return nil, err
 	}

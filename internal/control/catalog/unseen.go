@@ -5,12 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
 // A Kafka sink whose readers take no notices deletes rows one by one, and finds them by reading its topics back. So
@@ -125,7 +125,7 @@ func (s seek) unseenAfter(e entry, head *catalogv1.Head) (fairfeedv1.UnseenRows,
 
 func (change Change) unseenAfter(e entry, edit edit) (fairfeedv1.UnseenRows, error) {
 	state, needed := e.unseenRows(), e.sub.SinkKind().NeedsEveryRow()
-	addsTables := slices.ContainsFunc(change.AddTables, func(rule string) bool { return !strings.HasPrefix(rule, "!") })
+	addsTables := change.ListAdds || len(filter.Accepted(change.AddTables)) > 0
 	addsUnscanned := len(edit.unscannedAdds) > 0 || addsTables && edit.brings != fairfeedv1.Edit_BRINGS_ALL
 	clears := len(edit.clear)+len(edit.rescan) > 0 && !change.ForSink
 	if change.OfRules() {

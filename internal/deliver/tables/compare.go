@@ -19,10 +19,7 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	e, err := s.excerpt(ctx, sub.Tables, former.Tables, ts, now)
 	if err == nil {
 		c.present, c.former.wanted = audienceOf(sub, e.wanted, sub.Ranges), e.former
-		c.present.view, err = sub.Rules().View()
-	}
-	if err == nil { // It must agree with the stream on which tables that begins with.
-		_, err = s.TraceUpTo(ctx, sub, c.present.view, s.config.Catalog.Progress(sub), ts)
+		c.present.view, err = s.Rules(ctx, sub, ts)
 	}
 	if former.KeysOnly = sub.KeysOnly; err == nil {
 		c.former.view, err = former.View()
@@ -30,9 +27,8 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	if err != nil {
 		return catalog.Difference{}, err
 	}
-	c.present.view.Retrace(e.trail(now))
 	commits := append([]schema.Commit{e.history.List(ts, schema.All)}, e.commits(now)...)
-	c.former.view = c.former.view.Beside(c.present.view)
+	c.isUnsure = !c.former.view.Answers(ts)
 	for _, commit := range commits {
 		c.present.view, c.former.view = c.present.view.At(commit.TS), c.former.view.At(commit.TS)
 		for _, change := range commit.Unpacked().Changes {
@@ -52,6 +48,8 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 type comparison struct {
 	present, former                  audience
 	added, removed, changed, rekeyed ids
+	// isUnsure says that the former rules have no list for that time, so that a copy may or may not have any of their tables.
+	isUnsure bool
 }
 
 // ids has physical ones.
@@ -70,14 +68,14 @@ func (m *ids) keys() keys.Set { return row.Ranges(slices.Collect(maps.Keys(*m)))
 
 func (c *comparison) add(change schema.Change) {
 	table, present, former := change.After, c.present.view, c.former.view
-	var surely, possibly bool
-	if c.former.wanted.Has(table) {
-		surely, possibly = former.Sent(table.Table)
-	}
-	switch is := c.present.wanted.Has(table) && present.Sends(table.Table); {
-	case is && !surely:
+	is, was := c.present.wanted.Has(table) && present.Sends(table.Table), c.former.wanted.Has(table) && (c.isUnsure || former.Sends(table.Table))
+	if is && c.isUnsure {
 		c.added.add(table)
-	case possibly && !is:
+	}
+	switch {
+	case is && !was:
+		c.added.add(table)
+	case was && !is:
 		c.removed.add(table)
 	case !is || present.Agree(former, table.Table):
 	case c.present.byAddress && schema.Address(present.Narrowed(table.Table)) != schema.Address(former.Narrowed(table.Table)):

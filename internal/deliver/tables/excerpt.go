@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
-	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // Packed excerpts may take one in packedShare of Config.MemoryBytes.
@@ -15,8 +13,8 @@ const packedShare = 2
 
 // excerpt is the history of some tables, for those who must go over it more than once. It never changes.
 type excerpt struct {
-	// wanted and former are what two lists of rules pick. watched is filter.Watched of the first.
-	wanted, watched, former schema.Wanted
+	// wanted and former are what two lists of rules pick.
+	wanted, former schema.Wanted
 	// Its commits are packed if it took more than one step. packedBytes is their memory.
 	history     schema.History
 	packedBytes int64
@@ -66,11 +64,11 @@ func (s *Service) excerpt(ctx context.Context, rules, former []string, from, to 
 }
 
 func (k *known) beginExcerpt(rules, former []string) *excerpt {
-	e, first := &excerpt{wanted: schema.All, watched: schema.All}, make(map[int64]*schema.Definition)
+	e, first := &excerpt{wanted: schema.All}, make(map[int64]*schema.Definition)
 	if len(rules) > 0 {
-		e.wanted, e.watched = k.selection(rules).wanted, k.selection(filter.Watched(rules)).wanted
+		e.wanted = k.selection(rules).wanted
 	}
-	for _, change := range k.list(filter.Watched(rules), k.from).Changes {
+	for _, change := range k.list(rules, k.from).Changes {
 		first[change.After.Id] = change.After
 	}
 	earlier := k.selection(former)
@@ -94,20 +92,13 @@ func (e *excerpt) extended(k *known) *excerpt {
 }
 
 func (e *excerpt) has(database, table string) bool {
-	return e.watched(database, table) || e.former(database, table)
+	return e.wanted(database, table) || e.former(database, table)
 }
 
 // commits returns those up to ts, which may be packed.
 func (e *excerpt) commits(ts uint64) []schema.Commit {
 	history := e.history.Until(ts)
 	return history.After(0)
-}
-
-func (e *excerpt) trail(to uint64) (trail view.Trail) {
-	for _, commit := range append([]schema.Commit{e.history.List(e.history.From, e.watched)}, e.commits(to)...) {
-		trail = append(trail, func() view.Step { return trailOf(e.watched, commit.Unpacked())[0] })
-	}
-	return trail
 }
 
 // longestExcerpt keeps and returns the longer of e, which may be nil, and the one that was kept.

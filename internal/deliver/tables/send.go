@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,7 +18,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
-	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
@@ -74,11 +74,11 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 	ctx, stop := s.untilNoTables(ctx, sub)
 	defer stop()
 	w := &stepWriter{send: send, sparesRows: func(ts uint64) bool { return sub.SparesOldRows(s.config.Catalog.Progress(sub), ts) }}
-	rules, err := sub.Rules().View()
+	rules, err := s.Rules(ctx, sub, max(leg.ProgressTs, leg.Selection.FromTs))
 	if err != nil {
 		return err
 	}
-	tracer, watched := view.NewTracer(rules, max(leg.ProgressTs, leg.Selection.FromTs)), filter.Watched(sub.Tables)
+	w.stopped = func(ts uint64, reason string) { s.NoteStop(ctx, sub, leg.Reader, ts, reason) }
 	for sent, first := leg.ProgressTs, leg.Selection.FromTs; w.err == nil; {
 		var list schema.Commit
 		var commits []schema.Commit
@@ -88,10 +88,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		err := s.when(ctx, from, max(sent+1, first), func(k *known) {
 			w.audience, commits, resolved = k.audience(sub, sub.Parts[leg.Reader.Part].Ranges), k.history.After(from), k.history.To
 			if w.importing == nil {
-				list, highestID = k.list(watched, from), k.highestID
-			}
-			if rules.Traced() {
-				w.watched = k.selection(watched).wanted
+				list, highestID = k.list(sub.Tables, from), k.highestID
 			}
 		})
 		if cause := context.Cause(ctx); position.IsChanged(cause) {
@@ -99,11 +96,6 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		}
 		if err != nil {
 			return err
-		}
-		if rules.Traced() {
-			for _, step := range trailOf(w.watched, append([]schema.Commit{list}, commits...)...) {
-				tracer.Take(step)
-			}
 		}
 		if w.view = rules; w.importing == nil {
 			w.importing = make(importing)
@@ -118,6 +110,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 			}
 		}
 		for _, commit := range commits {
+			w.addStop(commit)
 			w.addCommit(commit)
 		}
 		w.flush(resolved)
@@ -143,8 +136,8 @@ func (s *Service) ProbeSchemas(leg *pullerv1.Leg, answer *pullerv1.ProbeResponse
 // stepWriter makes the messages of a leg of schemas. It does nothing after its first error.
 type stepWriter struct {
 	audience
-	// watched is set if the rules are traced. See filter.Watched.
-	watched schema.Wanted
+	// stopped is told of the first commit that the rules do not let pass.
+	stopped func(ts uint64, reason string)
 	send    func(*pullerv1.ReadResponse) error
 	// sparesRows is catalog.Subscription.SparesOldRows.
 	sparesRows func(ts uint64) bool
@@ -153,6 +146,19 @@ type stepWriter struct {
 	ts         uint64
 	encoded    []byte
 	err        error
+}
+
+// addStop is here and not in the stream, which sees only the tables that it follows.
+func (w *stepWriter) addStop(commit schema.Commit) {
+	if w.raw {
+		return
+	}
+	if err := w.view.Check(stepOf(commit)); err != nil {
+		w.ts = commit.TS
+		w.add('!', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Stop{Stop: strings.ToValidUTF8(err.Error(), "?")}})
+		w.stopped(commit.TS-1, err.Error())
+		w.stopped = func(uint64, string) {}
+	}
 }
 
 func (w *stepWriter) addCommit(commit schema.Commit) {
@@ -174,9 +180,6 @@ func (w *stepWriter) addCommit(commit schema.Commit) {
 }
 
 func (w *stepWriter) addTables(commit schema.Commit) error {
-	if w.watched != nil {
-		w.addExcluded(commit)
-	}
 	effects, err := w.effects(commit)
 	for i := 0; i < len(effects) && err == nil; i++ {
 		kind, table := byte('t'), effects[i].After

@@ -41,6 +41,7 @@ type Catalog interface {
 // Config connects the service to the rest of a puller.
 type Config struct {
 	Catalog Catalog
+	Lists   Lists
 	Now     func() uint64
 	// Read is leg.Service.ReadOwn.
 	Read func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error
@@ -77,12 +78,13 @@ type Service struct {
 	goneTS   uint64
 	unfit    unfit
 	excerpts map[excerptKey]keptExcerpt
+	statuses map[uint64]keptStatus
 }
 
 // New returns a service that follows nothing yet.
 func New(config Config) *Service {
 	s := &Service{config: config, changed: wait.NewSignal(), walks: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2))}
-	s.excerpts = make(map[excerptKey]keptExcerpt)
+	s.excerpts, s.statuses = make(map[excerptKey]keptExcerpt), make(map[uint64]keptStatus)
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.withoutTiDB, s.findTiDB = context.WithCancel(context.Background())
 	return s
@@ -117,6 +119,7 @@ func (s *Service) upkeep() {
 		s.followerLocked(now)
 	}
 	maps.DeleteFunc(s.excerpts, func(_ excerptKey, kept keptExcerpt) bool { return time.Since(kept.used) > unusedFor })
+	maps.DeleteFunc(s.statuses, func(_ uint64, kept keptStatus) bool { return time.Since(kept.used) > unusedFor })
 	for _, f := range slices.Clone(s.followers) {
 		if time.Since(f.used) > unusedFor && len(f.waiters) == 0 || f.outdone(s.followers) {
 			f.stop()

@@ -20,13 +20,9 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 	if a.raw || len(commits) == 0 {
 		return a.prefixesClearedBy(commits), nil
 	}
-	if a.view, err = sub.Rules().View(); err != nil {
+	if a.view, err = s.Rules(ctx, sub, from); err != nil {
 		return nil, err
 	}
-	if _, err := s.TraceUpTo(ctx, sub, a.view, s.config.Catalog.Progress(sub), from); err != nil {
-		return nil, err
-	}
-	a.view.Retrace(e.trail(to))
 	first, last := e.history.At(from, a.wanted), e.history.At(to, a.wanted)
 	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
 	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))

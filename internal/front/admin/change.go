@@ -29,12 +29,19 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 
 // change takes a request that may name the keys of tables.
 func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	var listed *fairfeedv1.ListChange
 	change, err := catalog.ParseChange(req)
 	if err == nil {
-		err = s.checkChange(ctx, &change)
+		err = s.checkChange(ctx, change)
+	}
+	if err == nil && change.OfRules() {
+		listed, err = s.listForChange(ctx, &change, req.Confirmed)
 	}
 	if err != nil {
 		return nil, s.refuse(err)
+	}
+	if req.Preview {
+		return s.preview(ctx, change.ListOf, listed), nil
 	}
 	change.CheckClear = func(uri string) error { return s.checkClear(ctx, uri, true) }
 	count := func(ctx context.Context, set keys.Set) (admission.Census, error) {
@@ -54,7 +61,9 @@ func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscription
 			return nil, err
 		}
 	}
-	return s.describe(ctx, sub, defaultSlowest), nil
+	out := s.describe(ctx, sub, defaultSlowest)
+	out.ListChange = listed
+	return out, nil
 }
 
 // awaitHeard returns once no puller goes on with a stream from before sub's last change.
@@ -68,17 +77,14 @@ func (s *Service) awaitHeard(ctx context.Context, sub *catalog.Subscription) err
 	return nil
 }
 
-// checkChange puts new keys and parts to the tests of a create, and gives new rules their lineage.
-func (s *Service) checkChange(ctx context.Context, change *catalog.Change) error {
+// checkChange puts new keys and parts to the tests of a create.
+func (s *Service) checkChange(ctx context.Context, change catalog.Change) error {
 	if len(change.Add) > 0 {
 		if err := s.checkKeys(ctx, change.Add, 0); err != nil {
 			return err
 		}
 	}
 	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
-	if err == nil && change.OfRules() {
-		change.Lineage, err = s.acceptChange(ctx, sub, change.RulesFor(sub))
-	}
 	if err != nil || change.Parts <= len(sub.Parts) {
 		return err
 	}

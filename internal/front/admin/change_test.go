@@ -18,7 +18,11 @@ import (
 type emptyTiDB struct{ Tables }
 
 func (emptyTiDB) Trail(_ context.Context, _ []string, from, to uint64) (view.Trail, error) {
-	return view.TrailOf([]view.Step{{TS: from}, {TS: to}}), nil
+	return view.TrailOf(view.Step{TS: from}, view.Step{TS: to}), nil
+}
+
+func (emptyTiDB) Rules(_ context.Context, sub *catalog.Subscription, _ uint64) (*view.Rules, error) {
+	return sub.Rules().View()
 }
 
 func TestAChangeOfRulesThatNoScanMakesUpForWaitsForEveryPuller(t *testing.T) {

@@ -25,7 +25,6 @@ func (s *Service) withheldKeys(ctx context.Context, rules catalog.Rules) (keys.S
 	if err != nil {
 		return nil, err
 	}
-	parsed.Retrace(trail)
 	var ids []int64
 	for _, c := range trail[0]().Changes {
 		if parsed.WithholdsRows(c.After) {

@@ -11,68 +11,21 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/front/monitor"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
-// acceptRules refuses rules that do not suit the tables, or that would leave out less than was meant. It returns
-// their lineage, for streams that begin at ts, or now if that is 0. The former rules may have yet to follow the DDLs from untraced.
-func (s *Service) acceptRules(ctx context.Context, rules, former catalog.Rules, ts uint64, untraced ...uint64) (lineage []byte, _ error) {
+// checkRules refuses rules that would leave out less than was meant, for streams that begin at ts, or now if that is 0.
+func (s *Service) checkRules(ctx context.Context, rules, former catalog.Rules, ts uint64) (*view.Rules, error) {
 	parsed, err := rules.View()
 	if err == nil {
-		err = invalidIf(cmp.Or(filter.CheckMarks(rules.Tables, former.Tables), filter.CheckMarks(rules.Columns, former.Columns)))
+		err = invalidIf(cmp.Or(filter.CheckMarks(rules.Tables, former.Tables), filter.CheckMarks(rules.Columns, former.Columns),
+			filter.CheckMarks(rules.NewTables, former.NewTables)))
 	}
 	if err == nil {
 		err = s.checkExclusions(ctx, rules.Tables, former.Tables, ts)
 	}
-	if err != nil || !rules.Narrow() {
-		return rules.Lineage, err
-	}
-	earlier, err := former.View()
-	if err != nil {
-		return nil, err
-	}
-	untraced = append(untraced, ts)
-	trail, err := s.trail(ctx, rules.Tables, untraced...)
-	if starts := parsed.LastSeen(trail); len(starts) > 0 {
-		trail, err = s.trail(ctx, rules.Tables, append(starts, untraced...)...)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := parsed.Accept(trail, rules.Tables, earlier); err != nil {
-		return nil, invalidIf(err)
-	}
-	if err := s.checkCopies(ctx, parsed, trail[len(trail)-1]().TS); err != nil {
-		return nil, err
-	}
-	if len(former.Tables) == 0 && ts < trail[len(trail)-1]().TS {
-		if err := s.checkPast(ctx, parsed, trail, ts); err != nil {
-			return nil, err
-		}
-	}
-	lineage, err = parsed.Lineage()
-	return lineage, invalidIf(err)
-}
-
-func (s *Service) checkCopies(ctx context.Context, rules *view.Rules, ts uint64) error {
-	refusal, err := rules.CheckCopies(ctx, func(ctx context.Context, span keys.Range) (key, value []byte, _ error) {
-		return s.cfg.FirstRow(ctx, span, ts, false)
-	})
-	if err != nil {
-		return status.Errorf(codes.Unavailable, "cannot tell whether some table is a copy of a withheld one: %v", err)
-	}
-	return invalidIf(refusal)
-}
-
-// checkPast refuses to begin at ts, before a subscription was created, if some table was a copy then.
-func (s *Service) checkPast(ctx context.Context, rules *view.Rules, trail view.Trail, ts uint64) error {
-	if trail[0]().TS > ts { // It begins now, or the catalog will say that this history is gone.
-		return nil
-	}
-	rules.DoubtPast(trail, ts)
-	return s.checkCopies(ctx, rules, ts)
+	return parsed, err
 }
 
 func checkSize(kept []string, added ...[]string) error {
@@ -80,14 +33,18 @@ func checkSize(kept []string, added ...[]string) error {
 }
 
 func checkChangedSize(rules catalog.Rules, req *fairfeedv1.ChangeSubscriptionRequest) error {
-	kept := slices.DeleteFunc(slices.Clone(rules.Tables), func(rule string) bool { return slices.Contains(req.AddTables, rule) })
-	if req.Columns == nil {
-		kept = append(kept, rules.Columns...)
+	added := slices.Concat(req.AddTables, req.Columns.GetRules(), req.Where.GetRules(), req.NewTables.GetRules())
+	kept := slices.Concat(rules.Tables, rules.NewTables, stays(rules.Columns, req.Columns), stays(rules.Where, req.Where))
+	kept = slices.DeleteFunc(kept, func(rule string) bool { return slices.Contains(added, rule) })
+	return cmp.Or(checkSize(nil, req.RescanTables), checkSize(kept, added))
+}
+
+// stays returns those of some rules for columns or rows that given does not replace, and perhaps given's own.
+func stays(rules []string, given *fairfeedv1.Rules) []string {
+	if given == nil {
+		return rules
 	}
-	if req.Where == nil {
-		kept = append(kept, rules.Where...)
-	}
-	return cmp.Or(checkSize(nil, req.RescanTables), checkSize(kept, req.AddTables, req.Columns.GetRules(), req.Where.GetRules()))
+	return view.Merge(rules, given.Rules)
 }
 
 func invalidIf(err error) error {
@@ -105,11 +62,18 @@ func (s *Service) checkExclusions(ctx context.Context, rules, former []string, t
 	if _, err := filter.Parse(rules); err != nil {
 		return invalidIf(err)
 	}
-	trail, err := s.trail(ctx, []string{"*.*"}, ts)
+	trail, err := s.trail(ctx, filter.EveryTable, ts)
 	if err != nil {
 		return err
 	}
-	names := view.NamesOn(trail, rules)
+	names := filter.NewNames(rules)
+	for step := range trail.Steps() {
+		for _, c := range step.Changes {
+			if c.After != nil {
+				names.Add(c.After.Database, c.After.Name)
+			}
+		}
+	}
 	if names.CheckExclusions(exclusions) == nil {
 		return nil
 	}
@@ -142,87 +106,34 @@ func (s *Service) trail(ctx context.Context, rules []string, starts ...uint64) (
 	return s.cfg.Tables.Trail(ctx, rules, now, now)
 }
 
-// resumeTS returns where sub's streams may begin, or 0 if none can.
-func (s *Service) resumeTS(sub *catalog.Subscription) uint64 {
-	if sub.Failure != "" {
-		return 0
-	}
-	return s.cfg.Catalog.Progress(sub).Slowest().TS
-}
-
-// traceStarts is catalog.Subscription.TraceStarts for all of sub's streams that can begin.
-func (s *Service) traceStarts(sub *catalog.Subscription, rules *view.Rules) []uint64 {
-	if sub.Failure != "" {
-		return nil
-	}
-	return sub.TraceStarts(rules, s.cfg.Catalog.Progress(sub))
-}
-
-// BeginLineage gives one to sub's rules, which were stored with none. It begins at the upgrade, however late or often that is found.
-func (s *Service) BeginLineage(ctx context.Context, sub *catalog.Subscription, rules *view.Rules) error {
-	since, err := s.cfg.Catalog.TracedSince(ctx)
-	if err != nil {
-		return err
-	}
-	trail, err := s.trail(ctx, sub.Tables, max(since, s.resumeTS(sub)))
-	if err == nil {
-		rules.Begin(trail)
-	}
-	return err
-}
-
-// acceptChange is acceptRules for a change of sub's.
-func (s *Service) acceptChange(ctx context.Context, sub *catalog.Subscription, rules catalog.Rules) (lineage []byte, _ error) {
-	former, err := sub.Rules().View()
-	if err == nil && former.LacksLineage() {
-		if err = s.BeginLineage(ctx, sub, former); err == nil {
-			rules.Lineage, err = former.Lineage()
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.acceptRules(ctx, rules, sub.Rules(), s.resumeTS(sub), s.traceStarts(sub, former)...)
-}
-
-// retrace has sub's rules follow the renames that a seek to ts skips or undoes.
-func (s *Service) retrace(ctx context.Context, sub *catalog.Subscription, ts uint64) error {
-	rules := sub.Rules()
-	parsed, err := rules.View()
-	if err != nil || !parsed.Traced() {
-		return err
-	}
-	trail, err := s.trail(ctx, rules.Tables, append(s.traceStarts(sub, parsed), ts)...)
-	if err != nil {
-		return err
-	}
-	if parsed.LacksLineage() {
-		if err := s.BeginLineage(ctx, sub, parsed); err != nil {
-			return err
-		}
-	}
-	parsed.Date(max(sub.ID, sub.Edition))
-	if parsed.Retrace(trail); ts < sub.ID {
-		if err := s.checkPast(ctx, parsed, trail, ts); err != nil {
-			return err
-		}
-	}
-	return s.cfg.Catalog.KeepLineage(ctx, sub, parsed)
-}
-
 // addNarrowing says where a subscription's rules have stopped it, and what they leave out under other names.
-func addNarrowing(out *fairfeedv1.Subscription, standing catalog.Standing) {
+func (s *Service) addNarrowing(out *fairfeedv1.Subscription, standing catalog.Standing) {
 	if reason := standing.Subscription.Stopped(standing.Progress); reason != "" && out.State < fairfeedv1.Subscription_PAUSED {
 		out.State, out.StateReason = fairfeedv1.Subscription_FAILED, "its stream has stopped: "+reason
 	}
 	if standing.Subscription.Rules().WithholdRows() {
 		concealRanges(out)
 	}
-	inherited, held := standing.Subscription.Inherited()
-	if len(held) > 0 {
-		out.StateReason = join(out.StateReason, "it holds back what may have withheld data, until `change --add-table` names it: "+monitor.Some(held))
+	if s.cfg.Tables == nil {
+		return
 	}
-	if len(inherited) > 0 {
-		out.StateReason = join(out.StateReason, "its rules for columns and rows take "+monitor.Some(inherited))
+	listed := s.cfg.Tables.Status(standing.Subscription)
+	addLacks(out, listed.Waiting, func(table view.Waiting) *fairfeedv1.Lack {
+		return &fairfeedv1.Lack{Database: table.Database, Table: table.Name, Reason: table.Reason, Remedy: table.Remedy}
+	})
+	var skipped []string
+	for name, until := range listed.Skipped {
+		if standing.Progress.Slowest().TS < until {
+			skipped = append(skipped, name)
+		}
 	}
+	slices.Sort(skipped)
+	note := func(text string, names []string) {
+		if len(names) > 0 {
+			out.StateReason = join(out.StateReason, text+monitor.Some(names))
+		}
+	}
+	note("it sends no table of an online schema change: ", listed.Shadows)
+	note("for some of the past that it replays, it does not send ", skipped)
+	note("its rules for columns and rows take ", listed.Inherited)
 }

@@ -218,7 +218,7 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 	}
 	s.addSinkStatus(out, sub)
 	warnOfExpiry(out)
-	addNarrowing(out, standing)
+	s.addNarrowing(out, standing)
 	s.addImports(out, standing.Subscription)
 	out.OverCapacity, out.StateReason = o.overCapacity, join(out.StateReason, o.overCapacity)
 	if len(o.silent) > 0 {

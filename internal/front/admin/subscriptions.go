@@ -16,7 +16,7 @@ import (
 
 // CreateSubscription replies with what is known at acceptance.
 func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.CreateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
-	if err := checkSize(nil, req.GetSpec().GetTables(), req.GetSpec().GetColumns(), req.GetSpec().GetWhere()); err != nil {
+	if err := checkSize(nil, req.GetSpec().GetTables(), req.GetSpec().GetColumns(), req.GetSpec().GetWhere(), req.GetSpec().GetNewTables()); err != nil {
 		return nil, s.refuse(err)
 	}
 	s.handPartsToReplica(ctx, req.GetSpec())
@@ -39,7 +39,8 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err := s.checkKeys(ctx, spec.Ranges, spec.Options.StartTs); err != nil {
 		return nil, s.refuse(err)
 	}
-	if spec.Lineage, err = s.acceptRules(ctx, catalog.RulesOf(spec.Options), catalog.Rules{}, spec.Options.StartTs); err != nil {
+	listed, err := s.listForCreate(ctx, &spec)
+	if err != nil {
 		return nil, s.refuse(err)
 	}
 	if spec.SinkPlace, err = s.checkSink(ctx, req.Spec, 0); err != nil {
@@ -61,7 +62,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 		census, err = s.takeCensus(ctx, followed)
 	}
 	if rules := catalog.RulesOf(spec.Options); err == nil && spec.Options.Parts > 1 {
-		rules.Lineage = spec.Lineage
+		rules.List = spec.List
 		census.Uncut, err = s.withheldKeys(ctx, rules)
 	}
 	if err == nil {
@@ -71,7 +72,9 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("created a subscription", "subscription", sub.Name, "ranges", len(sub.Ranges), "start_ts", sub.StartTS)
-	return s.describeAccepted(ctx, sub), nil
+	out := s.describeAccepted(ctx, sub)
+	out.ListChange = listed
+	return out, nil
 }
 
 // SeekSubscription admits a new snapshot as a create does.
@@ -93,8 +96,12 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 	if err == nil {
 		err = s.checkClear(ctx, sub.Options().Sink, req.Snapshot || req.Rolling || len(s.cfg.Catalog.OwedAt(sub, req.Ts)) > 0)
 	}
+	var listed *fairfeedv1.ListChange
 	if err == nil {
-		err = s.retrace(ctx, sub, req.Ts)
+		sub, listed, err = s.listForSeek(ctx, sub, req)
+	}
+	if err == nil && req.Preview {
+		return s.preview(ctx, sub, listed), nil
 	}
 	var followed keys.Set
 	if err == nil {
@@ -118,7 +125,9 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 		return nil, s.refuse(err)
 	}
 	s.cfg.Logger.Info("started a new generation", "subscription", sub.Name, "generation", sub.Generation, "start_ts", sub.StartTS)
-	return s.describeAccepted(ctx, sub), nil
+	out := s.describeAccepted(ctx, sub)
+	out.ListChange = listed
+	return out, nil
 }
 
 // countOwed takes the census of the rows that sub still owes if it begins again at ts. They were admitted once already.

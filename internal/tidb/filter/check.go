@@ -9,8 +9,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// Advice ends the refusal of a name that matches nothing.
-const Advice = "to name one that is yet to come, put * after it"
+// Advice ends the refusal of a rule that matches no table.
+const Advice = "for a table that is yet to come, end its name with *, and its database's too if that does not exist, as in test*.*"
 
 // Names is some tables that exist, and those that rules spell out.
 type Names struct {
@@ -57,15 +57,16 @@ func (n *Names) MayCome(database, table Pattern) bool {
 	return database.IsOpen() && table.IsOpen()
 }
 
-// NewExclusions returns those of valid rules that leave tables out, and that former has neither with nor without the !.
+// NewExclusions returns those of valid rules that leave tables out, and that former has with no sign or any.
 func NewExclusions(rules, former []string) (exclusions []string) {
 	known := make(map[string]bool)
 	for _, text := range former {
-		known["!"+strings.TrimPrefix(strings.TrimSpace(text), "!")] = true
+		names, _ := cutSign(text)
+		known[names] = true
 	}
 	for _, text := range rules {
-		if text = strings.TrimSpace(text); strings.HasPrefix(text, "!") && !known[text] {
-			exclusions = append(exclusions, text)
+		if names, excludes := cutSign(text); excludes && !known[names] {
+			exclusions = append(exclusions, strings.TrimSpace(text))
 		}
 	}
 	return exclusions
@@ -106,7 +107,7 @@ func CheckMarks(rules, former []string) error {
 
 // split is not ok for a comment, nor for a rule that Parse refuses.
 func split(text string) (database, table Pattern, excludes, ok bool) {
-	text, excludes = strings.CutPrefix(strings.TrimSpace(text), "!")
+	text, excludes = cutSign(text)
 	database, table, rest, err := CutTable(text + ":")
 	return database, table, excludes, err == nil && rest == ""
 }

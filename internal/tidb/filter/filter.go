@@ -50,8 +50,21 @@ type rule struct {
 	database, table *regexp.Regexp
 }
 
-// Parse reads rules such as "shop.order*" and "!shop.orders_tmp". It skips blank ones and comments.
+// Parse reads rules such as "shop.order*", "!shop.cards" and "-shop.orders_2020". It skips blank ones and comments.
 func Parse(rules []string) (*Filter, error) {
+	f, err := ParseSome(rules)
+	isAccepting := func(text string) bool {
+		names, excludes := cutSign(text)
+		return !excludes && names != "" && names[0] != '#'
+	}
+	if err == nil && !slices.ContainsFunc(rules, isAccepting) {
+		return nil, errors.New("no rule accepts a table: to take all but some, begin with *.*")
+	}
+	return f, err
+}
+
+// ParseSome is Parse for rules that need not accept anything.
+func ParseSome(rules []string) (*Filter, error) {
 	size := len(rules)
 	for _, text := range rules {
 		size += len(text)
@@ -59,19 +72,15 @@ func Parse(rules []string) (*Filter, error) {
 	if size > MaxBytes {
 		return nil, fmt.Errorf("%d bytes of rules for tables are over the limit of %d", size, MaxBytes)
 	}
-	f, accepts := &Filter{plain: make(map[[2]string]verdict)}, false
+	f := &Filter{plain: make(map[[2]string]verdict)}
 	for i, text := range rules {
 		if text = strings.TrimSpace(text); text == "" || text[0] == '#' {
 			continue
 		}
-		names, excludes := strings.CutPrefix(text, "!")
+		names, excludes := cutSign(text)
 		if err := f.add(names, verdict{i + 1, !excludes}); err != nil {
 			return nil, fmt.Errorf("the rule %.100q: %w", text, err)
 		}
-		accepts = accepts || !excludes
-	}
-	if !accepts {
-		return nil, errors.New("no rule accepts a table: to take all but some, begin with *.*")
 	}
 	return f, nil
 }
@@ -112,19 +121,33 @@ func (f *Filter) add(text string, v verdict) error {
 }
 
 // Append returns rules followed by more, less those that more repeats or reverses.
+// Subtracting a table that is withheld leaves it so.
 func Append(rules, more []string) []string {
-	replaced := make(map[string]bool)
-	for _, text := range more {
-		replaced[strings.TrimPrefix(text, "!")] = true
+	rules, more = slices.Clone(rules), slices.Clone(more)
+	replaced, had := make(map[string]bool), make(map[string]bool)
+	for _, text := range rules {
+		had[text] = true
 	}
-	return append(slices.DeleteFunc(slices.Clone(rules), func(text string) bool { return replaced[strings.TrimPrefix(text, "!")] }), more...)
+	for i, text := range more {
+		names, _ := cutSign(text)
+		if replaced[names] = true; strings.HasPrefix(text, "-") && had["!"+names] {
+			more[i] = "!" + names
+		}
+	}
+	return append(slices.DeleteFunc(rules, func(text string) bool {
+		names, _ := cutSign(text)
+		return replaced[names]
+	}), more...)
 }
 
 // Matches reports whether the filter accepts a table. It accepts none of TiDB's own.
-func (f *Filter) Matches(database, table string) bool {
+func (f *Filter) Matches(database, table string) bool { return f.verdict(database, table).accepts }
+
+// verdict returns that of the last rule to match.
+func (f *Filter) verdict(database, table string) verdict {
 	names := [2]string{Fold(database), Fold(table)}
 	if isSystem(names[0]) {
-		return false
+		return verdict{}
 	}
 	plain := f.plain[names]
 	for _, r := range slices.Backward(f.patterns) {
@@ -132,10 +155,10 @@ func (f *Filter) Matches(database, table string) bool {
 			break
 		}
 		if r.database.MatchString(database) && r.table.MatchString(table) {
-			return r.accepts
+			return r.verdict
 		}
 	}
-	return plain.accepts
+	return plain
 }
 
 // Matcher returns Matches for one goroutine's pass over many tables. It tries each pattern on a database only once.

@@ -108,3 +108,11 @@ func isAlphanumeric(r rune) bool {
 func isPlain(r rune) bool {
 	return isAlphanumeric(r) || r == '$' || r == '_' || r >= utf8.RuneSelf && unicode.IsPrint(r) && !unicode.Is(unicode.Quotation_Mark, r)
 }
+
+// Quote returns a name as a rule must have it.
+func Quote(name string) string {
+	if strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf || !isPlain(r) }) {
+		return "`" + strings.ReplaceAll(name, "`", "``") + "`"
+	}
+	return name
+}

@@ -5,7 +5,29 @@ import (
 	"strings"
 )
 
-// withholds reports whether a rule leaves out tables by their very name, in whichever databases. Others only pick among names.
+// cutSign takes off a rule's "!" or "-". Both leave tables out, and differ only in whether the rule withholds.
+func cutSign(text string) (names string, excludes bool) {
+	if text = strings.TrimSpace(text); strings.HasPrefix(text, "!") || strings.HasPrefix(text, "-") {
+		return text[1:], true
+	}
+	return text, false
+}
+
+// Excludes reports whether a rule leaves tables out.
+func Excludes(text string) bool {
+	_, excludes := cutSign(text)
+	return excludes
+}
+
+// Subtraction returns the rule that leaves out what another picks, and withholds nothing.
+func Subtraction(text string) string {
+	if withholds("!" + text) {
+		return "-" + text
+	}
+	return "!" + text
+}
+
+// withholds reports whether a "!" rule names tables in full, in whichever databases. Other rules only pick among names.
 func withholds(text string) bool {
 	if !strings.HasPrefix(strings.TrimSpace(text), "!") {
 		return false
@@ -14,31 +36,45 @@ func withholds(text string) bool {
 	return ok && table.Plain != ""
 }
 
-// Withholds reports whether rules leave out a table by its very name, and have a wildcard that could accept it under another.
-func Withholds(rules []string) bool {
-	return slices.ContainsFunc(rules, withholds) && slices.ContainsFunc(rules, func(text string) bool {
-		database, table, excludes, ok := split(text)
-		return ok && !excludes && (database.Plain == "" || table.Plain == "")
-	})
-}
-
-// Watched returns rules that also accept the tables which these withhold.
-func Watched(rules []string) []string {
-	if !Withholds(rules) {
-		return rules
-	}
-	var others, reversed []string
+// Withheld returns rules that accept the tables which these withhold.
+func Withheld(rules []string) (reversed []string) {
 	for _, text := range rules {
 		if withholds(text) {
 			reversed = append(reversed, strings.TrimSpace(text)[1:])
-		} else {
-			others = append(others, text)
 		}
 	}
-	return append(others, reversed...)
+	return reversed
 }
 
 // Spells reports whether a rule accepts a table with no wildcard.
 func (f *Filter) Spells(database, table string) bool {
 	return f.plain[[2]string{Fold(database), Fold(table)}].accepts
 }
+
+// Mentions reports whether any rule matches a table.
+func (f *Filter) Mentions(database, table string) bool { return f.verdict(database, table).number > 0 }
+
+// Accepted returns the names in those of valid rules that accept tables.
+func Accepted(rules []string) (all [][2]Pattern) {
+	for _, text := range rules {
+		if database, table, excludes, ok := split(text); ok && !excludes {
+			all = append(all, [2]Pattern{database, table})
+		}
+	}
+	return all
+}
+
+// Covers reports whether p matches all that other does, as far as their spelling shows.
+func (p Pattern) Covers(other Pattern) bool {
+	return p == Pattern{} || p.text == "*" || p.String() == other.String() || other.Plain != "" && p.Matches(other.Plain)
+}
+
+// Union returns rules that accept at least what either of two valid lists does.
+func Union(a, b []string) []string {
+	accepting := slices.DeleteFunc(slices.Concat(a, b), Excludes)
+	slices.Sort(accepting)
+	return slices.Compact(accepting)
+}
+
+// EveryTable accepts all but TiDB's own.
+var EveryTable = []string{"*.*"}

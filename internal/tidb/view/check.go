@@ -5,83 +5,54 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
-// Accept takes r to be set in the place of former, at the end of a trail which those rules for tables have picked.
-//
-// It refuses rules that do not suit the tables. A name that matches nothing on the trail is taken for a mistake, which could let
-// a column out, unless former has it too. If it has no tables to be checked against, their rows wait until it has matched.
-func (r *Rules) Accept(trail Trail, tables []string, former *Rules) error {
-	former = former.Beside(r)
-	r.replace(former, trail)
-	formerTwins := maps.Clone(r.lineage.Twins)
-	originals := r.settle(present(trail), r.lineage.RulesTs)
-	for _, table := range present(trail) {
-		if err := r.checkSure(r.of(table)); err != nil {
-			return err
-		}
+const columnAdvice = "to name one that is yet to come, put * after it"
+
+// checkNames takes a name that matches nothing on the trail for a mistake, which could let a column out, unless the former
+// rules have it too. It returns those that have no tables to be checked against. Their tables' rows wait until they match.
+func (s *resolver) checkNames() (awaited []string, _ error) {
+	r, matched, followed, hasTables := s.rules, make(map[string]bool), filter.NewNames(s.rules.spec.Tables), false
+	if len(r.all) == 0 {
+		return nil, nil
 	}
-	now := slices.DeleteFunc(present(trail), func(table *fairfeedv1.Table) bool { return !r.Sends(table) })
-	doubts := &doubter{rules: r, former: former, originals: originals, members: make(map[*family][2][]view)}
-	for _, table := range now {
-		v := r.of(table)
-		_, err := v.narrowed()
-		wasSent := formerTwins[twinKey(namesOf(table))] != 0 || r.lineage.hasHolds(table, r.ts)
-		if err := cmp.Or(err, r.suits(v), r.checkTwin(v, originals, former, wasSent)); err != nil {
-			return err
+	for _, version := range slices.Concat(s.ended, s.presentTables()) {
+		v := r.under(version.table, version.entry)
+		isMatched := r.tables().Matches(splitName(v.name))
+		if isMatched || r.excludes(v.name) {
+			followed.Add(splitName(v.name))
 		}
-		doubts.add(v, wasSent)
-	}
-	matched := make(map[string]bool)
-	for step := range trail.Steps() {
-		for _, c := range step.Changes {
-			if c.After != nil && !r.excludes(namesOf(c.After)) {
-				r.of(c.After).match(matched)
-			}
+		if hasTables = hasTables || isMatched && version.until == 0; isMatched || v.shadowOf != "" {
+			v.match(matched)
 		}
 	}
 	used := maps.Clone(matched)
-	for _, old := range former.all {
+	for _, old := range s.Former.all {
 		for _, name := range old.names {
-			met, awaited := r.lineage.Awaited[name.key]
-			matched[name.key] = matched[name.key] || met || !awaited
+			matched[name.key] = matched[name.key] || !s.Former.list.awaited[name.key]
 		}
 	}
-	r.lineage.Awaited = make(map[string]bool)
-	followed := NamesOn(trail, tables)
 	for _, rule := range r.all {
 		for i, name := range rule.names {
 			switch ofTable := i == 0; {
 			case matched[name.key] || ofTable && followed.MayCome(rule.database, rule.table):
-			case ofTable && len(now) > 0:
-				return fmt.Errorf("%.100q names no table that is followed; %s", rule.text, filter.Advice)
-			case used[rule.names[0].key]:
-				return fmt.Errorf("the columns %.100q: no table of theirs has a column %q; %s", rule.text, name.column, filter.Advice)
+			case ofTable && hasTables && s.givesRules():
+				return nil, fmt.Errorf("%.100q names no table that is followed; %s", rule.text, filter.Advice)
+			case used[rule.names[0].key] && s.givesRules():
+				return nil, fmt.Errorf("the columns %.100q: no table of theirs has a column %q; %s", rule.text, name.column, columnAdvice)
 			case !name.kept:
-				r.lineage.Awaited[name.key] = false
+				awaited = append(awaited, name.key)
 			}
 		}
 	}
-	return nil
+	return awaited, nil
 }
 
-// NamesOn returns those of a trail's tables, and those that valid rules for tables spell out.
-func NamesOn(trail Trail, tables []string) *filter.Names {
-	names := filter.NewNames(tables)
-	for step := range trail.Steps() {
-		for _, c := range step.Changes {
-			if c.After != nil {
-				names.Add(c.After.Database, c.After.Name)
-			}
-		}
-	}
-	return names
-}
-
-// name is a part of a rule that may be misspelt: its tables, or one of its columns. The lineage stores its key.
+// name is a part of a rule that may be misspelt: its tables, or one of its columns. The list stores its key.
 type name struct {
 	key    string
 	column filter.Pattern
@@ -105,33 +76,83 @@ func (v view) match(matched map[string]bool) {
 	for _, rule := range v.rules {
 		for _, name := range rule.names {
 			matched[name.key] = matched[name.key] || slices.ContainsFunc(columns, func(c *fairfeedv1.Column) bool {
-				return name.column.Matches(c.Name) || slices.ContainsFunc(v.columnAliases[c.Id], name.column.Matches)
+				return name.column.Matches(c.Name) || len(v.entry.Aliases) > 0 && name.column.Matches(v.leftOutAs(c))
 			})
 		}
 	}
 }
 
-func (t *Tracer) noteAwaited(v view) {
-	awaited, matched := t.rules.lineage.Awaited, make(map[string]bool)
-	if len(awaited) > 0 {
-		v.match(matched)
-	}
-	for key, matches := range matched {
-		if met, listed := awaited[key]; listed && matches && !met {
-			awaited[key], t.learned = true, true
+// checkAwaited fails while a name that has never matched may have been meant for v's table.
+func (s *Stream) checkAwaited(v view) error {
+	for i, all := 0, s.rules.all; i < len(all) && len(s.rules.list.awaited) > 0; i++ {
+		for j, name := range all[i].names {
+			if s.rules.list.awaited[name.key] && !s.matched[name.key] && (j == 0 || slices.Contains(v.rules, all[i])) {
+				return v.errorf("its rows are not sent, since %q of the rule %.100q has matched nothing, and may be misspelt; correct it with `subscription change`, or %s",
+					cmp.Or(name.column, all[i].table), all[i].text, columnAdvice)
+			}
 		}
+	}
+	return nil
+}
+
+// copyFinder keeps a wildcard from listing a table that has every column of another, and would send what that one withholds.
+// It decides nothing: the command must name such a table.
+type copyFinder struct {
+	// unnamed has one of each kind. originals has them by the name of their last column.
+	unnamed   []suspect
+	originals map[string][]suspect
+	kinds     map[string]bool
+}
+
+type suspect struct {
+	view
+	// isNew says that the command begins to send the table, or to withhold some of it.
+	isNew bool
+}
+
+func (f *copyFinder) add(r *Rules, was, is view, wasExcluded bool) {
+	isExcluded := r.excludes(is.name)
+	if !r.withholds || !is.sent && !isExcluded || len(is.table.Columns) == 0 {
+		return
+	}
+	if f.kinds == nil {
+		f.kinds, f.originals = make(map[string]bool), make(map[string][]suspect)
+	}
+	columns := columnNames(is.table)
+	isFirst := func(role string, isNew bool) bool {
+		kind := fmt.Sprint(role, isNew, isExcluded, columns, is.leftOut(), len(is.conditions()) > 0)
+		defer func() { f.kinds[kind] = true }()
+		return !f.kinds[kind]
+	}
+	if is.sent && !r.permits(is.name) && isFirst("copy", !was.sent) {
+		f.unnamed = append(f.unnamed, suspect{is, !was.sent})
+	}
+	isNew := isExcluded && !wasExcluded || is.sent && (!was.sent || was.reveals(is) != "")
+	if last := columns[len(columns)-1]; (isExcluded || len(is.rules) > 0) && isFirst("original", isNew) {
+		f.originals[last] = append(f.originals[last], suspect{is, isNew})
 	}
 }
 
-// checkAwaited fails while a name that has never matched may have been meant for v's table.
-func (r *Rules) checkAwaited(v view) error {
-	r.lineage.mu.RLock()
-	defer r.lineage.mu.RUnlock()
-	for i := 0; i < len(r.all) && len(r.lineage.Awaited) > 0; i++ {
-		for j, name := range r.all[i].names {
-			if met, awaited := r.lineage.Awaited[name.key]; awaited && !met && (j == 0 || slices.Contains(v.rules, r.all[i])) {
-				return v.errorf("its rows are not sent, since %q of the rule %.100q has matched nothing, and may be misspelt; correct it with `subscription change`, or %s",
-					cmp.Or(name.column, r.all[i].table), r.all[i].text, filter.Advice)
+func columnNames(table *fairfeedv1.Table) (names []string) {
+	for _, column := range table.Columns {
+		names = append(names, strings.ToLower(column.Name))
+	}
+	return names
+}
+
+func (f *copyFinder) check() error {
+	for _, v := range f.unnamed {
+		columns := columnNames(v.table)
+		for _, column := range columns {
+			for _, original := range f.originals[column] {
+				theirs := columnNames(original.table)
+				if !v.isNew && !original.isNew || len(columns) > 2*len(theirs) || !within(theirs, columns) {
+					continue
+				}
+				if !original.sent || len(v.revealedColumns(original.view)) > 0 || len(original.conditions()) > 0 && len(v.conditions()) == 0 {
+					return v.errorf("it has every column of %s, and may be a copy of what is withheld there; name it in a rule of its own: "+
+						"with --table or --add-table to send it, or after ! to leave it out", spell(original.name))
+				}
 			}
 		}
 	}

@@ -1,24 +1,268 @@
 package view
 
 import (
+	"cmp"
+	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"strings"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// Amend has a change of a whole table replace its rows, if the narrowed ones may be others after it.
+// move is what a commit does to a table that it leaves in the store.
+type move struct {
+	// before has no table if this one comes. byName is what the list says of it afterwards.
+	before, byName view
+	// heir is byName, less all that was withheld of the tables whose rows it has now.
+	heir view
+	// holder had its name until now, if another did. isReplaced says that another now has the name of before.
+	holder     view
+	isReplaced bool
+	// source says whose rows it has, if it needs any other rules than those of its name.
+	source string
+}
+
+// moves yields those of a step. was returns a table as it was before that.
+func (r *Rules) moves(step Step, was func(*fairfeedv1.Table) view) iter.Seq[move] {
+	holders, owners := make(map[tableName]*fairfeedv1.TableChange), make(map[int64]*fairfeedv1.Table)
+	taken := make(map[tableName]bool)
+	for _, c := range step.Changes {
+		for _, id := range schema.PhysicalIDs(c.Before) {
+			holders[nameOf(c.Before)], owners[id] = c, c.Before
+		}
+		if c.After != nil {
+			taken[nameOf(c.After)] = true
+		}
+	}
+	return func(yield func(move) bool) {
+		for _, c := range step.Changes {
+			if c.After == nil {
+				continue
+			}
+			m, holder := move{byName: r.of(c.After)}, holders[nameOf(c.After)]
+			if c.Before != nil {
+				m.before = was(c.Before)
+				m.isReplaced = m.before.name != m.byName.name && taken[m.before.name]
+			}
+			if holder != nil && holder != c {
+				m.holder = was(holder.Before)
+			}
+			var lenders []view
+			for _, id := range schema.PhysicalIDs(c.After) {
+				if owner := owners[id]; owner != nil && owner != c.Before {
+					lenders = append(lenders, was(owner))
+				}
+			}
+			isToolsSwap := !r.spec.StopsAtSwaps && m.holder.allowed && holder.After != nil && leftover.MatchString(nameOf(holder.After))
+			if r.inherit(&m, c, lenders, isToolsSwap); !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+// inherit sets m.heir. lenders had some of its partitions.
+func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, isToolsSwap bool) {
+	before, entry, unknown := m.before, terms(m.byName.entry), ""
+	from := func(source view, sameTable bool, verb string) {
+		if r.pass(source, c.After, entry, sameTable); source.name != m.byName.name {
+			m.source = verb + spell(source.name)
+		}
+	}
+	if before.table != nil {
+		from(before, true, "it was ")
+	}
+	switch {
+	case before.table == nil && c.Snapshot, c.Replaced && !within(schema.PhysicalIDs(c.After), schema.PhysicalIDs(c.Before)):
+		unknown = "a RECOVER, a flashback or a restore has brought it rows"
+	case before.table == nil:
+	case before.name == m.byName.name:
+		entry.Listed, entry.Waits = entry.Listed || before.entry.Listed, cmp.Or(before.entry.Waits, entry.Waits)
+	case before.shadowOf == m.byName.name && isToolsSwap: // The one exception: nothing shows where its rows are from.
+		from(m.holder, false, "")
+	case !before.allowed || before.shadowOf != "":
+		unknown = m.source + ", which is not sent"
+	case !m.isReplaced && !r.spec.DropsRenamed && r.withholds && !isToolsTable(m.byName.name):
+		entry.Listed = true
+	}
+	for _, lender := range lenders {
+		if from(lender, false, "it has got rows of "); !lender.allowed || lender.shadowOf != "" {
+			unknown = m.source + ", which is not sent"
+		}
+	}
+	if unknown != "" && r.withholds {
+		entry.Waits = unknown
+	}
+	// Whether any table may come or a command names this one, it must not bring a withheld column under another name.
+	if self := r.list.formerSelf(c.After); unknown != "" && m.holder.table != nil {
+		from(m.holder, false, "")
+	} else if unknown != "" && self != nil {
+		r.pass(r.under(recorded(self), self), c.After, entry, self.Id == c.After.Id)
+	}
+	m.heir = r.under(c.After, entry)
+}
+
+// formerSelf returns the entry that has recorded a table's id, or else its name, or nil.
+func (l *list) formerSelf(table *fairfeedv1.Table) *catalogv1.ListedTable {
+	return cmp.Or(l.byID[table.Id], l.byName[nameOf(table)])
+}
+
+// pass adds to a table's entry all that is withheld of another version of it, or of a table whose rows it has.
+func (r *Rules) pass(from view, to *fairfeedv1.Table, entry *catalogv1.ListedTable, sameTable bool) {
+	if len(from.rules) == 0 {
+		return
+	}
+	own, source := r.named(nameOf(to)), cmp.Or(from.shadowOf, from.name)
+	add := func(names, more []tableName, picks func(*rule) bool) []tableName {
+		for _, name := range append(slices.Clip(more), source) {
+			if theirs := only(r.named(name), picks); len(theirs) > 0 && !slices.Equal(theirs, only(own, picks)) && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+		return names
+	}
+	entry.ColumnsOf = add(entry.ColumnsOf, from.entry.ColumnsOf, (*rule).picksColumns)
+	entry.WhereOf = add(entry.WhereOf, from.entry.WhereOf, (*rule).picksRows)
+	leftOut := from.leftOut()
+	for origin, column := range origins(from.table, to, sameTable) {
+		if as := leftOut[strings.ToLower(origin.Name)]; as != "" && !from.keysOnly {
+			addAlias(entry, column.Name, as)
+		}
+	}
+}
+
+func addAlias(entry *catalogv1.ListedTable, column, as string) {
+	column = strings.ToLower(column)
+	if column != as && !slices.ContainsFunc(entry.Aliases, func(a *catalogv1.ColumnAlias) bool { return a.Column == column && a.As == as }) {
+		entry.Aliases = append(entry.Aliases, &catalogv1.ColumnAlias{Column: column, As: as})
+	}
+}
+
+// origins yields each stored column of from with the columns of to that may have its values.
+func origins(from, to *fairfeedv1.Table, sameTable bool) iter.Seq2[*fairfeedv1.Column, *fairfeedv1.Column] {
+	return func(yield func(origin, column *fairfeedv1.Column) bool) {
+		went, came := slices.Clone(from.Columns), slices.Clone(to.Columns)
+		var pairs [][2]*fairfeedv1.Column
+		for _, same := range []func(a, b *fairfeedv1.Column) bool{
+			func(a, b *fairfeedv1.Column) bool { return sameTable && a.Id == b.Id },
+			func(a, b *fairfeedv1.Column) bool { return strings.EqualFold(a.Name, b.Name) },
+		} {
+			went = slices.DeleteFunc(went, func(origin *fairfeedv1.Column) bool {
+				i := slices.IndexFunc(came, func(column *fairfeedv1.Column) bool { return same(origin, column) })
+				if i >= 0 {
+					pairs = append(pairs, [2]*fairfeedv1.Column{origin, came[i]})
+					came = slices.Delete(came, i, i+1)
+				}
+				return i >= 0
+			})
+		}
+		// A converted column has a new id. If it has a new name too, it may be any of those that went.
+		for _, column := range came {
+			for _, origin := range went {
+				pairs = append(pairs, [2]*fairfeedv1.Column{origin, column})
+			}
+		}
+		for _, pair := range pairs {
+			if !yield(pair[0], pair[1]) {
+				return
+			}
+		}
+	}
+}
+
+// Check says why a stream must stop before a step, if it must.
+func (r *Rules) Check(step Step) error {
+	if step.TS <= r.list.ts || !r.Narrows() && !slices.ContainsFunc(step.Changes, renames) {
+		return nil
+	}
+	for m := range r.At(step.TS).moves(step, r.At(step.TS-1).of) {
+		if err := cmp.Or(m.checkReveals(), r.checkLoses(m), m.checkHides()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func renames(c *fairfeedv1.TableChange) bool {
+	return c.Before != nil && c.After != nil && (c.Before.Name != c.After.Name || c.Before.Database != c.After.Database)
+}
+
+const remedy = "with `subscription change`, "
+
+// checkReveals fails if the table's name would let out what was withheld.
+func (m move) checkReveals() error {
+	v := m.byName
+	what := v.reveals(m.heir)
+	switch {
+	case !v.allowed || what == "":
+		return nil
+	case !m.heir.allowed:
+		return v.errorf("%s; %s%s to send it, or %s", m.heir.entry.Waits, remedy, tableFlag("--add-table", v.name), tableFlag("--remove-table", v.name))
+	case m.source != "" || len(v.revealedColumns(m.heir)) == 0:
+		return v.errorf("%s, so %s would no longer be left out; %s%s to send it under the rules of both, "+
+			"or --columns '%s: *' --where '%[5]s: TRUE' to send it whole", cmp.Or(m.source, "it has another's rules"), what, remedy, tableFlag("--add-table", v.name), spell(v.name))
+	}
+	column := v.revealedColumns(m.heir)[0]
+	return v.errorf("its column %q, which was %q, would no longer be left out; %s", column, m.heir.leftOut()[strings.ToLower(column)], columnRemedy)
+}
+
+const columnRemedy = "with `subscription change --columns`, put its name beside the old one: " +
+	"after ! to leave it out, or to send it in the list of columns, which may be *"
+
+// checkHides fails if a column that was sent gets a name that no rule mentions, and that is not sent.
+func (m move) checkHides() error {
+	before, after := m.before, m.byName
+	if !before.sent {
+		before = m.holder
+	}
+	if !before.sent || !after.sent || after.keysOnly {
+		return nil
+	}
+	earlier, later := before.leftOut(), after.leftOut()
+	for origin, column := range origins(before.table, after.table, m.before.sent) {
+		former, name := strings.ToLower(origin.Name), strings.ToLower(column.Name)
+		isMeant := slices.ContainsFunc(after.rules, func(r *rule) bool { return r.leftOut.plain[name] })
+		if name != former && earlier[former] == "" && later[name] != "" && !isMeant {
+			return after.errorf("its column %q, which was %q, would be left out from now on; %s", column.Name, origin.Name, columnRemedy)
+		}
+	}
+	return nil
+}
+
+// checkLoses fails if a rename would take a table's rows from the copy.
+func (r *Rules) checkLoses(m move) error {
+	switch {
+	case m.holder.sent && !m.before.sent && r.spec.StopsAtSwaps:
+		return m.byName.errorf("another table has been swapped in under its name; %s%s to send that one", remedy, tableFlag("--add-table", m.byName.name))
+	case m.before.sent && !m.byName.sent && !m.isReplaced && !r.spec.DropsRenamed:
+		return errLeaves(m.before.name, m.byName.name, "")
+	}
+	return nil
+}
+
+// errLeaves takes a table that was sent under one name, and is not under another. why may be empty.
+func errLeaves(from, to tableName, why string) error {
+	return fmt.Errorf("the table %s would be dropped from the copy, since %s; %s%s to keep it, or %s to drop it",
+		spell(from), cmp.Or(why, "it is renamed to "+spell(to)), remedy, tableFlag("--add-table", to), tableFlag("--remove-table", to))
+}
+
+// Amend has a change of a whole table replace its rows, if the narrowed ones may be others after it. It scans no table that waits.
 func (r *Rules) Amend(change *fairfeedv1.TableChange) {
-	if !r.Traced() && !r.keysOnly || change.Before == nil || change.After == nil {
+	if !r.Narrows() && !r.spec.KeysOnly || change.After == nil {
 		return
 	}
-	before, after := r.At(r.ts-1).of(change.Before), r.of(change.After)
-	if after.isHeld() {
+	after := r.of(change.After)
+	if change.Snapshot = change.Snapshot && after.sent; !after.sent || change.Before == nil {
 		return
 	}
-	shows := before.isHeld() || slices.ContainsFunc(crossings(before, after), func(c crossing) bool { return c.shown })
+	before := r.At(r.ts - 1).of(change.Before)
+	earlier, later, shows := before.leftOut(), after.leftOut(), !before.sent
+	for origin, column := range origins(change.Before, change.After, true) {
+		shows = shows || earlier[strings.ToLower(origin.Name)] != "" && later[strings.ToLower(column.Name)] == ""
+	}
 	// A condition that does not suit the table stops the stream at its next row. Until then the copy keeps what it has.
 	if shows || !pickSameRows(before, after) && r.suits(after) == nil {
 		change.Emptied, change.EmptiedPartitions, change.Snapshot, change.Overwritten = true, nil, true, false
@@ -32,86 +276,4 @@ func pickSameRows(a, b view) bool {
 			return x.Id == y.Id && x.Name == y.Name && x.Type == y.Type && x.Collation == y.Collation
 		})
 	})
-}
-
-// noneConverted is the highestColumnID for a table that may have nothing to do with the other.
-const noneConverted = math.MaxInt64
-
-// origins yields each stored column of from with the columns of to that may have its values. If from
-// lacks some that to has had all along, highestColumnID is the highest of theirs.
-func origins(from, to *fairfeedv1.Table, highestColumnID int64) iter.Seq2[*fairfeedv1.Column, *fairfeedv1.Column] {
-	sameID := func(a, b *fairfeedv1.Column) bool { return a.Id == b.Id }
-	sameName := func(a, b *fairfeedv1.Column) bool { return strings.EqualFold(a.Name, b.Name) }
-	matches := []func(a, b *fairfeedv1.Column) bool{sameID, sameName}
-	if from.Id != to.Id { // Another table may have numbered its columns anew.
-		slices.Reverse(matches)
-	}
-	return func(yield func(origin, column *fairfeedv1.Column) bool) {
-		went, came := slices.Clone(from.Columns), slices.Clone(to.Columns)
-		var pairs [][2]*fairfeedv1.Column
-		for _, same := range matches {
-			went = slices.DeleteFunc(went, func(origin *fairfeedv1.Column) bool {
-				i := slices.IndexFunc(came, func(column *fairfeedv1.Column) bool { return same(origin, column) })
-				if i >= 0 {
-					pairs = append(pairs, [2]*fairfeedv1.Column{origin, came[i]})
-					came = slices.Delete(came, i, i+1)
-				}
-				return i >= 0
-			})
-		}
-		// A converted column has a new id. If it has a new name too, it may be any of those that went.
-		for _, column := range came {
-			for i := 0; i < len(went) && column.Id > highestColumnID; i++ {
-				pairs = append(pairs, [2]*fairfeedv1.Column{went[i], column})
-			}
-		}
-		for _, pair := range pairs {
-			if !yield(pair[0], pair[1]) {
-				return
-			}
-		}
-	}
-}
-
-// crossing is a column that stays in its table, and that a DDL brings into the view or takes out of it.
-type crossing struct {
-	formerName, name string
-	shown            bool
-}
-
-func crossings(before, after view) (all []crossing) {
-	earlier, later := before.leftOut(), after.leftOut()
-	highest := int64(0)
-	if before.table.Id != after.table.Id {
-		highest = noneConverted
-	}
-	for origin, column := range origins(before.table, after.table, highest) {
-		if shown := later[strings.ToLower(column.Name)] == ""; shown != (earlier[strings.ToLower(origin.Name)] == "") {
-			all = append(all, crossing{origin.Name, column.Name, shown})
-		}
-	}
-	return all
-}
-
-// checkCrossings fails where a column's two names disagree on whether it is wanted, and no rule settles that by name.
-func checkCrossings(before, after view) error {
-	byName := func(v view) view {
-		v.columnAliases = nil
-		return v
-	}
-	for _, c := range crossings(byName(before), byName(after)) {
-		formerName, name := strings.ToLower(c.formerName), strings.ToLower(c.name)
-		effect := "would be left out from now on"
-		switch {
-		case after.keysOnly || after.lists(name) || slices.ContainsFunc(after.rules, func(r *rule) bool { return r.leftOut.plain[name] }):
-			continue
-		case name == formerName && after.leftOut()[name] != "", !c.shown && before.leftOut()[formerName] != "":
-			continue
-		case c.shown:
-			effect = "would no longer be left out"
-		}
-		return after.errorf("its column %q, which was %q of %q.%q, %s; with `subscription change --columns`, put its name beside the old one: "+
-			"after ! to leave it out, or to send it in the list of columns, which may be *", c.name, c.formerName, before.table.Database, before.table.Name, effect)
-	}
-	return nil
 }

@@ -1,191 +1,184 @@
 package view
 
 import (
-	"bytes"
 	"cmp"
-	"compress/flate"
 	"fmt"
-	"io"
-	"maps"
+	"hash/fnv"
 	"slices"
 	"strings"
-	"sync"
-
-	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-const (
-	// MaxLineageBytes leaves room for the rules beside it, in one record of etcd.
-	MaxLineageBytes = 768 << 10
-	maxDecodedBytes = 64 << 20
-	// keptGone is how many tables are remembered once they are gone, for a replay, a RECOVER or a rename back into the rules.
-	keptGone = 1000
-)
+// Catalog format 3 had a lineage in place of a list. This file only reads one as that release did, so that Extend can migrate it.
 
-// lineage only gains aliases, each with its timestamp. So streams that are at different positions can share it.
-type lineage struct {
-	mu sync.RWMutex
-	*catalogv1.Lineage
+func (l *list) decodeLineage(encoded []byte) error {
+	l.lineage = new(catalogv1.Lineage)
+	err := decompress(encoded, l.lineage)
+	l.ts = max(l.lineage.RulesTs, l.lineage.BegunTs, l.lineage.TracedTs)
+	for key, hasMatched := range l.lineage.Awaited {
+		if !hasMatched {
+			l.awaited[key] = true
+		}
+	}
+	return err
 }
 
-func decodeLineage(encoded []byte) (*lineage, error) {
-	l := &lineage{Lineage: &catalogv1.Lineage{Tables: make(map[int64]*catalogv1.TableLineage), Twins: make(map[string]uint64), TwinsSince: make(map[string]uint64)}}
-	if len(encoded) == 0 {
-		return l, nil
-	}
-	data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(encoded)), maxDecodedBytes))
-	if err := cmp.Or(err, proto.UnmarshalOptions{Merge: true}.Unmarshal(data, l.Lineage)); err != nil {
-		return nil, fmt.Errorf("its lineage is damaged: %w", err)
-	}
-	return l, nil
+// RulesTS returns when rules that have a lineage were set.
+func (r *Rules) RulesTS() uint64 { return r.list.lineage.GetRulesTs() }
+
+// migrating returns rules whose lineage answers up to ts.
+func (r *Rules) migrating(ts uint64) *Rules {
+	rules, l := *r, *r.list
+	rules.list, l.ts, l.trusted = &l, ts, ts
+	return &rules
 }
 
-func (l *lineage) encode() ([]byte, error) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	kept := &catalogv1.Lineage{RulesTs: l.RulesTs, BegunTs: l.BegunTs, TracedTs: l.TracedTs, HighestId: l.HighestId, Tables: maps.Clone(l.Tables), Awaited: l.Awaited, Twins: l.Twins, TwinsSince: l.TwinsSince, RetracedTs: l.RetracedTs}
-	gone := l.gone()
-	for _, id := range gone[:max(len(gone)-keptGone, 0)] {
-		delete(kept.Tables, id)
+// MigrateUnseen returns rules with a list, for a lineage that has not seen the DDLs before the first step of a trail, since those are gone.
+// It takes only the tables that the lineage shows to be as they were.
+func (r *Rules) MigrateUnseen(listing Step) (_ *Rules, err error) {
+	lineage, known := r.list.lineage, make(map[int64]bool)
+	r = r.migrating(listing.TS)
+	names := make(map[tableName]bool)
+	for id, last := range lineage.Tables {
+		known[id], names[joinName(last.Outline.GetDatabase(), last.Outline.GetName())] = true, true
+		for _, step := range last.PartitionSteps {
+			id += step
+			known[id] = true
+		}
 	}
-	l.limitShapes(kept.Tables)
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(kept)
-	if err != nil {
+	s := &resolver{Command: Command{Former: r, CheckedTS: listing.TS}, rules: r}
+	s.follow(TrailOf(listing))
+	for id, v := range s.present {
+		was, last := r.under(v.table, v.entry), lineage.Tables[id]
+		isSame := last.GetOutline() != nil && nameOf(last.Outline) == was.name && slices.Equal(last.PartitionSteps, was.record().PartitionSteps) &&
+			last.Shape == strings.Join(append(columnNames(v.table), ""), "\x00")
+		isOther := last == nil && !names[was.name] && !slices.ContainsFunc(schema.PhysicalIDs(v.table), func(id int64) bool {
+			return known[id] || r.withholds && id > lineage.HighestId
+		})
+		if v.entry = s.keepSent(was); was.sent && !isSame && !isOther {
+			v.entry.Waits = "the store no longer has the DDLs that show where its rows are from"
+		}
+	}
+	spec := r.spec
+	if spec.List, err = s.encode(nil); err != nil {
 		return nil, err
 	}
-	var encoded bytes.Buffer
-	compressor, _ := flate.NewWriter(&encoded, flate.DefaultCompression) // The level is valid.
-	_, err = compressor.Write(data)
-	if err = cmp.Or(err, compressor.Close()); encoded.Len() > MaxLineageBytes {
-		return nil, fmt.Errorf("the names of its %d narrowed tables take over the limit of %d bytes; share them among several subscriptions", len(kept.Tables), MaxLineageBytes)
-	}
-	return encoded.Bytes(), err
+	spec.Lineage = nil
+	return Parse(spec)
 }
 
-func (l *lineage) table(id int64) *catalogv1.TableLineage {
-	if l.Tables[id] == nil {
-		l.Tables[id] = new(catalogv1.TableLineage)
-	}
-	return l.Tables[id]
-}
+func isHold(alias *catalogv1.Alias) bool { return len(alias.CopyOf) > 0 }
 
-// add reports whether the alias is new to that table, or older than was known. A name that is taken again has its rules again.
-func (l *lineage) add(id int64, alias *catalogv1.Alias) bool {
-	table := l.table(id)
-	for _, known := range table.Aliases {
-		same := known.ColumnId == alias.ColumnId && known.Database == alias.Database && known.Name == alias.Name && slices.Equal(known.CopyOf, alias.CopyOf)
-		same = same && (known.CarriedTs == alias.CarriedTs && known.ChangeTs == alias.ChangeTs || known.SinceTs <= alias.SinceTs && hasBy(known, max(alias.SinceTs, alias.CarriedTs)))
-		if same && known.Exchanged == alias.Exchanged && known.Reused == alias.Reused && known.Unsure == alias.Unsure && (len(known.ReplacedBy) == 0 || alias.Unsure || alias.SinceTs <= l.RulesTs || slices.Equal(known.ReplacedBy, alias.ReplacedBy)) {
-			older := alias.SinceTs < known.SinceTs
-			known.SinceTs = min(known.SinceTs, alias.SinceTs)
-			return older
-		}
-	}
-	table.Aliases = append(table.Aliases, proto.CloneOf(alias))
-	return true
-}
+func hasBy(alias *catalogv1.Alias, ts uint64) bool { return max(alias.SinceTs, alias.CarriedTs) <= ts }
 
-// Lineage returns what Parse needs in order to follow the renames that these rules have seen.
-func (r *Rules) Lineage() ([]byte, error) {
-	if !r.Traced() && len(r.lineage.Tables) == 0 { // Former rules need it too, until every stream has heard that they are gone.
-		return nil, nil
-	}
-	return r.lineage.encode()
-}
-
-// LacksLineage reports whether the rules were stored with none. Begin must then precede any other use of them.
-func (r *Rules) LacksLineage() bool { return r.Traced() && r.lineage.settledTS() == 0 }
-
-// Begin starts their lineage with the tables that a trail begins with, which a copy may have whole.
-func (r *Rules) Begin(trail Trail) {
-	tables, ts := present(trail[:1]), trail[0]().TS
-	r.lineage.BegunTs = ts
-	r.holdExcluded(tables, ts)
-	r.settle(tables, ts)
-}
-
-// settledTS is when new tables began to be taken for copies.
-func (l *lineage) settledTS() uint64 { return max(l.RulesTs, l.BegunTs) }
-
-// Date says by when the rules were set, if they were stored with no lineage.
-func (r *Rules) Date(ts uint64) {
-	r.lineage.RulesTs = cmp.Or(r.lineage.RulesTs, min(ts, r.lineage.BegunTs))
-}
-
-// MergeLineages returns all that two lineages of the same rules know.
-func MergeLineages(stored, traced []byte) ([]byte, error) {
-	l, storedErr := decodeLineage(stored)
-	other, err := decodeLineage(traced)
-	if err := cmp.Or(storedErr, err); err != nil {
-		return nil, err
-	}
-	l.merge(other)
-	return l.encode()
-}
-
-func (l *lineage) merge(other *lineage) {
-	l.RulesTs, l.TracedTs, l.HighestId = cmp.Or(l.RulesTs, other.RulesTs), max(l.TracedTs, other.TracedTs), max(l.HighestId, other.HighestId)
-	l.BegunTs, l.RetracedTs = cmp.Or(l.BegunTs, other.BegunTs), min(cmp.Or(l.RetracedTs, other.RetracedTs), cmp.Or(other.RetracedTs, l.RetracedTs))
-	for name := range l.Awaited {
-		l.Awaited[name] = l.Awaited[name] || other.Awaited[name]
-	}
-	for name, until := range other.Twins {
-		if since := other.TwinsSince[name]; since != l.TwinsSince[name] && (l.Twins[name] == 0 || since < l.TwinsSince[name]) {
-			l.TwinsSince[name] = since
-		}
-		l.Twins[name] = min(cmp.Or(l.Twins[name], until), until)
-	}
-	for id, theirs := range other.Tables {
-		for _, alias := range theirs.Aliases {
-			l.add(id, alias)
-		}
-		for _, rename := range theirs.Renames {
-			l.addRename(id, rename)
-		}
-		if ours := l.table(id); theirs.SeenTs > ours.SeenTs {
-			theirs.Aliases, theirs.Renames, l.Tables[id] = ours.Aliases, ours.Renames, theirs
-		} else {
-			ours.Shape = cmp.Or(ours.Shape, theirs.Shape)
-		}
-	}
-}
-
-// Inherited names the tables and columns that are narrowed only because of another name than their own, and the tables that are held back.
-func (r *Rules) Inherited() (names, held []string) {
-	r.lineage.mu.RLock()
-	defer r.lineage.mu.RUnlock()
-	for _, table := range r.lineage.Tables {
-		if table.Gone || table.Outline == nil || r.excludes(namesOf(table.Outline)) {
+// releasedEntryOf returns an entry that sends no more of a table than the lineage did.
+func (r *Rules) releasedEntryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
+	name, record := nameOf(table), r.list.lineage.Tables[table.Id]
+	entry, ts := &catalogv1.ListedTable{Listed: r.tables().Matches(splitName(name))}, max(r.ts, r.list.lineage.RulesTs)
+	for _, alias := range record.GetAliases() {
+		other := joinName(alias.Database, alias.Name)
+		if !hasBy(alias, ts) || alias.Reused || alias.ColumnId != 0 {
 			continue
 		}
-		v := r.ofLocked(table.Outline, r.ts)
-		if v.isHeld() {
-			held = append(held, fmt.Sprintf("%s.%s (from %s)", v.table.Database, v.table.Name, strings.Join(v.holds[0].CopyOf, ".")))
+		hashes, inherited := slices.Clone(alias.ReplacedBy), r.named(other)
+		for _, guess := range record.Aliases {
+			if guess.Unsure && alias.Unsure {
+				hashes = append(hashes, guess.ReplacedBy...)
+			}
+		}
+		for _, replacer := range only(r.all, func(r *rule) bool { return len(hashes) > 0 && slices.Contains(hashes, r.hash()) }) {
+			inherited = only(inherited, func(r *rule) bool { return r.picksColumns() != replacer.picksColumns() })
+		}
+		addsRules := !within(inherited, r.named(name))
+		if isHold(alias) && (r.excludes(other) || addsRules) && !r.hasEnded(table, alias) {
+			if entry.Listed = false; !isToolsTable(name) || r.permits(name) {
+				entry.Waits = "it may have withheld data of " + strings.Join(alias.CopyOf, ".")
+			}
+		}
+		if !addsRules || isHold(alias) && !r.hasSucceeded(table, alias) {
 			continue
 		}
-		if len(v.aliases) > 0 {
-			names = append(names, fmt.Sprintf("%s.%s as %s.%s", v.table.Database, v.table.Name, v.aliases[0].Database, v.aliases[0].Name))
+		if slices.ContainsFunc(inherited, (*rule).picksColumns) && !slices.Contains(entry.ColumnsOf, other) {
+			entry.ColumnsOf = append(entry.ColumnsOf, other)
 		}
-		for _, column := range v.table.Columns {
-			if as := v.leftOutAs(column); as != "" && v.keeps(column.Name) {
-				names = append(names, fmt.Sprintf("%s.%s.%s as %s", v.table.Database, v.table.Name, column.Name, as))
+		if slices.ContainsFunc(inherited, (*rule).picksRows) && !slices.Contains(entry.WhereOf, other) {
+			entry.WhereOf = append(entry.WhereOf, other)
+		}
+	}
+	v := r.under(table, entry)
+	for _, column := range table.Columns {
+		var reusedTS uint64 // The aliases from before then are of a column that a flashback undid.
+		for _, alias := range record.GetAliases() {
+			if alias.Reused && alias.ColumnId == column.Id && alias.SinceTs <= r.ts && strings.EqualFold(alias.Name, column.Name) {
+				reusedTS = alias.SinceTs
+			}
+		}
+		for _, alias := range record.GetAliases() {
+			if alias.ColumnId == column.Id && hasBy(alias, ts) && !alias.Reused && alias.SinceTs >= reusedTS && !v.lists(column.Name) {
+				addAlias(entry, column.Name, alias.Name)
 			}
 		}
 	}
-	slices.Sort(names)
-	slices.Sort(held)
-	return names, held
+	return entry
 }
 
-// LastSeen returns when the tables that may be back on a trail were last followed. A trail from then on says what has become of them.
-func (r *Rules) LastSeen(trail Trail) (times []uint64) {
-	for _, table := range present(trail) {
-		if last := r.lineage.Tables[table.Id]; last.GetGone() && last.HighestColumnId != 0 {
-			times = append(times, last.SeenTs)
+func (r *rule) hash() uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(r.text))
+	return hash.Sum64()
+}
+
+func (r *Rules) speaksFor(name tableName) bool {
+	return r.tables().Spells(splitName(name)) || len(r.plain[name]) > 0 || slices.ContainsFunc(r.named(name), (*rule).takesAllRows)
+}
+
+// hasEnded reports whether a hold no longer counts.
+func (r *Rules) hasEnded(table *fairfeedv1.Table, hold *catalogv1.Alias) bool {
+	lineage, name := r.list.lineage, nameOf(table)
+	record, sentNames := lineage.Tables[table.Id], []tableName{name}
+	// If it is still held as it gives up its name, later rules and twins mean another table of that name.
+	if i := slices.IndexFunc(record.Renames, func(rename *catalogv1.Rename) bool { return rename.Ts > r.ts }); i >= 0 {
+		next := record.Renames[i]
+		comesBetween := func(a *catalogv1.Alias) bool { return a.Exchanged && !hasBy(a, r.ts) && hasBy(a, next.Ts-1) }
+		if next.Held && !next.Excluded && name == joinName(next.Database, next.Name) && !slices.ContainsFunc(record.Aliases, comesBetween) {
+			return lineage.RulesTs < next.Ts && r.speaksFor(name)
 		}
 	}
-	slices.Sort(times)
-	return slices.Compact(times)
+	for _, rename := range record.Renames {
+		switch {
+		case rename.Ts <= hold.SinceTs || max(rename.Ts, rename.CarriedTs) > r.ts:
+		case rename.Held:
+			sentNames = sentNames[:1]
+		default:
+			sentNames = append(sentNames, joinName(rename.Database, rename.Name))
+		}
+	}
+	var excludedTS uint64 // when it first had the excluded name
+	for _, a := range record.Aliases {
+		if a.ColumnId == 0 && !isHold(a) && hasBy(a, r.ts) && a.Database == hold.Database && a.Name == hold.Name && r.excludes(joinName(a.Database, a.Name)) {
+			excludedTS = cmp.Or(excludedTS, a.SinceTs)
+		}
+	}
+	return slices.ContainsFunc(sentNames, func(name tableName) bool {
+		database, table := splitName(name)
+		twin := fmt.Sprintf("%q.%q", database, table)
+		isTwin := excludedTS == 0 && lineage.TwinsSince[twin] <= r.ts && hold.SinceTs < lineage.Twins[twin]
+		isOfName := func(a *catalogv1.Alias) bool {
+			return a.SinceTs > excludedTS && hasBy(a, r.ts) && slices.Equal(a.CopyOf, []string{database, table})
+		}
+		return !r.excludes(name) && (r.speaksFor(name) || !hold.Exchanged && (isTwin || slices.ContainsFunc(record.Aliases, isOfName)))
+	})
+}
+
+// hasSucceeded reports whether a table has taken the place of a hold's original.
+func (r *Rules) hasSucceeded(table *fairfeedv1.Table, hold *catalogv1.Alias) bool {
+	original := strings.Join(hold.CopyOf, "\x00")
+	hadName := func(a *catalogv1.Alias) bool {
+		return a.ColumnId == 0 && !isHold(a) && hasBy(a, r.ts) && joinName(a.Database, a.Name) == original
+	}
+	return hasBy(hold, r.ts) && !r.excludes(original) &&
+		(nameOf(table) == original || slices.ContainsFunc(r.list.lineage.Tables[table.Id].Aliases, hadName))
 }

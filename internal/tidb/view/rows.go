@@ -42,9 +42,6 @@ func (v view) bind(binder *condition.Binder) (tests []func([]row.Value) bool, _ 
 	return tests, nil
 }
 
-// KeptColumns returns the ids of those that are not left out, even of a table that does not suit the rules.
-func (r *Rules) KeptColumns(table *fairfeedv1.Table) []int64 { return r.of(table).keptColumns() }
-
 func (v view) keptColumns() (ids []int64) {
 	leftOut := v.leftOut()
 	for _, column := range v.table.Columns {

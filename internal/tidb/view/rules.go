@@ -1,7 +1,12 @@
-// Package view narrows tables to some of their columns and rows.
+// Package view decides which tables a subscription sends, and narrows them to some of their columns and rows.
 //
-// What a table is narrowed to follows from the rules, its definition, and the other names that it and its columns have had by then.
-// Those are its lineage, which is stored beside the rules, so every stream that reaches a timestamp agrees on it. See journal/lineage.md.
+// What is sent of a table follows from its name and definition, the rules, and an allow-list that only commands write.
+// So every stream that reaches a timestamp agrees on it. Three rules keep that safe:
+//
+//  1. If the rules withhold anything of a particular table, only the tables that are listed or permitted are sent.
+//  2. What is withheld stays so through DDLs. Where a table's name alone would say otherwise, streams stop (Check).
+//  3. A command takes the list past such DDLs, and sends more only of what it names (Resolve).
+//
 // No error of this package has a value from a row.
 package view
 
@@ -9,15 +14,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"hash/fnv"
-	"maps"
 	"math"
 	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/condition"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -30,28 +32,37 @@ const (
 	MaxPatterns = 1000
 )
 
-// Rules is a subscription's. It is safe for concurrent use.
+// Spec is a subscription's rules, as they are stored.
+type Spec struct {
+	// Columns has rules such as "shop.orders: id, total" and "!password", and Where such as "shop.orders: total > 100".
+	Tables, Columns, Where, NewTables []string
+	// KeysOnly keeps just the columns of each primary key.
+	KeysOnly, StopsAtSwaps, DropsRenamed bool
+	// List is what Resolve has returned. Lineage is what the last release stored in its place.
+	List, Lineage []byte
+}
+
+// Rules is a parsed Spec. It never changes, and is safe for concurrent use.
 type Rules struct {
-	all []*rule
-	// plain has those that name one table, by its lower-case names, and patterns the others.
-	plain    map[[2]string][]*rule
+	spec Spec
+	all  []*rule
+	// plain has those that name one table, and patterns the others.
+	plain    map[tableName][]*rule
 	patterns []*rule
-	keysOnly bool
-	// tables is the rules for tables. watched is filter.Watched of them, or nil if they withhold none.
-	tables, watched func() *filter.Filter
-	lineage         *lineage
+	// withheld accepts the tables that "!" rules name in full.
+	tables, withheld, newTables func() *filter.Filter
+	// withholds says that some rule withholds from a particular table, so that only listed and permitted ones are sent.
+	withholds bool
+	list      *list
 	// ts is that of the definitions which it is given.
 	ts uint64
 	// suits says why a view's conditions cannot be tested.
 	suits func(view) error
-	// doubts is what Accept leaves for CheckCopies.
-	doubts []doubt
 }
 
 // rule has either columns or a condition.
 type rule struct {
 	text, body      string
-	hash            uint64
 	database, table filter.Pattern
 	kept, leftOut   names
 	where           *condition.Condition
@@ -79,37 +90,33 @@ func (n *names) has(name string) bool {
 	return n.plain[strings.ToLower(name)] || slices.ContainsFunc(n.patterns, func(p filter.Pattern) bool { return p.Matches(name) })
 }
 
-// Parse reads rules such as "shop.orders: id, total" and "!password", and conditions such as "shop.orders: total > 100".
-// With keysOnly, each table keeps just the columns of its primary key.
-func Parse(tables, columns, where []string, keysOnly bool, encodedLineage []byte) (*Rules, error) {
-	if keysOnly && len(columns) > 0 {
+// Parse takes the rules for tables to be valid.
+func Parse(spec Spec) (*Rules, error) {
+	if spec.KeysOnly && len(spec.Columns) > 0 {
 		return nil, errors.New("keys_only gives just the primary key; for other columns, drop it and list the key's among them")
 	}
-	texts := slices.Concat(columns, where)
+	texts := slices.Concat(spec.Columns, spec.Where)
 	if size := len(strings.Join(texts, " ")); size > MaxBytes {
 		return nil, fmt.Errorf("%d bytes of rules for columns and rows are over the limit of %d", size, MaxBytes)
 	}
-	lineage, err := decodeLineage(encodedLineage)
-	if err != nil {
-		return nil, err
+	withheld, patterns := filter.Withheld(spec.Tables), 0
+	rules := &Rules{
+		spec: spec, plain: make(map[tableName][]*rule), withholds: len(withheld) > 0, ts: math.MaxUint64, suits: newTrial(),
+		tables: lazyFilter(spec.Tables), withheld: lazyFilter(withheld), newTables: lazyFilter(spec.NewTables),
 	}
-	rules, patterns := &Rules{plain: make(map[[2]string][]*rule), keysOnly: keysOnly, lineage: lineage, ts: math.MaxUint64, suits: newTrial()}, 0
-	if rules.tables = lazyFilter(tables); filter.Withholds(tables) {
-		rules.watched = lazyFilter(filter.Watched(tables))
-	}
+	followed := sync.OnceValue(func() [][2]filter.Pattern { return filter.Accepted(spec.Tables) })
 	for i, text := range texts {
-		hash := fnv.New64a()
-		hash.Write([]byte(text))
-		r, what := &rule{text: text, hash: hash.Sum64()}, "condition"
-		if i < len(columns) {
+		r, what := &rule{text: text}, "condition"
+		if i < len(spec.Columns) {
 			what = "columns"
 		}
-		if err := r.parse(i < len(columns)); err != nil {
+		if err := r.parse(i < len(spec.Columns)); err != nil {
 			return nil, fmt.Errorf("the %s %.100q: %w", what, text, err)
 		}
 		r.names = r.listNames()
+		rules.withholds = rules.withholds || r.picksTables() && r.narrows() && slices.ContainsFunc(followed(), r.misses)
 		if rules.all = append(rules.all, r); r.namesOneTable() {
-			table := [2]string{r.database.Plain, r.table.Plain}
+			table := joinName(r.database.Plain, r.table.Plain)
 			rules.plain[table] = append(rules.plain[table], r)
 		} else {
 			rules.patterns = append(rules.patterns, r)
@@ -118,12 +125,14 @@ func Parse(tables, columns, where []string, keysOnly bool, encodedLineage []byte
 			return nil, fmt.Errorf("the rules for columns and rows may have at most %d patterns, counting one for each rule that names no table", MaxPatterns)
 		}
 	}
-	return rules, nil
+	var err error
+	rules.list, err = rules.decodeList()
+	return rules, err
 }
 
 func lazyFilter(rules []string) func() *filter.Filter {
 	return sync.OnceValue(func() *filter.Filter {
-		parsed, _ := filter.Parse(rules) // The catalog refuses those that are wrong.
+		parsed, _ := filter.ParseSome(rules) // The catalog refuses those that are wrong.
 		return cmp.Or(parsed, new(filter.Filter))
 	})
 }
@@ -142,6 +151,18 @@ func newTrial() func(view) error {
 
 // picksTables reports whether a rename could take a table out of r's reach.
 func (r *rule) picksTables() bool { return r.database != filter.Pattern{} }
+
+// misses reports whether r may not concern some of the tables that a rule for tables accepts.
+func (r *rule) misses(tables [2]filter.Pattern) bool {
+	return !r.database.Covers(tables[0]) || !r.table.Covers(tables[1])
+}
+
+func (r *rule) narrows() bool {
+	isAll := func(p filter.Pattern) bool { return p.String() == "*" }
+	return r.picksRows() || !r.leftOut.empty() || r.hasList() && !slices.ContainsFunc(r.kept.patterns, isAll)
+}
+
+func (r *rule) picksColumns() bool { return r.where == nil }
 
 func (r *rule) takesAllRows() bool { return r.where != nil && r.where.IsTrue() }
 
@@ -186,8 +207,8 @@ func (r *rule) parseColumns(list string) error {
 	return nil
 }
 
-// Traced reports whether DDLs bear on what they withhold.
-func (r *Rules) Traced() bool { return len(r.all) > 0 || r.watched != nil }
+// Narrows reports whether the rules may withhold anything, and so need a list of tables.
+func (r *Rules) Narrows() bool { return len(r.all) > 0 || r.withholds }
 
 // At returns the rules as they hold for the definitions at ts. Those from Parse hold for the latest.
 func (r *Rules) At(ts uint64) *Rules {
@@ -196,119 +217,70 @@ func (r *Rules) At(ts uint64) *Rules {
 	return &at
 }
 
-// Beside returns former rules with the lineage of the present ones, which has all that theirs had.
-func (r *Rules) Beside(present *Rules) *Rules {
-	beside := *r
-	beside.lineage = present.lineage
-	return &beside
-}
-
-func namesOf(table *fairfeedv1.Table) [2]string {
-	return [2]string{filter.Fold(table.Database), filter.Fold(table.Name)}
-}
-
-// named returns the rules that concern a table of these lower-case names.
-func (r *Rules) named(names [2]string) []*rule {
-	rules := slices.Clone(r.plain[names])
+// named returns the rules that concern a table of that name.
+func (r *Rules) named(name tableName) []*rule {
+	rules := slices.Clone(r.plain[name])
 	for _, rule := range r.patterns {
-		if rule.database.Matches(names[0]) && rule.table.Matches(names[1]) {
+		if database, table := splitName(name); rule.database.Matches(database) && rule.table.Matches(table) {
 			rules = append(rules, rule)
 		}
 	}
 	return rules
 }
 
-func within(some, all []*rule) bool {
-	return !slices.ContainsFunc(some, func(r *rule) bool { return !slices.Contains(all, r) })
+func only(rules []*rule, picks func(*rule) bool) []*rule {
+	return slices.DeleteFunc(slices.Clone(rules), func(r *rule) bool { return !picks(r) })
 }
 
-// of returns table with the rules that concern it. Whoever set them meant the tables as they were then, whatever their earlier names.
-func (r *Rules) of(table *fairfeedv1.Table) view { return r.asOf(table, max(r.ts, r.lineage.RulesTs)) }
-
-func (r *Rules) asOf(table *fairfeedv1.Table, ts uint64) view {
-	r.lineage.mu.RLock()
-	defer r.lineage.mu.RUnlock()
-	return r.ofLocked(table, ts)
+func within[T comparable](some, all []T) bool {
+	return !slices.ContainsFunc(some, func(one T) bool { return !slices.Contains(all, one) })
 }
 
-// ofLocked takes the aliases that table has had by ts.
-func (r *Rules) ofLocked(table *fairfeedv1.Table, ts uint64) view {
-	own := r.named(namesOf(table))
-	v := view{table: table, rules: slices.Clone(own), groups: [][]*rule{own}, keysOnly: r.keysOnly}
-	reused := r.lineage.reusedIDs(table, min(ts, r.ts))
-	for _, alias := range r.lineage.Tables[table.Id].GetAliases() {
-		switch {
-		case !hasBy(alias, ts), alias.Reused, alias.SinceTs < reused[alias.ColumnId]:
-		case alias.ColumnId != 0:
-			if v.columnAliases == nil {
-				v.columnAliases = make(map[int64][]string)
-			}
-			v.columnAliases[alias.ColumnId] = append(v.columnAliases[alias.ColumnId], alias.Name)
-		default:
-			replacedBy := r.lineage.replacers(table, alias)
-			group := slices.DeleteFunc(r.named(namesIn(alias)), func(inherited *rule) bool {
-				return len(replacedBy) > 0 && slices.ContainsFunc(r.all, func(other *rule) bool {
-					return (other.where == nil) == (inherited.where == nil) && slices.Contains(replacedBy, other.hash)
-				})
-			})
-			if isHold(alias) {
-				at := min(ts, r.ts) // Its rows come at the DDL that ends it, whenever the rules were set.
-				if !r.hasEnded(table, alias, at) && (r.excludes(namesIn(alias)) || !within(group, own)) {
-					v.holds = append(v.holds, alias)
-				}
-				if !r.hasSucceeded(table, alias, at) {
-					continue
-				}
-			}
-			if within(group, own) {
-				continue
-			}
-			v.groups, v.aliases = append(v.groups, group), append(v.aliases, alias)
-			for _, inherited := range group {
-				if !slices.Contains(v.rules, inherited) {
-					v.rules = append(v.rules, inherited)
-				}
-			}
-		}
-	}
-	return v
+// Sends reports whether streams show a table that the rules for tables accept.
+func (r *Rules) Sends(table *fairfeedv1.Table) bool { return !r.Narrows() || r.of(table).sent }
+
+// WithholdsRows reports whether streams may leave out some rows of a table, or all.
+func (r *Rules) WithholdsRows(table *fairfeedv1.Table) bool {
+	v := r.of(table)
+	return !v.sent || len(v.conditions()) > 0
 }
 
-// reusedIDs returns, for the columns that have the id of an undone one by ts, when they were added.
-func (l *lineage) reusedIDs(table *fairfeedv1.Table, ts uint64) (since map[int64]uint64) {
-	for _, alias := range l.Tables[table.Id].GetAliases() {
-		isIt := func(c *fairfeedv1.Column) bool {
-			return c.Id == alias.ColumnId && strings.EqualFold(c.Name, alias.Name)
-		}
-		if alias.Reused && alias.SinceTs <= ts && slices.ContainsFunc(table.Columns, isIt) {
-			if since == nil {
-				since = make(map[int64]uint64)
-			}
-			since[alias.ColumnId] = alias.SinceTs
-		}
-	}
-	return since
+// Narrowed returns a table as a copy sees it. One that does not suit the rules stays whole, since no stream passes it on.
+func (r *Rules) Narrowed(table *fairfeedv1.Table) *fairfeedv1.Table {
+	narrowed, _ := r.of(table).narrowed()
+	return cmp.Or(narrowed, table)
 }
 
-// unknowing returns a table as former rules had it, if they knew neither its later names nor what a change has since learned of its past.
-func (r *Rules) unknowing(table *fairfeedv1.Table) view {
-	l, then := r.lineage, *r
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	known := &catalogv1.TableLineage{Renames: l.Tables[table.Id].GetRenames()}
-	for _, alias := range l.Tables[table.Id].GetAliases() {
-		if alias.ChangeTs == 0 || alias.ChangeTs < min(r.ts, l.RulesTs) {
-			known.Aliases = append(known.Aliases, alias)
-		}
-	}
-	then.lineage = &lineage{Lineage: &catalogv1.Lineage{RulesTs: l.RulesTs, Twins: l.Twins, TwinsSince: l.TwinsSince, Tables: map[int64]*catalogv1.TableLineage{table.Id: known}}}
-	return then.ofLocked(table, r.ts)
-}
-
-// Agree reports whether former rules gave table the same columns and rows. They may or may not have known of its later names.
+// Agree reports whether former rules gave table the same columns and rows.
 func (r *Rules) Agree(former *Rules, table *fairfeedv1.Table) bool {
-	ours := r.of(table)
-	return !slices.ContainsFunc([]view{former.of(table), former.At(r.ts).unknowing(table)}, func(theirs view) bool {
-		return !maps.EqualFunc(ours.leftOut(), theirs.leftOut(), func(_, _ string) bool { return true }) || !slices.Equal(ours.conditions(), theirs.conditions())
+	ours, theirs := r.of(table), former.of(table)
+	return ours.reveals(theirs) == "" && theirs.reveals(ours) == ""
+}
+
+// Merge returns rules for columns or rows, with those of given in the place of the ones that have the same tables.
+// One with nothing after its colon only removes those. An empty one removes all, and so does an empty list.
+func Merge(rules, given []string) (merged []string) {
+	tablesOf := func(text string) (tables, rest string) {
+		database, table, rest, _ := filter.CutTable(text) // Parse meets any error again.
+		return joinName(database.String(), table.String()), strings.TrimSpace(rest)
+	}
+	replaced := make(map[string]bool)
+	for _, text := range given {
+		tables, rest := tablesOf(text)
+		if replaced[tables] = true; rest != "" {
+			merged = append(merged, text)
+		}
+	}
+	if len(given) == 0 || slices.Contains(given, "") {
+		return merged
+	}
+	kept := slices.DeleteFunc(slices.Clone(rules), func(text string) bool {
+		tables, _ := tablesOf(text)
+		return replaced[tables]
 	})
+	// A repeat must leave the rules as they are.
+	if merged = append(kept, merged...); slices.Equal(slices.Sorted(slices.Values(merged)), slices.Sorted(slices.Values(rules))) {
+		return rules
+	}
+	return merged
 }

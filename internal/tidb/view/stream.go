@@ -22,6 +22,8 @@ type Stream struct {
 	binder condition.Binder
 	// tables is by physical id.
 	tables map[int64]*followed
+	// matched has the names in the rules that some table of this stream has answered to, if the list awaits any.
+	matched map[string]bool
 
 	buffer                    row.Buffer
 	value, previous, narrowed []byte
@@ -35,19 +37,21 @@ type followed struct {
 
 // NewStream returns one that knows no table. See condition.Binder for comparesBytes.
 func NewStream(rules *Rules, comparesBytes bool) *Stream {
-	return &Stream{rules: rules, binder: condition.Binder{ComparesBytes: comparesBytes}, tables: make(map[int64]*followed)}
+	return &Stream{
+		rules: rules, binder: condition.Binder{ComparesBytes: comparesBytes},
+		tables: make(map[int64]*followed), matched: make(map[string]bool),
+	}
 }
 
-// Alter takes one commit's changes of whole tables, which a Tracer and Rules.Amend have seen. It returns those that can still be told, narrowed.
+// Alter takes one commit's changes of whole tables, which Check and Amend have seen. It returns those that can still be told, narrowed.
 func (s *Stream) Alter(ts uint64, changes []*fairfeedv1.TableChange) (visible []*fairfeedv1.TableChange, _ error) {
 	for _, c := range changes {
 		for _, id := range schema.PhysicalIDs(c.Before) {
 			delete(s.tables, id)
 		}
 	}
-	holders := formerHolders(changes)
 	for _, c := range changes {
-		narrowed, err := s.alter(ts, c, holders)
+		narrowed, err := s.alter(ts, c)
 		if err != nil {
 			return nil, err
 		}
@@ -58,37 +62,33 @@ func (s *Stream) Alter(ts uint64, changes []*fairfeedv1.TableChange) (visible []
 	return visible, nil
 }
 
-// alter tells of a table that is held back as of one that the rules for tables leave out.
-func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange, holders map[[2]string]*fairfeedv1.Table) (narrowed *fairfeedv1.TableChange, err error) {
+// alter tells of a table that waits as of one that the rules for tables leave out.
+func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange) (narrowed *fairfeedv1.TableChange, err error) {
 	narrowed = &fairfeedv1.TableChange{Snapshot: c.Snapshot}
-	before, wasSent := s.sentAt(ts-1, c.Before)
-	if wasSent {
+	before, after := s.viewAt(ts-1, c.Before), s.viewAt(ts, c.After)
+	if before.sent {
 		narrowed.Emptied, narrowed.EmptiedPartitions, narrowed.Replaced, narrowed.Overwritten = c.Emptied, c.EmptiedPartitions, c.Replaced, c.Overwritten
 		narrowed.Before, err = before.narrowed()
 	}
-	after, isSent := s.sentAt(ts, c.After)
-	if err = cmp.Or(err, s.rules.checkSure(after)); !isSent || err != nil {
-		return &fairfeedv1.TableChange{Before: narrowed.Before, Emptied: wasSent}, err
+	if !after.sent || err != nil {
+		return &fairfeedv1.TableChange{Before: narrowed.Before, Emptied: before.sent}, err
 	}
 	table := &followed{view: after}
 	for _, id := range schema.PhysicalIDs(c.After) {
 		s.tables[id] = table
 	}
-	if holder := holders[namesOf(c.After)]; !wasSent && c.Before != nil && holder != nil { // Its columns may have been renamed while it was held back.
-		_, wasSent = s.sentAt(ts-1, holder)
-		before = s.rules.At(ts-1).asOf(holder, ts-1) // The holder's later names are not passed on.
+	if len(s.rules.list.awaited) > 0 {
+		after.match(s.matched)
 	}
-	if narrowed.After, err = after.narrowed(); wasSent {
-		err = cmp.Or(checkCrossings(before, after), err)
-	}
+	narrowed.After, err = after.narrowed()
 	return narrowed, err
 }
 
-func (s *Stream) sentAt(ts uint64, table *fairfeedv1.Table) (v view, sent bool) {
-	if table != nil {
-		v = s.rules.At(ts).of(table)
+func (s *Stream) viewAt(ts uint64, table *fairfeedv1.Table) view {
+	if table == nil {
+		return view{}
 	}
-	return v, table != nil && !v.isHeld()
+	return s.rules.At(ts).of(table)
 }
 
 // Shows reports whether the consumer knows of a physical id.
@@ -100,11 +100,11 @@ func (s *Stream) Narrow(encoded []byte) (_ []byte, err error) {
 	for c := range change.All(encoded) {
 		id, _, _ := row.SplitKey(c.Key)
 		table := s.tables[id]
-		if table == nil { // It is held back.
+		if table == nil { // It waits.
 			continue
 		}
 		if table.rows == nil {
-			if err := s.rules.checkAwaited(table.view); err != nil {
+			if err := s.checkAwaited(table.view); err != nil {
 				return nil, err
 			}
 			if table.rows, err = table.view.rows(&s.binder); err != nil {

@@ -13,21 +13,63 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
-// view is one version of a table, whole, with the rules that concern it.
+// view is one version of a table, whole, with what the rules and the list say of it.
 type view struct {
-	table    *fairfeedv1.Table
+	table *fairfeedv1.Table
+	name  tableName
+	entry *catalogv1.ListedTable
+	// allowed says that its values may be sent, and sent that they are: the rules for tables match it too.
+	allowed, sent bool
+	// shadowOf is set if it is allowed only as the shadow table of that one, whose rules it has.
+	shadowOf tableName
 	rules    []*rule
 	keysOnly bool
-	// groups has the rules of its own name, and then those of each of aliases. A column must pass every group.
-	groups  [][]*rule
-	aliases []*catalogv1.Alias
-	// holds is why it is not sent at all.
-	holds []*catalogv1.Alias
-	// columnAliases is by id.
-	columnAliases map[int64][]string
+	// groups has its own rules, and then those for columns of each of entry.ColumnsOf. A column must pass every group.
+	groups [][]*rule
 }
 
-func (v view) isHeld() bool { return len(v.holds) > 0 }
+// of returns a table as the list has it.
+func (r *Rules) of(table *fairfeedv1.Table) view { return r.under(table, r.entryOf(table)) }
+
+// under returns a table with the rules that its name and an entry give it.
+func (r *Rules) under(table *fairfeedv1.Table, entry *catalogv1.ListedTable) view {
+	v := view{table: table, name: nameOf(table), entry: entry, keysOnly: r.spec.KeysOnly}
+	own := r.named(v.name)
+	if v.allowed = r.allows(v.name, entry); v.allowed {
+		v.sent = r.tables().Matches(splitName(v.name))
+	} else if original := r.originalOf(v.name); original != "" && shadow.MatchString(v.name) && entry.Waits == "" {
+		v.allowed, v.shadowOf, own = true, original, r.named(original)
+	}
+	v.rules, v.groups = slices.Clone(own), [][]*rule{own}
+	for _, other := range entry.ColumnsOf {
+		group := only(r.named(other), (*rule).picksColumns)
+		v.rules, v.groups = append(v.rules, group...), append(v.groups, group)
+	}
+	for _, other := range entry.WhereOf {
+		v.rules = append(v.rules, only(r.named(other), (*rule).picksRows)...)
+	}
+	return v
+}
+
+func (r *Rules) allows(name tableName, entry *catalogv1.ListedTable) bool {
+	return entry.GetWaits() == "" && !r.excludes(name) && (entry.GetListed() || r.permits(name))
+}
+
+// excludes reports whether a "!" rule withholds the table of that very name.
+func (r *Rules) excludes(name tableName) bool {
+	return r.withholds && r.withheld().Matches(splitName(name)) && !r.tables().Matches(splitName(name))
+}
+
+// permits reports whether the rules allow any table of that name, with no word from the list.
+func (r *Rules) permits(name tableName) bool {
+	switch {
+	case r.tables().Matches(splitName(name)) && (!r.withholds || r.tables().Spells(splitName(name)) || len(r.plain[name]) > 0):
+		return true
+	case isToolsTable(name):
+		return false
+	}
+	return r.newTables().Matches(splitName(name)) || slices.ContainsFunc(r.named(name), (*rule).takesAllRows)
+}
 
 func (v view) errorf(format string, args ...any) error {
 	return fmt.Errorf("table %q.%q: %w", v.table.Database, v.table.Name, fmt.Errorf(format, args...))
@@ -60,21 +102,15 @@ func (v view) lists(name string) bool {
 	return slices.ContainsFunc(v.rules, func(r *rule) bool { return r.kept.plain[name] })
 }
 
-// keepsOnlyListed reports whether no column can come but by its very name.
-func (v view) keepsOnlyListed() bool {
-	return slices.ContainsFunc(v.groups, func(group []*rule) bool {
-		return slices.ContainsFunc(group, (*rule).hasList) && !slices.ContainsFunc(group, func(r *rule) bool { return len(r.kept.patterns) > 0 })
-	})
-}
-
 // leftOutAs returns the name under which the rules leave out a column, or "".
 func (v view) leftOutAs(column *fairfeedv1.Column) string {
-	if !v.keeps(column.Name) {
-		return strings.ToLower(column.Name)
+	name := strings.ToLower(column.Name)
+	if !v.keeps(name) {
+		return name
 	}
-	for _, alias := range v.columnAliases[column.Id] {
-		if !v.keeps(alias) && !v.lists(column.Name) {
-			return alias
+	for _, alias := range v.entry.Aliases {
+		if alias.Column == name && !v.keeps(alias.As) {
+			return alias.As
 		}
 	}
 	return ""
@@ -83,6 +119,9 @@ func (v view) leftOutAs(column *fairfeedv1.Column) string {
 // leftOut maps those columns' lower-case names to the names for which they are left out.
 // A generated column goes with any that it uses, unless it is stored and asked for by name.
 func (v view) leftOut() map[string]string {
+	if len(v.rules) == 0 && !v.keysOnly {
+		return nil
+	}
 	names, columns := make(map[string]string), v.allColumns()
 	for _, column := range columns {
 		if as := v.leftOutAs(column); as != "" {
@@ -158,15 +197,42 @@ func (v view) narrowed() (*fairfeedv1.Table, error) {
 	return table, nil
 }
 
-// conditions returns their texts.
+// conditions returns their texts, without the tables that they name.
 func (v view) conditions() (texts []string) {
 	for _, r := range v.rules {
 		if r.picksRows() {
-			texts = append(texts, r.text)
+			texts = append(texts, r.body)
 		}
 	}
 	slices.Sort(texts)
-	return texts
+	return slices.Compact(texts)
+}
+
+// reveals says in words what v lets out of its table and another view of that does not, or returns "".
+func (v view) reveals(other view) string {
+	if v.allowed && !other.allowed {
+		return "its rows"
+	}
+	var what []string
+	if columns := v.revealedColumns(other); len(columns) > 0 {
+		what = append(what, "the columns "+strings.Join(columns, ", "))
+	}
+	for _, condition := range other.conditions() {
+		if !slices.Contains(v.conditions(), condition) {
+			what = append(what, fmt.Sprintf("the rows that do not meet %.100q", condition))
+		}
+	}
+	return strings.Join(what, " and ")
+}
+
+func (v view) revealedColumns(other view) (names []string) {
+	ours, theirs := v.leftOut(), other.leftOut()
+	for _, column := range v.table.Columns {
+		if name := strings.ToLower(column.Name); ours[name] == "" && theirs[name] != "" {
+			names = append(names, column.Name)
+		}
+	}
+	return names
 }
 
 // tested returns the columns that its conditions name.

@@ -1,8 +1,10 @@
 package view
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,12 +32,27 @@ func users(t testing.TB, edits ...string) *fairfeedv1.Table {
 	return table
 }
 
-// parse takes "COLUMNS; COLUMNS | CONDITION; CONDITION | TABLES; TABLES", where the tables follow shop.*.
-func parse(text string) (*Rules, error) {
+// specOf takes "COLUMNS; COLUMNS | CONDITION; CONDITION | TABLES; TABLES | NEW TABLES", where the tables follow shop.*.
+func specOf(text string) Spec {
+	parts := append(strings.SplitN(text, "|", 4), "", "", "")
 	split := func(s string) []string { return strings.FieldsFunc(s, func(r rune) bool { return r == ';' }) }
-	columns, where, _ := strings.Cut(text, "|")
-	where, tables, _ := strings.Cut(where, "|")
-	return Parse(split("shop.*;"+tables), split(columns), split(where), false, nil)
+	return Spec{Columns: split(parts[0]), Where: split(parts[1]), Tables: split("shop.*;" + parts[2]), NewTables: split(parts[3])}
+}
+
+// resolve returns the rules that a command sets at the end of some steps. former is nil for a create.
+func resolve(spec Spec, command Command, steps ...Step) (*Rules, error) {
+	rules, err := Parse(spec)
+	if err != nil {
+		return nil, err
+	}
+	if command.Former == nil {
+		command.Given = spec
+	}
+	resolved, err := rules.Resolve(TrailOf(append(slices.Clip(steps), Step{TS: steps[len(steps)-1].TS})...), command)
+	if spec.List = resolved.List; err != nil {
+		return nil, err
+	}
+	return Parse(spec)
 }
 
 // listing returns the first step of a trail.
@@ -48,10 +65,13 @@ func listing(tables ...*fairfeedv1.Table) Step {
 }
 
 func open(t testing.TB, text string, table *fairfeedv1.Table) (*Stream, *fairfeedv1.Table) {
-	rules, err := parse(text)
+	spec := specOf(text)
+	spec.NewTables = []string{"*.*"}
+	rules, err := Parse(spec)
 	if err != nil {
 		t.Fatal(err)
 	}
+	rules.list.lineage = nil // It has no list, and needs none.
 	s := NewStream(rules, false)
 	created, err := s.Alter(1, listing(table).Changes)
 	if err != nil {
@@ -72,7 +92,8 @@ func TestNothingInADefinitionRefersToAColumnThatIsLeftOut(t *testing.T) {
 }
 
 func TestRulesThatAreWrongOrDoNotSuitAreRefused(t *testing.T) {
-	former, _ := parse("shop.gone: !old;!old")
+	former, _ := Parse(specOf("shop.gone: !old;!old"))
+	former.list.lineage = nil
 	for text, want := range map[string]string{
 		"!sn": `no table of theirs has a column "sn"`, "shop.user: !ssn": "names no table", "!sn*;shop.user*: !x*;!old;shop.gone: a": "<nil>",
 		"shpo.*: !ssn": "names no table", "*.usres: !ssn": "names no table", "|shpo.*: age = 1": "names no table", "shpo.u*: id": "names no table",
@@ -84,10 +105,7 @@ func TestRulesThatAreWrongOrDoNotSuitAreRefused(t *testing.T) {
 		"|age = 'x'": "takes a number", "|ssn = 1": "takes a string", "|ssn = age": "differ in type",
 		"|" + strings.Repeat("(", 100_000): "limit of 100", strings.Repeat("a", MaxBytes+1): "over the limit", strings.Repeat("a*,", MaxPatterns) + "id": "at most",
 	} {
-		rules, err := parse(text)
-		if err == nil {
-			err = rules.Accept(TrailOf([]Step{listing(users(t))}), []string{"shop.*"}, former)
-		}
+		_, err := resolve(specOf(text), Command{Former: former, CheckedTS: 1}, listing(users(t)))
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%.50s: got %v, want %s", text, err, want)
 		}
@@ -101,13 +119,13 @@ func TestWhatADDLDoesToAView(t *testing.T) {
 	}{
 		{"!ssn", "no longer be left out", []string{"SSN", "tax"}},
 		{"!ssn", "no longer be left out", []string{"SSN", "tax", "id: 2", "id: 9"}},
-		{"shop.users: !ssn", "altered", []string{"users", "old"}},
+		{"shop.users: !ssn", "it was shop.users, so the columns SSN would no longer be left out", []string{"users", "old"}},
 		{"id, age", "left out from now on", []string{"age", "years"}},
 		{"id, age, years", "altered", []string{"age", "years"}},
 		{"id, age, !years", "altered", []string{"age", "years"}},
 		{"id, age", "unseen", []string{"SSN", "tax"}},
-		{"id, age, tax", "scanned", []string{"SSN", "tax"}},
-		{"|shop.users: age > 1", "altered", []string{"users", "old"}},
+		{"id, age, tax", "no longer be left out", []string{"SSN", "tax"}},
+		{"|shop.users: age > 1", `the rows that do not meet "age > 1" would no longer be left out`, []string{"users", "old"}},
 		{"|shop.new: age > 1", "scanned", []string{"users", "new"}},
 		{"shop.new: id", "altered", []string{"users", "new"}},
 		{"id;shop.new: *", "no longer be left out", []string{"users", "new"}},
@@ -117,11 +135,11 @@ func TestWhatADDLDoesToAView(t *testing.T) {
 	} {
 		s, _ := open(t, c.rules, users(t))
 		ddl := &fairfeedv1.TableChange{Before: users(t), After: users(t, c.edits...)}
-		s.rules.Retrace(TrailOf([]Step{listing(ddl.Before), {TS: 2, Changes: []*fairfeedv1.TableChange{ddl}}}))
+		stop := s.rules.Check(Step{TS: 2, Changes: []*fairfeedv1.TableChange{ddl}})
 		s.rules.At(2).Amend(ddl)
 		got := "unseen"
-		if changes, err := s.Alter(2, []*fairfeedv1.TableChange{ddl}); err != nil {
-			got = err.Error()
+		if changes, err := s.Alter(2, []*fairfeedv1.TableChange{ddl}); cmp.Or(stop, err) != nil {
+			got = cmp.Or(stop, err).Error()
 		} else if len(changes) > 0 {
 			got = map[bool]string{true: "scanned", false: "altered"}[changes[0].Emptied && changes[0].Snapshot]
 		}
@@ -146,7 +164,7 @@ func TestAnErrorHasNoValueOfAColumnThatIsLeftOut(t *testing.T) {
 func FuzzRules(f *testing.F) {
 	f.Add("shop.users: id, !s*|age IN (1, '2', NULL) AND NOT (ssn <=> x'61' OR id >= -1.5e3)")
 	f.Fuzz(func(t *testing.T, text string) {
-		if rules, err := parse(text); err == nil && rules.Accept(TrailOf([]Step{listing(users(t))}), nil, rules) == nil {
+		if _, err := resolve(specOf(text), Command{}, listing(users(t))); err == nil {
 			s, _ := open(t, text, users(t))
 			if _, err := s.Narrow(put(1, 2)); err != nil {
 				t.Error(err)

@@ -53,7 +53,9 @@ func (s *subscription) drawSpec() (*fairfeedv1.SubscriptionSpec, record.Ranges) 
 	switch kind := s.index % 5; {
 	case s.byName:
 		s.rules = s.drawRules()
-		spec.Tables = s.rules
+		if spec.Tables = s.rules; s.fleet.isUpgraded() { // The last release refuses the field.
+			spec.Renames = fairfeedv1.SubscriptionSpec_RENAMES_DROP
+		}
 	case s.extra == extras.RKeys:
 		// Only the first two have keys that do not begin with r.
 		other := keys[len(keys)/2][:4]

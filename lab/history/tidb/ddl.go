@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/tidbenc"
@@ -134,7 +135,10 @@ func (s *session) truncate(t *table) *table {
 
 func (s *session) rename() {
 	t := s.anyTable()
-	s.drawName(t)
+	database, stem := t.database, strings.TrimRight(t.name, "0123456789")
+	if s.drawName(t); s.RenamesStay {
+		t.database, t.name = database, fmt.Sprint(stem, s.newID())
+	}
 	s.step(t)
 }
 

@@ -47,6 +47,9 @@ type Config struct {
 	Labels bool
 	// Tangles adds imports that overlap or are retried.
 	Tangles bool
+	// RenamesStay keeps each renamed table within the same rules. A subscription that the last release
+	// has created would otherwise stop after the upgrade, and ask.
+	RenamesStay bool
 	// Note logs a DDL.
 	Note func(kind string, args ...any)
 }

@@ -959,8 +959,10 @@ type Head struct {
 	SinkReceipts *v1.SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	// The latest topics that the sink has left. One that it returns to keeps its shape and its keys' partitions.
 	LeftTopics []*v1.SinkIdentity `protobuf:"bytes,60,rep,name=left_topics,json=leftTopics,proto3" json:"left_topics,omitempty"`
-	// A compressed Lineage, which goes with the spec's columns and where.
+	// A compressed Lineage, which format 3 had in place of allow_list. It goes once it is migrated.
 	Lineage []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// A compressed AllowList, which goes with the spec's rules.
+	AllowList []byte `protobuf:"bytes,122,opt,name=allow_list,json=allowList,proto3" json:"allow_list,omitempty"`
 	// Seals positions. It is set for tables, unless an earlier release created the subscription and no stream has needed one.
 	PositionKey []byte `protobuf:"bytes,129,opt,name=position_key,json=positionKey,proto3" json:"position_key,omitempty"`
 	Stop        *Stop  `protobuf:"bytes,121,opt,name=stop,proto3" json:"stop,omitempty"`
@@ -1371,6 +1373,13 @@ func (x *Head) GetLeftTopics() []*v1.SinkIdentity {
 func (x *Head) GetLineage() []byte {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Head) GetAllowList() []byte {
+	if x != nil {
+		return x.AllowList
 	}
 	return nil
 }
@@ -2281,7 +2290,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x87\x13\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xa6\x13\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2347,7 +2356,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceipts\x12:\n" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x12\x18\n" +
-	"\alineage\x18x \x01(\fR\alineage\x12\"\n" +
+	"\alineage\x18x \x01(\fR\alineage\x12\x1d\n" +
+	"\n" +
+	"allow_list\x18z \x01(\fR\tallowList\x12\"\n" +
 	"\fposition_key\x18\x81\x01 \x01(\fR\vpositionKey\x12-\n" +
 	"\x04stop\x18y \x01(\v2\x19.fairfeed.catalog.v1.StopR\x04stop\x12=\n" +
 	"\tdeparture\x18\x8c\x01 \x01(\v2\x1e.fairfeed.catalog.v1.DepartureR\tdeparture\x129\n" +

@@ -22,7 +22,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The names under which a subscription's rules have narrowed its tables and columns. It is stored compressed with DEFLATE.
+// The names under which the rules of catalog format 3 narrowed tables and columns, compressed with DEFLATE.
+// It is only read, to make an AllowList.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the rules were set. The names that were had by then hold for all earlier definitions too.

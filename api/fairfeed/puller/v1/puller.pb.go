@@ -776,8 +776,7 @@ type SchemaStep struct {
 	//	*SchemaStep_Awaited
 	//	*SchemaStep_Whole
 	//	*SchemaStep_Unchanged
-	//	*SchemaStep_Excluded
-	//	*SchemaStep_Renumbered
+	//	*SchemaStep_Stop
 	Step          isSchemaStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -892,22 +891,13 @@ func (x *SchemaStep) GetUnchanged() *v1.Table {
 	return nil
 }
 
-func (x *SchemaStep) GetExcluded() *v1.TableChange {
+func (x *SchemaStep) GetStop() string {
 	if x != nil {
-		if x, ok := x.Step.(*SchemaStep_Excluded); ok {
-			return x.Excluded
+		if x, ok := x.Step.(*SchemaStep_Stop); ok {
+			return x.Stop
 		}
 	}
-	return nil
-}
-
-func (x *SchemaStep) GetRenumbered() *v1.TableChange {
-	if x != nil {
-		if x, ok := x.Step.(*SchemaStep_Renumbered); ok {
-			return x.Renumbered
-		}
-	}
-	return nil
+	return ""
 }
 
 type isSchemaStep_Step interface {
@@ -951,14 +941,9 @@ type SchemaStep_Unchanged struct {
 	Unchanged *v1.Table `protobuf:"bytes,8,opt,name=unchanged,proto3,oneof"`
 }
 
-type SchemaStep_Excluded struct {
-	// Both sides of a change of a table that is excluded by name before or after it. Only pullers read such legs.
-	Excluded *v1.TableChange `protobuf:"bytes,9,opt,name=excluded,proto3,oneof"`
-}
-
-type SchemaStep_Renumbered struct {
-	// Likewise for a table outside the rules that gets another id or partition.
-	Renumbered *v1.TableChange `protobuf:"bytes,10,opt,name=renumbered,proto3,oneof"`
+type SchemaStep_Stop struct {
+	// Why the rules let the stream go no further than just before this commit.
+	Stop string `protobuf:"bytes,11,opt,name=stop,proto3,oneof"`
 }
 
 func (*SchemaStep_Table) isSchemaStep_Step() {}
@@ -977,9 +962,7 @@ func (*SchemaStep_Whole) isSchemaStep_Step() {}
 
 func (*SchemaStep_Unchanged) isSchemaStep_Step() {}
 
-func (*SchemaStep_Excluded) isSchemaStep_Step() {}
-
-func (*SchemaStep_Renumbered) isSchemaStep_Step() {}
+func (*SchemaStep_Stop) isSchemaStep_Step() {}
 
 // Every change in range at or below ts is delivered.
 type Progress struct {
@@ -1469,7 +1452,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
-	"\aschemas\x18\x03 \x01(\bR\aschemas\"\x8b\x03\n" +
+	"\aschemas\x18\x03 \x01(\bR\aschemas\"\xb9\x02\n" +
 	"\n" +
 	"SchemaStep\x120\n" +
 	"\x05table\x18\x01 \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\x05table\x12\x16\n" +
@@ -1479,13 +1462,11 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\alast_id\x18\x05 \x01(\x03H\x00R\x06lastId\x12\x1a\n" +
 	"\aawaited\x18\x06 \x01(\tH\x00R\aawaited\x12\x16\n" +
 	"\x05whole\x18\a \x01(\bH\x00R\x05whole\x122\n" +
-	"\tunchanged\x18\b \x01(\v2\x12.fairfeed.v1.TableH\x00R\tunchanged\x126\n" +
-	"\bexcluded\x18\t \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\bexcluded\x12:\n" +
-	"\n" +
-	"renumbered\x18\n" +
-	" \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\n" +
-	"renumberedB\x06\n" +
-	"\x04step\"G\n" +
+	"\tunchanged\x18\b \x01(\v2\x12.fairfeed.v1.TableH\x00R\tunchanged\x12\x14\n" +
+	"\x04stop\x18\v \x01(\tH\x00R\x04stopB\x06\n" +
+	"\x04stepJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xfe\x01\n" +
@@ -1588,27 +1569,25 @@ var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	13, // 15: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
 	17, // 16: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
 	18, // 17: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
-	17, // 18: fairfeed.puller.v1.SchemaStep.excluded:type_name -> fairfeed.v1.TableChange
-	17, // 19: fairfeed.puller.v1.SchemaStep.renumbered:type_name -> fairfeed.v1.TableChange
-	13, // 20: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 21: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	13, // 22: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	9,  // 23: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 24: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	13, // 25: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	19, // 26: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 27: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	10, // 28: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 29: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 30: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 31: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	11, // 32: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	12, // 33: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	30, // [30:34] is the sub-list for method output_type
-	26, // [26:30] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 18: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 19: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	13, // 20: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 21: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 22: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	13, // 23: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	19, // 24: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 25: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	10, // 26: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 27: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 28: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 29: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	11, // 30: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	12, // 31: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	28, // [28:32] is the sub-list for method output_type
+	24, // [24:28] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1626,8 +1605,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 		(*SchemaStep_Awaited)(nil),
 		(*SchemaStep_Whole)(nil),
 		(*SchemaStep_Unchanged)(nil),
-		(*SchemaStep_Excluded)(nil),
-		(*SchemaStep_Renumbered)(nil),
+		(*SchemaStep_Stop)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

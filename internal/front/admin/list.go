@@ -1,0 +1,160 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/front/security"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
+)
+
+// maxListedNames bounds those of a ListChange.
+const maxListedNames = 1000
+
+// listForCreate gives a spec its list, if its rules need one.
+func (s *Service) listForCreate(ctx context.Context, spec *catalog.Spec) (*fairfeedv1.ListChange, error) {
+	given := catalog.RulesOf(spec.Options)
+	rules, err := s.checkRules(ctx, given, catalog.Rules{}, spec.Options.StartTs)
+	if err != nil || !rules.Narrows() {
+		return nil, err
+	}
+	trail, err := s.trail(ctx, filter.EveryTable, spec.Options.StartTs)
+	if err != nil {
+		return nil, err
+	}
+	resolved, err := rules.Resolve(trail, view.Command{Given: view.Spec(given)})
+	spec.List = resolved.List
+	return listChange(rules, resolved), invalidIf(err)
+}
+
+// listForChange gives a change of rules its list.
+func (s *Service) listForChange(ctx context.Context, change *catalog.Change, confirmed string) (*fairfeedv1.ListChange, error) {
+	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
+	if change.ListOf = sub; err != nil || len(sub.Tables) == 0 || sub.Failure != "" { // The catalog refuses those.
+		return nil, err
+	}
+	acked, changed := s.cfg.Catalog.Progress(sub), change.RulesFor(sub)
+	rules, err := s.checkRules(ctx, changed, sub.Rules(), acked.Slowest().TS)
+	if err != nil {
+		return nil, err
+	}
+	former, err := s.cfg.Tables.Rules(ctx, sub, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	followed, checked := filter.EveryTable, sub.CheckedTS(former, acked)
+	if !former.Narrows() && !rules.Narrows() {
+		followed = filter.Union(sub.Tables, changed.Tables)
+	}
+	trail, err := s.trail(ctx, followed, acked.Slowest().TS, checked)
+	if err != nil {
+		return nil, err
+	}
+	resolved, err := rules.Resolve(trail, view.Command{Former: former, Given: view.Spec(change.Given()), CheckedTS: checked})
+	if err != nil {
+		return nil, invalidIf(err)
+	}
+	change.List, change.ListDiffers, change.ListAdds = resolved.List, resolved.Differs, resolved.AddsTables
+	listed := listChange(rules, resolved)
+	return listed, checkConfirmed(listed, confirmed)
+}
+
+// listForSeek returns sub with a list that has settled the DDLs which the seek skips or undoes.
+func (s *Service) listForSeek(
+	ctx context.Context, sub *catalog.Subscription, req *fairfeedv1.SeekSubscriptionRequest,
+) (*catalog.Subscription, *fairfeedv1.ListChange, error) {
+	rules, err := sub.Rules().View()
+	if err != nil || len(sub.Tables) == 0 {
+		return sub, nil, err
+	}
+	if !rules.Narrows() {
+		return s.skipRenames(ctx, sub, rules, req)
+	}
+	acked := s.cfg.Catalog.Progress(sub)
+	checked := sub.CheckedTS(rules, acked)
+	trail, err := s.trail(ctx, filter.EveryTable, acked.Slowest().TS, checked, req.Ts)
+	if err != nil {
+		return nil, nil, err
+	}
+	if first := trail[0](); first.TS > checked && !rules.Answers(math.MaxUint64) {
+		rules, err = rules.MigrateUnseen(first)
+	} else if !rules.Answers(math.MaxUint64) {
+		rules, err = s.cfg.Tables.Rules(ctx, sub, first.TS)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	resolved, err := rules.Resolve(trail, view.Command{Former: rules, CheckedTS: checked})
+	if err != nil {
+		return nil, nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	listed := listChange(rules, resolved)
+	switch {
+	case !listed.HistoryLost:
+	case security.CallerIs(ctx, security.Consumer):
+		return nil, nil, status.Errorf(codes.PermissionDenied, "subscription %q withholds data and has lost its history, so only an administrator may seek it", sub.Name)
+	case req.Confirmed == "" && !req.Preview:
+		return nil, nil, status.Errorf(codes.FailedPrecondition, "subscription %q withholds data, and the store no longer has the DDLs since its position; "+
+			"seek with preview to see which tables it would send, and then with the digest of those as confirmed", sub.Name)
+	}
+	return sub.WithList(resolved.List), listed, checkConfirmed(listed, req.Confirmed)
+}
+
+// skipRenames is listForSeek for rules that withhold nothing. It refuses to skip a rename that would drop a table from the copy.
+// A snapshot rebuilds the copy, and must work whatever the DDLs, so it is refused only if it would pass a stop.
+func (s *Service) skipRenames(
+	ctx context.Context, sub *catalog.Subscription, rules *view.Rules, req *fairfeedv1.SeekSubscriptionRequest,
+) (*catalog.Subscription, *fairfeedv1.ListChange, error) {
+	acked := s.cfg.Catalog.Progress(sub)
+	checked := sub.CheckedTS(rules, acked)
+	if req.Ts != 0 && req.Ts <= checked || sub.Failure != "" || sub.Rules().DropsRenamed || (req.Snapshot || req.Rolling) && sub.Stopped(acked) == "" {
+		return sub, nil, nil
+	}
+	now, err := s.cfg.Catalog.Now(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	trail, err := s.cfg.Tables.Trail(ctx, sub.Tables, checked, min(cmp.Or(req.Ts, now), now))
+	if status.Code(err) == codes.OutOfRange {
+		return sub, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	resolved, err := rules.Resolve(trail, view.Command{Former: rules, CheckedTS: checked})
+	if err != nil {
+		return nil, nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return sub.WithList(resolved.List), nil, nil
+}
+
+func listChange(rules *view.Rules, resolved view.Resolution) *fairfeedv1.ListChange {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", resolved.NewlySent, resolved.NewlyWaiting))
+	some := func(names []string) []string { return names[:min(len(names), maxListedNames)] }
+	return &fairfeedv1.ListChange{
+		NewlySent: some(resolved.NewlySent), NewlySentCount: uint64(len(resolved.NewlySent)), NewlyWaiting: some(resolved.NewlyWaiting),
+		NewTablesWait: rules.NewTablesWait(), HistoryLost: resolved.HistoryLost, Digest: fmt.Sprintf("%x", digest[:16]),
+	}
+}
+
+func checkConfirmed(listed *fairfeedv1.ListChange, confirmed string) error {
+	if confirmed != "" && confirmed != listed.Digest {
+		return status.Error(codes.Aborted, "the tables have changed since the preview, so nothing was done; try again")
+	}
+	return nil
+}
+
+// preview describes sub as it still is.
+func (s *Service) preview(ctx context.Context, sub *catalog.Subscription, listed *fairfeedv1.ListChange) *fairfeedv1.Subscription {
+	out := s.describe(ctx, sub, 0)
+	out.ListChange = listed
+	return out
+}

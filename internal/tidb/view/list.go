@@ -1,0 +1,162 @@
+package view
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+const (
+	// MaxListBytes leaves room for the rules beside the list, in one record of etcd.
+	MaxListBytes    = 768 << 10
+	maxDecodedBytes = 64 << 20
+)
+
+// list is a decoded AllowList. It answers for the times from since on, and has settled the DDLs up to ts.
+type list struct {
+	since, ts, trusted uint64
+	byName             map[tableName]*catalogv1.ListedTable
+	byID               map[int64]*catalogv1.ListedTable
+	past               map[int64][]*catalogv1.ListedTable
+	awaited            map[string]bool
+	// lineage is set until rules that narrow have a list of their own. It then answers in the list's place.
+	lineage *catalogv1.Lineage
+}
+
+func newList() *list {
+	return &list{
+		byName: make(map[tableName]*catalogv1.ListedTable), byID: make(map[int64]*catalogv1.ListedTable),
+		past: make(map[int64][]*catalogv1.ListedTable), awaited: make(map[string]bool),
+	}
+}
+
+func (r *Rules) decodeList() (*list, error) {
+	l, stored := newList(), new(catalogv1.AllowList)
+	if r.Narrows() && (len(r.spec.Lineage) > 0 || len(r.spec.List) == 0) {
+		return l, l.decodeLineage(r.spec.Lineage)
+	}
+	err := decompress(r.spec.List, stored)
+	l.since, l.ts, l.trusted = stored.SinceTs, stored.Ts, stored.TrustedTs
+	for _, entry := range stored.Tables {
+		if l.byName[entry.Name] = entry; entry.Id != 0 {
+			l.byID[entry.Id] = entry
+		}
+	}
+	for _, entry := range stored.Past {
+		l.past[entry.Id] = append(l.past[entry.Id], entry)
+	}
+	for _, key := range stored.Awaited {
+		l.awaited[key] = true
+	}
+	return l, err
+}
+
+func decompress(encoded []byte, into proto.Message) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	data, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(encoded)), maxDecodedBytes))
+	if err := cmp.Or(err, proto.Unmarshal(data, into)); err != nil {
+		return fmt.Errorf("its list of tables is damaged: %w", err)
+	}
+	return nil
+}
+
+func compress(stored *catalogv1.AllowList) ([]byte, error) {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(stored)
+	if err != nil {
+		return nil, err
+	}
+	var encoded bytes.Buffer
+	compressor, _ := flate.NewWriter(&encoded, flate.DefaultCompression) // The level is valid.
+	_, err = compressor.Write(data)
+	if err = cmp.Or(err, compressor.Close()); encoded.Len() > MaxListBytes || len(data) > maxDecodedBytes {
+		return nil, fmt.Errorf("the list of its %d tables is over the limit of %d bytes; admit most of them with --new-tables, "+
+			"or share them among several subscriptions", len(stored.Tables), MaxListBytes)
+	}
+	return encoded.Bytes(), err
+}
+
+// SettledTS returns the time up to which a command has settled the DDLs. Check concerns only later ones.
+func (r *Rules) SettledTS() uint64 { return r.list.ts }
+
+// Settle returns a list that has settled the DDLs up to ts, which must have passed Check.
+func Settle(list []byte, ts uint64) ([]byte, error) {
+	stored := new(catalogv1.AllowList)
+	if err := decompress(list, stored); err != nil {
+		return nil, err
+	}
+	stored.Ts = max(stored.Ts, ts)
+	return compress(stored)
+}
+
+// Answers reports whether the rules may be used from ts on. If not, Extend must come first.
+func (r *Rules) Answers(ts uint64) bool { return r.list.lineage == nil && ts >= r.list.since }
+
+// noEntry stands for a name that the list lacks.
+var noEntry = new(catalogv1.ListedTable)
+
+// entryOf returns what the list says of a table, which must not be changed.
+func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
+	if r.list.lineage != nil && r.ts <= r.list.ts {
+		return r.releasedEntryOf(table)
+	}
+	for _, entry := range r.list.past[table.Id] {
+		if entry.SinceTs <= r.ts && r.ts < entry.UntilTs {
+			return entry
+		}
+	}
+	name := nameOf(table)
+	if entry := r.list.byName[name]; entry != nil {
+		return entry
+	}
+	if original := r.list.byName[r.originalOf(name)]; original != nil {
+		return &catalogv1.ListedTable{ColumnsOf: original.ColumnsOf, WhereOf: original.WhereOf, Aliases: original.Aliases}
+	}
+	return noEntry
+}
+
+// terms returns a copy of all that an entry says of what is sent.
+func terms(entry *catalogv1.ListedTable) *catalogv1.ListedTable {
+	return &catalogv1.ListedTable{
+		Listed: entry.Listed, Waits: entry.Waits,
+		ColumnsOf: slices.Clone(entry.ColumnsOf), WhereOf: slices.Clone(entry.WhereOf), Aliases: slices.Clone(entry.Aliases),
+	}
+}
+
+// record returns v's entry, with enough of its table to tell that again after DDLs that nobody has seen.
+func (v view) record() *catalogv1.ListedTable {
+	entry, previous := terms(v.entry), v.table.Id
+	entry.Name, entry.Id = v.name, v.table.Id
+	for _, partition := range v.table.GetPartitioning().GetPartitions() {
+		entry.PartitionSteps, previous = append(entry.PartitionSteps, partition.Id-previous), partition.Id
+	}
+	if len(v.leftOut()) > 0 && !v.keysOnly {
+		for _, column := range v.table.Columns {
+			entry.Columns = append(entry.Columns, &catalogv1.ListedColumn{Id: column.Id, Name: column.Name})
+		}
+	}
+	return entry
+}
+
+// recorded returns the table that an entry has recorded.
+func recorded(entry *catalogv1.ListedTable) *fairfeedv1.Table {
+	table, id := &fairfeedv1.Table{Id: entry.Id}, entry.Id
+	table.Database, table.Name = splitName(entry.Name)
+	for _, column := range entry.Columns {
+		table.Columns = append(table.Columns, &fairfeedv1.Column{Id: column.Id, Name: column.Name})
+	}
+	for _, step := range entry.PartitionSteps {
+		table.Partitioning, id = cmp.Or(table.Partitioning, new(fairfeedv1.Partitioning)), id+step
+		table.Partitioning.Partitions = append(table.Partitioning.Partitions, &fairfeedv1.Partitioning_Partition{Id: id})
+	}
+	return table
+}

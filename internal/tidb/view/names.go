@@ -1,0 +1,58 @@
+package view
+
+import (
+	"regexp"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+)
+
+// tableName is a database's name and a table's, in lower case, with a zero byte between them.
+type tableName = string
+
+func joinName(database, table string) tableName { return filter.Fold(database + "\x00" + table) }
+
+func nameOf(table *fairfeedv1.Table) tableName { return joinName(table.Database, table.Name) }
+
+func splitName(name tableName) (database, table string) {
+	database, table, _ = strings.Cut(name, "\x00")
+	return database, table
+}
+
+// spell returns a name as a rule would have it.
+func spell(name tableName) string {
+	database, table := splitName(name)
+	return filter.Quote(database) + "." + filter.Quote(table)
+}
+
+// tableFlag returns a flag that names a table, as a shell takes it.
+func tableFlag(option string, name tableName) string {
+	return option + " '" + strings.ReplaceAll(spell(name), "'", `'\''`) + "'"
+}
+
+// The tables of pt-online-schema-change (_t_new, _t_old, or either cut to 64 characters) and of gh-ost (the others).
+var (
+	toolsTable = regexp.MustCompile(`\x00_(?s:.*_(new|old|gho|ghc|ghk|del)|.{63})$`)
+	shadow     = regexp.MustCompile(`_(new|gho)$`)
+	leftover   = regexp.MustCompile(`\x00_(?s:.+)_(old|del)$`)
+)
+
+func isToolsTable(name tableName) bool {
+	return strings.Contains(name, "\x00_") && toolsTable.MatchString(name)
+}
+
+// originalOf returns the allowed table for which a tool would use that name, or "". A name that a rule has is no tool's.
+func (r *Rules) originalOf(name tableName) tableName {
+	if !isToolsTable(name) || r.excludes(name) || len(r.plain[name]) > 0 {
+		return ""
+	}
+	database, table := splitName(name)
+	// pt-online-schema-change adds underscores until it has a free name.
+	for rest, more := strings.CutPrefix(table[:strings.LastIndex(table, "_")], "_"); more; rest, more = strings.CutPrefix(rest, "_") {
+		if original := joinName(database, rest); r.allows(original, r.list.byName[original]) {
+			return original
+		}
+	}
+	return ""
+}

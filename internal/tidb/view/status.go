@@ -1,0 +1,90 @@
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+)
+
+// Waiting is a table that the rules for tables match, and that is not sent.
+type Waiting struct{ Database, Name, Reason, Remedy string }
+
+// Status is what the list does that the rules do not show.
+type Status struct {
+	Waiting []Waiting
+	// Shadows has the tables of online schema changes, which are not sent and are not missed.
+	Shadows []string
+	// Inherited has the tables and columns that are narrowed under another name than their own.
+	Inherited []string
+	// Skipped has the tables that a replay lacks, each with the time until which it does.
+	Skipped map[string]uint64
+}
+
+// Status takes the tables that the rules for tables match now.
+func (r *Rules) Status(tables []*fairfeedv1.Table) Status {
+	status := Status{Skipped: make(map[string]uint64)}
+	for _, table := range tables {
+		switch v := r.of(table); {
+		case v.sent:
+			status.Inherited = append(status.Inherited, v.inherited()...)
+		case isToolsTable(v.name) && v.entry.Waits == "":
+			status.Shadows = append(status.Shadows, spell(v.name))
+		default:
+			status.Waiting = append(status.Waiting, Waiting{
+				table.Database, table.Name, cmp.Or(v.entry.Waits, "it is not on the list, and the rules withhold data that it may have"),
+				remedy + tableFlag("--add-table", v.name) + " to send it, or " + tableFlag("--remove-table", v.name),
+			})
+		}
+	}
+	slices.SortFunc(status.Waiting, func(a, b Waiting) int {
+		return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.Name, b.Name))
+	})
+	for _, versions := range r.list.past {
+		for _, entry := range versions {
+			if name := spell(entry.Name); !r.allows(entry.Name, entry) && !isToolsTable(entry.Name) {
+				status.Skipped[name] = max(status.Skipped[name], entry.UntilTs)
+			}
+		}
+	}
+	return status
+}
+
+func (v view) inherited() (names []string) {
+	for _, other := range slices.Compact(slices.Concat(v.entry.ColumnsOf, v.entry.WhereOf)) {
+		names = append(names, spell(v.name)+" as "+spell(other))
+	}
+	for _, column := range v.table.Columns {
+		if len(v.entry.Aliases) > 0 && v.keeps(column.Name) && v.leftOutAs(column) != "" {
+			names = append(names, fmt.Sprintf("%s.%s as %s", spell(v.name), column.Name, v.leftOutAs(column)))
+		}
+	}
+	return names
+}
+
+// describe names a table with what is sent of it.
+func (v view) describe() string {
+	text, leftOut := spell(v.name), v.leftOut()
+	if len(leftOut) > 0 {
+		text += " (" + strings.Join(slices.DeleteFunc(columnNames(v.table), func(name string) bool { return leftOut[name] != "" }), ", ") + ")"
+	}
+	if conditions := v.conditions(); len(conditions) > 0 {
+		text += fmt.Sprintf(" where %.100s", strings.Join(conditions, " AND "))
+	}
+	return text
+}
+
+// NewTablesWait reports whether a wildcard may match a new table that nothing admits.
+func (r *Rules) NewTablesWait() bool {
+	permitted := filter.Accepted(r.spec.NewTables)
+	for _, rule := range only(r.all, (*rule).takesAllRows) {
+		permitted = append(permitted, [2]filter.Pattern{rule.database, rule.table})
+	}
+	return r.withholds && slices.ContainsFunc(filter.Accepted(r.spec.Tables), func(tables [2]filter.Pattern) bool {
+		return (tables[0].Plain == "" || tables[1].Plain == "") &&
+			!slices.ContainsFunc(permitted, func(p [2]filter.Pattern) bool { return p[0].Covers(tables[0]) && p[1].Covers(tables[1]) })
+	})
+}
