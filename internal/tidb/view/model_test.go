@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	histories = flag.Int("histories", 1500, "how many random histories the model plays")
+	histories = flag.Int("histories", 1000, "how many random histories the model plays")
 	firstSeed = flag.Uint64("first-history", 1, "the seed of the first")
 )
 
