@@ -54,7 +54,7 @@ func TestChangesAndSeeksPassMoreDDLsThanFit(t *testing.T) {
 	}
 	d.ok(`fairfeed subscription create changed --table shop.first --snapshot=no
 		fairfeed subscription change changed --add-table shop.added
-		fairfeed subscription create narrowed --table 'shop.*' --table '!shop.secret' --snapshot=no`)
+		fairfeed subscription create narrowed --table 'shop.*' --table '!shop.secret' --new-tables 'shop.w*' --snapshot=no`)
 	for i := range 180 {
 		d.define(20, "wide", 1000)
 		if d.define(20, "wide", 1); i == 90 {

@@ -216,9 +216,9 @@ func (m *model) onlineAlter() {
 		return
 	}
 	onlyAdds := m.IntN(2) == 0
-	mustPass := onlyAdds && !m.spec.StopsAtSwaps && m.position >= m.horizon && m.read(m.now()) == nil && m.rules.Sends(t.Table) &&
+	mustPass := onlyAdds && !m.spec.StopsAtSwaps && m.position >= m.horizon && m.read(m.now()) == nil &&
 		m.rules.list.byName[strings.Replace(shadowName, ".", "\x00", 1)] == nil && !m.names(shadowName) && !m.names(t.Database+"."+oldName)
-	m.fill(m.create(t, shadowName), t, !m.names(shadowName))
+	m.fill(m.create(t, shadowName), t, !m.names(shadowName) && (m.rules.withholds || m.follows(t.fullName())))
 	if shadow := m.find(shadowName).clone(); onlyAdds {
 		shadow.addColumn(fmt.Sprint("n", m.now()))
 		m.commit("alter", nil, shadow)
@@ -387,7 +387,8 @@ func (m *model) checkDrop(step Step, dropped *fairfeedv1.Table) {
 	replaces := func(c *fairfeedv1.TableChange) bool {
 		return c.After != nil && c.Before.GetId() != dropped.Id && nameOf(c.After) == nameOf(dropped)
 	}
-	if !m.spec.DropsRenamed && slices.ContainsFunc(step.Changes, stays) && !slices.ContainsFunc(step.Changes, replaces) {
+	isToolsSwap := dropped.Name[0] == '_' && len(step.Changes) > 1
+	if !m.spec.DropsRenamed && !isToolsSwap && slices.ContainsFunc(step.Changes, stays) && !slices.ContainsFunc(step.Changes, replaces) {
 		m.failf("at %d, the copy loses %s", step.TS, dropped.Name)
 	}
 }
