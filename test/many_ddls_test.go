@@ -52,6 +52,7 @@ func TestChangesAndSeeksPassMoreDDLsThanFit(t *testing.T) {
 	for i, name := range []string{"first", "added", "secret"} {
 		d.define(int64(10+i), name, 2)
 	}
+	d.set(tidbenc.NextGlobalIDKey(), 12) // So a later table is known to be new.
 	d.ok(`fairfeed subscription create changed --table shop.first --snapshot=no
 		fairfeed subscription change changed --add-table shop.added
 		fairfeed subscription create narrowed --table 'shop.*' --table '!shop.secret' --new-tables 'shop.w*' --snapshot=no`)

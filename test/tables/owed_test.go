@@ -149,6 +149,8 @@ func (g replicaRig) importBehindARename(t *testing.T) {
 	g.awaitSink(t, r.name, must(g.store.GetTimestamp(t.Context())))
 	g.operate(t, r.name, "delete --force")
 	must(g.api.ImportSubscriptions(t.Context(), export))
+	await(t, "the export's rules stop at the rename", func() bool { return strings.Contains(r.status().GetLastError(), `its column "tax_id"`) })
+	g.operate(t, r.name, "change --columns '!ssn, !tax_id' --force")
 	r.reach("watermark")
 	if rows := fmt.Sprint(r.query("SELECT * FROM hidden.users")); rows != "[[1 2]]" {
 		t.Errorf("the replica has %s", rows)

@@ -146,7 +146,9 @@ func (f *copyFinder) check() error {
 		for _, column := range columns {
 			for _, original := range f.originals[column] {
 				theirs := columnNames(original.table)
-				if !v.isNew && !original.isNew || len(columns) > 2*len(theirs) || !within(theirs, columns) {
+				// Nearly every table has all of one that is just an id.
+				isWider := len(columns) > 2*len(theirs) || len(theirs) == 1 && len(columns) > 1
+				if !v.isNew && !original.isNew || isWider || !within(theirs, columns) {
 					continue
 				}
 				if !original.sent || len(v.revealedColumns(original.view)) > 0 || len(original.conditions()) > 0 && len(v.conditions()) == 0 {

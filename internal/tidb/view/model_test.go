@@ -227,7 +227,10 @@ func (m *model) onlineAlter() {
 	}
 	old, shadow := m.find(t.fullName()).clone(), m.find(shadowName).clone()
 	old.Name, shadow.Name = oldName, t.Name
-	m.commit("swap", nil, old, shadow)
+	before := m.tables()
+	if m.commit("swap", nil, old, shadow); !m.rules.withholds && !m.follows(t.fullName()) {
+		m.admitOutsiders(before)
+	}
 	if m.mark(); m.IntN(3) > 0 {
 		m.commit("drop", m.find(old.fullName()))
 	}
