@@ -48,7 +48,7 @@ func TestATableThatMayHaveGotAPartitionInCollectedHistoryWaits(t *testing.T) {
 	for name, table := range map[string]string{"direct": "flat", "staged": "archive", "parked": "archive", "young": "flat"} {
 		n := all[name]
 		n.expect(`sub seek --force --snapshot --to now; consume; sub describe`, "Will wait:", name+"."+table, "--add-table")
-		n.expect(`sub change --force --columns "$n.`+table+`: *, !card" --where "$n.`+table+`: region = 1"; consume`)
+		n.expect(`sub change --force --columns "$n.` + table + `: *, !card" --where "$n.` + table + `: region = 1"; consume`)
 	}
 	all["direct"].expect(`sub seek --force --snapshot --to now; consume`, `{"id":1,"region":1}`)
 }
