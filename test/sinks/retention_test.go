@@ -3,6 +3,8 @@ package sinks
 import (
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kadm"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
@@ -14,7 +16,13 @@ func TestARequestIsRefusedIfItsClearWouldStopTheSink(t *testing.T) {
 	r.create("aged", uri)
 	r.create("other", kafka.uri("other", "protocol=debezium"))
 	r.awaitDelivery("aged", "other")
-	must(kafka.admin.DeleteRecords(r.Context(), must(kafka.admin.ListEndOffsets(r.Context(), "aged")).Offsets()))
+	// A broker drops no records of a topic that is only compacted.
+	policy := []kadm.AlterConfig{{Name: "cleanup.policy", Value: new("compact,delete")}}
+	must(kafka.admin.AlterTopicConfigs(r.Context(), policy, "aged"))
+	r.await("the records to be dropped", func() bool {
+		ends := must(kafka.admin.ListEndOffsets(r.Context(), "aged")).Offsets()
+		return must(kafka.admin.DeleteRecords(r.Context(), ends)).Error() == nil
+	})
 
 	r.fails(remedy, "subscription", "create", "new", "--prefix", "new/", "--sink", uri)
 	r.fails(remedy, "subscription", "update", "other", "--sink", uri)
