@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -70,9 +71,16 @@ func newConsumer(w *workload.Workload) *Consumer {
 
 func TestBatchesVerifiedAtOnceStillReachTheLedgerInOrder(t *testing.T) {
 	w, events, rows := record(t, 7)
+	var pipe bytes.Buffer
+	out, in := newEventWriter(&pipe), newEventReader(&pipe)
 	for i, e := range events { // as a consumer's own process would pass them on
-		m := new(relayed).set(e)
-		events[i] = event{Event: m.Event, changes: m.changes}
+		err := out.write(relayed{Event: e.Event}, e.changes)
+		if err == nil {
+			_, events[i], err = in.read()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 	c, source := newConsumer(w), &recording{events: events}
 	if err := c.read(t.Context(), source); !errors.Is(err, io.EOF) {
@@ -94,4 +102,20 @@ func BenchmarkOneSubscription(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(rows*b.N)/b.Elapsed().Seconds(), "rows/s")
+}
+
+// BenchmarkRelay gives what a row pays to come from a consumer's own process, but for the pipe.
+func BenchmarkRelay(b *testing.B) {
+	_, events, _ := record(b, 1000)
+	var pipe bytes.Buffer
+	out, in := newEventWriter(&pipe), newEventReader(&pipe)
+	for b.Loop() {
+		err := out.write(relayed{Event: events[0].Event}, events[0].changes)
+		_, e, readErr := in.read()
+		if err := errors.Join(err, readErr); err != nil {
+			b.Fatal(err)
+		}
+		e.changes(func(client.Change) bool { return true })
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/1000, "ns/row")
 }

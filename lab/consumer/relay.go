@@ -2,7 +2,6 @@ package consumer
 
 import (
 	"context"
-	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,18 +11,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/lab/proc"
 )
 
 const pipeBytes = 1 << 20
-
-// A schema change holds an added column's value in an interface.
-func init() { gob.Register(new(fairfeedv1.Value_Int)) }
 
 // relay reads through a process of its own, so that killing the consumer is a
 // real SIGKILL while its checker lives on.
@@ -33,7 +26,7 @@ func init() { gob.Register(new(fairfeedv1.Value_Int)) }
 type relay struct {
 	process *proc.Process
 	acks    *json.Encoder
-	events  *gob.Decoder
+	events  eventReader
 	pipes   []*os.File
 	unwatch func() bool
 	counts  *traffic
@@ -56,7 +49,7 @@ func openRelay(ctx context.Context, t target, cmd *exec.Cmd, confinements []proc
 	if err := errors.Join(err, childIn.Close(), childOut.Close()); err != nil {
 		return nil, errors.Join(err, in.Close(), out.Close())
 	}
-	r := &relay{process: process, acks: json.NewEncoder(in), events: gob.NewDecoder(out), pipes: []*os.File{in, out}, counts: counts, spent: spent}
+	r := &relay{process: process, acks: json.NewEncoder(in), events: newEventReader(out), pipes: []*os.File{in, out}, counts: counts, spent: spent}
 	r.unwatch = context.AfterFunc(ctx, process.Kill)
 	if err := r.acks.Encode(t); err != nil {
 		r.close()
@@ -66,13 +59,13 @@ func openRelay(ctx context.Context, t target, cmd *exec.Cmd, confinements []proc
 }
 
 func (r *relay) next() (event, error) {
-	var m relayed
-	if err := r.events.Decode(&m); err != nil {
+	m, e, err := r.events.read()
+	if err != nil {
 		return event{}, fmt.Errorf("the consumer's process ended: %w", err)
 	}
 	r.counts.received.Add(m.ReceivedBytes)
 	r.counts.crossed.Add(m.CrossedBytes)
-	return event{m.Event, m.changes, m.Keys}, status.Error(m.Code, m.Failure)
+	return e, status.Error(m.Code, m.Failure)
 }
 
 // ack can fail only if the child is gone, which next reports.
@@ -94,12 +87,12 @@ func ServeRelay(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err := requests.Decode(&t); err != nil {
 		return err
 	}
-	events := gob.NewEncoder(out)
+	events := newEventWriter(out)
 	last := status.Convert(forward(ctx, t, requests, events))
-	return events.Encode(relayed{Code: last.Code(), Failure: last.Message()})
+	return events.write(relayed{Code: last.Code(), Failure: last.Message()}, nil)
 }
 
-func forward(ctx context.Context, t target, acks *json.Decoder, out *gob.Encoder) error {
+func forward(ctx context.Context, t target, acks *json.Decoder, out *eventWriter) error {
 	var counts traffic
 	s, err := open(ctx, t, &counts)
 	if err != nil {
@@ -115,47 +108,14 @@ func forward(ctx context.Context, t target, acks *json.Decoder, out *gob.Encoder
 			s.ack(position)
 		}
 	}()
-	for m := new(relayed); ; {
+	for {
 		e, err := s.next()
 		if err != nil {
 			return err
 		}
-		m.ReceivedBytes, m.CrossedBytes = counts.received.Swap(0), counts.crossed.Swap(0)
-		if err := out.Encode(m.set(e)); err != nil {
+		m := relayed{Event: e.Event, Keys: e.keys, ReceivedBytes: counts.received.Swap(0), CrossedBytes: counts.crossed.Swap(0)}
+		if err := out.write(m, e.changes); err != nil {
 			return err
-		}
-	}
-}
-
-// relayed is an event or a final status. Changes go in two columns, so that
-// relaying them allocates nothing per row and does not limit a catch-up.
-type relayed struct {
-	Event client.Event
-	Keys  *fairfeedv1.PartKeys
-	// Data is each change's key and value, and Numbers their lengths, its timestamp and its operation.
-	Data    []byte
-	Numbers []uint64
-	// ReceivedBytes and CrossedBytes are the process's traffic since the last event.
-	ReceivedBytes, CrossedBytes int64
-	Code                        codes.Code
-	Failure                     string
-}
-
-func (m *relayed) set(e event) *relayed {
-	m.Event, m.Keys, m.Data, m.Numbers = e.Event, e.keys, m.Data[:0], m.Numbers[:0]
-	if e.Kind == client.Rows {
-		for c := range e.changes {
-			m.Data = append(append(m.Data, c.Key...), c.Value...)
-			m.Numbers = append(m.Numbers, uint64(len(c.Key)), uint64(len(c.Value)), c.CommitTS, uint64(c.Op), c.StartTS)
-		}
-	}
-	return m
-}
-
-func (m *relayed) changes(yield func(client.Change) bool) {
-	for data, n := m.Data, m.Numbers; len(n) > 0; data, n = data[n[0]+n[1]:], n[5:] {
-		if !yield(client.Change{Key: data[:n[0]], Value: data[n[0] : n[0]+n[1]], CommitTS: n[2], Op: fairfeedv1.Change_Op(n[3]), StartTS: n[4]}) {
-			return
 		}
 	}
 }
