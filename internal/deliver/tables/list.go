@@ -63,15 +63,12 @@ func (s *Service) extend(ctx context.Context, sub *catalog.Subscription, ts uint
 	if err != nil || rules.Answers(ts) {
 		return nil, err
 	}
-	to := rules.SettledTS()
-	if acked := s.config.Catalog.Progress(sub); !rules.Answers(math.MaxUint64) {
-		// A lineage holds as far as its streams have come. One that has stopped must stop again.
-		if ts, to = min(ts, acked.Slowest().TS), sub.CheckedTS(rules, acked); sub.Stopped(acked) != "" {
-			to = rules.RulesTS()
-		}
-		to = max(to, ts)
+	var trail view.Trail
+	if rules.Answers(math.MaxUint64) {
+		trail, err = s.Trail(ctx, filter.EveryTable, ts, rules.SettledTS())
+	} else {
+		trail, err = s.trailOfLineage(ctx, sub, rules, ts)
 	}
-	trail, err := s.Trail(ctx, filter.EveryTable, ts, to)
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +77,21 @@ func (s *Service) extend(ctx context.Context, sub *catalog.Subscription, ts uint
 		return nil, status.Errorf(codes.FailedPrecondition, "subscription %q: %v", sub.Name, err)
 	}
 	return list, nil
+}
+
+// trailOfLineage ends where sub's lineage has last followed the DDLs. Streams check the later ones.
+func (s *Service) trailOfLineage(ctx context.Context, sub *catalog.Subscription, rules *view.Rules, ts uint64) (view.Trail, error) {
+	acked := s.config.Catalog.Progress(sub)
+	from, to := min(ts, acked.Slowest().TS), sub.CheckedTS(rules, acked)
+	if sub.Stopped(acked) != "" { // It must stop again.
+		to = min(to, max(rules.RulesTS(), acked.Slowest().TS))
+	}
+	if to != 0 && to < from {
+		if trail, err := s.Trail(ctx, filter.EveryTable, to, to); status.Code(err) != codes.OutOfRange {
+			return trail, err
+		}
+	}
+	return s.Trail(ctx, filter.EveryTable, from, max(from, to))
 }
 
 // MigrateLineages gives lists to the subscriptions that the last release stored, read or not, while their history is held.

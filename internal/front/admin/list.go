@@ -59,7 +59,7 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := rules.Resolve(trail, view.Command{Former: former, Given: view.Spec(change.Given()), CheckedTS: checked})
+	resolved, err := rules.Resolve(trail, view.Command{Former: former, Given: view.Spec(change.Given()), CheckedTS: checked, PositionTS: acked.Slowest().TS})
 	if err != nil {
 		return nil, invalidIf(err)
 	}
@@ -85,7 +85,7 @@ func (s *Service) listForSeek(
 	if err != nil {
 		return nil, nil, err
 	}
-	if first := trail[0](); first.TS > checked && !rules.Answers(math.MaxUint64) {
+	if first := trail[0](); first.TS > max(checked, acked.Slowest().TS) && !rules.Answers(math.MaxUint64) {
 		rules, err = rules.MigrateUnseen(first)
 	} else if !rules.Answers(math.MaxUint64) {
 		rules, err = s.cfg.Tables.Rules(ctx, sub, first.TS)
@@ -93,7 +93,7 @@ func (s *Service) listForSeek(
 	if err != nil {
 		return nil, nil, err
 	}
-	resolved, err := rules.Resolve(trail, view.Command{Former: rules, CheckedTS: checked})
+	resolved, err := rules.Resolve(trail, view.Command{Former: rules, CheckedTS: checked, PositionTS: acked.Slowest().TS})
 	if err != nil {
 		return nil, nil, status.Error(codes.FailedPrecondition, err.Error())
 	}

@@ -154,11 +154,16 @@ func (f *Filter) verdict(database, table string) verdict {
 		if r.number < plain.number {
 			break
 		}
-		if r.database.MatchString(database) && r.table.MatchString(table) {
+		if matches(r.database, database) && matches(r.table, table) {
 			return r.verdict
 		}
 	}
 	return plain
+}
+
+// matches spares the commonest pattern, *, the regular expression.
+func matches(pattern *regexp.Regexp, name string) bool {
+	return pattern.String() == "(?is)^.*$" || pattern.MatchString(name)
 }
 
 // Matcher returns Matches for one goroutine's pass over many tables. It tries each pattern on a database only once.

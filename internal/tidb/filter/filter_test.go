@@ -69,3 +69,14 @@ func TestRulesThatWouldCompileToGigabytesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASubtractionWithholdsNothingAndEndsNoExclusion(t *testing.T) {
+	rules := Append([]string{"shop.*", "!shop.cards", "shop.old"}, []string{Subtraction("shop.old"), Subtraction("shop.tmp*"), Subtraction("shop.cards")})
+	f, err := Parse(rules)
+	if got := strings.Join(rules, " "); err != nil || got != "shop.* -shop.old !shop.tmp* !shop.cards" || f.Matches("shop", "old") {
+		t.Errorf("the rules are %s (error: %v)", got, err)
+	}
+	if withheld := Withheld(rules); len(withheld) != 1 || withheld[0] != "shop.cards" {
+		t.Errorf("they withhold %q", withheld)
+	}
+}

@@ -20,7 +20,7 @@ func (s *resolver) checkNames() (awaited []string, _ error) {
 	if len(r.all) == 0 {
 		return nil, nil
 	}
-	for _, version := range slices.Concat(s.ended, s.presentTables()) {
+	for _, version := range slices.Concat(s.ended, s.last) {
 		v := r.under(version.table, version.entry)
 		isMatched := r.tables().Matches(splitName(v.name))
 		if isMatched || r.excludes(v.name) {

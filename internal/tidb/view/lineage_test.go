@@ -80,7 +80,7 @@ func TestAMigratedLineageSendsWhatItsReleaseDid(t *testing.T) {
 				}
 				// A tool's table is no longer sent unnamed, and has its original's terms.
 				isLess := within(strings.Fields(got), strings.Fields(want)) && (got == "" || strings.HasSuffix(got, "where") == strings.HasSuffix(want, "where"))
-				if got != want && !(isLess && isToolsTable(nameOf(table))) {
+				if got != want && (!isLess || !isToolsTable(nameOf(table))) {
 					t.Errorf("line %d: at %d, %s sends %q, and sent %q", line, step.TS, spell(nameOf(table)), got, want)
 				}
 			}

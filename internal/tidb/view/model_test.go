@@ -248,19 +248,19 @@ func (m *model) names(table string) bool {
 
 // play lets the store take a step.
 func (m *model) play() {
-	switch before, kind := m.now(), m.IntN(12); {
-	case kind == 0:
+	switch before := m.now(); m.IntN(12) {
+	case 0:
 		if t := m.create(nil, ""); t != nil {
 			m.fill(t, nil, false)
 		}
-	case kind == 1:
+	case 1:
 		source := pick(&m.modelStore, m.tables())
 		if t := m.create(pick(&m.modelStore, []*modelTable{source, source, nil}), ""); t != nil {
 			m.fill(t, source, false)
 		}
-	case kind == 2:
+	case 2:
 		m.fill(pick(&m.modelStore, m.tables()), pick(&m.modelStore, append(slices.Clip(m.tables()), nil, nil, nil)), false)
-	case kind == 3:
+	case 3:
 		m.onlineAlter()
 	default:
 		if m.ddl(); m.now() > before && !m.rules.withholds {

@@ -21,7 +21,8 @@ type Command struct {
 	// Given is the rules that the command itself has.
 	Given Spec
 	// CheckedTS is how far the DDLs are known to have passed the former rules' Check.
-	CheckedTS uint64
+	// PositionTS is where the slowest stream is. It is the later of the two if a command has put the stream there.
+	CheckedTS, PositionTS uint64
 }
 
 // Resolution is the list that a command makes.
@@ -33,7 +34,7 @@ type Resolution struct {
 	Differs bool
 	// AddsTables says that some of NewlySent were not sent at all.
 	AddsTables bool
-	// HistoryLost says that the trail begins after CheckedTS.
+	// HistoryLost says that the trail begins after the position, so that the whole list must be confirmed.
 	HistoryLost bool
 }
 
@@ -57,8 +58,8 @@ type resolver struct {
 	Command
 	Resolution
 	rules, given *Rules
-	// ended is in order of time. present and dropped are by id.
-	ended            []*version
+	// ended is in order of time, and last has those at the end of the trail. present and dropped are by id.
+	ended, last      []*version
 	present, dropped map[int64]*version
 	// named has the last version that had each name.
 	named      map[tableName]*version
@@ -101,11 +102,12 @@ func (s *resolver) create(trail Trail) (_ Resolution, err error) {
 	if err != nil || !s.rules.Narrows() {
 		return s.Resolution, err
 	}
-	spec := s.rules.spec
+	spec, hasPast := s.rules.spec, s.start < s.end
 	s.ended, s.start = nil, s.end
-	if spec.List, err = s.encode(awaited); err != nil {
-		return Resolution{}, err
+	if s.List, err = s.encode(awaited); err != nil || !hasPast {
+		return s.Resolution, err
 	}
+	spec.List = s.List
 	listed, err := Parse(spec)
 	if err == nil {
 		s.List, err = listed.Extend(trail)
@@ -132,11 +134,11 @@ func (r *Rules) Extend(trail Trail) ([]byte, error) {
 func (s *resolver) follow(trail Trail) {
 	first, former := trail[0](), s.Former
 	s.start, s.end, s.present, s.dropped = first.TS, first.TS, make(map[int64]*version), make(map[int64]*version)
-	s.HistoryLost, s.named = s.start > s.CheckedTS, make(map[tableName]*version)
+	s.HistoryLost, s.named = s.start > max(s.CheckedTS, s.PositionTS), make(map[tableName]*version)
 	for _, c := range first.Changes {
 		v := &version{table: c.After, since: s.start, isKnown: s.start >= former.list.since}
 		v.entry, s.present[c.After.Id], s.named[nameOf(c.After)] = former.At(s.start).entryOf(c.After), v, v
-		if s.start > former.list.ts || s.HistoryLost {
+		if s.start > former.list.ts {
 			s.recall(v)
 		}
 		if former.withholds && !v.isKnown && s.start < former.list.trusted {
@@ -163,6 +165,9 @@ func (s *resolver) follow(trail Trail) {
 			reach()
 		}
 		s.end = step.TS
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.present)) {
+		s.last = append(s.last, s.present[id])
 	}
 }
 
@@ -215,11 +220,11 @@ func (s *resolver) take(step Step, moves []move) {
 }
 
 // recall compares a table with what the former list has recorded, since the trail lacks the DDLs in between.
-// Streams have checked those unless the history is lost, but only as far as they concern the tables that are allowed.
+// Streams have checked those up to CheckedTS, but only as far as they concern the tables that are allowed.
 func (s *resolver) recall(v *version) {
-	former := s.Former
+	former, isUnchecked := s.Former, s.start > s.CheckedTS
 	now, self := former.under(v.table, v.entry), former.list.formerSelf(v.table)
-	if now.allowed && !s.HistoryLost || !former.Narrows() {
+	if now.allowed && !isUnchecked || !former.Narrows() {
 		return
 	}
 	v.entry = terms(v.entry)
@@ -232,7 +237,8 @@ func (s *resolver) recall(v *version) {
 	}
 	switch {
 	case !former.withholds || former.excludes(now.name):
-	case isSame && then.sent && s.HistoryLost:
+	case self == nil && !s.HistoryLost && former.permits(now.name): // It is new, or the list had no room for it.
+	case isSame && then.sent && isUnchecked:
 		v.entry.Listed = v.entry.Listed || !isToolsTable(now.name)
 	case isSame && then.name != now.name && !then.allowed:
 		v.entry.Waits = "it was " + spell(then.name) + ", which is not sent"
@@ -248,7 +254,7 @@ func (s *resolver) recall(v *version) {
 // admit applies the command to the present tables.
 func (s *resolver) admit() error {
 	var copies copyFinder
-	for _, v := range s.presentTables() {
+	for _, v := range s.last {
 		was := s.Former.under(v.table, v.entry)
 		v.entry = s.release(was)
 		is := s.rules.under(v.table, v.entry)
@@ -274,10 +280,6 @@ func (s *resolver) admit() error {
 	slices.Sort(s.NewlyWaiting)
 	s.Differs = s.Differs || len(s.NewlySent) > 0
 	return copies.check()
-}
-
-func (s *resolver) presentTables() []*version {
-	return slices.SortedFunc(maps.Values(s.present), func(a, b *version) int { return cmp.Compare(a.table.Id, b.table.Id) })
 }
 
 func (s *resolver) givesRules() bool { return s.Former != s.rules }
@@ -385,7 +387,7 @@ func (s *resolver) encode(awaited []string) ([]byte, error) {
 			kept.Name, kept.Columns, r.list.byName[name] = name, entry.Columns, kept
 		}
 	}
-	for _, version := range s.presentTables() {
+	for _, version := range s.last {
 		v := r.under(version.table, version.entry)
 		entry, concerns := v.record(), version.wasSent || r.tables().Matches(splitName(v.name))
 		switch delete(r.list.byName, v.name); {
