@@ -53,6 +53,7 @@ A change of parts ends their streams.`,
 	flags.Uint32Var(&request.Parts, "parts", 0, "divide the keys anew among `N` consumers")
 	flags.BoolVar(&request.ChangesOnly, "changes-only", false, "scan neither the keys that are added nor those that change parts")
 	flags.BoolVar(&request.Snapshot, "snapshot", false, "scan the keys that are added or change parts, although the subscription began with no snapshot")
+	flags.BoolVar(&request.SqlKeysOnly, "sql-keys-only", false, sqlKeysHelp)
 	addForceFlag(cmd)
 	return remote(cmd, func(in *invocation, args []string) error {
 		request.Name, request.Columns, request.Where, request.NewTables = args[0], given(*columns), given(*where), given(newTables)

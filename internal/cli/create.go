@@ -45,7 +45,7 @@ identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGI
 		if err != nil {
 			return err
 		}
-		return in.create(spec, *claim, *wait)
+		return in.create(&fairfeedv1.CreateSubscriptionRequest{Spec: spec, Claim: *claim, SqlKeysOnly: draft.sqlKeysOnly}, *wait)
 	})
 }
 
@@ -54,8 +54,9 @@ func namesYAML(word string) bool {
 	return strings.HasSuffix(word, ".yaml") || strings.HasSuffix(word, ".yml")
 }
 
-func (in *invocation) create(spec *fairfeedv1.SubscriptionSpec, claim, wait bool) error {
-	sub, err := call(in, in.api.CreateSubscription, &fairfeedv1.CreateSubscriptionRequest{Spec: spec, Claim: claim})
+func (in *invocation) create(request *fairfeedv1.CreateSubscriptionRequest, wait bool) error {
+	spec := request.Spec
+	sub, err := call(in, in.api.CreateSubscription, request)
 	if err != nil {
 		return err
 	}

@@ -90,6 +90,9 @@ func (p page) settings(sub *fairfeedv1.Subscription) {
 	if spec.GetCopy() != fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED {
 		p.row("Copy:", strings.ToLower(spec.GetCopy().String()))
 	}
+	if spec.GetCopyByName() {
+		p.row("Copy by name:", "yes")
+	}
 	p.row("Previous values:", map[bool]string{true: "yes", false: "no"}[spec.GetPreviousValues()])
 	if spec.GetKeysOnly() {
 		p.row("Keys only:", "yes")

@@ -12,7 +12,11 @@ type draft struct {
 	keys     *fairfeedv1.Keys
 	start    moment
 	snapshot snapshotKind
+	// sqlKeysOnly is part of the request, and is not stored.
+	sqlKeysOnly bool
 }
+
+const sqlKeysHelp = "among the keys of TiDB's tables, want only those that SQL sees; keys that go beyond its present tables need this"
 
 func newDraft(flags *pflag.FlagSet) *draft {
 	d := &draft{spec: &fairfeedv1.SubscriptionSpec{}, keys: keyFlags(flags, "", "follow")}
@@ -31,6 +35,14 @@ func newDraft(flags *pflag.FlagSet) *draft {
 		return err
 	})
 	copyFlag(flags, &d.spec.Copy)
+	flags.BoolFunc("copy-by-name", "send a renamed table's rows again, for consumers that find their tables by name and not by id", func(text string) (err error) {
+		d.spec.CopyByName, err = parseYesNo(text)
+		return err
+	})
+	flags.BoolFunc("sql-keys-only", sqlKeysHelp, func(text string) (err error) {
+		d.sqlKeysOnly, err = parseYesNo(text)
+		return err
+	})
 	flags.Uint32Var(&d.spec.Parts, "parts", 1, "share the keys among `N` consumers")
 	flags.Uint64Var(&d.spec.ScanRowsPerSecond, "scan-rate", 0, scanRateHelp)
 	flags.Func("priority", priorityHelp+" (default normal)", func(text string) (err error) {

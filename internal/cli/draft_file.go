@@ -37,6 +37,8 @@ var fileFields = map[string]struct {
 	"previous_values": {flag: "previous-values"},
 	"keys_only":       {flag: "keys-only"},
 	"copy":            {flag: "copy"},
+	"copy_by_name":    {flag: "copy-by-name"},
+	"sql_keys_only":   {flag: "sql-keys-only"},
 	"parts":           {flag: "parts"},
 	"priority":        {flag: "priority"},
 	"sink":            {flag: "sink"},

@@ -65,8 +65,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
-- [A copy that goes by names is wrong if it resumes before a rename that it has applied](copy-by-name-resumes-behind-itself.md)
-- [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 
 ## Fixed
 
@@ -221,6 +219,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
+- [A copy that goes by names is wrong if it resumes before a rename that it has applied](copy-by-name-resumes-behind-itself.md)
+- [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 - [A replay to before a snapshot brought back rows that a range delete had taken](replay-brings-back-deleted-range.md)
 - [A table that a restore renamed into the rules came without its rows](ingested-rename-brings-no-rows.md)
 - [A narrowed subscription could not seek past more DDLs than fit in memory](advised-seek-is-refused.md)

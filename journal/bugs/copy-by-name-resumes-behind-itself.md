@@ -21,4 +21,9 @@ We built that: `findRows` emptied and rescanned every renamed table. The three c
 
 A rescan at only an import or a change of parts was not built. It would leave the first case, and a current import promises to send no rows.
 
-**Test.** `tables.TestCopiesThatAreAheadOfTheirPositionAreRightAfterASwap` checks the copies by id, and is expected to fail for those by name.
+**Fix.** A consumer that must go by names says so, with `--copy-by-name`. Only its subscription then empties and scans a table at each rename, of the table or of a column, so no copy by id pays for it.
+
+The row too many came back on all three seeds that were played with several parts, and only in the copy that knows no row's key. By reading, it has another cause than renames: a part's `Clear` lists the ids among its keys, and a table that has got a new id may have none there.
+So such a subscription must have one part. The manual already asked that of a copy which does not store its rows' keys.
+
+**Tests.** `tables.TestCopiesThatAreAheadOfTheirPositionAreRightAfterASwap`, and `TestCopiesByNameThatSaySoAreRightWhereverTheyResume`, which mixes unacknowledged reads and imports with seeks and changes.

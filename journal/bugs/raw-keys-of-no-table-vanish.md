@@ -6,9 +6,12 @@
 
 **Cause.** A stream of raw keys leaves out what SQL cannot see, since TiDB deletes such keys by range, unannounced.
 
-**Fixed where nothing else is asked for.** `create` and `change` refuse keys that lie only under such ids. That also catches a mistyped id. It goes by the ids that the puller has heard of, so it misses one from the last moment, and any while a first look at the definitions takes over 2 s. A wider subscription, such as to `t`, must be accepted, and still leaves them out.
+**Fixed where nothing else is asked for.** `create` and `change` refuse keys that lie only under such ids. That also catches a mistyped id. It goes by the ids that the puller has heard of, so it misses one from the last moment, and any while a first look at the definitions takes over 2 s.
 
-**No rule for the rest was found.** A dropped table's rows stay until GC, and TiDB's other servers write to it for a moment after the drop. Once its definition is gone, the store holds the same bytes for those as for another program's keys. One must be delivered, and the other must not.
+**A wider subscription must now choose.** On a store with TiDB, `create` and `change` refuse keys that include an id which no table has, given out or not, until `--sql-keys-only` says that only what SQL sees is wanted.
+The choice is not stored, since every stream does the same with either. So earlier subscriptions go on, as does one that was made before the store had a table.
+
+**No rule can deliver those keys.** A dropped table's rows stay until GC, and TiDB's other servers write to it for a moment after the drop. Once its definition is gone, the store holds the same bytes for those as for another program's keys. One must be delivered, and the other must not.
 
 | Way | Why not |
 |---|---|
@@ -29,4 +32,4 @@ Closing the gap needs the arguments of running DDL jobs, a private format that w
 
 **A second suspicion was ruled out by reading.** A read of history ignores an event whose rows were too large to hold. That takes over 8 MiB of rows before a message's last. TiKV's `cdc` component ends a batch of a catch-up by its bytes, after reading old values, and cuts events and messages at 6 MiB. So only a live command is that large, and its rows are above the read's end.
 
-**Test.** `TestRawKeysUnderAnIDOfNoTableAreRefusedOrDelivered` in `test/tables` checks the refusal, and is expected to fail for the wider subscription.
+**Test.** `TestRawKeysUnderAnIDOfNoTableAreRefused` in `test/tables` checks both refusals, and the remedy.

@@ -10,7 +10,6 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -224,7 +223,7 @@ func TestCopiesThatAreAheadOfTheirPositionAreRightAfterASwap(t *testing.T) {
 		{"a change of parts", 2, func(o *operator) error { return errors.Join(o.read(0, source.now(), true, true), o.divide(3, true)) }},
 	} {
 		t.Run(way.name, func(t *testing.T) {
-			o := newOperator(ctx, lab, source, number, way.parts, false)
+			o := newOperatorOf(ctx, lab, source, number, false, &fairfeedv1.SubscriptionSpec{Parts: way.parts, CopyByName: way.parts == 1})
 			o.placer = newPlacer()
 			check(t, o.catchUp())
 			check(t, o.exportOrImport())
@@ -235,8 +234,12 @@ func TestCopiesThatAreAheadOfTheirPositionAreRightAfterASwap(t *testing.T) {
 				check(t, o.read(part, source.now(), true, true))
 			}
 			check(t, o.copy.compare(source, o.rules, nil))
-			check(t, o.placer["id"].compare(source, o.rules))
-			testtool.KnownIssue(t, "copy-by-name-resumes-behind-itself", o.placer.compare(source, o.rules))
+			if check(t, o.placer["id"].compare(source, o.rules)); way.parts == 1 {
+				check(t, o.placer.compare(source, o.rules))
+			}
 		})
 	}
+	lab.expect(t, `! fairfeed subscription create named --table 'shop.*' --copy-by-name --parts 2`, "one part")
+	lab.expect(t, `fairfeed subscription create named --table 'shop.*' --copy-by-name; fairfeed subscription describe named`, "Copy by name")
+	lab.expect(t, `! fairfeed subscription change named --parts 2 --force`, "one part")
 }

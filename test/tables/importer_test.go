@@ -203,7 +203,7 @@ func (im *importer) follow(id int64, name string) []*follower {
 }
 
 func (im *importer) subscribe(spec *fairfeedv1.SubscriptionSpec) *follower {
-	must(im.api.CreateSubscription(im.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
+	must(im.api.CreateSubscription(im.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec, SqlKeysOnly: true}))
 	f := &follower{importer: im, name: spec.Name, raw: len(spec.Tables) == 0, keys: newRawCopy()}
 	f.start()
 	return f

@@ -25,16 +25,19 @@ var operators = flag.Int("operators", 16, "that each run random operations on a 
 
 // In each round the source runs DDLs alone, and then DDLs among rows. Each operator then finds its parts at different places among those.
 func TestCopiesAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
-	operateBehindDDLs(t, false)
+	operateBehindDDLs(t, false, false)
 }
 
-// A copy by name must resume exactly where it was, so it has one part, and stores or acknowledges all that it applies.
-// TestCopiesThatAreAheadOfTheirPositionAreRightAfterASwap has the other cases.
+// A copy by name has one part. Unless it has said so, it must resume exactly where it was, and so stores or acknowledges all that it applies.
 func TestCopiesByNameAreRightAfterRandomOperationsBehindDDLs(t *testing.T) {
-	operateBehindDDLs(t, true)
+	operateBehindDDLs(t, true, false)
 }
 
-func operateBehindDDLs(t *testing.T, byName bool) {
+func TestCopiesByNameThatSaySoAreRightWhereverTheyResume(t *testing.T) {
+	operateBehindDDLs(t, true, true)
+}
+
+func operateBehindDDLs(t *testing.T, byName, saysSo bool) {
 	t.Parallel()
 	const rounds, operationsInARound = 5, 3
 	lab := startLab(t)
@@ -46,12 +49,13 @@ func operateBehindDDLs(t *testing.T, byName bool) {
 	defer cancel()
 	var all crew
 	for number := range *operators {
-		parts, copies := uint32(1+number%3), placer(nil)
+		spec := &fairfeedv1.SubscriptionSpec{Parts: uint32(1 + number%3), CopyByName: saysSo}
 		if byName {
-			parts, copies = 1, newPlacer()
+			spec.Parts = 1
 		}
-		all = append(all, newOperator(ctx, lab, source, number, parts, number%2 == 0))
-		all[number].placer = copies
+		if all = append(all, newOperatorOf(ctx, lab, source, number, number%2 == 0, spec)); byName {
+			all[number].placer, all[number].resumesExactly = newPlacer(), !saysSo
+		}
 	}
 	all.each(t, func(o *operator) error {
 		if o.random.IntN(4) == 0 { // Its first snapshot is unfinished.
@@ -133,6 +137,8 @@ type operator struct {
 	copy    keyedCopy
 	// placer, unless nil, keeps more copies.
 	placer placer
+	// resumesExactly rules out whatever would take a stream behind its copy.
+	resumesExactly bool
 	// rescanned has the physical ids whose rows must be read from the store after some time.
 	rescanned map[int64]uint64
 	// changes counts those that it has applied.
@@ -144,15 +150,19 @@ type operator struct {
 }
 
 func newOperator(ctx context.Context, lab *lab, source *source, number int, parts uint32, storesPositions bool, start ...fairfeedv1.SubscriptionSpec_Start) *operator {
+	return newOperatorOf(ctx, lab, source, number, storesPositions, &fairfeedv1.SubscriptionSpec{Parts: parts, Start: cmp.Or(start...)})
+}
+
+// newOperatorOf completes spec.
+func newOperatorOf(ctx context.Context, lab *lab, source *source, number int, storesPositions bool, spec *fairfeedv1.SubscriptionSpec) *operator {
 	o := &operator{
 		ctx: ctx, api: lab.api, source: source, random: rand.New(rand.NewPCG(*seed, uint64(number))), name: fmt.Sprint("operator-", number),
-		parts: parts, rules: chosenRules{follows: [3]bool{shop: true}}, copy: keyedCopy{}, rescanned: map[int64]uint64{},
+		parts: spec.Parts, rules: chosenRules{follows: [3]bool{shop: true}}, copy: keyedCopy{}, rescanned: map[int64]uint64{},
 	}
 	if storesPositions {
 		o.stored, o.byEpoch = map[uint32][]byte{}, map[[2]uint64][]byte{}
 	}
-	spec := &fairfeedv1.SubscriptionSpec{Name: o.name, Tables: []string{"shop.*", "other.*"}, Parts: o.parts, Copy: fairfeedv1.SubscriptionSpec_OWN, Renames: dropRenamed}
-	spec.Start = cmp.Or(start...)
+	spec.Name, spec.Tables, spec.Copy, spec.Renames = o.name, []string{"shop.*", "other.*"}, fairfeedv1.SubscriptionSpec_OWN, dropRenamed
 	o.noSnapshot = spec.Start == fairfeedv1.SubscriptionSpec_NOW
 	must(lab.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
 	o.createdTS = source.now()
@@ -177,7 +187,7 @@ func (o *operator) operate(count int) error {
 	if o.placer != nil {
 		operations = []func() error{o.changeTables, o.changeView, o.rescan, o.seekBack, o.seekBack, o.skipDDLs}
 	}
-	if o.placer != nil && o.stored != nil { // An import takes the acknowledgement back.
+	if o.placer != nil && (o.stored != nil || !o.resumesExactly) { // An import takes the acknowledgement back.
 		operations = append(operations, o.exportOrImport, o.exportOrImport)
 	}
 	if o.random.IntN(3) == 0 {
@@ -248,7 +258,7 @@ func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
 		if o.stored != nil {
 			o.stored[part], o.byEpoch[[2]uint64{uint64(part), batch.Epoch}] = batch.Position, batch.Position
 		}
-		if acknowledge = acknowledge || o.placer != nil && o.stored == nil; acknowledge {
+		if acknowledge = acknowledge || o.resumesExactly && o.stored == nil; acknowledge {
 			stream.Ack(batch.Position)
 		}
 		if batch.TS >= ts && (!whole || batch.Watermark != 0) {

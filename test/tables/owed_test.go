@@ -216,7 +216,9 @@ func TestRawKeysAreRightAfterASeekPastDDLs(t *testing.T) {
 		now := source.now()
 		check(t, r.consume(t.Context(), lab.api, "keys", client.Options{}, func() bool { return r.watermark() >= now }))
 	}
-	must(lab.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: &fairfeedv1.SubscriptionSpec{Name: "keys", Prefixes: [][]byte{[]byte("t")}}}))
+	must(lab.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{
+		Spec: &fairfeedv1.SubscriptionSpec{Name: "keys", Prefixes: [][]byte{[]byte("t")}}, SqlKeysOnly: true,
+	}))
 	catchUp()
 	source.alterAlone(10)
 	fullest := slices.MaxFunc(source.tables, func(a, b *table) int { return len(a.rows) - len(b.rows) })

@@ -102,7 +102,7 @@ func TestCopiesOfRawKeysAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 		if c.late {
 			spec.StartTs = source.states[stepsBetweenConsumers].ts
 		}
-		must(lab.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
+		must(lab.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec, SqlKeysOnly: true}))
 		r, random := newRawCopy(), rand.New(rand.NewPCG(*seed, 1))
 		copies[c.name] = r
 		opening, opened := context.WithCancel(ctx)
@@ -144,7 +144,7 @@ func TestCopiesOfRawKeysAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 func TestConsumeAndHTTPShowTheClearOfADrop(t *testing.T) {
 	testtool.Find(t, "curl")
 	im := startTiDB(t)
-	im.expect(t, `fairfeed subscription create keys --prefix t`)
+	im.expect(t, `fairfeed subscription create keys --prefix t --sql-keys-only`)
 	ts := fmt.Sprint(im.define(busy, "busy", `,"state":2`))
 	im.expect(t, `fairfeed consume keys --until now --json`, `"type":"snapshot"`, `"type":"clear","ts":"`+ts)
 	im.expect(t, `curl -sN "$FAIRFEED_SERVER/v1/subscriptions/keys/events?peek=true" | sed '/before_ts": *"[1-9]/q' | tr -d ' '`, `"before_ts":"`+ts)

@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/deliver/imports"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -254,7 +253,7 @@ func TestAStatusSaysWhenTheDefinitionsAreHeldUp(t *testing.T) {
 	}
 }
 
-func TestRawKeysUnderAnIDOfNoTableAreRefusedOrDelivered(t *testing.T) {
+func TestRawKeysUnderAnIDOfNoTableAreRefused(t *testing.T) {
 	const unused = busy - 1
 	im := startTiDB(t)
 	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "named", Tables: []string{"shop.busy"}}).gets(busy, "busy", 1)
@@ -264,12 +263,16 @@ func TestRawKeysUnderAnIDOfNoTableAreRefusedOrDelivered(t *testing.T) {
 	if status.Code(err) != codes.InvalidArgument || !strings.Contains(fmt.Sprint(err), "TIDB_TABLE_ID") {
 		t.Errorf("a subscription that would get no row gives %v", err)
 	}
-	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "wide", Prefixes: append(stray, []byte(tableKeys(busy)))})
-	key := rowKey([2]int64{unused, 1})
-	f.passes(im.commit(key, "not TiDB's")).stop()
-	var wrong error
-	if f.keys.last[key] == 0 {
-		wrong = errors.New("a watermark passed a change that never came")
+	hexOf := func(id int64) string { return fmt.Sprintf("hex:%x", tableKeys(id)) }
+	im.expect(t, "fairfeed subscription create own --prefix "+hexOf(busy)+" --prefix table/ --range ..hex:7480")
+	for _, wide := range []string{"prefix t", "range ..", "prefix " + hexOf(1000), "range " + hexOf(unused) + ".." + hexOf(busy+1)} {
+		im.expect(t, "! fairfeed subscription create wide --"+wide, "--sql-keys-only")
+		im.expect(t, "! fairfeed subscription change own --add-"+wide, "--sql-keys-only")
 	}
-	testtool.KnownIssue(t, "raw-keys-of-no-table-vanish", wrong)
+	im.expect(t, "fairfeed subscription change own --add-prefix t --sql-keys-only")
+	im.expect(t, "! fairfeed subscription create stray --sql-keys-only --prefix "+hexOf(unused), "TIDB_TABLE_ID")
+	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "wide", Prefixes: [][]byte{[]byte("t")}})
+	if f.passes(im.now()).stop(); f.keys.last[rowKey([2]int64{busy, 1})] == 0 {
+		t.Error("the remedy brings no rows")
+	}
 }

@@ -51,7 +51,7 @@ func TestEveryInterfaceHasWholeTransactionsAcrossTables(t *testing.T) {
 		source.commit()
 	}
 	transfer(1, 0)
-	lab.expect(t, `fairfeed subscription create bank --table 'shop.*'; fairfeed subscription create raw --prefix t --snapshot=no`)
+	lab.expect(t, `fairfeed subscription create bank --table 'shop.*'; fairfeed subscription create raw --prefix t --sql-keys-only --snapshot=no`)
 	for amount := range int64(3) {
 		transfer(1, amount+1)
 	}

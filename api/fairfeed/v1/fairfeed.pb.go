@@ -1275,9 +1275,12 @@ type SubscriptionSpec struct {
 	// Rules that pick those tables' columns, such as "shop.orders: id, total" and "!password". No others leave the pullers.
 	Columns []string `protobuf:"bytes,21,rep,name=columns,proto3" json:"columns,omitempty"`
 	// Conditions that pick their rows, such as "shop.orders: total > 100". A row that stops matching is deleted.
-	Where    []string                  `protobuf:"bytes,22,rep,name=where,proto3" json:"where,omitempty"`
-	Copy     SubscriptionSpec_Copy     `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
-	Priority SubscriptionSpec_Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
+	Where []string              `protobuf:"bytes,22,rep,name=where,proto3" json:"where,omitempty"`
+	Copy  SubscriptionSpec_Copy `protobuf:"varint,30,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
+	// For consumers whose copy finds its tables by their names, and not by their ids. It must have one part.
+	// A table is then emptied and scanned when it, or one of its columns, is renamed.
+	CopyByName bool                      `protobuf:"varint,31,opt,name=copy_by_name,json=copyByName,proto3" json:"copy_by_name,omitempty"`
+	Priority   SubscriptionSpec_Priority `protobuf:"varint,10,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
 	// Changes and snapshot rows have no values. Rows of tables have just the columns of their primary key.
 	KeysOnly bool `protobuf:"varint,11,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// If the rules withhold anything of a particular table, a new table waits until a change names it, unless one of
@@ -1408,6 +1411,13 @@ func (x *SubscriptionSpec) GetCopy() SubscriptionSpec_Copy {
 		return x.Copy
 	}
 	return SubscriptionSpec_COPY_UNSPECIFIED
+}
+
+func (x *SubscriptionSpec) GetCopyByName() bool {
+	if x != nil {
+		return x.CopyByName
+	}
+	return false
 }
 
 func (x *SubscriptionSpec) GetPriority() SubscriptionSpec_Priority {
@@ -2954,7 +2964,10 @@ type CreateSubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *SubscriptionSpec      `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Takes the name, and the keys at the sink's destination, from any other cluster of this store. Its subscription is then held.
-	Claim         bool `protobuf:"varint,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim bool `protobuf:"varint,2,opt,name=claim,proto3" json:"claim,omitempty"`
+	// Where the store has TiDB, a stream leaves out the keys that are spelt like rows of no table. Raw keys
+	// that have room for such keys are refused, unless this says that only those which SQL sees are wanted.
+	SqlKeysOnly   bool `protobuf:"varint,10,opt,name=sql_keys_only,json=sqlKeysOnly,proto3" json:"sql_keys_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2999,6 +3012,13 @@ func (x *CreateSubscriptionRequest) GetSpec() *SubscriptionSpec {
 func (x *CreateSubscriptionRequest) GetClaim() bool {
 	if x != nil {
 		return x.Claim
+	}
+	return false
+}
+
+func (x *CreateSubscriptionRequest) GetSqlKeysOnly() bool {
+	if x != nil {
+		return x.SqlKeysOnly
 	}
 	return false
 }
@@ -3312,7 +3332,9 @@ type ChangeSubscriptionRequest struct {
 	// Scans the keys or tables that are added or change parts, although the subscription began with no snapshot.
 	Snapshot bool `protobuf:"varint,30,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// As in a seek.
-	IfEpoch       *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	IfEpoch *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	// As in a create, for the keys that are added.
+	SqlKeysOnly   bool `protobuf:"varint,40,opt,name=sql_keys_only,json=sqlKeysOnly,proto3" json:"sql_keys_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3464,6 +3486,13 @@ func (x *ChangeSubscriptionRequest) GetIfEpoch() uint64 {
 		return *x.IfEpoch
 	}
 	return 0
+}
+
+func (x *ChangeSubscriptionRequest) GetSqlKeysOnly() bool {
+	if x != nil {
+		return x.SqlKeysOnly
+	}
+	return false
 }
 
 type Rules struct {
@@ -8004,7 +8033,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
 	"\tbefore_ts\x18\x05 \x01(\x04R\bbeforeTs\x12\x10\n" +
-	"\x03ids\x18\x06 \x03(\x03R\x03ids\"\xea\a\n" +
+	"\x03ids\x18\x06 \x03(\x03R\x03ids\"\x8c\b\n" +
 	"\x10SubscriptionSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x1a\n" +
@@ -8018,7 +8047,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06tables\x18\x14 \x03(\tR\x06tables\x12\x18\n" +
 	"\acolumns\x18\x15 \x03(\tR\acolumns\x12\x14\n" +
 	"\x05where\x18\x16 \x03(\tR\x05where\x126\n" +
-	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12B\n" +
+	"\x04copy\x18\x1e \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\x12 \n" +
+	"\fcopy_by_name\x18\x1f \x01(\bR\n" +
+	"copyByName\x12B\n" +
 	"\bpriority\x18\n" +
 	" \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\x12\x1b\n" +
 	"\tkeys_only\x18\v \x01(\bR\bkeysOnly\x12\x1d\n" +
@@ -8241,10 +8272,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05EXTRA\x10\x02\x12\v\n" +
 	"\aCHANGED\x10\x03\"1\n" +
 	"\x19ClaimSubscriptionsRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"d\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x88\x01\n" +
 	"\x19CreateSubscriptionRequest\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x14\n" +
-	"\x05claim\x18\x02 \x01(\bR\x05claim\"\x1a\n" +
+	"\x05claim\x18\x02 \x01(\bR\x05claim\x12\"\n" +
+	"\rsql_keys_only\x18\n" +
+	" \x01(\bR\vsqlKeysOnly\"\x1a\n" +
 	"\x18ListSubscriptionsRequest\"\\\n" +
 	"\x19ListSubscriptionsResponse\x12?\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x19.fairfeed.v1.SubscriptionR\rsubscriptions\"n\n" +
@@ -8270,7 +8303,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05_sinkB\v\n" +
 	"\t_if_epochB\x0e\n" +
 	"\f_if_revisionB\v\n" +
-	"\t_priority\"\xaf\x05\n" +
+	"\t_priority\"\xd3\x05\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
@@ -8290,7 +8323,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12!\n" +
 	"\fchanges_only\x18\x06 \x01(\bR\vchangesOnly\x12\x1a\n" +
 	"\bsnapshot\x18\x1e \x01(\bR\bsnapshot\x12\x1e\n" +
-	"\bif_epoch\x18\a \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
+	"\bif_epoch\x18\a \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x12\"\n" +
+	"\rsql_keys_only\x18( \x01(\bR\vsqlKeysOnlyB\v\n" +
 	"\t_if_epoch\"\x1d\n" +
 	"\x05Rules\x12\x14\n" +
 	"\x05rules\x18\x01 \x03(\tR\x05rules\"\xd8\x01\n" +

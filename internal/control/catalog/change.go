@@ -92,6 +92,9 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 	if err != nil {
 		return nil, err
 	}
+	if change.Parts > 1 && e.sub.head.Spec.CopyByName {
+		return nil, errPartsByName
+	}
 	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS}
 	a := &acceptance{name: change.Name, head: staged}
 	if _, err := c.require(ctx, e.sub, awaitsOwner, blocked); err != nil {

@@ -49,3 +49,9 @@ func (c *Catalog) consumersStrays(sub *Subscription, part uint32) (all, own keys
 	}
 	return strays, nil
 }
+
+// CopyGoesByName reports whether s's consumers have said that they find their tables by name.
+func (s *Subscription) CopyGoesByName() bool { return s.head.GetSpec().GetCopyByName() && !s.IsSink() }
+
+// A part is told only of the ids among its keys, and a table that has got another id may have none there.
+var errPartsByName = invalid("a copy by name must have one part, since a part's clears go by id; for more, match the tables by id")

@@ -37,6 +37,11 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 	if err := c.requireFormatFor(ctx, RulesOf(spec.Options)); err != nil {
 		return nil, err
 	}
+	if spec.Options.CopyByName {
+		if err := c.RequireFormat(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if !spec.Snapshot() {
 		census = admission.Census{}
 	}

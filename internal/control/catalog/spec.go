@@ -64,6 +64,10 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		return Spec{}, invalid("start TIMESTAMP needs a start_ts")
 	case spec.KeysOnly && spec.PreviousValues:
 		return Spec{}, invalid("keys_only leaves out every value, so it cannot have previous_values; drop one of them")
+	case spec.CopyByName && (len(spec.Tables) == 0 || spec.Sink != ""):
+		return Spec{}, invalid("a copy by name is for consumers of tables, and not for keys or a sink")
+	case spec.CopyByName && spec.Parts > 1:
+		return Spec{}, errPartsByName
 	case spec.Parts > MaxParts:
 		return Spec{}, overLimit("parts", int(spec.Parts), MaxParts)
 	}
@@ -92,6 +96,7 @@ func ParseSpec(spec *fairfeedv1.SubscriptionSpec) (Spec, error) {
 		PreviousValues:    spec.PreviousValues,
 		KeysOnly:          spec.KeysOnly,
 		Copy:              spec.Copy,
+		CopyByName:        spec.CopyByName,
 		Parts:             max(spec.Parts, 1),
 		ScanRowsPerSecond: spec.ScanRowsPerSecond,
 		Sink:              spec.Sink,
@@ -196,7 +201,7 @@ func (s Spec) conflict(sub *Subscription) error {
 		{"start", ours.Start != theirs.Start || ours.StartTs != theirs.StartTs},
 		{"previous_values", ours.PreviousValues != theirs.PreviousValues},
 		{"keys_only", ours.KeysOnly != theirs.KeysOnly},
-		{"copy", ours.Copy != copyUnsaid && ours.Copy != theirs.Copy},
+		{"copy", ours.Copy != copyUnsaid && ours.Copy != theirs.Copy || ours.CopyByName != theirs.CopyByName},
 		{"parts", !asCreated && ours.Parts != theirs.Parts},
 		{"sink", ours.Sink != theirs.Sink},
 		{"scan_rows_per_second", ours.ScanRowsPerSecond != theirs.ScanRowsPerSecond && ours.ScanRowsPerSecond != sub.ScanRowsPerSecond},

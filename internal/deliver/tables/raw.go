@@ -78,27 +78,34 @@ func (s *Service) untilNoTables(ctx context.Context, sub *catalog.Subscription) 
 	}
 }
 
-// CheckKeys refuses keys of which a stream from ts on would leave out every row: those under ids that TiDB has given out, and that no table has.
-// A ts of 0 is the present.
-func (s *Service) CheckKeys(ctx context.Context, set keys.Set, ts uint64) error {
+// CheckKeys refuses keys of which a stream from ts on would leave out rows: those under ids that no table has, which TiDB
+// deletes unannounced. With sqlKeysOnly it refuses them only if it would leave out every row. A ts of 0 is the present.
+func (s *Service) CheckKeys(ctx context.Context, set keys.Set, ts uint64, sqlKeysOnly bool) error {
 	within := func(r keys.Range) bool { return len(set.Subtract(keys.Set{r})) == 0 }
-	if !within(schema.IDKeys(1, schema.MaxGivenID)) || s.TableKeys(ctx, set) == nil || !s.hasTiDB() {
+	ids := schema.IDKeys(1, schema.MaxGivenID)
+	if !set.Overlaps(ids) || sqlKeysOnly && !within(ids) || s.TableKeys(ctx, set) == nil || !s.hasTiDB() {
 		return nil
 	}
-	unused := true
+	unused, allGiven := set.Clip(ids), true
+	isStray := func() bool { return allGiven && slices.Equal(unused, set) }
+	isRefused := func() bool { return isStray() || len(unused) > 0 && !sqlKeysOnly }
 	look := func(k *known, from uint64) {
-		unused = unused && within(schema.IDKeys(1, k.highestID)) && !k.history.Uses(set, from)
+		unused, allGiven = unused.Subtract(k.history.UsedKeys(unused, from)), allGiven && within(schema.IDKeys(1, k.highestID))
 	}
 	now := s.config.Now()
 	err := s.when(ctx, now, 1, func(k *known) { look(k, k.history.From) })
-	if ts = min(cmp.Or(ts, now), now); err == nil && unused {
+	if ts = min(cmp.Or(ts, now), now); err == nil && isRefused() { // The table may be older or newer than what this puller knows.
 		err = s.when(ctx, ts, tso.Add(now, time.Second), func(k *known) { look(k, k.from) })
 	}
-	if err == nil && unused {
+	switch {
+	case err != nil || !isRefused():
+		return err
+	case isStray():
 		return status.Error(codes.InvalidArgument, "no table or partition has the id in these keys, and a stream leaves out the keys under such an id, since TiDB deletes them unannounced; "+
 			"take the id from TIDB_TABLE_ID in information_schema.tables, or follow the table by name")
 	}
-	return err
+	return status.Errorf(codes.InvalidArgument, "these keys include ids that no table of TiDB's has, as at hex:%x, and a stream leaves out whatever is spelt like a row under such an id; "+
+		"add --sql-keys-only if you want only the rows and index entries that SQL sees there, or leave out the keys that begin with hex:7480", unused[0].Start)
 }
 
 // WithoutTables implements leg.Selector.

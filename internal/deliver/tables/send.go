@@ -32,6 +32,8 @@ type audience struct {
 	raw bool
 	// byAddress says that its copy finds rows by schema.Address.
 	byAddress bool
+	// byName says that its copy cannot tell whether it has applied a rename, so that only the rows can set it right.
+	byName bool
 	// view is for the caller to set, since it may take long to parse.
 	view *view.Rules
 }
@@ -45,7 +47,7 @@ func audienceOf(sub *catalog.Subscription, wanted schema.Wanted, set keys.Set) a
 	if len(sub.Tables) == 0 {
 		return audience{wanted: schema.All, keys: set, raw: true}
 	}
-	return audience{wanted: wanted, keys: set, byAddress: sub.SinkKind().ByAddress}
+	return audience{wanted: wanted, keys: set, byAddress: sub.SinkKind().ByAddress, byName: sub.CopyGoesByName()}
 }
 
 // effects is the one place that says what a commit does to a copy of tables: which rows go, and which come again.
@@ -56,6 +58,9 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 		before, after := effect.Before, effect.After
 		if err != nil || before == nil || after == nil {
 			continue
+		}
+		if a.byName && !schema.NamedAlike(before, after) {
+			schema.Replace(effect)
 		}
 		if a.byAddress {
 			commit.SpareUnseen(effect, a.view.Narrowed(before), a.view.Narrowed(after))

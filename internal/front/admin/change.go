@@ -31,6 +31,9 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
 	var listed *fairfeedv1.ListChange
 	change, err := catalog.ParseChange(req)
+	if err == nil && len(change.Add) > 0 {
+		err = s.checkKeys(ctx, change.Add, 0, req.SqlKeysOnly)
+	}
 	if err == nil {
 		err = s.checkChange(ctx, change)
 	}
@@ -77,13 +80,8 @@ func (s *Service) awaitHeard(ctx context.Context, sub *catalog.Subscription) err
 	return nil
 }
 
-// checkChange puts new keys and parts to the tests of a create.
+// checkChange puts new parts to the tests of a create.
 func (s *Service) checkChange(ctx context.Context, change catalog.Change) error {
-	if len(change.Add) > 0 {
-		if err := s.checkKeys(ctx, change.Add, 0); err != nil {
-			return err
-		}
-	}
 	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
 	if err != nil || change.Parts <= len(sub.Parts) {
 		return err

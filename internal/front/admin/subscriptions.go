@@ -36,7 +36,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if sub != nil {
 		return s.describe(ctx, sub, defaultSlowest), nil
 	}
-	if err := s.checkKeys(ctx, spec.Ranges, spec.Options.StartTs); err != nil {
+	if err := s.checkKeys(ctx, spec.Ranges, spec.Options.StartTs, req.SqlKeysOnly || len(spec.Options.Tables) > 0); err != nil {
 		return nil, s.refuse(err)
 	}
 	listed, err := s.listForCreate(ctx, &spec)

@@ -31,7 +31,7 @@ type Tables interface {
 	LastImportEnd(sub *catalog.Subscription, after uint64) uint64
 	ImportTrouble() error
 	CheckRoom(rules []string, ts uint64) error
-	CheckKeys(ctx context.Context, set keys.Set, ts uint64) error
+	CheckKeys(ctx context.Context, set keys.Set, ts uint64, sqlKeysOnly bool) error
 }
 
 // resolveTables puts keys in place of the tables that a change names.
@@ -122,11 +122,11 @@ func (s *Service) addImports(out *fairfeedv1.Subscription, sub *catalog.Subscrip
 }
 
 // checkKeys refuses raw keys whose changes from ts on cannot be delivered.
-func (s *Service) checkKeys(ctx context.Context, set keys.Set, ts uint64) error {
+func (s *Service) checkKeys(ctx context.Context, set keys.Set, ts uint64, sqlKeysOnly bool) error {
 	if err := s.cfg.Store.CheckKeys(ctx, set); err != nil || s.cfg.Tables == nil {
 		return err
 	}
-	return s.cfg.Tables.CheckKeys(ctx, set, ts)
+	return s.cfg.Tables.CheckKeys(ctx, set, ts, sqlKeysOnly)
 }
 
 // followedKeys returns ranges, or if there are rules the keys of their tables.

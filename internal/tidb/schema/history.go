@@ -61,17 +61,23 @@ func (h *History) List(ts uint64, wanted Wanted) Commit {
 	return list
 }
 
-// Uses reports whether a table has had an id among some keys at any time from ts on, or was about to.
-func (h *History) Uses(set keys.Set, ts uint64) bool {
+// UsedKeys returns the keys of those ids among set that a table has had at any time from ts on, or was about to.
+func (h *History) UsedKeys(set keys.Set, ts uint64) keys.Set {
 	tables := h.At(ts, All)
 	for _, commit := range h.After(ts) {
 		for _, change := range commit.Changes {
 			tables = append(tables, change.After)
 		}
 	}
-	return slices.ContainsFunc(tables, func(d *Definition) bool {
-		return d != nil && slices.ContainsFunc(append(d.ids(), d.addingIDs...), func(id int64) bool { return set.Overlaps(IDKeys(id, id)) })
-	})
+	var used []keys.Range
+	for _, d := range slices.DeleteFunc(tables, func(d *Definition) bool { return d == nil }) {
+		for _, id := range append(d.ids(), d.addingIDs...) {
+			if r := IDKeys(id, id); set.Overlaps(r) {
+				used = append(used, r)
+			}
+		}
+	}
+	return keys.NewSet(used...)
 }
 
 // Forget raises From to ts, or to To if that is lower.

@@ -42,7 +42,7 @@ func foldedName(table *fairfeedv1.Table) [2]string {
 
 // Compare takes a definition that the copy may have. isLater says that it was made after the list.
 func (n *Names) Compare(had *fairfeedv1.Table, isLater bool) {
-	if same := n.byID[had.Id]; same != nil && same != had && !namedAlike(had, same) {
+	if same := n.byID[had.Id]; same != nil && same != had && !NamedAlike(had, same) {
 		n.renamed[same] = true
 	}
 	namesake := n.byName[foldedName(had)]
@@ -85,8 +85,8 @@ func (n *Names) Misplaced() []int64 {
 	return slices.Compact(ids)
 }
 
-// namedAlike reports whether two definitions of a table agree on its name, and on those of the columns that both have.
-func namedAlike(a, b *fairfeedv1.Table) bool {
+// NamedAlike reports whether two definitions of a table agree on its name, and on those of the columns that both have.
+func NamedAlike(a, b *fairfeedv1.Table) bool {
 	names := make(map[int64]string)
 	for _, column := range a.Columns {
 		names[column.Id] = column.Name
