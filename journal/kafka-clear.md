@@ -56,14 +56,3 @@ These were settled by reading, and by the tests that are named.
 | A leftover row stays if another sink follows its key | That sink's snapshot clears it, whoever wrote it (`TestARemovalDeletesItsPredecessorsRowsAndSparesItsHeirs`). With no snapshot it stays only if its delete came before that sink's start, which its user chose to skip |
 | A delete and a create in another shape are not refused | They are (`TestRawKeysThatAnotherShapeOrStoreHasLeftAreRefused`) |
 | A reader behind `delete.retention.ms` misses deletes | It does, and a producer cannot see that. Tables' deletes are no tombstones by default, and [a short setting is refused](bugs/short-delete-retention-is-accepted.md) |
-
-## On a real broker
-
-Apache's broker answers a commit before it has written the markers, and makes the next transaction wait for them. One broker of 4.4 shared four busy cores with the test. Each figure is the median of 60 commits of one record, in three alternating runs.
-
-| `transaction.version` | With 50 ms between commits | Back to back |
-|---|---|---|
-| 2 | 7.3, 7.9, 5.2 ms | 32, 26, 26 ms |
-| 1, as in Kafka 3.9 | 7.5, 7.0, 6.9 ms | 29, 30, 30 ms |
-
-The protocols do not differ here, against our guess. A purge commits once for each partition that has rows, so one over many small topics pays the second figure each time.

@@ -8,7 +8,7 @@ The Kafka sink had met only kfake, which neither compacts, throttles, checks rig
 
 | Option | Why not |
 |---|---|
-| One broker for a whole package | Tests name their topics after their subscriptions, and several change the broker's settings or freeze it. A broker for each test costs about 6 s at the start, beside other tests |
+| One broker for a whole package of `test/` | Tests name their topics after their subscriptions, and several change the broker's settings or freeze it. A broker for each test costs about 6 s at the start, beside other tests |
 | The harness in `lab/` | The sink's own tests may not import the lab |
 | No kfake at all | A real broker cannot be made to fail the second `EndTxn`, to report a good append as failed, or to be release 2.7. Those tests keep kfake, and so does the history check |
 
@@ -26,6 +26,19 @@ No copy was wrong. All of these ran at a load of 60 to 160 on 32 cores.
 | ACLs by prefix with only the manual's rights, and a right taken away | The status names the right, and the sink goes on when it returns |
 | Quotas of 150 KB/s each way, with `write-timeout=3s` | The snapshot and a truncation's read-back finish |
 | Flink 2.1 through its Kafka connector, four encodings | Right. It had read only files before |
+
+The sink's own tests share one broker, each under a `name-prefix` of its own. All passed there unchanged, once their helpers waited for the broker to learn of a new topic or setting.
+
+### What a commit costs
+
+Apache's broker answers a commit before it has written the markers, and makes the next transaction wait for them. One broker of 4.4 shared four busy cores with the test. Each figure is the median of 60 commits of one record, in three alternating runs.
+
+| `transaction.version` | With 50 ms between commits | Back to back |
+|---|---|---|
+| 2 | 7.3, 7.9, 5.2 ms | 32, 26, 26 ms |
+| 1, as in Kafka 3.9 | 7.5, 7.0, 6.9 ms | 29, 30, 30 ms |
+
+The protocols do not differ here, against our guess. A purge commits once for each partition that has rows, so one over many small topics pays the second figure each time.
 
 ## Wrong guesses
 

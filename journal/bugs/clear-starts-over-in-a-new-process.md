@@ -2,13 +2,15 @@
 
 **Found by** reading the code, as [the journal on convergence](../sink-convergence.md) records.
 
-**How it showed** It has not been seen to stall a sink. A part that is moved or restarted more often than its topic takes to read would never get past a clear.
+**How it showed** A part that is moved or restarted more often than its topic takes to read would never get past a clear.
 
 **Cause** How far the clear has come is kept in memory and on the scratch disk. The same goes for [the search for schemas' names](heir-without-scan-keeps-other-names-rows.md).
 
 **Fix** The part saves a checkpoint in `--data-dir` once a second: its offsets, the tally's summaries that are in memory, and a second name for the tally's file. The next process there goes on from it, for a clear, a purge and both searches.
 A checkpoint only sums up committed records, so an old one is as good as a new one, and a lost or damaged one costs only time. A part that moves leaves its checkpoint behind. Each process keeps its own, so the work ends however the part wanders among them, if it comes back within an hour.
 What no checkpoint covers is one reading of the tally from the local disk. A process that always starts with an empty disk still starts over.
+
+With a topic of 240 MB behind a slow link, and the puller killed every 20 s, the clear ended in the second process, after 41 s. Under `ef3b092d` it had not ended after six. That was one run each.
 
 The wrong guess below was that the progress must be where *every* process can reach it. It need only be where some process will.
 The first draft kept a checkpoint whose file was damaged. Each new process then loaded it, and failed on the same checksum.

@@ -272,7 +272,10 @@ func TestAnEarlierReleasesTopicAsksWhenUnseenRowsFirstMatter(t *testing.T) {
 func TestReadersOfEventsGetNoOldRowAsANewOne(t *testing.T) {
 	t.Parallel()
 	k := startTopics(t)
-	for name, flags := range map[string]string{"changes": "--snapshot=no", "rows": "", "parts": "--parts 2"} {
+	for name, flags := range map[string]string{
+		"changes": "--snapshot=no", "rows": "", "parts": "--parts 2",
+		"picked": "--where 'picked.a: n >= 0' --new-tables 'picked.*' --new-tables 'picked_out.*'",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := refillCase{k, k.createDatabase(t, name)}
@@ -293,7 +296,7 @@ func TestReadersOfEventsGetNoOldRowAsANewOne(t *testing.T) {
 				want = got
 			}
 			for _, ddl := range []string{
-				"ALTER TABLE a ADD m INT DEFAULT 7", "ALTER TABLE a MODIFY n VARCHAR(20)", "RENAME TABLE keyless TO renamed",
+				"ALTER TABLE a ADD m INT DEFAULT 7", "ALTER TABLE a MODIFY n SMALLINT", "RENAME TABLE keyless TO renamed",
 				"ALTER TABLE p ADD PARTITION PARTITIONS 1", "RENAME TABLE " + name + "_out.x TO x",
 			} {
 				c.run(ddl)

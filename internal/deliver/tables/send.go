@@ -188,7 +188,7 @@ func (w *stepWriter) addTables(commit schema.Commit) error {
 	effects, err := w.effects(commit)
 	for i := 0; i < len(effects) && err == nil; i++ {
 		kind, table := byte('t'), effects[i].After
-		effects[i].OldRows = effects[i].Snapshot && !commit.Imports(table) && w.sparesRows(commit.TS)
+		effects[i].OldRows = w.sparesRows(commit.TS) && !commit.Imports(table) // The stream may yet add a snapshot.
 		if table == nil {
 			kind, table = 'x', effects[i].Before
 		}
