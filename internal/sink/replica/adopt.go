@@ -124,7 +124,7 @@ func (w *writer) checkOwnerIsGone(o occupant) error {
 		return err
 	}
 	return w.turn.CheckOwnerIsGone(w.ctx, destination.Source{Name: o.owner, ID: o.ownerID}, len(writers) > 0,
-		o.table.Name.String(), "send this one to another server, or "+w.leaveOutRemedy(o.table.Name))
+		o.table.String(), "send this one to another server, or "+w.leaveOutRemedy(o.table.Name))
 }
 
 // inherit takes a table from another subscription.

@@ -21,9 +21,10 @@ import (
 // So no DDL waits for long, and one may pass through a slice. That can make equal rows differ, and never the reverse.
 
 const (
-	// AuditStatementLimit and AuditLeaseTerm add up to the longest that the audit can hold a lock.
+	// AuditStatementLimit is how long a server lets a statement of the audit run.
 	AuditStatementLimit = 2 * time.Second
-	AuditLeaseTerm      = 3 * time.Second
+	// AuditLeaseTerm is its LeaseTerm. The two add up to the longest that it can hold a lock.
+	AuditLeaseTerm = 3 * time.Second
 
 	maxSliceTables = 200
 	// tableRows is what a table costs by itself, in rows.
