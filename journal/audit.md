@@ -38,7 +38,7 @@ A repair is a rescan, as in `verify`, with two changes:
 - A rescan of all of a partition's keys sweeps its extra rows. So the audit leaves out the bare prefix, which is no row's key.
 - `verify --repair` reloads a table whose rows could collide. The audit may not, so an extra row can hold the unique value of a missing one. The sink passes over such a row instead of stopping, and the difference stays.
 
-The first version asked again in each pass for rows that it could not mend. Each rescan ended the `verify --repair` that the status had advised. It now asks only if the counts have changed, and never while `verify` runs.
+The first version asked again in each pass for rows that it could not mend. Each rescan ended the `verify --repair` that the status had advised. Beside extra rows it now asks only if the counts have changed, and it never asks while `verify` runs.
 
 ## Where its progress lies
 
@@ -47,3 +47,8 @@ In the sink's own progress, which the writer commits anyway. That is fenced, mov
 ## The pace
 
 `verify` took a puller 27 ms of CPU for each MB, so 2 MiB a second is about 6% of a core, and a terabyte in six days. A short row counts as 200 bytes, or narrow tables would take several times as much.
+
+One run on a busy machine upgraded a MySQL and a PostgreSQL replica of 360,001 rows from `ef3b092d`, with the defaults and 20 changes a second. Each had one planted row, and the puller was killed in mid-pass. Both went on from their last slice, mended that row, and were proved 69 s and 86 s after their passes began.
+In another, a pass over 100,000 rows read exactly that many from the store, with `--where` too.
+
+**Not done.** A slice's peek opens legs for all of the subscription's keys, and discards the changes that they bring while it lasts. Narrowing the plan to the slice's keys would spare that.

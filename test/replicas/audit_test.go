@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -227,6 +228,24 @@ var auditCases = map[string]func(*replica){
 		r.exec("DELETE FROM @.t WHERE id = 2")
 		a.until("the watermark", func(p destination.Proof) bool { return p.Lacks == "" })
 		r.expectWhole("1:1")
+	},
+
+	"rows are asked for again if the rescan was refused": func(r *replica) {
+		t := r.plain(1, "t")
+		a := r.audit(t, t.put(1, 1))
+		rescan, refuse := r.part.Rescan, make(chan error, 1)
+		refuse <- errors.New("etcd is away")
+		r.part.Rescan = func(ctx context.Context, set keys.Set) error {
+			if len(refuse) > 0 {
+				return <-refuse
+			}
+			return rescan(ctx, set)
+		}
+		a.restart()
+		r.exec("UPDATE @.t SET n = 9")
+		a.prove()
+		a.expectMended(1)
+		r.expect(allRows, "1:1")
 	},
 
 	"a row that was left out is no difference": func(r *replica) {

@@ -123,6 +123,15 @@ func (g replicaRig) auditWhatOthersWrote(t *testing.T) {
 	r.awaitProof()
 }
 
+func (g replicaRig) lackAVirtualColumn(t *testing.T) {
+	_, r := g.start(t, "uncomputed", "CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(20), n INT AS (json_extract(s, '$.a') = 10) VIRTUAL)")
+	r.create(g.uri(""), "").awaitLack("uncomputed.t lacks the virtual column n")
+	r.command("verify", patiently+" || echo status $?", "incomplete", "status 1")
+	r.command("change", "--columns 'uncomputed.t: !n' --force")
+	r.awaitNewGeneration()
+	r.command("verify", patiently, "equals the store")
+}
+
 // An ingest and a range delete go around the store's transactions.
 func TestTheAuditMendsWritesThatNoFeedCarries(t *testing.T) {
 	im, d := startTiDB(t), startDatabase(t, postgreSQL)

@@ -65,6 +65,9 @@ func TestReplicas(t *testing.T) {
 			play("an empty member and an invalid one are two keys", rig.deleteAnInvalidMember)
 			play("an adopted table is converted before the sink catches up", rig.adoptBeforeAConversion)
 			play("a table that somebody has emptied is filled again", rig.emptyATable)
+			if kind == mariaDB {
+				play("a replica that lacks a virtual column is incomplete", rig.lackAVirtualColumn)
+			}
 			if kind == mySQL {
 				play("an index over an expression needs no primary key", rig.indexAnExpressionWithNoKey)
 			}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -38,6 +39,10 @@ type audit struct {
 
 	// Mending has the tables of the next slice whose rows were asked for, and Unequal those that still differed. Both are by id.
 	Mending, Unequal map[int64]destination.Differences `json:",omitempty"`
+	// MendingEpoch is the one in which they were asked for.
+	MendingEpoch uint64 `json:",omitempty"`
+	// Unread says why a table was passed over, until the next proof.
+	Unread string `json:",omitempty"`
 }
 
 // cursor is the start of a slice. Its other fields apply only if there is still a table with that id.
@@ -125,8 +130,8 @@ func (w *writer) takeReport(r report, verifying bool) keys.Set {
 	}
 	a.RestFrom, a.RestBytes, a.Again = time.Now(), a.RestBytes+max(r.BytesRead, r.RowsRead*leastRowBytes), false
 	if r.passed != nil {
-		a.Flawed, a.Next = true, cursor{Table: r.passed.ID + 1}
-		w.giveUpMending(r.passed.ID)
+		a.Flawed, a.Next, a.Unread = true, cursor{Table: r.passed.table.ID + 1}, fmt.Sprintf("%.200s", r.passed.Error())
+		w.giveUpMending(r.passed.table.ID)
 		return nil
 	}
 	if a.RestBytes += uint64(len(r.pieces)) * tableRows * leastRowBytes; a.LastID == 0 {
@@ -152,27 +157,33 @@ func (w *writer) takeReport(r report, verifying bool) keys.Set {
 	}
 	if a.Rows += r.Rows; r.endsPass {
 		if !a.Flawed {
-			a.ProvedTS = a.PassTS
+			a.ProvedTS, a.Unread = a.PassTS, ""
 		}
 		a.LastID, a.PassTS, a.Rows, a.Flawed, a.Next = 0, 0, 0, false, cursor{}
 	}
 	return nil
 }
 
-// beginMending asks only once for a slice's rows, and in a later pass only if its differences are others.
+// beginMending returns the keys to send again. It does not ask twice in a pass, unless no rescan has begun an epoch since.
+// Nor does it ask in each pass while extra rows may be in the way, since that would end the `verify --repair` that they need.
 func (w *writer) beginMending(r report) (mend keys.Set) {
-	a := &w.progress.Audit
+	a, epoch := &w.progress.Audit, r.progress.holdings().Epoch()
 	for _, p := range r.pieces {
 		d, differs := r.Tables[p.ID]
-		_, tried := a.Mending[p.ID]
-		if before, ok := a.Unequal[p.ID]; ok && before.Missing == d.Missing && before.Changed == d.Changed && before.Extra == d.Extra {
-			tried = true
+		_, asked := a.Mending[p.ID]
+		before := a.Unequal[p.ID]
+		blocked := d.Extra > 0 && (d.Missing+d.Changed == 0 || before.Missing == d.Missing && before.Changed == d.Changed && before.Extra == d.Extra)
+		if !differs || blocked || asked && epoch != a.MendingEpoch {
+			continue
 		}
-		if differs && !tried && (d.Missing+d.Changed > 0 || d.Extra == 0) {
-			mend = mend.Union(r.keysToMend(p, d, maxMendedKeys-len(mend)))
-			d.Keys = nil
-			a.Mending[p.ID], a.MendedRows = d, a.MendedRows+uint64(d.Missing+d.Changed)
+		if mend = mend.Union(r.keysToMend(p, d, maxMendedKeys-len(mend))); !asked {
+			a.MendedRows += uint64(d.Missing + d.Changed)
 		}
+		d.Keys = nil
+		a.Mending[p.ID] = d
+	}
+	if len(mend) > 0 {
+		a.MendingEpoch = epoch
 	}
 	return mend
 }

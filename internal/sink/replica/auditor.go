@@ -70,7 +70,7 @@ type report struct {
 	// flushes is the desk's count from before the slice's snapshot.
 	flushes uint64
 	// passed, unless nil, is a table that could not be read. There is then no slice.
-	passed *Table
+	passed *unreadable
 	// inconclusive says that the first piece's differences may lie in its order. unconfirmed says that some are new.
 	inconclusive, unconfirmed bool
 	// answer gets the keys to send again, once the outcome is stored.
@@ -158,7 +158,7 @@ func (a *auditor) judge(r *report) {
 }
 
 // noteFailure returns a table that the pass must go on without, or nil.
-func (a *auditor) noteFailure(err error) *Table {
+func (a *auditor) noteFailure(err error) *unreadable {
 	failure, inTable := errors.AsType[unreadable](err)
 	if !inTable {
 		return nil
@@ -169,7 +169,7 @@ func (a *auditor) noteFailure(err error) *Table {
 	if a.rows, a.tableFailures = max(a.rows/4, minSliceRows), a.tableFailures+1; a.tableFailures < maxTableFailures {
 		return nil
 	}
-	return failure.table
+	return &failure
 }
 
 func (d *auditDesk) sourceOf(id int64) *fairfeedv1.Table {

@@ -74,6 +74,8 @@ func (w *writer) auditActivity() string {
 		return why
 	case w.desk.trouble != nil:
 		return "it will try again: " + w.desk.trouble.Error()
+	case a.Unread != "":
+		return "it has passed over a table: " + a.Unread
 	case a.LastID == 0:
 		return fmt.Sprintf("it reads up to %s a second, and begins a pass at most every %s", pace, w.pace.interval)
 	}
