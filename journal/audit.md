@@ -51,4 +51,5 @@ In the sink's own progress, which the writer commits anyway. That is fenced, mov
 One run on a busy machine upgraded a MySQL and a PostgreSQL replica of 360,001 rows from `ef3b092d`, with the defaults and 20 changes a second. Each had one planted row, and the puller was killed in mid-pass. Both went on from their last slice, mended that row, and were proved 69 s and 86 s after their passes began.
 In another, a pass over 100,000 rows read exactly that many from the store, with `--where` too.
 
-**Not done.** A slice's peek opens legs for all of the subscription's keys, and discards the changes that they bring while it lasts. Narrowing the plan to the slice's keys would spare that.
+A slice's peek opens legs for all of the subscription's keys. The log keeps only 3 s beyond what is acknowledged, so behind a slower sink each slice would have had every shard read its history. An exact peek's legs therefore go on from the present.
+They still bring the changes of the moment, which the comparison discards. Narrowing the plan to the slice's keys would spare that, and was not built.

@@ -117,6 +117,10 @@ func (l *leg) serve(ctx context.Context, watch watch) error {
 			return err
 		}
 	}
+	// A comparison wants no changes. For each slice of an audit, every shard might otherwise have to read its history.
+	if l.request.Leg.Reader.GetExact() {
+		l.sent.Store(&keys.Progress{TS: max(l.progress().TS, l.service.config.Feed.Now())})
+	}
 	group.Go(func() error { return t.run(ctx) })
 	return group.Wait()
 }

@@ -40,7 +40,7 @@ type Reader struct {
 	Division uint64 `protobuf:"varint,7,opt,name=division,proto3" json:"division,omitempty"`
 	// As in fairfeed.v1.Opened.
 	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// For a peek: the rows that its position owes come as of that very timestamp, and nothing is cleared.
+	// For a peek: the rows that its position owes come as of that very timestamp. Nothing is cleared, and changes may be left out.
 	Exact         bool `protobuf:"varint,20,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
