@@ -44,7 +44,7 @@ func (g replicaRig) repairAStoppedSink(t *testing.T) {
 		func() {
 			r.run("DELETE FROM halted.t WHERE id = 9")
 			r.command("resume", "")
-			r.reach("watermark")
+			r.reach("resume_ts") // In PostgreSQL that delete has taken the watermark away.
 			r.command("verify", "--repair "+patiently, "was changed", "equals the store")
 		},
 	} {
