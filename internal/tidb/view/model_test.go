@@ -483,8 +483,13 @@ func (m *model) publish(resolved Resolution) {
 		for value, v := range m.values {
 			if (slices.Contains(v.lives, t.life) || slices.Contains(v.names, t.fullName())) && !withheld[int64(value)] {
 				v.places = nil
+			} else if slices.Contains(v.lives, t.life) { // Only its columns and rows are still withheld.
+				v.places = slices.DeleteFunc(v.places, func(at place) bool { return at.rule == "table" })
 			}
 		}
+	}
+	for _, v := range m.values { // A later rule of that kind is another.
+		v.places = slices.DeleteFunc(v.places, func(at place) bool { return !slices.Contains(m.withholds(at), at.rule) })
 	}
 }
 

@@ -179,6 +179,9 @@ func (s *resolver) take(step Step, moves []move) {
 		isSettled := v.isKnown && step.TS <= former.list.ts
 		if !isSettled && (reveals || !m.byName.allowed) {
 			v.entry = m.heir.entry
+		} else if !isSettled && len(m.heir.entry.Aliases) > len(v.entry.Aliases) { // The rule that hides such a column too may go.
+			v.entry = terms(v.entry)
+			v.entry.Aliases = m.heir.entry.Aliases
 		}
 		if original := s.named[former.originalOf(m.byName.name)]; original != nil && m.before.table == nil && !isSettled {
 			v.entry = terms(v.entry) // The list may not have that table's terms under its name.
@@ -334,7 +337,8 @@ func (s *resolver) settlePast(knownToo bool) {
 		}
 		v.entry = terms(v.entry)
 		v.entry.Listed = v.entry.Listed || was.sent && !isToolsTable(was.name)
-		if !was.sent && s.Former.withholds && s.rules.withholds { // A name that is given now means the table that has it now.
+		// A name that is given or confirmed now means the table that has it now.
+		if (!was.sent || s.HistoryLost) && s.Former.withholds && s.rules.withholds {
 			v.entry.Waits = cmp.Or(v.entry.Waits, notListedThen)
 		}
 		if v.replacement != nil {
@@ -401,7 +405,7 @@ func (s *resolver) encode(awaited []string) ([]byte, error) {
 		entry := terms(version.entry)
 		if !v.sent && !version.isKnown && !isToolsTable(v.name) && r.tables().Matches(splitName(v.name)) {
 			entry.Waits = cmp.Or(entry.Waits, notListedThen) // So that statuses can name it.
-		} else if v.sent == byName.sent && (!v.sent || v.reveals(byName)+byName.reveals(v) == "") {
+		} else if v.sent == byName.sent && (!v.sent || v.reveals(byName)+byName.reveals(v) == "" && len(entry.Aliases) == 0) {
 			continue
 		}
 		entry.Name, entry.Id, entry.SinceTs, entry.UntilTs = v.name, v.table.Id, version.since, version.until
