@@ -58,6 +58,7 @@ func TestReplicas(t *testing.T) {
 			play("each stop's remedy works", rig.meetObstacles)
 			play("tables are as wide as MySQL allows", rig.fillRows)
 			play("a table has one owner", rig.shareAServer)
+			play("a rename out of the rules drops no row", rig.renameOutOfTheRules)
 			play("nothing cascades", rig.cascade)
 			play("columns and rows are left out", rig.narrow)
 			play("TiCDC's replica is adopted", rig.adopt)

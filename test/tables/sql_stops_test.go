@@ -207,3 +207,22 @@ func (g replicaRig) deleteAnInvalidMember(t *testing.T) {
 		r.mustEqual()
 	}
 }
+
+func (g replicaRig) renameOutOfTheRules(t *testing.T) {
+	s, r := g.start(t, "renamed", "CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1), (2)")
+	s.landed()
+	r.command("create", "--table renamed.t --sink '"+g.uri("")+"'")
+	r.mustEqual()
+	r.run("ALTER TABLE renamed.t ADD mine INT; UPDATE renamed.t SET mine = id")
+	s.run("RENAME TABLE t TO u; INSERT u VALUES (3)")
+	await(t, "the stream stops", func() bool { return strings.Contains(r.describe().StateReason, "--add-table") })
+	if rows := r.query("SELECT * FROM renamed.t"); len(rows) != 2 {
+		t.Fatalf("the replica has %s", rows)
+	}
+	r.command("change", "--add-table renamed.u --force")
+	r.reach("watermark")
+	if rows := fmt.Sprint(r.query("SELECT id, coalesce(mine, 0) FROM renamed.u ORDER BY id")); rows != "[[1 1] [2 2] [3 0]]" {
+		t.Errorf("the renamed table has %s", rows)
+	}
+	r.command("delete", "--force")
+}
