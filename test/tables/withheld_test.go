@@ -356,7 +356,10 @@ func TestRulesWithNoListGetOneAsOfTheirPositionHoweverLateItIsMissed(t *testing.
 	for _, statements := range []string{"DO 0", "CREATE TABLE next LIKE users; INSERT INTO next SELECT * FROM users"} {
 		n.commit(statements)
 		n.expect(`sub delete --force`)
-		must(f.api.ImportSubscriptions(t.Context(), export))
+		imported := must(f.api.ImportSubscriptions(t.Context(), export)).Subscriptions[0]
+		if statements != "DO 0" && imported.LackCount == 0 {
+			t.Errorf("with a table that waits, its first status is %v", imported)
+		}
 		n.expect(`consume`, `{"id":1}`)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// noteStopTimeout is how long a consumer's error waits for etcd.
 	noteStopTimeout   = 2 * time.Second
 	migrationInterval = 5 * time.Second
+	// loadPatience is how long statuses wait for the first definitions.
+	loadPatience = 3 * time.Second
 )
 
 // Lists is the part of catalog.Catalog that keeps what rules were resolved to, and where they have stopped streams.
@@ -98,7 +100,7 @@ func (s *Service) trailOfLineage(ctx context.Context, sub *catalog.Subscription,
 func (s *Service) MigrateLineages(ctx context.Context) {
 	for wait.Sleep(ctx, migrationInterval) {
 		for _, sub := range s.config.Catalog.All() {
-			if rules := sub.Rules(); len(rules.Lineage) > 0 && rules.Narrow() && sub.Failure == "" {
+			if rules := sub.Rules(); (len(rules.Lineage) > 0 || len(rules.List) == 0) && rules.Narrow() && sub.Failure == "" {
 				_, _ = s.Rules(ctx, sub, math.MaxUint64) // Its streams meet any error again, and report it.
 			}
 		}
@@ -151,9 +153,13 @@ type keptStatus struct {
 
 // Status says which of sub's tables wait, as far as the puller has read the definitions.
 func (s *Service) Status(sub *catalog.Subscription) view.Status {
-	k, stored := s.furthest(), sub.Rules()
-	if k == nil || !stored.Narrow() {
+	stored := sub.Rules()
+	if !stored.Narrow() || stored.KeysOnly && len(stored.Where) == 0 && len(filter.Withheld(stored.Tables)) == 0 {
 		return view.Status{}
+	}
+	k := s.awaitLoad()
+	if k == nil {
+		return view.Status{Unknown: "this puller has yet to read TiDB's definitions"}
 	}
 	selection := k.selection(sub.Tables)
 	s.mu.Lock()
@@ -161,8 +167,10 @@ func (s *Service) Status(sub *catalog.Subscription) view.Status {
 	s.mu.Unlock()
 	if h := selection.history; kept.epoch != sub.Epoch || kept.listBytes != len(stored.List) || kept.ts < h.From || len(h.After(kept.ts)) > 0 {
 		rules, err := stored.View()
-		if err != nil || !rules.Answers(math.MaxUint64) { // Its streams say why.
+		if err != nil { // Its streams say why.
 			return view.Status{}
+		} else if !rules.Answers(math.MaxUint64) {
+			return view.Status{Unknown: "its rules are an earlier release's, and have yet to be migrated"}
 		}
 		var tables []*fairfeedv1.Table
 		for _, definition := range selection.at(h.To) {
@@ -175,4 +183,19 @@ func (s *Service) Status(sub *catalog.Subscription) view.Status {
 	defer s.mu.Unlock()
 	s.statuses[sub.ID] = kept
 	return kept.status
+}
+
+// awaitLoad is furthest. It waits for a follower that is just starting, but all callers together wait only once.
+func (s *Service) awaitLoad() *known {
+	if k := s.furthest(); k != nil {
+		s.loadDeadline.Store(nil)
+		return k
+	}
+	s.loadDeadline.CompareAndSwap(nil, new(time.Now().Add(loadPatience)))
+	if deadline := s.loadDeadline.Load(); deadline != nil && time.Now().Before(*deadline) {
+		ctx, cancel := context.WithDeadline(s.life, *deadline)
+		defer cancel()
+		_, _ = s.step(ctx, s.config.Now(), 1) // furthest shows how it went.
+	}
+	return s.furthest()
 }

@@ -67,6 +67,9 @@ type Service struct {
 	// comparesBytes is nil until TiDB has said.
 	comparesBytes atomic.Pointer[bool]
 
+	// loadDeadline is set while statuses find no follower.
+	loadDeadline atomic.Pointer[time.Time]
+
 	// walks holds a token for each pass over all of the store's tables.
 	walks chan struct{}
 

@@ -121,6 +121,11 @@ func (s *Service) addNarrowing(out *fairfeedv1.Subscription, standing catalog.St
 	addLacks(out, listed.Waiting, func(table view.Waiting) *fairfeedv1.Lack {
 		return &fairfeedv1.Lack{Database: table.Database, Table: table.Name, Reason: table.Reason, Remedy: table.Remedy}
 	})
+	if listed.Unknown != "" && standing.Subscription.Failure == "" {
+		addLacks(out, []string{listed.Unknown}, func(why string) *fairfeedv1.Lack {
+			return &fairfeedv1.Lack{Reason: "some of its tables may be waiting to be named: " + why, Remedy: "look again in a few seconds"}
+		})
+	}
 	var skipped []string
 	for name, until := range listed.Skipped {
 		if standing.Progress.Slowest().TS < until {

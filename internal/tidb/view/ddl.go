@@ -67,13 +67,16 @@ func (r *Rules) moves(step Step, was func(*fairfeedv1.Table) view) iter.Seq[move
 // inherit sets m.heir. lenders had some of its partitions.
 func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, isToolsSwap bool) {
 	before, entry, unknown := m.before, terms(m.byName.entry), ""
-	from := func(source view, sameTable bool, verb string) {
-		if r.pass(source, c.After, entry, sameTable); source.name != m.byName.name {
+	from := func(source view, how pairing, verb string) {
+		if r.pass(source, c.After, entry, how); source.name != m.byName.name {
 			m.source = verb + spell(source.name)
 		}
 	}
 	if before.table != nil {
-		from(before, true, "it was ")
+		from(before, asAltered, "it was ")
+	}
+	if c.Replaced {
+		from(before, asRestored, "it was ")
 	}
 	switch {
 	case before.table == nil && c.Snapshot, c.Replaced && !within(schema.PhysicalIDs(c.After), schema.PhysicalIDs(c.Before)):
@@ -82,14 +85,14 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, isTo
 	case before.name == m.byName.name:
 		entry.Listed, entry.Waits = entry.Listed || before.entry.Listed, cmp.Or(before.entry.Waits, entry.Waits)
 	case before.shadowOf == m.byName.name && isToolsSwap: // The one exception: nothing shows where its rows are from.
-		from(m.holder, false, "")
+		from(m.holder, asCopied, "")
 	case !before.allowed || before.shadowOf != "":
 		unknown = m.source + ", which is not sent"
 	case !m.isReplaced && !r.spec.DropsRenamed && r.withholds && !isToolsTable(m.byName.name):
 		entry.Listed = true
 	}
 	for _, lender := range lenders {
-		if from(lender, false, "it has got rows of "); !lender.allowed || lender.shadowOf != "" {
+		if from(lender, asCopied, "it has got rows of "); !lender.allowed || lender.shadowOf != "" {
 			unknown = m.source + ", which is not sent"
 		}
 	}
@@ -98,9 +101,9 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, isTo
 	}
 	// Whether any table may come or a command names this one, it must not bring a withheld column under another name.
 	if self := r.list.formerSelf(c.After); unknown != "" && m.holder.table != nil {
-		from(m.holder, false, "")
+		from(m.holder, asCopied, "")
 	} else if unknown != "" && self != nil {
-		r.pass(r.under(recorded(self), self), c.After, entry, self.Id == c.After.Id)
+		r.pass(r.under(recorded(self), self), c.After, entry, pairingOf(self.Id == c.After.Id))
 	}
 	m.heir = r.under(c.After, entry)
 }
@@ -111,7 +114,7 @@ func (l *list) formerSelf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 }
 
 // pass adds to a table's entry all that is withheld of another version of it, or of a table whose rows it has.
-func (r *Rules) pass(from view, to *fairfeedv1.Table, entry *catalogv1.ListedTable, sameTable bool) {
+func (r *Rules) pass(from view, to *fairfeedv1.Table, entry *catalogv1.ListedTable, how pairing) {
 	if len(from.rules) == 0 {
 		return
 	}
@@ -127,7 +130,7 @@ func (r *Rules) pass(from view, to *fairfeedv1.Table, entry *catalogv1.ListedTab
 	entry.ColumnsOf = add(entry.ColumnsOf, from.entry.ColumnsOf, (*rule).picksColumns)
 	entry.WhereOf = add(entry.WhereOf, from.entry.WhereOf, (*rule).picksRows)
 	leftOut := from.leftOut()
-	for origin, column := range origins(from.table, to, sameTable) {
+	for origin, column := range origins(from.table, to, how) {
 		if as := leftOut[strings.ToLower(origin.Name)]; as != "" && !from.keysOnly {
 			addAlias(entry, column.Name, as)
 		}
@@ -141,15 +144,31 @@ func addAlias(entry *catalogv1.ListedTable, column, as string) {
 	}
 }
 
+// pairing has the tests, in order, by which a column of one definition is that of another.
+type pairing []func(a, b *fairfeedv1.Column) bool
+
+func sameID(a, b *fairfeedv1.Column) bool   { return a.Id == b.Id }
+func sameName(a, b *fairfeedv1.Column) bool { return strings.EqualFold(a.Name, b.Name) }
+
+var (
+	asAltered, asCopied = pairing{sameID, sameName}, pairing{sameName}
+	// A flashback takes a table's last column id back too, so TiDB may have given an id to two columns.
+	asRestored = pairing{func(a, b *fairfeedv1.Column) bool { return sameID(a, b) && sameName(a, b) }}
+)
+
+func pairingOf(sameTable bool) pairing {
+	if sameTable {
+		return asAltered
+	}
+	return asCopied
+}
+
 // origins yields each stored column of from with the columns of to that may have its values.
-func origins(from, to *fairfeedv1.Table, sameTable bool) iter.Seq2[*fairfeedv1.Column, *fairfeedv1.Column] {
+func origins(from, to *fairfeedv1.Table, how pairing) iter.Seq2[*fairfeedv1.Column, *fairfeedv1.Column] {
 	return func(yield func(origin, column *fairfeedv1.Column) bool) {
 		went, came := slices.Clone(from.Columns), slices.Clone(to.Columns)
 		var pairs [][2]*fairfeedv1.Column
-		for _, same := range []func(a, b *fairfeedv1.Column) bool{
-			func(a, b *fairfeedv1.Column) bool { return sameTable && a.Id == b.Id },
-			func(a, b *fairfeedv1.Column) bool { return strings.EqualFold(a.Name, b.Name) },
-		} {
+		for _, same := range how {
 			went = slices.DeleteFunc(went, func(origin *fairfeedv1.Column) bool {
 				i := slices.IndexFunc(came, func(column *fairfeedv1.Column) bool { return same(origin, column) })
 				if i >= 0 {
@@ -222,7 +241,7 @@ func (m move) checkHides() error {
 		return nil
 	}
 	earlier, later := before.leftOut(), after.leftOut()
-	for origin, column := range origins(before.table, after.table, m.before.sent) {
+	for origin, column := range origins(before.table, after.table, pairingOf(m.before.sent)) {
 		former, name := strings.ToLower(origin.Name), strings.ToLower(column.Name)
 		isMeant := slices.ContainsFunc(after.rules, func(r *rule) bool { return r.leftOut.plain[name] })
 		if name != former && earlier[former] == "" && later[name] != "" && !isMeant {
@@ -266,7 +285,7 @@ func (r *Rules) Amend(change *fairfeedv1.TableChange) {
 	}
 	before := r.At(r.ts - 1).of(change.Before)
 	earlier, later, shows := before.leftOut(), after.leftOut(), !before.sent
-	for origin, column := range origins(change.Before, change.After, true) {
+	for origin, column := range origins(change.Before, change.After, asAltered) {
 		shows = shows || earlier[strings.ToLower(origin.Name)] != "" && later[strings.ToLower(column.Name)] == ""
 	}
 	// A condition that does not suit the table stops the stream at its next row. Until then the copy keeps what it has.

@@ -469,7 +469,14 @@ func (m *model) publish(resolved Resolution) {
 	stream := NewStream(m.rules, false)
 	_, _ = stream.Alter(m.now(), m.effects(m.trail(m.now(), m.now())[0]())) // read meets any error again.
 	for _, line := range resolved.NewlySent {
-		t := m.find(strings.FieldsFunc(line, func(r rune) bool { return r == ':' || r == ' ' })[0])
+		name := strings.FieldsFunc(line, func(r rune) bool { return r == ':' || r == ' ' })[0]
+		t := m.find(name)
+		if strings.HasSuffix(line, "in its last changes") || strings.HasSuffix(line, "that is sent") { // No stream shows it now.
+			for _, v := range m.values {
+				v.places = slices.DeleteFunc(v.places, func(at place) bool { return slices.Contains(v.names, name) && at.table != name })
+			}
+			continue
+		}
 		m.grantedLives[t.life] = true
 		withheld := make(map[int64]bool)
 		for _, other := range m.tables() {

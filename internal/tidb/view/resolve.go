@@ -47,8 +47,8 @@ type version struct {
 	next, replacement *version
 	// lost is the name under which a copy has it, or the table that it has replaced, if it is no longer sent.
 	lost tableName
-	// isKnown says that the former list answers for it. wasSent is true of all that follow one that was sent.
-	isKnown, wasSent bool
+	// isKnown says that the former list answers for it. isTracked is true of all that follow one that was sent or excluded.
+	isKnown, isTracked bool
 	// endsExcluded says that a later version is excluded, and endsNarrower that the last has a newly withheld column.
 	endsExcluded, endsNarrower bool
 }
@@ -86,6 +86,7 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 		return Resolution{}, err
 	}
 	s.settlePast(true)
+	s.sortLists()
 	s.List, err = s.encode(awaited)
 	return s.Resolution, err
 }
@@ -99,7 +100,7 @@ func (s *resolver) create(trail Trail) (_ Resolution, err error) {
 	if err == nil {
 		err = s.admit()
 	}
-	if err != nil || !s.rules.Narrows() {
+	if s.sortLists(); err != nil || !s.rules.Narrows() {
 		return s.Resolution, err
 	}
 	spec, hasPast := s.rules.spec, s.start < s.end
@@ -185,11 +186,11 @@ func (s *resolver) take(step Step, moves []move) {
 		}
 		if original := s.named[former.originalOf(m.byName.name)]; original != nil && m.before.table == nil && !isSettled {
 			v.entry = terms(v.entry) // The list may not have that table's terms under its name.
-			former.pass(former.under(original.table, original.entry), v.table, v.entry, false)
+			former.pass(former.under(original.table, original.entry), v.table, v.entry, asCopied)
 		}
 		isSent := former.under(v.table, v.entry).sent
 		if before := s.present[m.before.table.GetId()]; before != nil {
-			before.next, v.lost, v.wasSent = v, before.lost, before.wasSent || m.before.sent
+			before.next, v.lost, v.isTracked = v, before.lost, before.isTracked || m.before.sent || former.excludes(m.before.name)
 		} else if dropped := s.dropped[v.table.Id]; dropped != nil && dropped.next == nil {
 			dropped.next = v
 		}
@@ -235,8 +236,8 @@ func (s *resolver) recall(v *version) {
 	var then view
 	if self != nil {
 		then = former.under(recorded(self), self)
-		former.pass(then, v.table, v.entry, self.Id == v.table.Id)
-		v.wasSent = len(self.Columns) > 0
+		former.pass(then, v.table, v.entry, pairingOf(self.Id == v.table.Id))
+		v.isTracked = len(self.Columns) > 0 || narrowsMore(self) || former.excludes(then.name)
 	}
 	switch {
 	case !former.withholds || former.excludes(now.name):
@@ -262,10 +263,12 @@ func (s *resolver) admit() error {
 		v.entry = s.release(was)
 		is := s.rules.under(v.table, v.entry)
 		what := is.reveals(was)
-		v.wasSent, v.endsNarrower = v.wasSent || was.sent, len(was.revealedColumns(is)) > 0
+		v.isTracked, v.endsNarrower = v.isTracked || was.sent, len(was.revealedColumns(is)) > 0
 		switch {
 		case !is.sent && v.lost != "" && !s.settles(v.lost, is.name) && !s.HistoryLost:
 			return errLeaves(v.lost, is.name, v.entry.Waits)
+		case !is.sent && is.allowed && !was.allowed && s.rules.withholds && is.shadowOf == "":
+			s.NewlySent = append(s.NewlySent, spell(is.name)+": its rows, should they enter a table that is sent")
 		case !is.sent:
 		case !was.sent || s.HistoryLost && s.rules.Narrows():
 			s.NewlySent, s.AddsTables = append(s.NewlySent, is.describe()), true
@@ -279,10 +282,13 @@ func (s *resolver) admit() error {
 		}
 		copies.add(s.rules, was, is, s.Former.excludes(is.name))
 	}
+	return copies.check()
+}
+
+func (s *resolver) sortLists() {
 	slices.Sort(s.NewlySent)
 	slices.Sort(s.NewlyWaiting)
-	s.Differs = s.Differs || len(s.NewlySent) > 0
-	return copies.check()
+	s.NewlySent, s.Differs = slices.Compact(s.NewlySent), s.Differs || len(s.NewlySent) > 0
 }
 
 func (s *resolver) givesRules() bool { return s.Former != s.rules }
@@ -342,12 +348,12 @@ func (s *resolver) settlePast(knownToo bool) {
 			v.entry.Waits = cmp.Or(v.entry.Waits, notListedThen)
 		}
 		if v.replacement != nil {
-			s.passBack(v.replacement, v, false)
+			s.passBack(v.replacement, v, asCopied)
 		}
-		if v.next == nil {
-			continue
+		var next view
+		if v.next != nil {
+			next = s.passBack(v.next, v, asAltered)
 		}
-		next := s.passBack(v.next, v, true)
 		switch {
 		case v.endsExcluded && !s.rules.excludes(was.name):
 			v.entry.Waits = "it became a table that is excluded"
@@ -355,19 +361,23 @@ func (s *resolver) settlePast(knownToo bool) {
 			within(schema.PhysicalIDs(v.table), schema.PhysicalIDs(next.table)):
 			v.entry.Listed, v.entry.Waits = true, ""
 		}
+		if is := s.rules.under(v.table, v.entry); s.givesRules() && was.sent && is.sent && !next.sent && is.reveals(was) != "" {
+			s.NewlySent = append(s.NewlySent, spell(is.name)+": "+is.reveals(was)+", in its last changes")
+		}
 	}
 }
 
-func (s *resolver) passBack(from, to *version, sameTable bool) view {
+func (s *resolver) passBack(from, to *version, how pairing) view {
 	later := s.rules.under(from.table, from.entry)
-	s.rules.pass(later, to.table, to.entry, sameTable)
+	s.rules.pass(later, to.table, to.entry, how)
 	// A column that has been dropped may have been copied to one that is withheld, before any stream knew of that.
 	leftOut := slices.Sorted(maps.Values(later.leftOut()))
 	if to.endsNarrower = to.endsNarrower || from.endsNarrower; len(leftOut) > 0 && (to.endsNarrower || !to.isKnown) && !later.keysOnly {
 		for _, column := range to.table.Columns {
-			if !slices.ContainsFunc(from.table.Columns, func(c *fairfeedv1.Column) bool {
-				return sameTable && c.Id == column.Id || strings.EqualFold(c.Name, column.Name)
-			}) {
+			stays := func(same func(a, b *fairfeedv1.Column) bool) bool {
+				return slices.ContainsFunc(from.table.Columns, func(c *fairfeedv1.Column) bool { return same(c, column) })
+			}
+			if !slices.ContainsFunc(how, stays) {
 				addAlias(to.entry, column.Name, leftOut[0])
 			}
 		}
@@ -393,7 +403,7 @@ func (s *resolver) encode(awaited []string) ([]byte, error) {
 	}
 	for _, version := range s.last {
 		v := r.under(version.table, version.entry)
-		entry, concerns := v.record(), version.wasSent || r.tables().Matches(splitName(v.name))
+		entry, concerns := v.record(), version.isTracked || r.tables().Matches(splitName(v.name))
 		switch delete(r.list.byName, v.name); {
 		case v.sent && r.withholds, r.excludes(v.name), concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
 			narrowsMore(entry) && (concerns || r.allows(v.name, nil) || r.originalOf(v.name) != ""):

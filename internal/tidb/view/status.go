@@ -15,6 +15,8 @@ type Waiting struct{ Database, Name, Reason, Remedy string }
 
 // Status is what the list does that the rules do not show.
 type Status struct {
+	// Unknown, if set, says why nothing else is.
+	Unknown string
 	Waiting []Waiting
 	// Shadows has the tables of online schema changes, which are not sent and are not missed.
 	Shadows []string
