@@ -39,3 +39,32 @@ Fixed costs rule the first load, where typed rows take 1.2 times the CPU. Where 
 The consumers' CPU includes the checker, which verified a typed row in 630 ns and a raw one in 340 ns (`go test -bench . ./lab/check`; the typed benchmark's store is smaller).
 A Go client of tables received 1.83 times the rows' bytes, against 1.06: its decoder takes each update's previous value to tell it from an insert.
 For plain gRPC, decoding was 9% of the puller's profile. Building the messages was 19%, sizing them 17% and marshalling 11%.
+
+## A million tables
+
+Each node built every table twice, with its definition as JSON: 12 KB a table. Time 0 then asked of each shard whether any of the tables' zones was written, which is quadratic.
+A DDL had to follow the last by 50 ms, though only DDLs that write the same key can collide.
+
+Now a node keeps the scenario's groups, and objects only for the tables that a DDL changes. A row's id is two divisions away, and a definition is written when it is read.
+`BenchmarkStartOfAMillionTables`, with 400 DDLs, on a busy machine:
+
+| Who | Builds | Time | Allocated |
+|---|---|---|---|
+| Any node | The groups and the DDL | 2.8 ms | 1.9 MB |
+| One that meets a definition's key | Also their order, which is that of decimal text | 165 ms | 60 MB, of which 8 stay |
+| The checker | Also an object for each table | 640 ms | 370 MB |
+
+- A compact array of all tables in each node was not built: at 100 bytes each it is 20 GB on 200 nodes.
+- Working out a definition's place by counting, with no list, was not built either. Only a few nodes need the list.
+- The definitions are 3.5 GB, which no TiKV would keep in one shard. Their `data` entry may now span several.
+- A catch-up or a scan for locks on definitions visits only those that a DDL writes. It used to visit all.
+
+| Run, on twelve nodes and four busy cores | Result |
+|---|---|
+| A million tables, 100 `add_column` a second for 18 s, and raw keys followed over the definitions and 20,000 tables | Right, with a lag p99 of 1.16 s. Nodes took 0.3 to 0.5 cores and 2.2 GiB in all, mostly for their 83,000 shards each |
+| 30,000 tables, 100 DDLs a second of which 500 were truncations, and 20,000 tables followed by name | Right, with a lag p99 of 1.10 s |
+| A million tables, and 20,000 followed by name | **`create` did not return in 200 s**, and the puller had passed 6 GB. The nodes were nearly idle |
+
+The first run's cold start took 127 s. So the next limit is the puller's reading of the definitions, and not the stand-in.
+
+Hot ranges that move, and bursts, needed nothing new: a narrow stream for each place, and `set_write_rate`. `TestAHotRangeMovesAndABurstPasses` pins that.

@@ -6,7 +6,7 @@ import "github.com/fairfeed/fairfeed/lab/workload"
 const prefetched = 64
 
 //go:noinline
-func prefetchSteps(steps []*workload.PackedStep) (junk uint64) { //nolint:unparam // the result keeps the reads
+func prefetchSteps(steps []*workload.PackedStep) (junk uint64) {
 	for _, step := range steps {
 		junk += step.At
 	}
