@@ -26,11 +26,9 @@ const (
 	tooLate = workload.Second
 )
 
-func (n *node) keepTime(ctx context.Context, sleep func(time.Duration) error) error {
+func (n *node) keepTime(ctx context.Context) error {
 	for gap := stepGap; ctx.Err() == nil; {
-		if err := sleep(gap); err != nil {
-			return err
-		}
+		time.Sleep(gap)
 		n.mu.Lock()
 		gap = idleGap
 		if n.workload != nil {

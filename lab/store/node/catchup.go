@@ -55,7 +55,7 @@ func (n *node) initialized(reg *registration) {
 }
 
 // catchUp is a goroutine that reads for one registration of its stream after another, until one is cancelled.
-// A cold start has millions, and a new stack and context for each would be a sixth of their cost.
+// A cold start has millions, so they share stacks, contexts and buffers (journal/lab-tape.md).
 type catchUp struct {
 	next   chan *registration
 	cancel context.CancelFunc

@@ -31,7 +31,6 @@ import (
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/store/internal/listen"
 	"github.com/fairfeed/fairfeed/lab/store/internal/mvcc"
-	"github.com/fairfeed/fairfeed/lab/store/internal/rawio"
 	"github.com/fairfeed/fairfeed/lab/store/internal/rpc"
 	"github.com/fairfeed/fairfeed/lab/store/internal/topology"
 	"github.com/fairfeed/fairfeed/lab/workload"
@@ -134,12 +133,6 @@ func Run(ctx context.Context, config store.Config) error {
 	}
 	defer conn.Close()
 
-	timer, err := rawio.NewTimer()
-	if err != nil {
-		return err
-	}
-	defer timer.Close()
-
 	n := newNode(config.Scenario, topology.Node(config.Node))
 	alive, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -162,7 +155,7 @@ func Run(ctx context.Context, config store.Config) error {
 	hello := &link.Hello{Node: n.number, Incarnation: uint64(time.Now().UnixNano()), Addresses: endpoints.Addresses}
 	group.Go(func() error { return endpoints.Serve(running, server, nil) })
 	group.Go(func() error { return n.stayLinked(running, conn, hello) })
-	group.Go(func() error { return n.keepTime(running, timer.Sleep) })
+	group.Go(func() error { return n.keepTime(running) })
 	if config.Ready != nil {
 		config.Ready(endpoints.Addresses)
 	}

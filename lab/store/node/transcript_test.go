@@ -118,7 +118,7 @@ func transcribe(t *testing.T, s *scenario.Scenario) (summaries []string) {
 	tell(false, link.Update{Origin: origin, Grants: shards})
 
 	var running sync.WaitGroup
-	running.Go(func() { _ = n.keepTime(ctx, func(d time.Duration) error { time.Sleep(d); return nil }) })
+	running.Go(func() { _ = n.keepTime(ctx) })
 	var transcripts [3]transcript
 	for i := range transcripts {
 		transcripts[i] = transcript{ctx: ctx, requests: make(chan *cdcpb.ChangeDataRequest), digest: sha256.New()}

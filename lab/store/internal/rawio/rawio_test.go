@@ -8,7 +8,6 @@ import (
 	"net"
 	"syscall"
 	"testing"
-	"time"
 )
 
 func must[T any](v T, err error) T {
@@ -51,19 +50,5 @@ func TestAResetIsAnError(t *testing.T) {
 	}
 	if _, err := b.Write(make([]byte, 1)); !errors.Is(err, syscall.EPIPE) {
 		t.Errorf("writing: %v", err)
-	}
-}
-
-func TestATimerSleepsItsWholeTimeEachTime(t *testing.T) {
-	timer, err := NewTimer()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer timer.Close()
-	for _, d := range []time.Duration{1, 5 * time.Millisecond, 1, 5 * time.Millisecond} {
-		began := time.Now()
-		if err := timer.Sleep(d); err != nil || time.Since(began) < d {
-			t.Errorf("slept %v of %v: %v", time.Since(began), d, err)
-		}
 	}
 }
