@@ -7,7 +7,8 @@ import (
 )
 
 var remedies = map[fairfeedv1.ScanStatus_Limit]string{
-	fairfeedv1.ScanStatus_SCAN_CAP:        "the storage nodes' scan slots are in use. If the nodes can bear more, raise `fairfeed cluster set --scan-cap`",
+	fairfeedv1.ScanStatus_SCAN_CAP: "the storage nodes' scan slots are in use. If the nodes can bear more, raise `fairfeed cluster set --scan-cap`, " +
+		"which helps up to two fifths of a node's cores",
 	fairfeedv1.ScanStatus_OTHER_SNAPSHOTS: "other snapshots go first. Give this one a higher --priority than theirs, or pause them",
 	fairfeedv1.ScanStatus_CONSUMER:        "its consumer or sink takes rows more slowly than the store gives them. Speed that up, or divide the work with more --parts",
 	fairfeedv1.ScanStatus_SCAN_RATE:       "it has reached its own limit. Raise --scan-rate, or set that to 0",
