@@ -82,7 +82,8 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 	for i := range event.Rows {
 		if s.initialized {
 			size := rowFramingBytes + int64(event.Rows[i].Size())
-			n.backlog.bytes, n.transit.bytes = n.backlog.bytes+size, n.transit.bytes+uint64(size)
+			n.backlog.count(size, event.Rows[i].StartTS)
+			n.transit.bytes += uint64(size)
 			s.liveBytes += uint64(size)
 		}
 		switch row := &event.Rows[i]; {

@@ -14,6 +14,7 @@ const (
 	maxBacklogBytes = 320 << 20
 	// No one puller may have more than maxOwnBacklogBytes of that, so that a second has room when it comes.
 	maxOwnBacklogBytes = 192 << 20
+	suddenPeriod       = 100 * time.Millisecond
 	// rowFramingBytes is about what a row takes in the node's queue beside its key and values.
 	rowFramingBytes = 32
 )
@@ -23,45 +24,58 @@ var errBacklog = errors.New("this puller read the node's changes too slowly, and
 // backlog estimates the bytes that a node has queued for this puller, which the node does not report.
 // The estimate is the age of the message now arriving, times the rate at which the node produces changes.
 type backlog struct {
-	// bytes counts the live rows that came after the stream had reached sinceTS.
-	bytes   int64
-	sinceTS uint64
-	// rates is the bytes for each second of the store's time, in the latest periods. The lowest
-	// counts, since one large transaction says nothing about what has been queued behind it.
-	rates [3]float64
+	// steady measures all live rows. A slow puller takes many times three seconds to read its periods, so sudden has short ones.
+	// It leaves out the transactions that began over a period before its own, lest a large one fill all three.
+	steady, sudden meter
 	// reachedTS is how far the stream has come.
 	reachedTS uint64
-	// perShard is the last rate that was measured, over the shards registered then. It outlasts the stream: a slow
-	// puller takes many times three seconds to measure its next, and the node would queue its changes all the while.
+	// perShard is the last steady rate, over the shards registered then. It outlasts the stream, since
+	// the head of the next one shows only the few shards that were registered first.
 	perShard float64
-	periods  int
+}
+
+// meter has the bytes for each second of the store's time, in the latest periods. The lowest
+// counts, since one large transaction says nothing about what has been queued behind it.
+type meter struct {
+	// bytes counts the rows that came after the stream had reached sinceTS.
+	bytes   int64
+	sinceTS uint64
+	rates   [3]float64
+	periods int
+}
+
+func (m *meter) reached(ts uint64, least time.Duration) {
+	if period := tso.Sub(ts, m.sinceTS); period >= least {
+		copy(m.rates[1:], m.rates[:])
+		m.rates[0] = float64(m.bytes) / period.Seconds()
+		m.bytes, m.sinceTS, m.periods = 0, ts, m.periods+1
+	}
+}
+
+// measured reports whether all of the rates are whole periods'. The first has no beginning.
+func (m *meter) measured() bool { return m.periods > len(m.rates) }
+
+func (m *meter) rate() float64 { return slices.Min(m.rates[:]) }
+
+// count notes a live row.
+func (b *backlog) count(bytes int64, startTS uint64) {
+	b.steady.bytes += bytes
+	if tso.Sub(b.sudden.sinceTS, startTS) < suddenPeriod {
+		b.sudden.bytes += bytes
+	}
 }
 
 // reached notes that the stream has brought all that the node had produced at ts, with so many shards registered.
 func (b *backlog) reached(ts uint64, shards int) {
 	b.reachedTS = max(b.reachedTS, ts)
-	period := tso.Sub(b.reachedTS, b.sinceTS)
-	if period < time.Second {
-		return
-	}
-	copy(b.rates[1:], b.rates[:])
-	b.rates[0] = float64(b.bytes) / period.Seconds()
-	b.bytes, b.sinceTS = 0, b.reachedTS
-	if b.periods++; b.measured() {
-		b.perShard = slices.Min(b.rates[:]) / float64(max(shards, 1))
+	b.sudden.reached(b.reachedTS, suddenPeriod)
+	if b.steady.reached(b.reachedTS, time.Second); b.steady.measured() {
+		b.perShard = b.steady.rate() / float64(max(shards, 1))
 	}
 }
-
-// measured reports whether all of the rates are this stream's own. Its first period has no beginning.
-func (b *backlog) measured() bool { return b.periods > len(b.rates) }
 
 // rate returns the bytes that the node produces each second for so many shards.
-func (b *backlog) rate(shards int) float64 {
-	if b.measured() {
-		return slices.Min(b.rates[:])
-	}
-	return b.perShard * float64(shards)
-}
+func (b *backlog) rate(shards int) float64 { return max(b.perShard*float64(shards), b.sudden.rate()) }
 
 // limitBacklogLocked ends a stream that has reached only ts, if that is so far behind as to endanger the node's
 // other clients. The node then drops what it had queued, and its catch-ups bring that at this puller's own pace.

@@ -55,8 +55,8 @@ func TestStreamIsEndedBeforeItsBacklogHarmsTheNodesOtherClients(t *testing.T) {
 func TestANewStreamIsJudgedByTheRateOfTheLast(t *testing.T) {
 	var b backlog
 	for second := range 5 {
-		b.bytes += 1000
-		b.reached(tso.Add(100, time.Duration(second)*time.Second), 10)
+		b.count(1000, 0)
+		b.reached(tso.Add(1<<50, time.Duration(second)*time.Second), 10)
 	}
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left)
@@ -66,4 +66,26 @@ func TestANewStreamIsJudgedByTheRateOfTheLast(t *testing.T) {
 			r.t.Errorf("half of the shards are taken to bring %v bytes a second", rate)
 		}
 	})
+}
+
+func TestASuddenRateIsBelievedWithinHalfASecondUnlessItIsOneTransaction(t *testing.T) {
+	const beganTS, bytesPerMS = 1 << 50, 1000
+	for _, oneTransaction := range []bool{false, true} {
+		var b backlog
+		for ms := range 500 {
+			ts := tso.Add(beganTS, time.Duration(ms)*time.Millisecond)
+			startTS := ts
+			if oneTransaction {
+				startTS = beganTS
+			}
+			b.count(bytesPerMS, startTS)
+			b.reached(ts, 1)
+			if oneTransaction && b.rate(1) > 0 {
+				t.Fatalf("after %d ms one transaction counts as %v bytes a second", ms, b.rate(1))
+			}
+		}
+		if !oneTransaction && b.rate(1) != 1000*bytesPerMS {
+			t.Errorf("the rate is %v", b.rate(1))
+		}
+	}
 }
