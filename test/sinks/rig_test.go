@@ -231,7 +231,12 @@ func (r *rig) run(args ...string) string {
 }
 
 func (r *rig) describe(name string) *fairfeedv1.Subscription {
-	return must(r.tryDescribe(name))
+	r.Helper()
+	sub, err := r.tryDescribe(name)
+	if err != nil {
+		r.Fatalf("describing %s: %v", name, err) // A panic would lose the logs that say why.
+	}
+	return sub
 }
 
 func (r *rig) tryDescribe(name string) (*fairfeedv1.Subscription, error) {
