@@ -42,6 +42,9 @@ Pages are read ahead, so the store serves more than twice `--compare`: 38 MiB fo
 - **The first version passed with a dropped change,** in one of its first two runs. Its minute counted from the feed's clock, which had not been read yet, so a catch-up could bring the whole span and the live feed was never tried. The time now counts from when every shard is live.
 - It followed from the hold's timestamp, some seconds back. The two hot shards then had catch-ups too large to hold. It now begins after the probes.
 - It watched pings for a fixed time, but a stream counts its own ticks. On a starved machine an unanswered ping could have passed. It now waits for the outcome of the last ping.
+- **It failed a sound store** when a node's leaders moved between the look-up and the registration, as before a restart. It now looks up again.
+- A restart of PD failed it as "a bug in fairfeed", or as nodes out of reach, with advice to delete them. It now waits for PD as long as `--timeout`, and then names PD.
+- **It took an empty value for a missing row,** and so passed a feed that had dropped such a put, or its delete.
 
 ## What it does not prove
 

@@ -7,6 +7,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/puller"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -28,6 +30,8 @@ const (
 	bufferBytes = 512 << 20
 	// maxNamed is how many servers a finding names.
 	maxNamed = 3
+	// askInterval is the pause before PD is asked again.
+	askInterval = 500 * time.Millisecond
 )
 
 // Config says what to check.
@@ -125,6 +129,29 @@ func (c *checker) pass(check, format string, args ...any) { c.say(Passed, check,
 // briefly bounds one question to a server.
 func (c *checker) briefly() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.ctx, c.Patience)
+}
+
+// errNoPlacement is what is left of PD's errors once patience has run out.
+var errNoPlacement = errors.New("PD has not answered")
+
+// askPlacement repeats a question while PD restarts or elects a leader, as a puller would.
+func (c *checker) askPlacement(ask func(context.Context) error) error {
+	ctx, cancel := c.briefly()
+	defer cancel()
+	for ask(ctx) != nil {
+		if !wait.Sleep(ctx, askInterval) {
+			return fmt.Errorf("%w for %s", errNoPlacement, c.Patience)
+		}
+	}
+	return nil
+}
+
+func (c *checker) now() (ts uint64, err error) {
+	err = c.askPlacement(func(ctx context.Context) (err error) {
+		ts, err = c.store.Now(ctx)
+		return err
+	})
+	return ts, err
 }
 
 // listed joins the first few of many items.

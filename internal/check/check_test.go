@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -21,9 +22,9 @@ func history(random *rand.Rand, count int) (changes []change.Change, rowsAt func
 	rows := map[string][]byte{}
 	for i := range count {
 		key := fmt.Sprint("k", random.IntN(20))
-		c := change.Change{Key: []byte(key), CommitTS: uint64(i + 1), PreviousValue: rows[key]}
+		c := change.Change{Key: []byte(key), CommitTS: uint64(i + 1), PreviousValue: rows[key], Op: fairfeedv1.Change_DELETE}
 		if rows[key] == nil || random.IntN(4) > 0 {
-			c.Value = fmt.Append(nil, "v", i)
+			c.Value, c.Op = fmt.Append(nil, "v", i), fairfeedv1.Change_PUT
 		}
 		changes, rows[key] = append(changes, c), c.Value
 	}
@@ -75,7 +76,7 @@ func TestAnyOneChangeThatIsDroppedOrAlteredIsFound(t *testing.T) {
 	changes, rowsAt := history(rand.New(rand.NewPCG(1, 0)), 300)
 	for name, spoil := range map[string]func(c *change.Change){
 		"dropped":                func(c *change.Change) { c.CommitTS = 0 },
-		"another value":          func(c *change.Change) { c.Value = []byte("wrong") },
+		"another value":          func(c *change.Change) { c.Value, c.Op = []byte("wrong"), fairfeedv1.Change_PUT },
 		"another previous value": func(c *change.Change) { c.PreviousValue = []byte("wrong") },
 		"another key":            func(c *change.Change) { c.Key = []byte("wrong") },
 	} {
@@ -90,6 +91,32 @@ func TestAnyOneChangeThatIsDroppedOrAlteredIsFound(t *testing.T) {
 			if got := compareAll(r, rowsAt); got.differences() == 0 {
 				t.Fatalf("change %d, %s, went unnoticed: %+v", spoilt, name, got)
 			}
+		}
+	}
+}
+
+func TestAnEmptyValueIsNotAMissingRow(t *testing.T) {
+	none, empty := map[string][]byte{}, map[string][]byte{"k": {}}
+	const put, remove = fairfeedv1.Change_PUT, fairfeedv1.Change_DELETE
+	for name, c := range map[string]struct {
+		before, after map[string][]byte
+		sent          []fairfeedv1.Change_Op
+		differences   int
+	}{
+		"a put":                  {none, empty, []fairfeedv1.Change_Op{put}, 0},
+		"a put and a delete":     {empty, none, []fairfeedv1.Change_Op{put, remove}, 0},
+		"a dropped put":          {none, empty, nil, 1},
+		"a dropped delete":       {empty, none, nil, 1},
+		"a put sent as a delete": {none, empty, []fairfeedv1.Change_Op{remove}, 1},
+		"a delete sent as a put": {empty, none, []fairfeedv1.Change_Op{put}, 1},
+	} {
+		r := newRecord(oneShard, 0, 10, 1<<20)
+		for i, op := range c.sent {
+			r.add(change.Change{Key: []byte("k"), CommitTS: uint64(i + 1), Op: op})
+		}
+		got := compareAll(r, func(ts uint64) map[string][]byte { return map[uint64]map[string][]byte{0: c.before, 10: c.after}[ts] })
+		if got.differences() != c.differences {
+			t.Errorf("%s: %+v", name, got)
 		}
 	}
 }

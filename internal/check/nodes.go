@@ -20,6 +20,8 @@ const (
 	wantedRounds, roundsPatience, maxRoundInterval = 4, 22 * time.Second, 5 * time.Second
 	// Each node is tried with up to shardsPerNode shards, from the first ledLookups look-ups.
 	shardsPerNode, ledLookups = 3, 16
+	// lookupInterval is the pause before a node that has refused all of those is given others.
+	lookupInterval = 2 * time.Second
 	// quickRounds is the shortest cdc.min-ts-interval that TiKV has shipped with.
 	quickRounds = 200 * time.Millisecond
 )
@@ -40,12 +42,16 @@ func (p *probe) String() string { return fmt.Sprintf("node %d at %s", p.ID, p.Ad
 // checkNodes reports whether every node passed.
 func (c *checker) checkNodes(nodes []tikv.Node) bool {
 	c.Progress(fmt.Sprintf("listening to %s", counted(len(nodes), "storage node")))
-	led := c.findLedShards(len(nodes))
+	led, err := c.findLedShards(len(nodes))
+	if err != nil {
+		c.say(Failed, "PD", findLeader, "%v", err)
+		return false
+	}
 	probes := make([]*probe, len(nodes))
 	var probing sync.WaitGroup
 	for i, node := range nodes {
 		probes[i] = &probe{Node: node}
-		probing.Go(func() { c.probe(probes[i], led[node.ID]) })
+		probing.Go(func() { c.probe(probes[i], led[node.ID], len(nodes)) })
 	}
 	probing.Wait()
 
@@ -53,6 +59,9 @@ func (c *checker) checkNodes(nodes []tikv.Node) bool {
 	var intervals []time.Duration
 	for _, p := range probes {
 		switch {
+		case errors.Is(p.noRounds, errNoPlacement):
+			c.say(Failed, "PD", findLeader, "%v", p.noRounds)
+			return false
 		case p.unreachable != nil:
 			unreachable = append(unreachable, fmt.Sprintf("%s: %v", p, p.unreachable))
 		case p.noRounds != nil:
@@ -98,15 +107,24 @@ func (c *checker) checkNodes(nodes []tikv.Node) bool {
 }
 
 // findLedShards returns a few shards for each node, each cut down to one key that can be registered.
-func (c *checker) findLedShards(nodes int) map[uint64][]tikv.Route {
-	ctx, cancel := c.briefly()
-	defer cancel()
+func (c *checker) findLedShards(nodes int) (led map[uint64][]tikv.Route, err error) {
+	err = c.askPlacement(func(ctx context.Context) (err error) {
+		led, err = c.lookUpLedShards(ctx, nodes)
+		return err
+	})
+	return led, err
+}
+
+func (c *checker) lookUpLedShards(ctx context.Context, nodes int) (map[uint64][]tikv.Route, error) {
 	led, rest := map[uint64][]tikv.Route{}, keys.Set{keys.Everything}
 	if c.store.CheckKeys(ctx, rest) != nil {
 		rest = tikv.TiDBKeys()
 	}
 	for lookups := 0; lookups < ledLookups && len(rest) > 0 && len(led) < nodes; lookups++ {
-		routes, after, _ := c.store.Lookup(ctx, rest, tikv.MaxLookup) // A failure leaves rest as it is.
+		routes, after, err := c.store.Lookup(ctx, rest, tikv.MaxLookup)
+		if err != nil {
+			return nil, err
+		}
 		for _, route := range routes {
 			if !route.Fragile() && route.Node != 0 && len(led[route.Node]) < shardsPerNode && rest.Overlaps(route.Range) {
 				start := rest.SpanIn(route.Range).Start
@@ -116,7 +134,7 @@ func (c *checker) findLedShards(nodes int) map[uint64][]tikv.Route {
 		}
 		rest = after
 	}
-	return led
+	return led, nil
 }
 
 // news is a round of a registration, or its end.
@@ -126,7 +144,7 @@ type news struct {
 }
 
 // probe leaves a stream idle, to see its pings answered, and then registers one key to hear the node's rounds.
-func (c *checker) probe(p *probe, routes []tikv.Route) {
+func (c *checker) probe(p *probe, routes []tikv.Route, nodes int) {
 	var receiving sync.WaitGroup
 	defer receiving.Wait()
 	ctx, hangUp := context.WithCancelCause(c.ctx)
@@ -144,11 +162,22 @@ func (c *checker) probe(p *probe, routes []tikv.Route) {
 		}
 		p.mute = stream.Unanswered() >= pingLimit
 	}
-	for i, route := range routes {
-		p.interval, p.noRounds = c.timeRounds(ctx, stream, tikv.Request{Group: uint64(i + 1), Route: route}, heard)
-		if _, refused := errors.AsType[*tikv.ShardError](p.noRounds); !refused { // as when its leader has just moved
+	var group uint64
+	for giveUp := time.Now().Add(min(roundsPatience, c.Patience)); len(routes) > 0; {
+		for _, route := range routes {
+			group++
+			p.interval, p.noRounds = c.timeRounds(ctx, stream, tikv.Request{Group: group, Route: route}, heard)
+			if _, refused := errors.AsType[*tikv.ShardError](p.noRounds); !refused {
+				return
+			}
+		}
+		// Its leaders may all have moved since the look-up, as before a restart.
+		if time.Now().After(giveUp) || !wait.Sleep(ctx, lookupInterval) {
 			return
 		}
+		var led map[uint64][]tikv.Route
+		led, p.noRounds = c.findLedShards(nodes)
+		routes = led[p.ID]
 	}
 }
 
@@ -178,7 +207,7 @@ func receive(ctx context.Context, stream tikv.Stream, heard chan<- news) error {
 // timeRounds returns the median time between a registration's rounds. Whether they advance is up to the
 // transactions in its shard, and is left to the check of changes.
 func (c *checker) timeRounds(ctx context.Context, stream tikv.Stream, request tikv.Request, heard <-chan news) (_ time.Duration, err error) {
-	if request.Checkpoint, err = c.store.Now(ctx); err != nil {
+	if request.Checkpoint, err = c.now(); err != nil {
 		return 0, err
 	}
 	if err := stream.Send(request); err != nil {

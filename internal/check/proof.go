@@ -42,7 +42,7 @@ type proof struct {
 
 // prove needs a GC hold. It begins later than that, to spare busy shards a long catch-up.
 func (c *checker) prove() {
-	from, err := c.store.Now(c.ctx)
+	from, err := c.now()
 	if err != nil {
 		c.say(Failed, "changes", findLeader, "%v", err)
 		return
@@ -91,9 +91,13 @@ func (p *proof) chooseShards() (_ sample, ok bool) {
 		p.say(Failed, "changes", "Follow only TiDB's tables there.", "the store runs API v2, and these keys belong to a keyspace")
 		return sample{}, false
 	}
-	s, err := p.sampleShards(ctx, wanted)
+	var s sample
+	err := p.askPlacement(func(ctx context.Context) (err error) {
+		s, err = p.sampleShards(ctx, wanted)
+		return err
+	})
 	if err != nil {
-		p.say(Failed, "changes", findLeader, "the shards cannot be looked up (%s)", status.Code(err))
+		p.say(Failed, "changes", findLeader, "the shards cannot be looked up: %v", err)
 	}
 	return s, err == nil
 }
@@ -110,7 +114,7 @@ func (p *proof) follow(s sample) (_ *record, ok bool) {
 		p.Progress(fmt.Sprintf("following %s for %s", shardsOf(s), p.Duration))
 		r, lags, err = p.record(s)
 	}
-	switch {
+	switch err = p.blame(err); {
 	case errors.Is(err, errStalled):
 		p.say(Failed, "changes", "If a transaction holds it, end that and run this again. If not: "+reportBug,
 			"the watermark has stood still for %s%s", p.Patience, p.describeSlowest(set))
@@ -124,7 +128,7 @@ func (p *proof) follow(s sample) (_ *record, ok bool) {
 
 // record reads a leg for Duration, and samples its lag.
 func (p *proof) record(s sample) (r *record, lags []time.Duration, _ error) {
-	now, err := p.store.Now(p.ctx)
+	now, err := p.now()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -198,11 +202,24 @@ func (p *proof) describeSlowest(set keys.Set) string {
 	return ""
 }
 
+// blame puts a stall down to PD if that is away, since no watermark or route moves without it.
+func (p *proof) blame(err error) error {
+	if !errors.Is(err, errStalled) {
+		return err
+	}
+	if _, unanswered := p.store.Now(p.ctx); unanswered != nil {
+		return fmt.Errorf("%w: %w", errNoPlacement, unanswered)
+	}
+	return err
+}
+
 // failRead reports an error of a leg, but not its text.
 func (p *proof) failRead(check string, err error) {
-	switch {
+	switch err = p.blame(err); {
 	case errors.Is(context.Cause(p.ctx), puller.ErrShardLost):
 		p.say(Failed, check, "Run this again once the recovery is over.", "%v", puller.ErrShardLost)
+	case errors.Is(err, errNoPlacement):
+		p.say(Failed, check, findLeader, "%v", err)
 	case errors.Is(err, errStalled):
 		p.say(Failed, check, "Look for a TiKV whose read pool is full, or for a transaction that hangs. Or give a longer --timeout.",
 			"the store has served no page for %s", p.Patience)

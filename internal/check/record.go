@@ -5,20 +5,16 @@ import (
 	"hash/maphash"
 	"slices"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
-// digest stands for a key or a value. That of no value is 0.
+// digest stands for a key or a value. That of no row is 0, and that of an empty value is not.
 type digest uint64
 
 var seed = maphash.MakeSeed()
 
-func digestOf(data []byte) digest {
-	if len(data) == 0 {
-		return 0
-	}
-	return digest(maphash.Bytes(seed, data) | 1)
-}
+func digestOf(data []byte) digest { return digest(maphash.Bytes(seed, data) | 1) }
 
 // noted is a change, without its values.
 type noted struct {
@@ -51,6 +47,9 @@ func (r *record) add(c change.Change) {
 		return
 	}
 	n := noted{key: string(c.Key), ts: c.CommitTS, value: digestOf(c.Value), previous: digestOf(c.PreviousValue)}
+	if c.Op == fairfeedv1.Change_DELETE {
+		n.value = 0
+	}
 	c.Keep(change.NoPrevious)
 	n.bytes = change.Size(&c)
 	i := r.sample.find(n.key)
@@ -115,7 +114,7 @@ func (c rowCopy) apply(changes []noted, covers func(key string) bool, t *tally) 
 			had, known, into = c[key], true, c
 			t.changes++
 		}
-		if known && had != n.previous {
+		if known && cmp.Or(had, digestOf(nil)) != n.previous { // TiKV sends no previous value as an empty one.
 			t.breaks++
 		}
 		into[key] = n.value

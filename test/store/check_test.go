@@ -31,12 +31,14 @@ type trial struct {
 	// following is set once the check has begun to follow its keys, and onFollowing is called then.
 	following   atomic.Bool
 	onFollowing func()
+	// onListening is called just before the nodes are tried.
+	onListening func()
 }
 
 func newTrial(t *testing.T, settings ...string) *trial {
 	t.Parallel()
 	lab := storetest.Start(t, append([]string{checkedWrites}, settings...)...)
-	return &trial{t: t, lab: lab, onFollowing: func() {}, config: check.Config{
+	return &trial{t: t, lab: lab, onFollowing: func() {}, onListening: func() {}, config: check.Config{
 		Store: puller.Config{PD: []string{lab.Placement.Address}, LinkSpeed: 1e9},
 		Keys:  keys.Set{keys.Prefix([]byte("k"))}, Duration: 2 * time.Second, CompareBytes: 16 << 20, Patience: patience,
 	}}
@@ -51,6 +53,8 @@ func (tr *trial) run() (report string) {
 		if strings.HasPrefix(activity, "following") {
 			tr.following.Store(true)
 			tr.onFollowing()
+		} else if strings.HasPrefix(activity, "listening") {
+			tr.onListening()
 		}
 	}
 	tr.config.Report = func(f check.Finding) {
@@ -113,6 +117,49 @@ func TestCheckPassesBehindAProxyThatChangesNothing(t *testing.T) {
 	tr.expect("ok TLS", "ok PD", "ok versions: TiKV 8.5.8, PD 8.5.8", "ok safepoint", "ok nodes", "ok pings", "ok rounds: .* from 2 nodes",
 		"(ok|warn) changes: .* from 8 shards", `ok snapshots: a snapshot plus [\d,]{3,} changes equals a later snapshot of \d\d rows \|`,
 		"note pullers: .* need 2 pullers", "note freshness: `SET CONFIG", "ok hold")
+}
+
+func TestCheckPassesWhileANodeGivesUpItsLeaders(t *testing.T) {
+	tr := newTrial(t)
+	var once sync.Once
+	tr.config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		once.Do(func() { // The check has looked up the shards to try.
+			if err := tr.lab.Control.HandOff(t.Context(), 0, 0); err != nil {
+				t.Error(err)
+			}
+		})
+		return dialTCP(ctx, address)
+	}
+	tr.expect("ok rounds", "ok snapshots")
+}
+
+// atEachStage runs a test with an action that comes before the nodes are tried, and with one that comes later.
+func atEachStage(t *testing.T, test func(tr *trial, action *func())) {
+	t.Parallel()
+	t.Run("listening", func(t *testing.T) { tr := newTrial(t); test(tr, &tr.onListening) })
+	t.Run("following", func(t *testing.T) { tr := newTrial(t); test(tr, &tr.onFollowing) })
+}
+
+func TestCheckWaitsForAPlacementServerThatRestarts(t *testing.T) {
+	atEachStage(t, func(tr *trial, action *func()) {
+		var restarting sync.WaitGroup
+		defer restarting.Wait()
+		*action = func() {
+			tr.lab.Placement.Stop()
+			restarting.Go(func() {
+				time.Sleep(5 * time.Second) // longer than one question to it may take
+				tr.lab.Placement.StartAt(tr.lab.Placement.Address)
+			})
+		}
+		tr.expect("ok nodes", "ok snapshots", "ok hold")
+	})
+}
+
+func TestCheckBlamesAPlacementServerThatStaysAway(t *testing.T) {
+	atEachStage(t, func(tr *trial, action *func()) {
+		tr.config.Patience, *action = 10*time.Second, tr.lab.Placement.Stop
+		tr.expect("fail (PD|changes): PD has not answered for 10s.*pd-ctl member", "warn hold")
+	})
 }
 
 func TestCheckFindsADroppedChange(t *testing.T) {
