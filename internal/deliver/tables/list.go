@@ -20,6 +20,8 @@ const (
 	// noteStopTimeout is how long a consumer's error waits for etcd.
 	noteStopTimeout   = 2 * time.Second
 	migrationInterval = 5 * time.Second
+	// restPerTable is about ten times what a table adds to a status.
+	restPerTable = 30 * time.Microsecond
 	// loadPatience is how long statuses wait for the first definitions.
 	loadPatience = 3 * time.Second
 )
@@ -148,7 +150,8 @@ type keptStatus struct {
 	status    view.Status
 	epoch, ts uint64
 	listBytes int
-	used      time.Time
+	// Until restsUntil, DDLs do not outdate it. Many tables and DDLs would otherwise keep a core busy with statuses.
+	used, restsUntil time.Time
 }
 
 // Status says which of sub's tables wait, as far as the puller has read the definitions.
@@ -165,7 +168,9 @@ func (s *Service) Status(sub *catalog.Subscription) view.Status {
 	s.mu.Lock()
 	kept := s.statuses[sub.ID]
 	s.mu.Unlock()
-	if h := selection.history; kept.epoch != sub.Epoch || kept.listBytes != len(stored.List) || kept.ts < h.From || len(h.After(kept.ts)) > 0 {
+	h, began := selection.history, time.Now()
+	hasDDLs := kept.ts < h.From || len(h.After(kept.ts)) > 0
+	if kept.epoch != sub.Epoch || kept.listBytes != len(stored.List) || hasDDLs && began.After(kept.restsUntil) {
 		rules, err := stored.View()
 		if err != nil { // Its streams say why.
 			return view.Status{}
@@ -176,9 +181,12 @@ func (s *Service) Status(sub *catalog.Subscription) view.Status {
 		for _, definition := range selection.at(h.To) {
 			tables = append(tables, definition.Table)
 		}
-		kept = keptStatus{status: rules.At(h.To).Status(tables), epoch: sub.Epoch, listBytes: len(stored.List)}
+		kept = keptStatus{status: rules.At(h.To).Status(tables), epoch: sub.Epoch, ts: h.To, listBytes: len(stored.List)}
+		kept.restsUntil = began.Add(time.Duration(len(tables)) * restPerTable)
+	} else if !hasDDLs {
+		kept.ts = h.To
 	}
-	kept.ts, kept.used = selection.history.To, time.Now()
+	kept.used = began
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.statuses[sub.ID] = kept

@@ -217,6 +217,7 @@ func (m *model) onlineAlter() {
 	}
 	onlyAdds := m.IntN(2) == 0
 	mustPass := onlyAdds && !m.spec.StopsAtSwaps && m.position >= m.horizon && m.read(m.now()) == nil &&
+		(m.follows(t.fullName()) || !narrowsMore(m.rules.entryOf(t.Table))) &&
 		m.rules.list.byName[strings.Replace(shadowName, ".", "\x00", 1)] == nil && !m.names(shadowName) && !m.names(t.Database+"."+oldName)
 	m.fill(m.create(t, shadowName), t, !m.names(shadowName) && (m.rules.withholds || m.follows(t.fullName())))
 	if shadow := m.find(shadowName).clone(); onlyAdds {
