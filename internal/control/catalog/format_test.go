@@ -82,6 +82,7 @@ func TestStoredFormat(t *testing.T) {
 	want.Subscriptions[0].UpdateUnixMs = 0   // nor did it record the time of the pause
 	want.Subscriptions[0].SkippedRows = true // or whether rows were skipped
 	want.Subscriptions[1].UnseenRows = 0     // or that a seek had skipped only changes
+	want.Subscriptions[1].SnapshotTs = 0     // or when its snapshot had begun
 	want.CatalogId = old.meta.CatalogId
 	got := must(old.Export(w.ctx))
 	want.Subscriptions[0].Takeovers = got.Subscriptions[0].Takeovers // which has that session too

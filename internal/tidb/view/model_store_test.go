@@ -95,6 +95,8 @@ type modelStore struct {
 	dropped []*modelTable
 	lastID  int64
 	log     []string
+	// restoredTS is where the last flashback went.
+	restoredTS uint64
 }
 
 func pick[T any](s *modelStore, all []T) T { return all[s.IntN(len(all))] }
@@ -282,7 +284,8 @@ func (s *modelStore) ddl() {
 			s.commit("add partition", nil, a)
 		}
 	case 11:
-		s.commitAll("flashback", slices.Clone(s.states[max(int(s.now())-1-s.IntN(6), 1)].tables))
+		s.restoredTS = uint64(max(int(s.now())-1-s.IntN(6), 1))
+		s.commitAll("flashback", slices.Clone(s.states[s.restoredTS].tables))
 	default:
 		for _, other := range s.tables() {
 			if now := s.now(); s.IntN(4) > 0 {

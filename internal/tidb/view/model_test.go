@@ -267,9 +267,9 @@ func (m *model) play() {
 		if m.ddl(); m.now() > before && !m.rules.withholds {
 			m.admitOutsiders(m.states[before].tables)
 		}
-		if m.now() > before && strings.Contains(m.logAt(m.now()), "flashback") { // Nothing ties such a table to the one that it undoes.
+		if m.now() > before && strings.Contains(m.logAt(m.now()), "flashback") { // It undoes the later moves.
 			for _, v := range m.values {
-				v.movedTS = m.now()
+				v.movedTS, v.places = m.now(), slices.DeleteFunc(v.places, func(at place) bool { return at.since > m.restoredTS })
 			}
 		}
 		m.mark()
