@@ -30,7 +30,7 @@ func startTopicsOn(t *testing.T, brokers *brokers) topics {
 
 func (k topics) create(s *session, name, rest string, flags ...string) {
 	s.t.Helper()
-	k.expect(s.t, fmt.Sprintf("fairfeed subscription create %s --timeout 2m --table '%s.*' --sink %s %s", name, quote(s.database), k.uri(name+"."+rest), strings.Join(flags, " ")))
+	k.expect(s.t, fmt.Sprintf("fairfeed subscription create %s --timeout 2m --table '%s.*' --renames=drop --sink %s %s", name, quote(s.database), k.uri(name+"."+rest), strings.Join(flags, " ")))
 }
 
 func (k topics) mustEqual(s *session, names ...string) {

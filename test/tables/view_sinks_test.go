@@ -34,9 +34,9 @@ func (g replicaRig) narrow(t *testing.T) {
 	same("* FROM narrowed.users", "id FROM users")
 	r.command("change", `--force --columns '!ssn' --where 'narrowed.users: id > 1'`)
 	same("* FROM narrowed.users", "id, seat, age, extra FROM users WHERE id > 1")
-	s.run("CREATE TABLE next LIKE users; INSERT INTO next (id, ssn, seat, age) SELECT id, ssn, seat, age + 1 FROM users")
+	s.run("CREATE TABLE _users_new LIKE users; INSERT INTO _users_new (id, ssn, seat, age) SELECT id, ssn, seat, age + 1 FROM users")
 	same("* FROM narrowed.users", "id, seat, age, extra FROM users WHERE id > 1")
-	s.run("RENAME TABLE users TO former, next TO users; DROP TABLE former")
+	s.run("RENAME TABLE users TO _users_old, _users_new TO users; DROP TABLE _users_old")
 	same("* FROM narrowed.users", "id, seat, age, extra FROM users WHERE id > 1")
 }
 

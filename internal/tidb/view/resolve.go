@@ -344,7 +344,7 @@ func (s *resolver) settlePast(knownToo bool) {
 		v.entry = terms(v.entry)
 		v.entry.Listed = v.entry.Listed || was.sent && !isToolsTable(was.name)
 		// A name that is given or confirmed now means the table that has it now.
-		if (!was.sent || s.HistoryLost) && s.Former.withholds && s.rules.withholds {
+		if s.HistoryLost || !was.sent && s.Former.withholds && s.rules.withholds {
 			v.entry.Waits = cmp.Or(v.entry.Waits, notListedThen)
 		}
 		if v.replacement != nil {
