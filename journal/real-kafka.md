@@ -27,7 +27,7 @@ No copy was wrong. All of these ran at a load of 60 to 160 on 32 cores.
 | Quotas of 150 KB/s each way, with `write-timeout=3s` | The snapshot and a truncation's read-back finish |
 | Flink 2.1 through its Kafka connector, four encodings | Right. It had read only files before |
 
-The sink's own tests share one broker, each under a `name-prefix` of its own. All passed there unchanged, once their helpers waited for the broker to learn of a new topic or setting.
+The sink's own tests share one broker, each under a `name-prefix` of its own. All passed there unchanged, once their helpers waited for the broker to learn of a new topic or setting, and one that counts offsets for the marker of a commit.
 
 ### What a commit costs
 

@@ -162,16 +162,21 @@ func (f fixture) settings(admin *kadm.Client, topic string) map[string]string {
 	return all
 }
 
+// awaitMarkers is for a test that counts offsets. A broker answers a commit before it has written the marker.
+func (f fixture) awaitMarkers(topic string) error {
+	admin := kadm.NewClient(f.client())
+	return f.await(func() bool {
+		stable, _ := admin.ListCommittedOffsets(f.Context(), f.prefix+topic)
+		ends, err := admin.ListEndOffsets(f.Context(), f.prefix+topic)
+		return err == nil && stable[f.prefix+topic][0].Offset == ends[f.prefix+topic][0].Offset
+	})
+}
+
 // expireBelow does to a topic's first partition what retention would, even if the topic is compacted.
 func (f fixture) expireBelow(topic string, below int64) {
 	admin := kadm.NewClient(f.client())
 	policy := f.settings(admin, topic)["cleanup.policy"]
-	must(f, f.alter(topic, "cleanup.policy", "delete"), f.await(func() bool {
-		stable, _ := admin.ListCommittedOffsets(f.Context(), f.prefix+topic)
-		ends, _ := admin.ListEndOffsets(f.Context(), f.prefix+topic)
-		if stable[f.prefix+topic][0].Offset != ends[f.prefix+topic][0].Offset { // A commit's marker is still to come.
-			return false
-		}
+	must(f, f.awaitMarkers(topic), f.alter(topic, "cleanup.policy", "delete"), f.await(func() bool {
 		var expired kadm.Offsets
 		expired.AddOffset(f.prefix+topic, 0, below, -1)
 		deleted, err := admin.DeleteRecords(f.Context(), expired)

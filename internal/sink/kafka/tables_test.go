@@ -164,7 +164,8 @@ func TestATruncationDeletesJustItsTablesRowsInAnyMemory(t *testing.T) {
 func TestADropReadsNothingFromBeforeItsTable(t *testing.T) {
 	f := newFixture(t)
 	w := f.openTables("all?")
-	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")), w.replace(nil, newDefinition(6, "u")), w.deliver(edit(6, 1, "", "1=b")))
+	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")), f.awaitMarkers("all"))
+	must(t, w.replace(nil, newDefinition(6, "u")), w.deliver(edit(6, 1, "", "1=b")))
 	f.expireBelow("all", 2)
 	must(t, w.replace(newDefinition(6, "u"), nil))
 	f.expectMessages("all", "INSERT u 1=b", "DELETE u 1=b")
