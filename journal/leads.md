@@ -131,6 +131,7 @@ Stalls and tests:
 - With a change of rules pending, a stream waits for the definitions before `Opened`, with no heartbeat. The released API promises that `Opened` comes first, so none was added. A retry now goes on where the last try was.
 - Seen once, at a load of 200: the SQL front could not commit for two minutes at its start, with an empty error, which is how its client reports a timeout at PD.
 - Seen once, at a load of 450: five tests of file sinks gave up after two minutes, one with no acknowledgement while it said `delivering`. A stalled disk is likely, and not shown. They now print their sinks' stacks.
+- Seen once, at a load of 140: in `TestRowsFromBeforeTheTopicGoThroughFailuresAndACrash` the SQL front's MySQL dropped the test's connection, after the sink had caught up. Its log was not kept, and five other runs passed.
 - Seen once: `TestARowThatNoStreamCanCarryStopsTheSink` failed with a reset connection, and then passed ten runs.
 - Seen twice, beside hundreds of shell scripts: a test's process got a signal that its test had not sent. Process ids wrapped every 95 s, and those scripts signal ids that have ended, so they are the likely senders.
 - Seen once: in `TestConformance` a `create` printed "context canceled" within a second, though it had been accepted. A signal to the command would look so, and no shared context was found on that path. Scripts that signal stale ids were running, and at least six later runs passed.
