@@ -12,6 +12,6 @@
 - A MySQL sink with the manual's account stalled for good at a `DROP TABLE`, if root had become the view's definer.
 
 **Fix.** The sink ends each table's comment with a mark, which is no object of its own and has no definer. A marked table that nobody owns is moved to `fairfeed.leftover_…` before the next watermark. The mark has the subscription's id and a digest of the name, since `CREATE TABLE … LIKE` copies a comment and a rename keeps it.
-Marking follows a commit and gives up on a lock, so an upgrade waits for no reader. A table that the sink's user may not comment on stays unmarked, and so does one that the previous release made and a restore has already disowned.
+In MySQL a new table has it from its `CREATE`: with a second DDL, 150 tables took 21 s against the previous release's 8 s, in one run each on an overloaded machine. Any other marking follows a commit and gives up on a lock, so an upgrade waits for no reader. A table that the sink's user may not comment on stays unmarked, and so does one that the previous release made and a restore has already disowned.
 
 **Tests.** `TestRules`, "one that the source has dropped by then goes too", and "a user's copy of a table stays, and so does one that the user has renamed".

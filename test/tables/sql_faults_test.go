@@ -103,9 +103,6 @@ func (g replicaRig) crashAroundEachDDL(t *testing.T) {
 	}
 	// PostgreSQL rolls back those that share a transaction with one that is cut off, and emptying a table twice does no harm.
 	for statement, times := range c.done {
-		if strings.Contains(statement, "[kept by") && !strings.Contains(statement, "gone") { // Two tables have had each name.
-			times--
-		}
 		if times > 1 && g.target.kind != postgreSQL && !strings.HasPrefix(statement, "TRUNCATE") {
 			t.Errorf("the server ran this %d times: %s", times, statement)
 		}

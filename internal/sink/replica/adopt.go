@@ -102,7 +102,7 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 			t = w.designFor(source, t, false)
 		}
 		w.owned[source.Id] = t
-		return w.step(intent{Witness: t.Name, Added: []*Table{t}}, w.conn.Create(t)...)
+		return w.step(intent{Witness: t.Name, Added: []*Table{t}}, w.conn.Create(w.withMark(*t, source))...)
 	}
 	filled, err := hasRows(w.conn, t.Name)
 	switch {

@@ -8,6 +8,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
 // A restore can take a table out of fairfeed.owned_tables and leave it at the server. So the sink also marks each of its
@@ -23,6 +27,20 @@ var anyMark = regexp.MustCompile(`\s*\[kept by fairfeed \d+ [0-9a-f]{8}\]`)
 
 func (w *writer) markOf(name Name) string {
 	return fmt.Sprintf("[kept by fairfeed %d %08x]", w.turn.ID, crc32.ChecksumIEEE([]byte(name.Database+"\x00"+name.Table)))
+}
+
+// withMark spares a new table a second DDL, where its comment is among its options.
+func (w *writer) withMark(t Table, source *fairfeedv1.Table) *Table {
+	const maxCommentBytes = 2048
+	if marked := proto.CloneOf(source); len(source.Comment)+len(w.markOf(t.Name)) < maxCommentBytes {
+		marked.Comment = w.marked(source.Comment, t.Name)
+		t.Options = w.conn.Options(w.conn.Widen(marked, t.Widened))
+	}
+	return &t
+}
+
+func (w *writer) marked(comment string, name Name) string {
+	return strings.TrimSpace(anyMark.ReplaceAllString(comment, "") + " " + w.markOf(name))
 }
 
 // loadMarks follows loadTables.
@@ -53,7 +71,7 @@ func (w *writer) markTables() error {
 		rows, err := Query(w.conn, w.conn.Comments(name.Condition(w.conn)))
 		var locked bool
 		if len(rows) > 0 && (!strings.Contains(rows[0][2], w.markOf(name)) || rows[0][3] != "1") {
-			locked, err = w.conn.Mark(name, strings.TrimSpace(anyMark.ReplaceAllString(rows[0][2], "")+" "+w.markOf(name)))
+			locked, err = w.conn.Mark(name, w.marked(rows[0][2], name))
 		}
 		if err != nil || locked {
 			w.markAfter = time.Now().Add(markingPause)
