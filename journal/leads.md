@@ -7,15 +7,12 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - `KvScanLock` fails on the in-memory locks of commits in flight. The stand-in has none, so only a unit test meets them.
 - The feed's own cancelling of a stalled or crowded catch-up, and a poll's for want of memory, can still end other clients' registrations if it was the shard's first.
 - On real TiKV, a late lock that was shed may escape regrouping.
-- Seen twice, and not traced: the writers' record and the stand-in's differed by a row. One was probably an uncleared lock on a key that nobody followed.
 - Each of three batches of about 100 history seeds found a silent loss, since fixed. About 150 runs under other checkers, after `14ac61f`, found none. More seeds may.
-- Seen once: a rolling snapshot's row came after its key's later changes. A fault that fits was mended, but the run never repeated.
 - `tikv/history.go` ignores `Event.Skipped`. That is safe only while nodes cut a catch-up's messages below 8 MiB.
 - A puller that was frozen through an unsafe recovery may offer the rebuilt keys to the record of splits again, and so fail their subscriptions twice.
 
 ## Stalls and lag
 
-- Seen once: history seed 77008 broke `delivered` on a build with the race detector and a tiny overlay. It was not traced.
 - Seen once, on busy cores: a shard with transactions of 8 MB changed its leader every 2.3 s, and a puller of 128 MiB finished no catch-up of it in 68 s. Its status said so.
 - Seen three times, on very busy cores: `large-rows-in-little-memory.yaml` had streams that were not live after two minutes. Two of those builds had changes that were dropped.
 - Seen twice: with 128 MiB and rows of 60 KB, streams still waited for scan slots 60 s after the writes had stopped. It may be plain overload.
@@ -34,7 +31,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: of two dozen snapshots of half the store, created at once, the oldest was projected to need 601 s. Nobody checked whether it was announced as paced.
 - Seen, and not traced: history seed 504 was not fresh 108 s after its last fault, on a crowded machine, and seeds 9100 and 9110 needed 49 and 46 s. Four of 28 runs of another checker were slow too, on two loaded cores.
 - Seen once: with 128 MiB and rows of 20 KB, snapshots waited for 120 s. In another run, late consumers that read at full speed gave a standing one 8 s of lag.
-- Seen once: a table rolled back for over two minutes, around a rescan inside a large debt. A fault that fits was mended in `78b2b5a`, but not for `Options.Gateway`, and the run never repeated.
 
 ## Memory
 
@@ -47,15 +43,12 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - A plain consumer that waits for its turn is not told that it has been displaced.
 - Seen once: `describe` gave the old generation just after a seek.
-- Seen once, and its log is lost: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. It may have been the checker's view of the editions. Three more runs of the history check with a gateway and tables lost no row.
 - If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
 - After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
 - Behind a slow proxy with deep buffers, a plain gRPC consumer may be dropped by the puller's keepalive.
 - Seen once: six calls of `Ack` timed out together.
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.
-- Seen, and not traced: plain streams across two pullers kept flowing after the peer token had lost its grant.
 - Seen once: with a frozen puller, a gateway's `UNAVAILABLE` took 13 s, where the manual says 10.
-- Seen once: `consume --ack -n` in a rolling snapshot left a count of rows that was 0.6% too high.
 - Seen once: under overlapping faults, a puller took 34 s to end after `SIGTERM`, where the manual says 30.
 - Seen: 10 to 30 Go consumers on slow links catch up at about 70 MB/s, or at under 3.
 - Reconnecting with only a session writes to etcd, which may be full.
@@ -142,8 +135,23 @@ Widening in MySQL and MariaDB:
 - Seen: `FIELD(widened, wider, …)` gives 1 where the stand-in's source and `f4bab5e9` give 2. MySQL 8.4 compares by the first argument's collation there, so a column that gives way changes the answer. It was left, since whether TiDB and MariaDB do as MySQL does was not checked.
 - A widened column [gives way to other columns](bugs/widening-changes-which-collation-wins.md), but not to a `CAST(… AS CHAR)`, so a virtual column that compares the two may change its values. Seen: MySQL will not widen `a` in `concat(a, b) = cast(… as binary)` if `b` is `utf8mb4_general_ci`, and the row is refused.
 
+## Seen, and tried again
+
+These could have lost or spoilt data. No try showed that, which does not rule them out.
+
+| Seen | The try | What it found |
+|---|---|---|
+| Once: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. The log is lost, and it may have been the checker's view of the editions | HISTORY | No row was missing |
+| Once: a rolling snapshot's row came after its key's later changes. [A fault that fits](catch-up.md) was mended | The same runs, whose `rolling` and `flapping` crash consumers in mid-scan and behind the log | Every key was in order |
+| Twice: the writers' record and the stand-in's differed by a row. One was probably an uncleared lock on a key that nobody followed | The same runs, in which each snapshot is compared with the writers' record | None differed. Keys that nobody follows are not compared there |
+| Once: history seed 77008 broke `delivered`, on a build with the race detector and a tiny overlay | That seed with the race detector and the default extras. The overlay and its extras were not recorded | RACE |
+| Once: a table rolled back for over two minutes, around a rescan inside a large debt. Nothing was lost | Only read again | [A fault that fits](bugs/split-batch-passes-rescan.md) was mended. With `Options.Gateway`, which no sink uses, the client knows only of the rescans before it subscribed |
+
 ## Ruled out
 
+- Plain streams across two pullers were seen to flow on after the peer token had lost its grant. That shows again, and is no leak. Each of two pullers was given a peer token that the other lacked. The far one's `delivered_bytes_total` then stood at 480,280 through ten more rows of 60 KB, and the near one's rose by all ten. So the legs had ended, and the consumer's own puller had taken their keys over, as from any puller that is away.
+  The consumer's token was still good. `TestNoRowOutlivesARevokedToken` revokes that one, under a peek, a Go consumer, plain gRPC, HTTP and a gateway.
+- `consume --ack -n` in a rolling snapshot was seen to leave a count of rows that was 0.6% too high. A run that ends within a page gets that page again, and both times count. With `-n 701`, eight runs printed 5,436 rows for 3,000, the status counted nearly as many, and none was missing. So the count is of rows sent, and the snapshot is right.
 - A Kafka clear was twice seen to write no tombstone for one key. kfake leaves the aborted transactions out of an answer that is full. With the sink's limit on an answer lowered to 1 MiB, `TestAClearDeletesTheKeysWhoseDeletesWereAborted` left 9 keys of 2,000 on kfake, and none on Apache's broker. With the usual limit it leaves none on either.
 - A Kafka sink with no snapshot that was created again with fewer tables was seen to delete the others' rows from before the topic. A sink [no longer deletes such rows](only-what-it-wrote.md), and stops there. Those that it has written still go, as after `--remove-table`.
 - A change of a `*.*` subscription across many wide DDLs once took 15.1 s, which was thought to be near its timeout. The command gives a change two minutes more than the usual 15 s. Across 678 DDLs of a table of 900 columns, two changes took 0.6 and 1.2 s, and one after a restart 4.9 s.

@@ -1825,7 +1825,7 @@ func (x *Subscription) GetListChange() *ListChange {
 // Something that a subscription's rules ask for, and that its watermark does not cover.
 type Lack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty if the sink reports it. The reason then names the tables, and has the remedy too.
+	// Both are empty unless it is one table that is not sent. A sink's reason names its tables, and has the remedy too.
 	Database string `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
 	Table    string `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	// Both are for people.

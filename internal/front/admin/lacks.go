@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -36,8 +35,14 @@ func lackSummary(out *fairfeedv1.Subscription) string {
 	return fmt.Sprintf("incomplete: %s (and %d more)", monitor.LackText(out.Lacks[0]), out.LackCount-1)
 }
 
-// withLacks fails a comparison of an incomplete subscription, which has seen only the tables and columns that are sent.
-func (s *Service) withLacks(ctx context.Context, sub *catalog.Subscription, outcome *fairfeedv1.Verification) *fairfeedv1.Verification {
+// sendOutcome fails a comparison of an incomplete subscription, which has seen only the tables and columns that are sent.
+func (s *Service) sendOutcome(stream fairfeedv1.Fairfeed_VerifySubscriptionServer, sub *catalog.Subscription, outcome *fairfeedv1.Verification) error {
+	ctx := stream.Context()
+	if len(sub.Tables) > 0 && outcome.Watermark != 0 { // Another process may have compared, and this one not have heard of the last tables.
+		if _, err := s.cfg.Tables.Definitions(ctx, nil, outcome.Watermark); err != nil {
+			return err
+		}
+	}
 	// A sink's status trails its copy, so it may still tell of rows that have just been mended.
 	const sinkDelay, poll = 5 * time.Second, 250 * time.Millisecond
 	isFromSink := func(lack *fairfeedv1.Lack) bool { return lack.Table == "" }
@@ -45,7 +50,7 @@ func (s *Service) withLacks(ctx context.Context, sub *catalog.Subscription, outc
 		now := s.describeWithoutKeys(ctx, sub, 0)
 		if !outcome.Equal || !slices.ContainsFunc(now.Lacks, isFromSink) || time.Since(began) > sinkDelay || !wait.Sleep(ctx, poll) {
 			outcome.Lacks, outcome.LackCount, outcome.Equal = now.Lacks, now.LackCount, outcome.Equal && now.LackCount == 0
-			return outcome
+			return stream.Send(outcome)
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (s *Service) VerifySubscription(req *fairfeedv1.VerifySubscriptionRequest, 
 		return err
 	}
 	if first.Equal && len(first.Rescan) == 0 || !req.GetRepair() {
-		return stream.Send(s.withLacks(ctx, sub, first))
+		return s.sendOutcome(stream, sub, first)
 	}
 	s.cfg.Logger.Info("repairing a copy", "subscription", sub.Name, "rows", len(first.Differences))
 	if err := s.rescan(ctx, sub, first.Rescan); err != nil {
@@ -42,7 +42,7 @@ func (s *Service) VerifySubscription(req *fairfeedv1.VerifySubscriptionRequest, 
 		return err
 	}
 	second.Repaired = first.Differences
-	return stream.Send(s.withLacks(ctx, sub, second))
+	return s.sendOutcome(stream, sub, second)
 }
 
 func (s *Service) rescan(ctx context.Context, sub *catalog.Subscription, ranges []*fairfeedv1.KeyRange) error {
