@@ -24,7 +24,8 @@ That is to the lowest GC hold that has stood all the while, but no nearer the pr
 |---|---|
 | The holds are those in the heartbeats, of every catalog | A restored catalog has an older hold than the collector saw. And one cluster's bound must not fail another's subscriptions |
 | The lifetime is ten minutes, TiDB's least | With none, an import of a fresh export after a loss of PD would fail, since an export is always behind the hold |
-| It is less if a heartbeat saw a younger safepoint, or `--hold-ttl` is shorter | Other programs may collect sooner. A subscription whose hold has lapsed then always fails |
+| It is less if a heartbeat saw a younger safepoint | Other programs may collect sooner. A first draft also took a shorter `--hold-ttl`, which would have refused history that no collector could have reached |
+| A position that was accepted just before the last heartbeat counts too | Only its own hold keeps it yet. The first draft would have failed it |
 | The keeper does not judge the collector by an assumed safepoint | PD's lowest hold is below it, so by reading every such restart would have said that the collector ignores holds |
 
 Lifting the bound once PD's safepoint moves again would be right for TiDB, which never takes its own back. Another collector would stop at the restored hold, below what it had collected, so the bound stays.

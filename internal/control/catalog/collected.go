@@ -3,6 +3,7 @@ package catalog
 import (
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/control/gchold"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -20,8 +21,10 @@ func (c *Catalog) boundCollection(found sighting) {
 	if tso.Sub(l.now, l.pulse.ts) < listedFor || !l.mayHaveGoneBack() {
 		return
 	}
-	// A position whose hold has lapsed is promised nothing, however short that was.
-	lifetime, allowed := min(shortestGCLifetime, c.holds.TTL()), l.now
+	lifetime, allowed := shortestGCLifetime, c.lowestProvisional()
+	if found.hold.GetCollectorLifetimeMs() > 0 { // The collector ignores holds.
+		allowed = l.now
+	}
 	for _, beat := range l.dirs[catalogsDir] {
 		if beat.GetSafepoint() != 0 {
 			lifetime = min(lifetime, max(tso.Sub(beat.Stamp, beat.Safepoint), 0))
@@ -40,14 +43,26 @@ func (c *Catalog) boundCollection(found sighting) {
 	}
 }
 
+// lowestProvisional returns the lowest position that was accepted too late for the last heartbeat's hold to cover it, or else the present.
+func (c *Catalog) lowestProvisional() uint64 {
+	l := c.ledger
+	lowest, covered := l.now, tso.Add(l.catalog(c.ID()).GetStamp(), -2*(gchold.MoveInterval+beatInterval))
+	for _, e := range c.snapshot() {
+		if accepted := e.sub.head.AcceptTs; accepted > covered && e.sub.Epoch > c.meta.RestoredTs && tso.Sub(l.now, accepted) < c.holds.TTL() {
+			lowest = min(lowest, e.progress.Slowest().TS)
+		}
+	}
+	return lowest
+}
+
 // mayHaveGoneBack reports whether PD's etcd has had an election, or a rollback, that no process has run through.
 func (l *ledger) mayHaveGoneBack() bool {
-	var lastBeat uint64
-	for _, beat := range l.dirs[catalogsDir] {
-		lastBeat = max(lastBeat, beat.GetStamp())
-	}
 	checked := l.get(checkedKey)
-	return checked.Claim != nil && checked.Term != l.term || l.rollbackTS() > lastBeat
+	isNewTerm, lastBeat := checked.Claim != nil && checked.Term != l.term, uint64(0)
+	for _, beat := range l.dirs[catalogsDir] {
+		isNewTerm, lastBeat = isNewTerm && beat.GetTerm() != l.term, max(lastBeat, beat.GetStamp())
+	}
+	return isNewTerm || l.rollbackTS() > lastBeat
 }
 
 func (l *ledger) assumeSafepoint(ts uint64) {

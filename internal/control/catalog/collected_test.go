@@ -80,3 +80,17 @@ func TestAnAssumedSafepointOutlastsItsProcessAndBlamesNoCollector(t *testing.T) 
 		t.Errorf("after a restart of only the puller, the safepoint moved by %s", tso.Sub(must(w.safepoint(w.ctx)), assumed))
 	}
 }
+
+func TestAPositionThatOnlyItsOwnHoldKeepsOutlastsARestartOfPD(t *testing.T) {
+	w := newListedWorld(t, catalogtest.Etcd(t))
+	safepoint := must(w.safepoint(w.ctx))
+	sub := w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+	w.lead(newUpkeep(w.Catalog), time.Minute)
+	must(w.Seek(w.ctx, sub, safepoint, false, admission.Census{}))
+	w.beat()
+	w.unlist(w.ctx)
+	w.fake.Advance(time.Hour)
+	if w = w.restartPD(safepoint); must(w.safepoint(w.ctx)) != safepoint {
+		t.Error("the safepoint has passed a position that is held")
+	}
+}

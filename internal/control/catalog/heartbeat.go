@@ -217,7 +217,7 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 			beat := &catalogv1.Claim{
 				CatalogId: c.ID(), Stamp: l.now, Holds: next.holds, FirstHeld: next.firstHeld, Safepoint: max(own.GetSafepoint(), c.lastSafepoint.Load()),
 			}
-			beat.AssumedSafepoint = l.assumedSafepoint.Load()
+			beat.AssumedSafepoint, beat.Term = l.assumedSafepoint.Load(), l.term
 			beat.HoldTs, beat.HoldExpireTs = found.hold.GetTs(), max(gchold.HeededUntil(found.hold), l.now)
 			ops = append(ops, clientv3.OpTxn(conditions(own.unchanged()), []clientv3.Op{own.put(beat)}, nil))
 		}

@@ -175,7 +175,7 @@ type Claim struct {
 	// For a process that awaits a witness, that it began with no recent memory of the ledger, or with none.
 	KnowsNothing bool `protobuf:"varint,31,opt,name=knows_nothing,json=knowsNothing,proto3" json:"knows_nothing,omitempty"`
 	Blank        bool `protobuf:"varint,32,opt,name=blank,proto3" json:"blank,omitempty"`
-	// For the record of the last roll call, the term of the leader of PD's etcd.
+	// For a catalog, and for the record of the last roll call, the term of the leader of PD's etcd.
 	Term uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
 	// Every recent seek and change of parts. One that went behind no acknowledged position may still have gone behind a stored one.
 	Restarts      []*Replay `protobuf:"bytes,18,rep,name=restarts,proto3" json:"restarts,omitempty"`
