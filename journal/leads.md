@@ -141,10 +141,10 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 
 | Seen | The try | What it found |
 |---|---|---|
-| Once: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. The log is lost, and it may have been the checker's view of the editions | HISTORY | No row was missing |
+| Once: a gateway's consumer lacked rows at a checker's final comparison, under a fresh watermark. The log is lost, and it may have been the checker's view of the editions | History seeds 201 to 208, with `gateway,http,rolling,edits,flapping,tables`: 1.2 million rows under 1,665 faults. Then seeds 300 to 303, with `gateway,rolling,pessimistic,pipelined` and a loss of etcd among others | No row was missing |
 | Once: a rolling snapshot's row came after its key's later changes. [A fault that fits](catch-up.md) was mended | The same runs, whose `rolling` and `flapping` crash consumers in mid-scan and behind the log | Every key was in order |
 | Twice: the writers' record and the stand-in's differed by a row. One was probably an uncleared lock on a key that nobody followed | The same runs, in which each snapshot is compared with the writers' record | None differed. Keys that nobody follows are not compared there |
-| Once: history seed 77008 broke `delivered`, on a build with the race detector and a tiny overlay | That seed with the race detector and the default extras. The overlay and its extras were not recorded | RACE |
+| Once: history seed 77008 broke `delivered`, on a build with the race detector and a tiny overlay | That seed with the race detector and the default extras. The overlay and its extras were not recorded | **It broke `delivered` again,** for 45 parts, on four cores that three other clusters shared. No other promise broke, and no race was reported. Heartbeats said "scan slots" 8,674 times, so this is [the want of slots](bugs/small-pullers-slow-snapshots.md) on a starved machine. Without the detector it passed, and was fresh after 51 s |
 | Once: a table rolled back for over two minutes, around a rescan inside a large debt. Nothing was lost | Only read again | [A fault that fits](bugs/split-batch-passes-rescan.md) was mended. With `Options.Gateway`, which no sink uses, the client knows only of the rescans before it subscribed |
 
 ## Ruled out
