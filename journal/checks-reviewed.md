@@ -457,3 +457,32 @@ These are narrower too, as the price of a fix, and the manual states each:
 - A Kafka key that could merge two rows is refused, and so is a replica's.
 - A replica's index that could be too long is cut short and not unique, and its DDLs wait for readers of the watermark.
 - A running sink's folder must be backed up with its markers first.
+
+## The store and the lab since `ef3b092d`
+
+An independent model review read the changes to the stand-in's feed, reads and faults, the older scenarios, the checker, the judge, the history check, and the expectations of the tests of `tikv`, `capture` and `schedule`, up to `a91cdb96`.
+It only skimmed the workload's generator and the consumers, and did not read the new scenarios of extremes and slow machines, or followers' reads. **It found one check kinder, and one a little so.**
+
+| Change | Verdict |
+|---|---|
+| In an upgrade, the history check keeps every renamed table within its rules | **Kinder.** No run now renames a table into or out of the rules beside a subscription of the last release. Such a subscription stops and asks, and no history checks that stop. Other runs rename freely, with `RENAMES_DROP` |
+| A path that lost any packet counts as full, and limits on flows or CPU excuse retries | Only the new events are excused. But one lost packet confirms any claim about that path, so `lossy-puller.yaml` cannot catch a false one |
+| The digests of the node's transcript changed | Each shard's steps now come in time order. The journal says that [the new digests came from the old code](lab-tape.md) with that order, which was not repeated. Counts moved by 0.1% at most |
+| The calendar's test is gone | It went with the calendar, and the tape has its own |
+| A slow reader's messages are kept as outlines | The quota counts their full size, and a message that comes out at another size panics |
+| The ledger undoes changes by the truth and a list of jumps | As strict: a skipped change stays owed after a rewind |
+| A list of tables may come in any order, and must give added columns' values | Stricter. The old one sorted both lists, and a table listed twice is still caught |
+| A run whose own cores were full, or withheld, is invalid | Stricter: it turns no failure into a pass |
+| Test servers allow any number of pings | As TiKV does |
+| The stand-in delays acknowledgements, fails sends, resets after 3 s and rolls back in silence | Harsher. It holds only the acknowledgements of empty settings, which the C core's own tests make up for. The reproductions that start it from JSON leave the first three off |
+| `larkspur-tables.yaml` | It has only gained goals |
+| The test of a silent node waits for paced registrations, and the backlog's tests name a share | They demand as much |
+
+| Replaced reproduction | With the pullers of `ef3b092d` | Now |
+|---|---|---|
+| `quiet-node-seems-lost` | 0 of 20 rows in 61 s | 20 in 5 s. In an earlier run one of the stand-in's nodes was unknown to its placement throughout, which was not traced |
+| `silent-rollback-freezes-watermark` | A lag of 61 s | At most 1 s with two and three pullers, and with one and three after a dead client |
+| `debezium-delete-breaks-its-schema` | Not run. It only adds `readers=events`, and keeps its expectation | Not run |
+
+The first three seeds of the campaign passed on these defaults, and so did the history check's seed 4, and seed 3 with all extras but tables.
+That last was still not fresh 111 s after its last fault, on four cores that many other runs shared.

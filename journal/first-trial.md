@@ -46,6 +46,9 @@ Pages are read ahead, so the store serves more than twice `--compare`: 38 MiB fo
 - A restart of PD failed it as "a bug in fairfeed", or as nodes out of reach, with advice to delete them. It now waits for PD as long as `--timeout`, and then names PD.
 - **It took an empty value for a missing row,** and so passed a feed that had dropped such a put, or its delete.
 
+Its gaps for `uncertain_previous_value` on hot shards come from the transactions that are open when it begins: 408 at 3,000 changes a second and 200 ms each, whether it followed for 2 s or 25 s.
+The rule is not new. A puller of `ef3b092d` had 173 on two hot shards, beside a shortage of memory.
+
 ## What it does not prove
 
 It runs no catalog, ledger or sink, and follows no DDL or import. A decoded row is not compared with SQL. The count of pullers is for one subscription, and takes its rates for a core from the simulation.
