@@ -20,6 +20,10 @@ A puller that has said nothing, as one of an earlier release, counts as equally 
 | Before: four slow pullers of five | 213 |
 | After | 0 |
 | After: nine slow of ten, at 1.5 times the writes | 0 |
+| `slow-pullers-in-burst.yaml`, with the shares alone | 190 |
+| The same, with a second rate over periods of 100 ms | 0 |
+
+I first thought that a burst could not be told from one large transaction, and kept the three periods of a second. But a large transaction has one start timestamp, so the short periods leave out whatever began well before them. [A burst that slows all pullers](bugs/burst-fills-the-nodes-quota.md) is still open.
 
 The streams' lag is 40 s before and 45 s after, since the slow links carry a thirteenth of their changes either way.
 
@@ -34,7 +38,7 @@ A scan keeps its thread of the read pool whatever its priority, so six pages can
 | Lower all of a small node's slots | Catch-ups have threads of their own, so recovery would slow for nothing |
 | **Ask the node for its cores over gRPC, and give pages half of the default pool** | Chosen. An operator who has made the pool smaller must lower the cap |
 
-The stand-in's nodes have 16 cores unless a scenario says otherwise, so the main job's six slots and its floor are as they were. On 8 cores a snapshot takes twice its floor, which counts slots.
+The stand-in's nodes have 16 cores unless a scenario says otherwise, so the main job's six slots and its floor are as they were. On 8 cores a snapshot takes twice its floor, which counts slots. In `small-nodes.yaml` pages held five of six threads before, and three after.
 
 ## Wakes
 
@@ -44,6 +48,14 @@ Each registration is a Raft read, which wakes a hibernated shard and logs up to 
 - **Large nodes** get 100 for each core. That is a guess about TiKV, and was prompted by `five-million-shards.yaml`, whose six nodes stand for hundreds: at a flat rate it would start in nine minutes.
 - **Who shares it.** Dividing by all pullers would give one slice a thirty-second of the rate, so only those that have registrations waiting count.
 - **Recoveries and takeovers** are not paced. A restart of every puller is, since it is the largest wake of all.
+
+| One run each, on four shared cores | Before | After |
+|---|---|---|
+| `small-nodes.yaml`: most wakes in a second on a node | 2,088 | 1,731 |
+| Its cold start | 3.1 s | 4.0 s |
+| `restart-with-hot-shards.yaml` at a tenth of its writes, with 25,000 shards a node: fresh after | 12.8 s | 17.6 s |
+
+The gain is small here, since the stand-in's catch-ups and the machine already held the rate near 2,000. It matters on a node that answers faster.
 
 Pacing bounds the burst, and not how many shards are awake. They stay so for 20 s, so a node of 8,333 still has them all awake together. Preventing that would take a start of minutes.
 
@@ -55,3 +67,20 @@ A table that has no row is still walked whole. The rest of 50 times each pass bo
 ## Old checkpoints
 
 TiKV skips the files that are older than a catch-up's checkpoint, until compactions have left none. The stand-in makes that a step: from `full_catchup_after_s` on, a catch-up reads its whole range.
+
+| `old-checkpoints.yaml`, whose floor is 24 s; one run each | Live after | Bytes walked | Standing lag p99 |
+|---|---|---|---|
+| No price for age | 28 s | 0 | 0.32 s |
+| Priced from 10 s, an exact snapshot | 86 s | 2.6 GB, for a store of 1.2 | 1.84 s |
+| Priced from 10 s, a rolling snapshot | 25 s | 0 | 0.32 s |
+
+The product does nothing new about this. The manual advises rolling snapshots.
+
+## The main job
+
+These are one run each on 32 cores, with every new behaviour of the stand-in on. The host withheld 5% of the cores in the first.
+
+| | Promises | Lag p99 in the scan | Live, over the floor | Cold start | Goals missed |
+|---|---|---|---|---|---|
+| `larkspur.yaml` | All held | 0.52 s | 1.10 | 6.5 s | None |
+| `larkspur-tables.yaml` | All held | 1.64 s | 1.24 | 7.3 s | Lag and going live, by as much as before, and row latency, at 1.11 s |

@@ -8,6 +8,6 @@
 
 **Fix.** The pullers [divide 320 MiB](../cost-to-the-store.md#the-quota), and a new stream is judged by the last one's rate for each shard.
 
-**Not covered.** A frozen puller cannot close its stream. A burst that is many times the last three seconds' rate is noticed late, since it cannot be told from one large transaction.
+**Not covered.** A frozen puller cannot close its stream. [A burst that slows every puller](burst-fills-the-nodes-quota.md) can still fill the quota.
 
 **Tests.** `slots.TestSharesOfANodesMemoryFollowTheRatesAndAddUpToOne`, `feed.TestANewStreamIsJudgedByTheRateOfTheLast`, and `scenarios/store/slow-pullers.yaml`.
