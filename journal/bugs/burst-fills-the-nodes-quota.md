@@ -6,7 +6,7 @@
 The node ended the registrations of all 200 shards, for every client, in two runs of five. All shared their cores with other work. No change was lost, and the pullers caught up.
 
 **Cause.** TiKV does not say what it has queued, so a puller [estimates that](../../docs/internals/feed.md#a-slow-puller) from what it has read. It believes a new rate only after 0.3 to 0.4 s of the stream, which then takes it ten times as long to read.
-Rows of the second copies that it has given up are still in the queue, and are left out of its rate. Which of the two decided those runs was not traced.
+Rows of the second copies that it has given up are still in the queue, and were then left out of its rate; they now count. Which of the two decided those runs was not traced.
 
 **Tried.** Three of the five runs also judged each new stream by the sudden rate of the last. One of them failed, so that was not kept.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each puller allowed itself 192 MiB, because a shard has two pullers. But the 512 MiB are a node's, and every puller has a stream there. A puller that had started over also knew no rate until it had read three more seconds, which on its slow link took most of a minute.
 
-**Fix.** The pullers [divide 320 MiB](../cost-to-the-store.md#the-quota), and a new stream is judged by the last one's rate for each shard.
+**Fix.** The pullers [divide 320 MiB](../cost-to-the-store.md#the-quota), and a new stream is judged by the last one's rate, or a part of that while it has fewer shards. At first more shards raised it in proportion, so a thousand quiet ones after one hot one could have had every new stream ended before it was measured.
 
 **Not covered.** A frozen puller cannot close its stream. [A burst that slows every puller](burst-fills-the-nodes-quota.md) can still fill the quota.
 

@@ -62,6 +62,9 @@ func (n *node) eventLocked(s *shard, event *tikv.Event) error {
 		if event.Err != nil {
 			delete(n.retired, registration{event.Group, event.Shard})
 		}
+		for i := range event.Rows { // The node still has more of these queued.
+			n.backlog.count(rowFramingBytes+int64(event.Rows[i].Size()), event.Rows[i].StartTS)
+		}
 		return nil
 	}
 	if event.Skipped { // A poll brings the same rows in small messages.

@@ -29,9 +29,23 @@ type backlog struct {
 	steady, sudden meter
 	// reachedTS is how far the stream has come.
 	reachedTS uint64
-	// perShard is the last steady rate, over the shards registered then. It outlasts the stream, since
-	// the head of the next one shows only the few shards that were registered first.
-	perShard float64
+	// last outlasts the stream, since the head of the next one shows only the few shards that were registered first.
+	last steadyRate
+}
+
+// steadyRate is the last that was measured, with so many shards registered.
+type steadyRate struct {
+	bytesPerSecond float64
+	shards         int
+}
+
+// of returns the part that so many shards stand for. Further ones count for nothing: were they taken to be as hot
+// as the former, each new stream could be ended before it had been measured.
+func (r steadyRate) of(shards int) float64 {
+	if shards >= r.shards {
+		return r.bytesPerSecond
+	}
+	return r.bytesPerSecond * float64(shards) / float64(r.shards)
 }
 
 // meter has the bytes for each second of the store's time, in the latest periods. The lowest
@@ -70,12 +84,12 @@ func (b *backlog) reached(ts uint64, shards int) {
 	b.reachedTS = max(b.reachedTS, ts)
 	b.sudden.reached(b.reachedTS, suddenPeriod)
 	if b.steady.reached(b.reachedTS, time.Second); b.steady.measured() {
-		b.perShard = b.steady.rate() / float64(max(shards, 1))
+		b.last = steadyRate{b.steady.rate(), shards}
 	}
 }
 
 // rate returns the bytes that the node produces each second for so many shards.
-func (b *backlog) rate(shards int) float64 { return max(b.perShard*float64(shards), b.sudden.rate()) }
+func (b *backlog) rate(shards int) float64 { return max(b.last.of(shards), b.sudden.rate()) }
 
 // limitBacklogLocked ends a stream that has reached only ts, if that is so far behind as to endanger the node's
 // other clients. The node then drops what it had queued, and its catch-ups bring that at this puller's own pace.

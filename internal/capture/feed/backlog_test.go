@@ -65,6 +65,9 @@ func TestANewStreamIsJudgedByTheRateOfTheLast(t *testing.T) {
 		if rate := r.nodes[1].backlog.rate(5); rate != 500 {
 			r.t.Errorf("half of the shards are taken to bring %v bytes a second", rate)
 		}
+		if rate := r.nodes[1].backlog.rate(10_000); rate != 1000 {
+			r.t.Errorf("many more shards are taken to bring %v bytes a second", rate)
+		}
 	})
 }
 
@@ -88,4 +91,14 @@ func TestASuddenRateIsBelievedWithinHalfASecondUnlessItIsOneTransaction(t *testi
 			t.Errorf("the rate is %v", b.rate(1))
 		}
 	}
+}
+
+func TestRowsOfAShardThatWasGivenUpCountInTheBacklog(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		r.send(right, committed("x", "value", r.Now()))
+		if r.nodes[1].backlog.steady.bytes == 0 {
+			r.t.Error("they are left out")
+		}
+	})
 }

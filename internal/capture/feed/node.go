@@ -246,5 +246,5 @@ func (n *node) markDown(cause error) {
 		n.unparkLocked(len(n.parked))
 	}
 	clear(n.retired)
-	n.conn, n.outbox, n.pulse, n.backlog, n.drain = nil, nil, newPulse(), backlog{perShard: n.backlog.perShard}, drain{}
+	n.conn, n.outbox, n.pulse, n.backlog, n.drain = nil, nil, newPulse(), backlog{last: n.backlog.last}, drain{}
 }
