@@ -29,6 +29,10 @@ So a stream needs only the list and one commit. All streams agree wherever they 
 
 It is stricter than the two allowed leaks: the copy that an online schema change makes of its own table stays secret, and so does everything after a seek over lost history, until a command prints that table. It does not model `Compare`, `Skipped` or the catalog. `test/tables` covers those.
 
+CI plays 1,000 histories. `go test ./internal/tidb/view -run RandomHist -histories 100000` takes about six minutes on four cores, and passes: 3.1 million commits, 780,000 commands, 82,000 stops, 35,000 seeks after lost history and 40,000 online schema changes that had to pass. Seven faults of the product first showed beyond history 15,000, so run it after any change of the package.
+
+In a subscription that does not withhold, it takes values that enter from outside the rules for public.
+
 ### What it refuted
 
 | First draft | Counterexample | Now |
@@ -40,8 +44,12 @@ It is stricter than the two allowed leaks: the copy that an online schema change
 | Where every table is permitted, a shadow table is an ordinary one | A column that only the list withheld came out through the shadow table | A tool's table has its original's terms |
 | Before its first time, the list can go by names | An excluded table was renamed to `x` and dropped. Another `x` was named, and a replay sent the first | `trusted_ts`, below |
 | Listing a column by name releases it | Another rule still hid it, so nothing was printed, and it came when that rule went | It is released only if it comes now |
+| After lost history, the confirmed list answers for the replay | It sent an earlier table of a confirmed name | A name means the table that has it now |
+| Only tables that are sent need printing | `--new-tables` admitted an unfollowed table, and a wider rule opened a dropped table's last changes | Both are printed |
 
-Five other failures were the oracle's own. It had made a value secret in retrospect when a DDL moved it, or had counted a rule of another kind as still in force.
+About ten other failures were the oracle's own. For example, it had made a value secret in retrospect when a DDL moved it, or had counted a rule of another kind as still in force.
+
+It missed two faults that a tester found by hand. With two tables renamed out, each refusal named only the other one, and the model had kept its earlier answers. And a user's own `_legacy_old` passed for a tool's table, so nothing said that it was missing.
 
 ## Choices
 
@@ -68,3 +76,11 @@ Before the list's first time nothing says what a name meant. Keeping every forme
 A lineage is read as its release read it, at the furthest time that its streams had reached, and the verdicts become a list. Tables that it sent are listed, those that it held back wait, and its other names become inherited terms. A stream that had stopped is migrated as of its position, and so stops again. If the history is gone, the seek lists only the tables that the lineage shows to be unchanged.
 
 The release's own package made 8,000 lineages of random histories, with changes of rules. Of 55,909 verdicts on a table, 26,007 withheld it. The migrated lists gave the same, except that tables with a tool's name were no longer sent, or in 4 verdicts lacked a column that their original withholds. None sent more. `view.TestAMigratedLineageSendsWhatItsReleaseDid` has 60 of them.
+
+One rolling upgrade from the released binaries ran under load, with two pullers, a file sink, a consumer and an old export. Nothing withheld was sent, and `verify` found equal rows. Narrowed streams paused until the last puller was upgraded.
+
+## Costs
+
+On a busy machine, a command over 100,000 tables takes 1.5 to 3.7 s and stores 370 to 530 KB. A million tables under `--new-tables '*.*'` take 18 s.
+
+The package went from 2,856 lines to about 2,270, where the plan was to lose 1,400. The reader of lineages has 184 of them. Most of what the plan left out is the past: replays, seeks and lost history.

@@ -269,9 +269,19 @@ func (m move) isMissed() bool {
 }
 
 // errLeaves takes a table that was sent under one name, and is not under another. why may be empty.
-func errLeaves(from, to tableName, why string) error {
-	return fmt.Errorf("the table %s would be dropped from the copy, since %s; %s%s to keep it, or %s to drop it",
-		spell(from), cmp.Or(why, "it is renamed to "+spell(to)), remedy, tableFlag("--add-table", to), tableFlag("--remove-table", to))
+// One command must answer for all such tables, so the remedy has the others' present names too.
+func errLeaves(from, to tableName, why string, others ...tableName) error {
+	const mostNamed = 40 // Some clients take no status of over 8 KB.
+	keep, drop, them := tableFlag("--add-table", to), tableFlag("--remove-table", to), "it"
+	for _, other := range others[:min(len(others), mostNamed)] {
+		keep, drop = keep+" "+tableFlag("--add-table", other), drop+" "+tableFlag("--remove-table", other)
+		them = fmt.Sprintf("all %d tables that have left", len(others)+1)
+	}
+	if len(others) > mostNamed {
+		them += " (with a wildcard or a flag for the rest)"
+	}
+	return fmt.Errorf("the table %s would be dropped from the copy, since %s; %s%s to keep %s, or %s to drop %[5]s",
+		spell(from), cmp.Or(why, "it is renamed to "+spell(to)), remedy, keep, them, drop)
 }
 
 // Amend has a change of a whole table replace its rows, if the narrowed ones may be others after it. It scans no table that waits.

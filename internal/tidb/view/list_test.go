@@ -210,3 +210,17 @@ func BenchmarkResolve(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyTheTableOfAnOnlineSchemaChangeIsNotMissed(t *testing.T) {
+	step := stepsOf("> 1 t a, > 2 _t_new a, > 3 _cards_gho b c, > 4 _legacy_old d, > 5 _whats_new e")[0]
+	var tables []*fairfeedv1.Table
+	for _, c := range step.Changes {
+		tables = append(tables, c.After)
+	}
+	for _, spec := range []string{"||!shop.cards", "||!shop.cards|shop.*"} {
+		status := must(resolve(specOf(spec), Command{}, step)).Status(tables)
+		if len(status.Waiting) != 2 || !slices.Equal(status.Shadows, []string{"shop._t_new", "shop._cards_gho"}) {
+			t.Errorf("%s: %+v", spec, status)
+		}
+	}
+}

@@ -540,8 +540,14 @@ var (
 // mend does as an error says, and as those of the commands do, until one succeeds.
 func (m *model) mend(problem error) {
 	var given Spec
+	var answers []string // Each such error must name all the tables that have left.
 	for range 12 {
-		if advice := advisedTable.FindAllStringSubmatch(problem.Error(), -1); advice != nil {
+		if advice := advisedTable.FindAllStringSubmatch(problem.Error(), -1); advice != nil && strings.Contains(problem.Error(), "dropped from") {
+			answers = nil
+			for _, keep := range advice[:len(advice)/2] {
+				answers = append(answers, pick(&m.modelStore, []string{"", "-"})+keep[2])
+			}
+		} else if advice != nil {
 			choice := pick(&m.modelStore, advice)
 			given.Tables = filter.Append(given.Tables, []string{map[string]string{"remove": "-"}[choice[1]] + choice[2]})
 		} else if advice := advisedColumn.FindStringSubmatch(problem.Error()); advice != nil && advice[3] == "" {
@@ -552,7 +558,9 @@ func (m *model) mend(problem error) {
 			m.counts["stops with no remedy that the model knows"]++
 			return
 		}
-		if problem = m.command(given, m.position); problem == nil {
+		whole := given
+		whole.Tables = filter.Append(given.Tables, answers)
+		if problem = m.command(whole, m.position); problem == nil {
 			return
 		}
 	}

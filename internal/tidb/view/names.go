@@ -47,10 +47,15 @@ func (r *Rules) originalOf(name tableName) tableName {
 	if !isToolsTable(name) || r.excludes(name) || len(r.plain[name]) > 0 {
 		return ""
 	}
+	return findOriginal(name, func(original tableName) bool { return r.allows(original, r.list.byName[original]) })
+}
+
+// findOriginal takes the name of a tool's table, and returns the first that it may stand for and that fits, or "".
+func findOriginal(name tableName, fits func(tableName) bool) tableName {
 	database, table := splitName(name)
 	// pt-online-schema-change adds underscores until it has a free name.
 	for rest, more := strings.CutPrefix(table[:strings.LastIndex(table, "_")], "_"); more; rest, more = strings.CutPrefix(rest, "_") {
-		if original := joinName(database, rest); r.allows(original, r.list.byName[original]) {
+		if original := joinName(database, rest); fits(original) {
 			return original
 		}
 	}

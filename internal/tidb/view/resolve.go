@@ -266,7 +266,7 @@ func (s *resolver) admit() error {
 		v.isTracked, v.endsNarrower = v.isTracked || was.sent, len(was.revealedColumns(is)) > 0
 		switch {
 		case !is.sent && v.lost != "" && !s.settles(v.lost, is.name) && !s.HistoryLost:
-			return errLeaves(v.lost, is.name, v.entry.Waits)
+			return errLeaves(v.lost, is.name, v.entry.Waits, s.lostBesides(v)...)
 		case !is.sent && is.allowed && !was.allowed && s.rules.withholds && is.shadowOf == "":
 			s.NewlySent = append(s.NewlySent, spell(is.name)+": its rows, should they enter a table that is sent")
 		case !is.sent:
@@ -283,6 +283,15 @@ func (s *resolver) admit() error {
 		copies.add(s.rules, was, is, s.Former.excludes(is.name))
 	}
 	return copies.check()
+}
+
+func (s *resolver) lostBesides(one *version) (names []tableName) {
+	for _, v := range s.last {
+		if v != one && v.lost != "" {
+			names = append(names, nameOf(v.table))
+		}
+	}
+	return names
 }
 
 func (s *resolver) sortLists() {

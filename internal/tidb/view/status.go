@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -29,11 +30,22 @@ type Status struct {
 // Status takes the tables that the rules for tables match now.
 func (r *Rules) Status(tables []*fairfeedv1.Table) Status {
 	status := Status{Skipped: make(map[string]uint64)}
+	present := sync.OnceValue(func() map[tableName]bool {
+		names := make(map[tableName]bool, len(tables))
+		for _, table := range tables {
+			names[nameOf(table)] = true
+		}
+		return names
+	})
+	// A user's own table may have a tool's name. Of the tables outside the rules, only the rules tell.
+	mayExist := func(name tableName) bool {
+		return present()[name] || !r.tables().Matches(splitName(name)) && r.tables().Mentions(splitName(name))
+	}
 	for _, table := range tables {
 		switch v := r.of(table); {
 		case v.sent:
 			status.Inherited = append(status.Inherited, v.inherited()...)
-		case isToolsTable(v.name) && v.entry.Waits == "":
+		case isToolsTable(v.name) && v.entry.Waits == "" && findOriginal(v.name, mayExist) != "":
 			status.Shadows = append(status.Shadows, spell(v.name))
 		default:
 			status.Waiting = append(status.Waiting, Waiting{
