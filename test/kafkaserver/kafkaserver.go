@@ -125,7 +125,7 @@ func (c *Cluster) format(ctx context.Context, id int, settings map[string]string
 	if err := os.WriteFile(file, []byte(text.String()), 0o600); err != nil {
 		return err
 	}
-	format := java(ctx, "kafka.tools.StorageTool", "format", "--cluster-id", c.id(), "--config", file)
+	format := c.java(ctx, "kafka.tools.StorageTool", "format", "--cluster-id", c.id(), "--config", file)
 	if output, err := format.CombinedOutput(); err != nil {
 		return fmt.Errorf("formatting a broker's disk: %w: %s", err, output)
 	}
@@ -139,15 +139,16 @@ func (c *Cluster) id() string {
 }
 
 // java leaves out the optimizing compiler, which would cost a short test more than it saves.
-func java(ctx context.Context, arguments ...string) *exec.Cmd {
+func (c *Cluster) java(ctx context.Context, arguments ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, Program, arguments...)
-	cmd.Env = append(os.Environ(), "KAFKA_HEAP_OPTS=-Xms64m -Xmx1g",
+	cmd.Dir = c.dir
+	cmd.Env = append(cmd.Environ(), "KAFKA_HEAP_OPTS=-Xms64m -Xmx1g",
 		"KAFKA_JVM_PERFORMANCE_OPTS=-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData")
 	return cmd
 }
 
 func (c *Cluster) launch(id int) (err error) {
-	broker := java(context.Background(), "kafka.Kafka", c.path(id, "properties"))
+	broker := c.java(context.Background(), "kafka.Kafka", c.path(id, "properties"))
 	c.processes[id], err = proc.StartLogged(broker, c.path(id, "log"))
 	return err
 }

@@ -1,6 +1,7 @@
 package kafkaserver
 
 import (
+	"os"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -28,4 +29,12 @@ func TestARecordOutlivesTheKillOfItsBroker(t *testing.T) {
 	if records := reader.PollFetches(t.Context()).Records(); len(records) != 1 || string(records[0].Value) != "value" {
 		t.Fatalf("the topic has %v", records)
 	}
+}
+
+func TestABrokerKeepsToItsFolder(t *testing.T) {
+	t.Run("whose name has a comma, as this test's does", func(t *testing.T) {
+		if _, err := os.Stat(StartFor(t, Config{}).path(0, "data")); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

@@ -24,7 +24,7 @@ func (c *Cluster) configure(config Config) []map[string]string {
 		all[id] = map[string]string{
 			"node.id":                        strconv.Itoa(id),
 			"process.roles":                  "broker,controller",
-			"log.dirs":                       c.path(id, "data"),
+			"log.dirs":                       fmt.Sprint(id, ".data"), // A list, which a comma in the folder's name would split.
 			"listeners":                      fmt.Sprintf("CLIENTS://%s,PEERS://%s,CONTROLLER://%s", clients, peers, controller),
 			"advertised.listeners":           fmt.Sprintf("CLIENTS://%s,PEERS://%s", advertised, peers),
 			"listener.security.protocol.map": "CLIENTS:PLAINTEXT,PEERS:PLAINTEXT,CONTROLLER:PLAINTEXT",
