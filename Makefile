@@ -46,14 +46,26 @@ test-release:
 # The long tests, a few seeds of the fault campaign and of the history check, and many of the models, judged on what holds at any speed.
 test-faults: build
 	$(call test_all,-run '$(LONG)')
+	$(MAKE) -j $$(($$(nproc) / 8 + 1)) --output-sync $(FAULT_RUNS)
+	go test -count=1 -timeout 60m -vet=off -parallel $$(($$(nproc) * 2)) ./test/editions -seeds 400 -cluster-seeds 1000
+
+# Each of these takes minutes on a few cores, so test-faults runs several at once.
+FAULT_RUNS = faults-campaign faults-replicas faults-history-1 faults-history-2 faults-history-3 faults-history-4
+.PHONY: $(FAULT_RUNS)
+HISTORY = go run ./lab/history/cmd --puller-bin bin/fairfeed
+faults-campaign:
 	bin/fairfeed-lab campaign --seeds 1-3 --set drain_s=120 --set wall_limit_s=240 \
 		--set 'pass=[{check: safety, basis: promise}, {check: drained, basis: derived}, {check: puller_limits, basis: derived}]'
-	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-tables
-	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 3 --extras all,-etcd,-tables
-	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 4
-	go run ./lab/history/cmd --puller-bin bin/fairfeed --seed 9101 --extras etcd,tables,http,gateway
+faults-replicas:
 	go test -count=1 -timeout 30m -vet=off ./test/tables -run ThroughFaults -fault-rounds 1
-	go test -count=1 -timeout 60m -vet=off -parallel $$(($$(nproc) * 2)) ./test/editions -seeds 400 -cluster-seeds 1000
+faults-history-1:
+	$(HISTORY) --seed 3 --extras all,-tables
+faults-history-2:
+	$(HISTORY) --seed 3 --extras all,-etcd,-tables
+faults-history-3:
+	$(HISTORY) --seed 4
+faults-history-4:
+	$(HISTORY) --seed 9101 --extras etcd,tables,http,gateway
 
 lint:
 	go vet -tags release ./...
