@@ -29,7 +29,7 @@ So a stream needs only the list and one commit. All streams agree wherever they 
 
 It is stricter than the two allowed leaks: the copy that an online schema change makes of its own table stays secret, and so does everything after a seek over lost history, until a command prints that table. It does not model `Compare`, `Skipped` or the catalog. `test/tables` covers those.
 
-CI plays 1,000 histories. `go test ./internal/tidb/view -run RandomHist -histories 100000` takes about six minutes on four cores, and passes: 3.1 million commits, 780,000 commands, 82,000 stops, 35,000 seeks after lost history and 40,000 online schema changes that had to pass. Seven faults of the product first showed beyond history 15,000, so run it after any change of the package.
+CI plays 1,000 histories. `go test ./internal/tidb/view -run RandomHist -histories 100000` takes about six minutes on four cores, and passes: 3.1 million commits, 780,000 commands, 82,000 stops, 35,000 seeks after lost history and 40,000 online schema changes that had to pass. Other seeds may well find more. Eight faults of the product first showed beyond history 15,000, so run it after any change of the package.
 
 In a subscription that does not withhold, it takes values that enter from outside the rules for public.
 
@@ -46,6 +46,7 @@ In a subscription that does not withhold, it takes values that enter from outsid
 | Listing a column by name releases it | Another rule still hid it, so nothing was printed, and it came when that rule went | It is released only if it comes now |
 | After lost history, the confirmed list answers for the replay | It sent an earlier table of a confirmed name | A name means the table that has it now |
 | Only tables that are sent need printing | `--new-tables` admitted an unfollowed table, and a wider rule opened a dropped table's last changes | Both are printed |
+| A dropped column needs no alias | One command passed its rename and its drop, and a flashback brought it back | The alias stays |
 
 About ten other failures were the oracle's own. For example, it had made a value secret in retrospect when a DDL moved it, or had counted a rule of another kind as still in force.
 

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
@@ -92,6 +95,9 @@ func consume(ctx context.Context, api *client.Client, name string, options clien
 		event, err := stream.Next(ctx)
 		if err == nil {
 			err = r.handle(event)
+		}
+		if status.Code(err) == codes.FailedPrecondition { // A replica goes by names, so it must not get a swap twice.
+			err = cmp.Or(stream.Flush(ctx), err)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)

@@ -109,6 +109,9 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 				err := consume(ctx, lab.api, name, client.Options{}, r, func() bool { return done() || random.IntN(100) == 0 })
 				if status.Code(err) == codes.FailedPrecondition {
 					changed := must(lab.api.ChangeSubscription(ctx, nameAll(name, source)))
+					if changed.CheckpointTs != r.ts {
+						t.Fatalf("%s stopped at %d, and its position is %d", name, r.ts, changed.CheckpointTs)
+					}
 					doubted[name], err = append(doubted[name], [2]uint64{changed.CheckpointTs, end}), nil
 				}
 				check(t, err)

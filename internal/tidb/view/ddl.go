@@ -74,6 +74,11 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, isTo
 	}
 	if before.table != nil {
 		from(before, asAltered, "it was ")
+		for _, alias := range before.entry.Aliases { // A flashback may bring back a column that was dropped.
+			if !slices.Contains(columnNames(before.table), alias.Column) || !slices.Contains(columnNames(c.After), alias.Column) {
+				addAlias(entry, alias.Column, alias.As)
+			}
+		}
 	}
 	if c.Replaced {
 		from(before, asRestored, "it was ")
