@@ -44,7 +44,7 @@ The client's decoding is what a user pays, and it is under test, so it stays. Wi
 
 ## What each change gains by itself
 
-The machine was shared and overloaded, so every time here is two or three times a quiet one's, and only the ratios count. Runs alternated.
+The machine was shared and overloaded, so only the ratios count. Runs alternated.
 
 | Step | Raw keys, ns a row | Tables, ns a row | Verdict |
 |---|---|---|---|
@@ -63,6 +63,13 @@ The machine was shared and overloaded, so every time here is two or three times 
 
 **Wrong guess:** the kernel's and the runtime's 43% looked like the hand-over between two goroutines. Removing it changed nothing.
 **Not built:** comparing sums of hashes for each watermark. Someone must still compute each true value to hash it, the truth is only 13% on tables, and a fault would no longer name its key at once.
+
+## The target is missed on tables
+
+At full size on a quiet host, a typed row costs the consumers 2.7 to 3.2 µs in all. I had guessed 1.5, and had put the figures above down to the busy machine.
+So 20 cores judge about 4 million typed rows a second beside the store, and `million-changes` needs 6.4. Its run was invalid, with the lab 96% busy.
+The checker is a third of that cost, so no work on it alone is enough. The client's decoding must get cheaper too, or the consumers need a second machine (`--role consumer`).
+One lead is untried: the client's first touch of each message is 6% in cache misses, and the process has no huge pages under its heap.
 
 ## Many tables
 

@@ -34,13 +34,27 @@ No slow fault excuses `scan_cap`, or a replaced consumer that is still served.
 |---|---|---|---|---|
 | The arithmetic, for changes of 180 bytes | 4.0 | | 3.7 | 7.7 |
 | The same with the newcomer, over the 165 bytes of a key and its value | 4.4 | 0.4 | 4.1 | 8.9 |
-| `larkspur-zones` at a fiftieth of its size | 3.98 | 0.58 | 4.46 | **9.0** |
+| `larkspur-zones` at a fiftieth of its size, whole | 3.98 | 0.58 | 4.46 | **9.0** |
+| At full size for 40 s, before the newcomer takes changes | 3.93 | 0.49 | 3.71 | **8.1** |
 
-So the arithmetic holds. It left out the newcomer's changes, and counted framing in a change's size. Of the pages' bytes, 65% crossed.
+So the arithmetic holds. It left out the newcomer's changes, and counted framing in a change's size. Of the pages' bytes, 65% and 68% crossed.
 
 ## Today's figures at full size
 
-Each is one run on 32 cores. **The host withheld 21 to 36% of the cores, so the lab called each invalid.** The three that started had no wrong row.
+Each is one run on 32 cores. These were cut short, so no newcomer went live. The host withheld 3.4% in the first, and under 1% in the others. No row was wrong.
+
+| Scenario | Cut to | Lag p99 | The lab's 20 cores, busiest 5 s |
+|---|---|---|---|
+| `larkspur-zones` | 40 s | 2.3 s | 78% |
+| `slow/rivals` | 30 s | 2.0 s | 69% |
+| `slow/lossy-puller`, at 10% | 45 s | 4.1 s | 73% |
+| `slow/starved-puller`, at 0.83 of the 2.09 cores that it used | 50 s | 21.6 s, and rising | 71% |
+| `million-changes` | 50 s | 18.6 s, and rising | 96%, so **invalid**. The store held 8 GB and the checker 11 |
+| `many-tables` | | The 300 subscriptions were not all created in 75 s | 31% |
+
+`million-tables`, `pullers-fail-tables`, `slow/thin-path` and `slow/threefold-uneven` have been played only scaled down.
+
+Earlier runs met a busy host. **It withheld 17 to 36% of the cores, so the lab called each invalid.** The three that started had no wrong row.
 The stand-in's own work on CPU and memory was not yet in that build.
 
 | Scenario | Withheld | Result |
