@@ -1,0 +1,22 @@
+# A puller that is starved of CPU, or loses packets, takes lag past 5 s
+
+**Found by** an independent test of `ef3b092d` with CPU quotas and packet loss, and then by [the lab's slow machines](../lab-slow-machines.md).
+
+**How it shows.** No row is wrong. A slow puller does more harm than a dead one.
+
+| One puller of three | Run | Standing lag p99 |
+|---|---|---|
+| Has 40% of the CPU that it used, in a scan | Full size, once, cut to 50 s | **21.6 s, and rising** |
+| The same | Up to 24,000 shards, five times | **8.0, 8.8, 8.9 and 27 s**, and one passed. With that puller frozen, 1.6 s |
+| Loses 10% of its packets | Full size, once, cut to 45 s | 4.1 s |
+| Loses 20% | Up to 24,000 shards, three times | **6.3 to 7.9 s**. With all of them lost, 1.4 s at most |
+
+The statuses mislead. In the small runs none named the loss, and a starved puller was often only said not to answer.
+Behind a thin path, a subscription was "sending the last 21s of changes, which the pullers already have". Only that puller's row in `cluster status` had the true lag.
+
+**Cause.** This is from the code and the logs, and no fix has proved it. A stream does not leave a puller that is late but still advances.
+Its keys move only after three checks that say "over capacity", each with an answer from every owner within a second, and the slow puller often misses those.
+
+**Open.** No fix has been tried. Left to try: moving streams and keys by how late a puller is beside its heir, whatever the cause.
+
+**Scenario.** `scenarios/slow/starved-puller.yaml`, and `scenarios/slow/lossy-puller.yaml` with its `share` raised to 0.2. No test asserts a speed.
