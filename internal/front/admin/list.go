@@ -110,13 +110,13 @@ func (s *Service) listForSeek(
 }
 
 // skipRenames is listForSeek for rules that withhold nothing. It refuses to skip a rename that would drop a table from the copy.
-// A snapshot rebuilds the copy, and must work whatever the DDLs, so it is refused only if it would pass a stop.
+// A snapshot is the only way past DDLs that cannot be read, so it needs none, unless a stream has stopped at one.
 func (s *Service) skipRenames(
 	ctx context.Context, sub *catalog.Subscription, rules *view.Rules, req *fairfeedv1.SeekSubscriptionRequest,
 ) (*catalog.Subscription, *fairfeedv1.ListChange, error) {
 	acked := s.cfg.Catalog.Progress(sub)
 	checked := sub.CheckedTS(rules, acked)
-	if req.Ts != 0 && req.Ts <= checked || sub.Failure != "" || sub.Rules().DropsRenamed || (req.Snapshot || req.Rolling) && sub.Stopped(acked) == "" {
+	if req.Ts != 0 && req.Ts <= checked || sub.Failure != "" || sub.Rules().DropsRenamed {
 		return sub, nil, nil
 	}
 	now, err := s.cfg.Catalog.Now(ctx)
@@ -124,7 +124,7 @@ func (s *Service) skipRenames(
 		return nil, nil, err
 	}
 	trail, err := s.cfg.Tables.Trail(ctx, sub.Tables, checked, min(cmp.Or(req.Ts, now), now))
-	if status.Code(err) == codes.OutOfRange {
+	if status.Code(err) == codes.OutOfRange || err != nil && (req.Snapshot || req.Rolling) && sub.Stopped(acked) == "" {
 		return sub, nil, nil
 	} else if err != nil {
 		return nil, nil, err

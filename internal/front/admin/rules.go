@@ -133,12 +133,16 @@ func (s *Service) addNarrowing(out *fairfeedv1.Subscription, standing catalog.St
 		}
 	}
 	slices.Sort(skipped)
+	addLacks(out, skipped, func(name string) *fairfeedv1.Lack {
+		return &fairfeedv1.Lack{
+			Reason: "for some of the past that it replays, it does not send " + name, Remedy: "let its consumers catch up",
+		}
+	})
 	note := func(text string, names []string) {
 		if len(names) > 0 {
 			out.StateReason = join(out.StateReason, text+monitor.Some(names))
 		}
 	}
 	note("it sends no table of an online schema change: ", listed.Shadows)
-	note("for some of the past that it replays, it does not send ", skipped)
 	note("its rules for columns and rows take ", listed.Inherited)
 }
