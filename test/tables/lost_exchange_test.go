@@ -48,7 +48,12 @@ func TestATableThatMayHaveGotAPartitionInCollectedHistoryWaits(t *testing.T) {
 	for name, table := range map[string]string{"direct": "flat", "staged": "archive", "parked": "archive", "young": "flat"} {
 		n := all[name]
 		n.expect(`sub seek --force --snapshot --to now; consume; sub describe`, "Will wait:", name+"."+table, "--add-table")
-		n.expect(`sub change --force --columns "$n.` + table + `: *, !card" --where "$n.` + table + `: region = 1"; consume`)
+		mend := `sub change --force --columns "$n.` + table + `: *, !card" --where "$n.` + table + `: region = 1"; consume`
+		if name == "young" { // Its partition has no row that meets the condition.
+			n.expect(mend)
+		} else {
+			n.expect(mend, `{"id":1,"region":1}`)
+		}
 	}
 	all["direct"].expect(`sub seek --force --snapshot --to now; consume`, `{"id":1,"region":1}`)
 }

@@ -31,5 +31,7 @@ func TestAReplayIsIncompleteWhileItLeavesOutATable(t *testing.T) {
 	n.expect(`create --table '!shop.cards'; consume`)
 	n.expect(fmt.Sprintf(`sub seek --force --snapshot --to %d; sub describe`, before), "incomplete", "shop.items")
 	n.expect(`consume`, `{"id":2}`)
-	await(t, "it is complete", func() bool { return must(f.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "shop"})).LackCount == 0 })
+	await(t, "it is complete", func() bool {
+		return must(f.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "shop"})).LackCount == 0
+	})
 }

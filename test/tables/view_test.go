@@ -122,11 +122,13 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 		t.Logf("%s had %d watermarks and %d stops", name, len(r.seen), len(doubted[name]))
 		for _, seen := range r.seen {
 			state := source.states[sort.Search(len(source.states), func(i int) bool { return source.states[i].ts > seen.ts })-1]
-			want := slices.DeleteFunc(strings.Split(columnLeftOut.ReplaceAllString(state.text, ""), "\n"), func(line string) bool {
+			isWithheld := func(line string) bool {
 				return rowLeftOut.MatchString(line) && (name == "all" || evenName.MatchString(line))
-			})
+			}
+			want := slices.DeleteFunc(strings.Split(columnLeftOut.ReplaceAllString(state.text, ""), "\n"), isWithheld)
+			leaks := columnLeftOut.MatchString(seen.text) || slices.ContainsFunc(strings.Split(seen.text, "\n"), isWithheld)
 			isDoubted := slices.ContainsFunc(doubted[name], func(span [2]uint64) bool { return span[0] <= seen.ts && seen.ts < span[1] })
-			if slices.Sort(want); columnLeftOut.MatchString(seen.text) || !isDoubted && seen.text != strings.Join(want, "\n") {
+			if slices.Sort(want); leaks || !isDoubted && seen.text != strings.Join(want, "\n") {
 				t.Fatalf("at %d the copy of %s was\n%s\nand should have been\n%s", seen.ts, name, seen.text, strings.Join(want, "\n"))
 			}
 		}

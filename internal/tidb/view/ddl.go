@@ -261,7 +261,7 @@ func (r *Rules) checkLoses(m move) error {
 	switch {
 	case m.holder.sent && !m.before.sent && r.spec.StopsAtSwaps:
 		return m.byName.errorf("another table has been swapped in under its name; %s%s to send that one", remedy, tableFlag("--add-table", m.byName.name))
-	case m.isMissed() && !m.byName.sent && !r.spec.DropsRenamed:
+	case r.isMissed(m) && !m.byName.sent && !r.spec.DropsRenamed:
 		return errLeaves(m.before.name, m.byName.name, "")
 	}
 	return nil
@@ -269,8 +269,9 @@ func (r *Rules) checkLoses(m move) error {
 
 // isMissed reports whether a copy would miss the table if that were no longer sent.
 // A wildcard may send the shadow table of one that is not followed, until the swap.
-func (m move) isMissed() bool {
-	return m.before.sent && !m.isReplaced && (m.holder.table == nil || !isToolsTable(m.before.name))
+func (r *Rules) isMissed(m move) bool {
+	isShadow := m.holder.table != nil && isToolsTable(m.before.name) && !r.tables().Spells(splitName(m.before.name))
+	return m.before.sent && !m.isReplaced && !isShadow
 }
 
 // errLeaves takes a table that was sent under one name, and is not under another. why may be empty.

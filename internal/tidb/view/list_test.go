@@ -95,6 +95,7 @@ func TestWhatAStreamDoesWithNoFurtherCommand(t *testing.T) {
 		"back with another name":  {"!b", "> 1 t a b; 1 t a b >; >> 1 t a x=3", "stop"},
 		"replaced from outside":   {"!b", "> 1 t a b, > 2 yard.t a x; 1 t a b > 1 yard.u a b, 2 yard.t a x > 2 t a x", "stop"},
 		"renamed out":             {"", "> 1 t a; 1 t a > 1 yard.t a", "stop"},
+		"spelt like a shadow":     {"||-shop.t*;shop._t_new", "> 1 t a b, > 2 _t_new a b; 1 t a b > 1 t0 a b, 2 _t_new a b > 2 t a b", "stop"},
 		"renamed within":          {"", "> 1 t a; 1 t a > 1 u a", "u(a)"},
 		"renamed off the list":    {"||!shop.cards", "> 1 t a, > 2 cards b; 1 t a > 1 u a", "stop"},
 		"swapped, withholds none": {"", "> 1 t a, > 2 yard.t b; 1 t a > 1 yard.u a, 2 yard.t b > 2 t b", "t(b)"},

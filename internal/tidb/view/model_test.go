@@ -109,6 +109,16 @@ func (m *model) withholds(at place) (kinds []string) {
 	return kinds
 }
 
+// needsList reports whether a "!" rule names a table, or a rule for columns or rows misses a table that may be followed.
+func (m *model) needsList() bool {
+	return slices.ContainsFunc(m.spec.Tables, func(tables string) bool {
+		return tables[0] == '!' || tables[0] != '-' && slices.ContainsFunc(slices.Concat(m.spec.Columns, m.spec.Where), func(rule string) bool {
+			table, body, isNamed := strings.Cut(rule, ": ")
+			return isNamed && body != "*" && table != tables
+		})
+	})
+}
+
 func (m *model) isSecret(value int64, ts uint64) bool {
 	return slices.ContainsFunc(m.values[value].places, func(at place) bool {
 		return ts >= at.since && slices.Contains(m.withholds(at), at.rule) && (at.copiedTo == "" || !m.mayTake(at.copiedTo))
@@ -120,7 +130,7 @@ func (m *model) mark() { m.markSince(func(*modelValue) uint64 { return m.now() }
 
 func (m *model) markSince(since func(*modelValue) uint64) {
 	for _, t := range m.tables() {
-		concerns := m.follows(t.fullName()) || m.rules.withholds
+		concerns := m.follows(t.fullName()) || m.needsList()
 		t.cells(func(column string, tenant, value int64) {
 			v := m.values[value]
 			if len(v.lives) == 0 || v.lives[len(v.lives)-1] != t.life {
@@ -147,7 +157,7 @@ func (m *model) markSince(since func(*modelValue) uint64) {
 
 func (m *model) isGranted(name string) bool {
 	isTools := strings.Contains(name, "._")
-	return m.granted[name] || m.follows(name) && !m.rules.withholds || slices.Contains(m.spec.Tables, name) ||
+	return m.granted[name] || m.follows(name) && !m.needsList() || slices.Contains(m.spec.Tables, name) ||
 		!isTools && (slices.Contains(m.spec.NewTables, name[:5]+"*") || slices.Contains(m.spec.NewTables, name)) ||
 		slices.ContainsFunc(slices.Concat(m.spec.Columns, m.spec.Where), func(rule string) bool { return strings.HasPrefix(rule, name+":") })
 }
@@ -219,7 +229,7 @@ func (m *model) onlineAlter() {
 	mustPass := onlyAdds && !m.spec.StopsAtSwaps && m.position >= m.horizon && m.read(m.now()) == nil &&
 		(m.follows(t.fullName()) || !narrowsMore(m.rules.entryOf(t.Table))) &&
 		m.rules.list.byName[strings.Replace(shadowName, ".", "\x00", 1)] == nil && !m.names(shadowName) && !m.names(t.Database+"."+oldName)
-	m.fill(m.create(t, shadowName), t, !m.names(shadowName) && (m.rules.withholds || m.follows(t.fullName())))
+	m.fill(m.create(t, shadowName), t, !m.names(shadowName) && (m.needsList() || m.follows(t.fullName())))
 	if shadow := m.find(shadowName).clone(); onlyAdds {
 		shadow.addColumn(fmt.Sprint("n", m.now()))
 		m.commit("alter", nil, shadow)
@@ -229,7 +239,7 @@ func (m *model) onlineAlter() {
 	old, shadow := m.find(t.fullName()).clone(), m.find(shadowName).clone()
 	old.Name, shadow.Name = oldName, t.Name
 	before := m.tables()
-	if m.commit("swap", nil, old, shadow); !m.rules.withholds && !m.follows(t.fullName()) {
+	if m.commit("swap", nil, old, shadow); !m.needsList() && !m.follows(t.fullName()) {
 		m.admitOutsiders(before)
 	}
 	if m.mark(); m.IntN(3) > 0 {
@@ -264,7 +274,7 @@ func (m *model) play() {
 	case 3:
 		m.onlineAlter()
 	default:
-		if m.ddl(); m.now() > before && !m.rules.withholds {
+		if m.ddl(); m.now() > before && !m.needsList() {
 			m.admitOutsiders(m.states[before].tables)
 		}
 		if m.now() > before && strings.Contains(m.logAt(m.now()), "flashback") { // It undoes the later moves.
@@ -410,7 +420,7 @@ func (m *model) checkNoneIsMissed() {
 	if m.counts["tables that waited"] += len(status.Waiting); len(sent)+len(status.Waiting)+len(status.Shadows) != len(matched) {
 		m.failf("of %d tables, %d are sent, and the status has %v", len(matched), len(sent), status)
 	}
-	if slices.ContainsFunc(status.Shadows, func(name string) bool { return !strings.Contains(name, "._") }) || !m.rules.withholds && len(sent) < len(matched) {
+	if slices.ContainsFunc(status.Shadows, func(name string) bool { return !strings.Contains(name, "._") }) || !m.needsList() && len(sent) < len(matched) {
 		m.failf("it does not send %v", status)
 	}
 }
@@ -459,10 +469,30 @@ func (m *model) command(given Spec, from uint64) error {
 		m.failf("a seek sends more")
 	}
 	m.store(spec, resolved.List, nil)
+	if command.Former != nil && !resolved.HistoryLost {
+		m.checkOnlyNamedAreSent(given, resolved)
+	}
 	m.position, m.counts["commands"] = from, m.counts["commands"]+1
 	m.publish(resolved)
 	m.markSince(func(v *modelValue) uint64 { return v.movedTS })
 	return nil
+}
+
+// checkOnlyNamedAreSent fails if a change of tables alone prints one that it does not match, since printing excuses a table.
+func (m *model) checkOnlyNamedAreSent(given Spec, resolved Resolution) {
+	if len(given.Columns)+len(given.Where) > 0 || !m.needsList() {
+		return
+	}
+	for _, line := range resolved.NewlySent {
+		name, rules := printedName(line), slices.Concat(given.Tables, given.NewTables)
+		if !slices.Contains(rules, name) && !slices.Contains(rules, name[:5]+"*") {
+			m.failf("it does not name %s", line)
+		}
+	}
+}
+
+func printedName(line string) string {
+	return strings.FieldsFunc(line, func(r rune) bool { return r == ':' || r == ' ' })[0]
 }
 
 // publish makes public what a command has printed: the values that those tables send, and those that they or their namesakes have lost.
@@ -470,7 +500,7 @@ func (m *model) publish(resolved Resolution) {
 	stream := NewStream(m.rules, false)
 	_, _ = stream.Alter(m.now(), m.effects(m.trail(m.now(), m.now())[0]())) // read meets any error again.
 	for _, line := range resolved.NewlySent {
-		name := strings.FieldsFunc(line, func(r rune) bool { return r == ':' || r == ' ' })[0]
+		name := printedName(line)
 		t := m.find(name)
 		if strings.HasSuffix(line, "in its last changes") || strings.HasSuffix(line, "that is sent") { // No stream shows it now.
 			for _, v := range m.values {

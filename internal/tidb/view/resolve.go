@@ -204,7 +204,7 @@ func (s *resolver) take(step Step, moves []move) {
 			v.lost = m.holder.name
 		case m.isReplaced && v.lost == m.before.name: // That is now for the other table to answer.
 			v.lost = ""
-		case m.isMissed() && (!former.spec.DropsRenamed || m.byName.sent):
+		case former.isMissed(m) && (!former.spec.DropsRenamed || m.byName.sent):
 			v.lost = m.before.name
 		}
 		stops := reveals || former.checkLoses(m) != nil || m.checkHides() != nil
