@@ -62,6 +62,8 @@ func TestPagesShareSlotsAndAreRecorded(t *testing.T) {
 	}
 	latest := func() control.Load { load := append([]control.Load{{}}, c.record().Load...); return load[len(load)-1] }
 	c.until("five pages are counted", func() bool { return latest().NodePages == 5 })
+	// A page is counted when it asks for a slot, and recorded only once it runs.
+	c.until("two pages have begun", func() bool { return len(must(c.control.FirstPages(c.ctx, ts))) >= 2 })
 	if pages := must(c.control.FirstPages(c.ctx, ts)); len(pages) != 2 {
 		t.Errorf("two slots began %v", pages)
 	}

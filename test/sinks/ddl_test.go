@@ -65,7 +65,7 @@ func TestSinksOfRawKeysFollowADropAndAnImport(t *testing.T) {
 		}
 	}
 	for name, uri := range uris {
-		r.run("subscription", "create", name, "--prefix", "t", "--parts", "2", "--sink", uri)
+		r.run("subscription", "create", name, "--prefix", "t", "--sql-keys-only", "--parts", "2", "--sink", uri)
 	}
 	expect := func(step string, tables ...table) {
 		want := table{}
