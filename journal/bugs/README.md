@@ -25,7 +25,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
 - [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md) (partly fixed)
 - [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
-- [A sudden burst that slows every puller can fill a node's memory for feeds](burst-fills-the-nodes-quota.md)
+- [A sudden burst that slows every puller can fill a node's memory for feeds](burst-fills-the-nodes-quota.md) (partly fixed)
 - [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
 - [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md) (partly fixed)
 - [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)

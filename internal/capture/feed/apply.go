@@ -123,6 +123,7 @@ func (n *node) endCatchUpLocked(s *shard) {
 		n.catchUps--
 	}
 	n.longestRegistration.note(time.Since(a.registeredAt))
+	n.backlog.caughtUp(a.catchUpBytes, s.checkpoint(), n.feed.Now())
 	n.noteLocksLocked(s)
 	n.awaitVerificationLocked(s)
 	n.awaitListingLocked(s)

@@ -14,7 +14,8 @@ const (
 	maxBacklogBytes = 320 << 20
 	// No one puller may have more than maxOwnBacklogBytes of that, so that a second has room when it comes.
 	maxOwnBacklogBytes = 192 << 20
-	suddenPeriod       = 100 * time.Millisecond
+	// A sudden period is cut short once it has taken slowPeriod to read, or the slowest pullers would learn their rate last.
+	suddenPeriod, shortestPeriod, slowPeriod = 100 * time.Millisecond, 10 * time.Millisecond, 300 * time.Millisecond
 	// rowFramingBytes is about what a row takes in the node's queue beside its key and values.
 	rowFramingBytes = 32
 )
@@ -31,6 +32,16 @@ type backlog struct {
 	reachedTS uint64
 	// last outlasts the stream, since the head of the next one shows only the few shards that were registered first.
 	last steadyRate
+	// A catch-up overtakes the queue, so a shard's live rows can be queued long before the meters see any.
+	// ahead lists such shards, oldest first, and aheadRate adds up their rates.
+	ahead     []caughtUpShard
+	aheadRate int64
+}
+
+// caughtUpShard ended a catch-up at ts, which showed its rate.
+type caughtUpShard struct {
+	ts             uint64
+	bytesPerSecond int64
 }
 
 // steadyRate is the last that was measured, with so many shards registered.
@@ -51,18 +62,18 @@ func (r steadyRate) of(shards int) float64 {
 // meter has the bytes for each second of the store's time, in the latest periods. The lowest
 // counts, since one large transaction says nothing about what has been queued behind it.
 type meter struct {
-	// bytes counts the rows that came after the stream had reached sinceTS.
-	bytes   int64
-	sinceTS uint64
-	rates   [3]float64
-	periods int
+	// bytes counts the rows that came after the stream had reached sinceTS, which it did at readTS.
+	bytes           int64
+	sinceTS, readTS uint64
+	rates           [3]float64
+	periods         int
 }
 
-func (m *meter) reached(ts uint64, least time.Duration) {
+func (m *meter) reached(ts, now uint64, least time.Duration) {
 	if period := tso.Sub(ts, m.sinceTS); period >= least {
 		copy(m.rates[1:], m.rates[:])
 		m.rates[0] = float64(m.bytes) / period.Seconds()
-		m.bytes, m.sinceTS, m.periods = 0, ts, m.periods+1
+		m.bytes, m.sinceTS, m.readTS, m.periods = 0, ts, now, m.periods+1
 	}
 }
 
@@ -79,22 +90,38 @@ func (b *backlog) count(bytes int64, startTS uint64) {
 	}
 }
 
+// caughtUp notes a catch-up that has brought a shard's changes since fromTS. Those of under a second count as a whole one's.
+func (b *backlog) caughtUp(bytes int, fromTS, now uint64) {
+	if rate := int64(float64(bytes) / max(tso.Sub(now, fromTS), time.Second).Seconds()); rate > 0 {
+		b.ahead, b.aheadRate = append(b.ahead, caughtUpShard{now, rate}), b.aheadRate+rate
+	}
+}
+
 // reached notes that the stream has brought all that the node had produced at ts, with so many shards registered.
-func (b *backlog) reached(ts uint64, shards int) {
+func (b *backlog) reached(ts, now uint64, shards int) {
 	b.reachedTS = max(b.reachedTS, ts)
-	b.sudden.reached(b.reachedTS, suddenPeriod)
-	if b.steady.reached(b.reachedTS, time.Second); b.steady.measured() {
+	for len(b.ahead) > 0 && b.ahead[0].ts <= b.reachedTS {
+		b.ahead, b.aheadRate = b.ahead[1:], b.aheadRate-b.ahead[0].bytesPerSecond
+	}
+	period := suddenPeriod
+	if tso.Sub(now, b.sudden.readTS) >= slowPeriod {
+		period = shortestPeriod
+	}
+	b.sudden.reached(b.reachedTS, now, period)
+	if b.steady.reached(b.reachedTS, now, time.Second); b.steady.measured() {
 		b.last = steadyRate{b.steady.rate(), shards}
 	}
 }
 
 // rate returns the bytes that the node produces each second for so many shards.
-func (b *backlog) rate(shards int) float64 { return max(b.last.of(shards), b.sudden.rate()) }
+func (b *backlog) rate(shards int) float64 {
+	return max(b.last.of(shards), b.sudden.rate()+float64(b.aheadRate))
+}
 
 // limitBacklogLocked ends a stream that has reached only ts, if that is so far behind as to endanger the node's
 // other clients. The node then drops what it had queued, and its catch-ups bring that at this puller's own pace.
 func (n *node) limitBacklogLocked(ts uint64) {
-	n.backlog.reached(ts, n.shards.count())
+	n.backlog.reached(ts, n.feed.Now(), n.shards.count())
 	rate := n.backlog.rate(n.shards.count())
 	queued := queuedAtNode{bytes: rate * tso.Sub(n.feed.Now(), n.backlog.reachedTS).Seconds(), share: n.feed.slots.FeedShare(n.id, rate)}
 	if reasonToEnd(queued) == endBacklog {

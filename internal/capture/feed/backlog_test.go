@@ -56,7 +56,8 @@ func TestANewStreamIsJudgedByTheRateOfTheLast(t *testing.T) {
 	var b backlog
 	for second := range 5 {
 		b.count(1000, 0)
-		b.reached(tso.Add(1<<50, time.Duration(second)*time.Second), 10)
+		ts := tso.Add(1<<50, time.Duration(second)*time.Second)
+		b.reached(ts, ts, 10)
 	}
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left)
@@ -82,7 +83,7 @@ func TestASuddenRateIsBelievedWithinHalfASecondUnlessItIsOneTransaction(t *testi
 				startTS = beganTS
 			}
 			b.count(bytesPerMS, startTS)
-			b.reached(ts, 1)
+			b.reached(ts, ts, 1)
 			if oneTransaction && b.rate(1) > 0 {
 				t.Fatalf("after %d ms one transaction counts as %v bytes a second", ms, b.rate(1))
 			}
