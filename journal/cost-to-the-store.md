@@ -27,6 +27,16 @@ I first thought that a burst could not be told from one large transaction, and k
 
 The streams' lag is 40 s before and 45 s after, since the slow links carry a thirteenth of their changes either way.
 
+The lag p99 of `slow-puller.yaml` varies too much between runs for one pair to compare builds. These shared their cores with other work.
+
+| Build | Lag p99 of each run, s |
+|---|---|
+| `ef3b092d`, with its own lab | 1.06, 4.98, 11.85 |
+| With the shares | 0.85, 0.96, 1.44, 2.73, 10.89 |
+| Also counting shards by their catch-ups | 0.97, 2.80, 2.93 |
+
+Every run above 2 s was about 2 s behind two seconds after the link was cut, and no other was. So the figure is probably how long the consumer's stream takes to leave the slow puller. That was not traced.
+
 ## Read threads
 
 A scan keeps its thread of the read pool whatever its priority, so six pages can take all six of an 8-core node's.
