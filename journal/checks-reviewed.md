@@ -486,3 +486,24 @@ It only skimmed the workload's generator and the consumers, and did not read the
 
 The first three seeds of the campaign passed on these defaults, and so did the history check's seed 4, and seed 3 with all extras but tables.
 That last was still not fresh 111 s after its last fault, on four cores that many other runs shared.
+
+## Kafka and replicas since `ef3b092d`
+
+An independent model review read the changed expectations in `internal/sink`, `test/sinks`, `test/replicas`, `test/postgres` and the sinks' tests in `test/tables`, up to `04c55913`.
+It read the three deleted files of inherited rows mostly by their cases' names, and did not read the new tests of the audit, of swaps and of killed brokers. **It found no check of a copy's rows kinder, three other checks a little so, and a few cases gone.**
+
+| Change | Verdict |
+|---|---|
+| A clear that a new process repeats | **A little kinder.** The new process now gets the former's data directory, and its glance at the first record is not counted. A part that moves to another machine still reads the topic from its start, and no test says so |
+| A repair of a stopped sink waits for `resume_ts`, and not for a watermark | **A little kinder.** Only PostgreSQL's trigger needs that, but MySQL and MariaDB get it too. The rows are still compared |
+| A failure of one real broker is a pause | **A little kinder** than kfake's, which also injected errors. The test of conformance keeps those, and adds three real brokers with a kill |
+| The tests of inherited rows are deleted | They went with their code. Their DDLs, seeks, removals, moves and crash are carried over, under an oracle that also runs each printed remedy. An import between a seek and a truncation, and a condition that stops suiting its table, had been lost; they are restored, and pass. **Not carried over:** a table that is removed before its topic exists or whose topic is forbidden |
+| Three requests that clear nothing are gone from the test of retention | A topic for copies now refuses them anyway. They were not kept with `readers=events` |
+| The SQL corpus and the random statements have `replaced-key=broadcast` | That is the behaviour which they had. So only fixed cases try the default, which stops |
+| Most sinks have `--renames=drop`, and a swap under rules has its tools' names | As the new rules require. A new case has the default's stop and its remedy at a replica |
+| Replicas in `test/tables` have `audit=false` unless they ask | Stricter than the default, since the audit would mend a wrong copy. With it on, any mended row fails the test |
+| A rival takes a table only once its owner is deleted, and remedies rename where they dropped | Stricter |
+| Tombstones stay 90 days, not 100 years, and a tally's keys come in any order | The first is the new default. The order served only the deleted listing |
+| The expected failures of a slow delete, a dropped table, MariaDB's columns and a replaced key | Each now demands the fix, `incomplete` or the stop. That of a restored PD moved to the catalog's tests |
+
+On a running cluster, with PostgreSQL, MySQL and a real broker, the same tester found [one bug](bugs/moved-rows-repeat-for-events.md) and [one lead](leads.md#postgresql-and-files).

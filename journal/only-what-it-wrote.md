@@ -38,7 +38,7 @@ The scans that DDLs cause are made for copies. Three places could leave them out
 | The puller that describes the DDL | It does not know how far the stream is. `ADD PARTITION` in mid-snapshot moves unread rows to new ids, and they would never come |
 | **The stream, as it reaches the DDL** | Chosen. It spares the scan unless it still owes rows of those tables |
 
-With several parts, another part may owe the rows. The puller then offers to spare them only if every part has had its rows, and none is past the DDL. So a restart at just that moment repeats them.
+With several parts, another part may owe the rows. The puller then offers to spare them only if every part has had its rows, and none is past the DDL. So a change or a restart at just that moment [repeats them](bugs/moved-rows-repeat-for-events.md).
 
 An import's scan stays, since its rows are new and no change brings them. If the table already had rows, they come again with them.
 

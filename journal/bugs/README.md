@@ -56,6 +56,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A DDL repeats old rows to readers of events, if the sink has several parts](moved-rows-repeat-for-events.md) (partly fixed)
 
 ### PostgreSQL, files and their readers
 

@@ -175,6 +175,22 @@ func TestACopyFromBeforeItsTopicLosesTheRowsThatGo(t *testing.T) {
 			c.ask("change", "--force --changes-only --where 'n <= 9'")
 			c.run(hiding + "; TRUNCATE a;" + emptying)
 		}},
+		"imported": {"{table}", "", func(c takeover) {
+			c.ask("pause", "")
+			c.run(hiding)
+			c.ask("seek", "--force --to now")
+			export := must(exportOf(c.t.Context(), c.api, c.database))
+			c.ask("delete", "--force")
+			must(c.api.ImportSubscriptions(c.t.Context(), export))
+			c.ask("resume", "")
+			c.run(emptying)
+		}},
+		"untestable": {"{table}", "--where '*.b: n > 0' --where '*.*: TRUE'", func(c takeover) {
+			c.run("ALTER TABLE b DROP n")
+			c.expect(c.t, "until fairfeed subscription describe untestable | grep -q 'does not suit'; do sleep 0.2; done")
+			c.ask("change", "--force --where '*.b: id < 9' --where '*.*: TRUE'")
+			c.run("DELETE FROM b WHERE id >= 9")
+		}},
 		"succeeded": {"{table}", "", func(c takeover) {
 			c.ask("delete", "--force")
 			c.run(hiding + "; DROP TABLE a")
@@ -308,6 +324,40 @@ func TestReadersOfEventsGetNoOldRowAsANewOne(t *testing.T) {
 				c.ask(request[0], request[1])
 				c.ask("resume", "")
 				step(request[1])
+			}
+		})
+	}
+}
+
+// The rules are compared through the DDL. No part has acknowledged them by then, so none can tell whether another still owes rows.
+func TestReadersOfEventsGetNoOldRowFromADDLBesideAChange(t *testing.T) {
+	t.Parallel()
+	k := startTopics(t)
+	for name, test := range map[string]struct{ ddl, flags string }{
+		"moved": {"ADD PARTITION PARTITIONS 1", "--parts 2"},
+		"whole": {"ADD PARTITION PARTITIONS 1", ""}, "widened": {"ADD m INT DEFAULT 7", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := refillCase{k, k.createDatabase(t, name)}
+			c.run("CREATE TABLE a (id INT PRIMARY KEY, n INT) PARTITION BY HASH (id) PARTITIONS 2; INSERT a" + thirtyRows)
+			c.landed()
+			k.create(c.session, name, "{table}?readers=events", test.flags)
+			c.same()
+			c.ask("pause", "")
+			c.run("ALTER TABLE a " + test.ddl)
+			landed := c.landed()
+			c.ask("change", "--force --where 'id > 0'")
+			c.ask("resume", "")
+			k.awaitSink(t, name, max(landed, must(k.store.GetTimestamp(t.Context()))))
+			var wrong error
+			if got := len(k.records(t, name+".")); got != 30 {
+				wrong = fmt.Errorf("30 rows have brought %d records", got)
+			}
+			if name == "moved" {
+				testtool.KnownIssue(t, "moved-rows-repeat-for-events", wrong)
+			} else {
+				check(t, wrong)
 			}
 		})
 	}

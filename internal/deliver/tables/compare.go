@@ -14,7 +14,7 @@ import (
 
 // Compare implements catalog.Definitions. It looks beyond ts because a copy may be ahead of its position, by what the former rules sent it.
 func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former catalog.Rules, ts uint64) (_ catalog.Difference, err error) {
-	var c comparison
+	c := comparison{eventsOnly: sub.SinkKind().EventsOnly}
 	now := max(s.config.Now(), sub.Edition, ts)
 	e, err := s.excerpt(ctx, sub.Tables, former.Tables, ts, now)
 	if err == nil {
@@ -50,6 +50,8 @@ type comparison struct {
 	added, removed, changed, rekeyed ids
 	// isUnsure says that the former rules have no list for that time, so that a copy may or may not have any of their tables.
 	isUnsure bool
+	// eventsOnly says that the readers want the rows of added tables, and no others.
+	eventsOnly bool
 }
 
 // ids has physical ones.
@@ -80,7 +82,7 @@ func (c *comparison) add(change schema.Change) {
 	case !is || present.Agree(former, table.Table):
 	case c.present.byAddress && schema.Address(present.Narrowed(table.Table)) != schema.Address(former.Narrowed(table.Table)):
 		c.rekeyed.add(table)
-	case c.keepsRows(change): // At worst the copy lacks a column.
+	case !c.eventsOnly && c.keepsRows(change): // At worst the copy lacks a column.
 		c.added.add(table)
 	default:
 		c.changed.add(table)
