@@ -16,6 +16,7 @@ const deleteTrigger = "_fairfeed_deleted"
 // deleteTriggerBody adds a part with a negative number and no watermark, in the transaction of the delete. Readers of the view
 // then get none. An update of the sink's own row would hold the sink up until that transaction ends.
 // The part's progress lists the table's physical ids as lacking, by the gaps between them.
+// A transaction that also replaces the progress is a restore, and leaves no such part, whichever of the two it does first.
 const deleteTriggerBody = `
 	BEGIN
 		INSERT INTO fairfeed.parts (subscription_id, part, subscription, session, resume_ts, progress, format)
@@ -24,6 +25,7 @@ const deleteTriggerBody = `
 			FROM unnest(string_to_array(substring(definition FROM '"PhysicalIDs":[[]([0-9,]+)'), ',')::bigint[]) AS id ORDER BY id))::text, 1
 		FROM fairfeed.owned_tables JOIN fairfeed.parts USING (subscription_id)
 		WHERE table_schema = TG_TABLE_SCHEMA AND table_name = TG_TABLE_NAME AND part = 0 AND EXISTS (SELECT FROM deleted)
+			AND parts.xmin <> pg_current_xact_id()::xid
 		ON CONFLICT DO NOTHING;
 		RETURN NULL;
 	EXCEPTION WHEN undefined_table OR invalid_schema_name OR insufficient_privilege THEN
