@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 func TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged(t *testing.T) {
@@ -26,6 +29,11 @@ func TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged(t *testing.T) 
 		_, err := w.Identify(w.ctx, reader(displaced, 0))
 		wantError(t, err, codes.Aborted, words)
 	}
+	wrong := w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS))
+	if wantError(t, wrong, codes.Aborted, ""); strings.Contains(wrong.Error(), "taken over") {
+		wrong = nil
+	}
+	testtool.KnownIssue(t, "later-change-hides-takeover", wrong)
 	returned := must(w.TakeOver(w.ctx, "orders", 0, nil))
 	want("subscribe again") // This may be the same consumer, whose last acknowledgement was late.
 	check(t, w.Ack(w.ctx, "orders", token(returned, 0, w.fake.Advance(time.Second))))

@@ -75,7 +75,9 @@ func TestARestoreSparesOnlyTheTablesThatHadOneNameThroughout(t *testing.T) {
 			}
 		}))
 		for _, id := range slices.Sorted(maps.Keys(names)) {
-			r.addOccupied(map[int64]uint32{id: witnessed.Mark(id)})
+			if proved := map[int64]uint32{id: witnessed.Mark(id)}; !r.addOccupied(proved) || r.addOccupied(proved) {
+				t.Fatalf("seed %d: %d was not new just once", seed, id)
+			}
 		}
 		backdated := s.pass(0)
 		r.From = s.pass(0)
@@ -95,8 +97,12 @@ func TestARestoreSparesOnlyTheTablesThatHadOneNameThroughout(t *testing.T) {
 		if isGone {
 			s.safepoint.Store(s.pass(0))
 		}
+		isUnmarked := random.IntN(10) == 0 // as are the tables beyond maxMarks
+		if isUnmarked {
+			r.Marks = nil
+		}
 		want := slices.DeleteFunc(slices.Sorted(maps.Keys(names)), func(id int64) bool {
-			return names[id] == "" || !isGone && len(slices.Compact(slices.Clone(seen[id]))) == 1
+			return names[id] == "" || !isGone && !isUnmarked && len(slices.Compact(slices.Clone(seen[id]))) == 1
 		})
 		got, err := config.moved(t.Context(), r, s.pass(0))
 		if slices.Sort(got); err != nil || !slices.Equal(got, want) {
