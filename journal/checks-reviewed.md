@@ -507,3 +507,19 @@ It read the three deleted files of inherited rows mostly by their cases' names, 
 | The expected failures of a slow delete, a dropped table, MariaDB's columns and a replaced key | Each now demands the fix, `incomplete` or the stop. That of a restored PD moved to the catalog's tests |
 
 On a running cluster, with PostgreSQL, MySQL and a real broker, the same tester found [one bug](bugs/moved-rows-repeat-for-events.md) and [one lead](leads.md#postgresql-and-files).
+
+## Restores and takeovers since `ef3b092d`
+
+An independent model review read these changes of expectation. It planted no faults.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The expected failures of an undone rename and of a takeover before an import became assertions | Stricter | |
+| Those of raw keys and of a copy by name became a refusal and a flag | The promise changed. The remedies are tested | |
+| That of an older command's export became a plain client's success | That command is no longer supported | |
+| The test of a forgotten collection moved to the catalog | Wider, but it has no processes, and always beats after the hold has moved | [That hides a remainder](bugs/restored-pd-lowers-safepoint.md) |
+| The tests of `Moved` became a property test | Wider, but it lost records with no marks, and an id's being new just once | Both are back |
+| The test of a forgotten takeover deletes the ledger's record | Right, but it shows a wrong answer that had left the README | Listed again, with an expected failure |
+| The swap test's several parts check only the copy by id | Right, since a copy by name is refused those | |
+| Its cases of one part set `--copy-by-name` | **Kinder** to the copy by id, which now gets its rows again | Unchanged. They should be played both ways |
+| Tests of raw keys pass `--sql-keys-only` | As strict: streams are the same with it | |

@@ -51,6 +51,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Consumers, takeovers and gateways
 
+- [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)
 
@@ -399,7 +400,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Consumers, takeovers and gateways
 
-- [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md)
 - [A narrowed stream never learned of new pullers](narrowed-consumer-loses-replaced-pullers.md)
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
 - [With one puller frozen, `consume --ack` displaced a live consumer](consume-displaces-when-a-puller-is-silent.md)

@@ -28,6 +28,6 @@ It was not kept. Every start of a consumer becomes a write to PD and to every pu
 The record is released from the start, so it is removed as released claims are. An import, or a restored catalog, takes it from the mirror, with no read.
 The sessions of each part count by themselves, so the records are compared part by part. A first draft compared the highest, and would have missed a takeover in a quieter part.
 
-No consumer waits for that write. If etcd is lost within the second before it, the rule of the first acknowledgement still applies.
+No consumer waits for that write. If etcd is lost within the second before it, the rule of the first acknowledgement still applies. **That is open,** and has an expected failure.
 
 **Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt`, `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged`, `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, and `TestATakeoverOutlastsEtcd`.

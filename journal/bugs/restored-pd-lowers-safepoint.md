@@ -33,4 +33,8 @@ Lifting the bound once PD's safepoint moves again would be right for TiDB, which
 **Cost.** A restart of PD cannot be told from a restore. After one during which no puller ran, a seek or `--start` to before both the slowest subscription and the last ten minutes is refused, though a longer `tidb_gc_life_time` may have kept that history.
 
 **Tests.** `catalog.TestARestoreOfPDBringsNoCollectedHistoryBack`, `TestACollectionWhileNoPullerRanOutlastsARestoreOfPD`, `TestAnAssumedSafepointOutlastsItsProcessAndBlamesNoCollector` and `tikv.TestSafepointIsNoLowerThanItWasRaisedTo`.
-The stand-in keeps its safepoint outside its etcd, so no test plays this with whole processes.
+No test plays this with whole processes. Putting back the stand-in's whole placement folder does take its safepoint back.
+
+**What is left.** The hold rises in PD up to 5 s before a heartbeat records that. In two runs of two, a slow consumer caught up, and the pullers stopped as soon as the collector had followed.
+After a restore of PD its subscription went on with no error, from over 20 s below what had been collected. The stand-in's nodes take PD's safepoint, so no row was missing there. This has no test yet.
+The cure is to record each rise in the ledger before the hold is moved.
