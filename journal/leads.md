@@ -78,6 +78,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## PostgreSQL and files
 
+- A replica's table gets its delete trigger only after a commit, and a minute later if it is locked. A `DELETE` before then is left to the samples and the audit. That may be why the test of a restored replica, which tripped the trigger, failed only in whole runs.
 - Seen once: a table of two parts read as whole while it still had keys that had been removed. [A fault that fits](bugs/removed-keys-still-come.md) was mended, but the run never repeated.
 - Seen: a process audits one slice at a time, and a slice obeys its subscription's `--scan-rate`. With four replicas at 150 rows a second, 1,600 changed rows in each were still unreported after over two minutes. One such replica should delay the audits of all the others in its process.
 - Seen once: a bucket that failed now and then was left with a `.fairfeed-check-*` file.
