@@ -460,7 +460,7 @@ These are narrower too, as the price of a fix, and the manual states each:
 
 ## The store and the lab since `ef3b092d`
 
-An independent model review read the changes to the stand-in's feed, reads and faults, the older scenarios, the checker, the judge, the history check, and the expectations of the tests of `tikv`, `capture` and `schedule`, up to `a91cdb96`.
+An independent model review read the changes to the stand-in's feed, reads and faults, the older scenarios, the checker, the judge, the history check, and the expectations of the tests of `tikv`, `capture` and `schedule`, up to `3c2b502a`.
 It only skimmed the workload's generator and the consumers, and did not read the new scenarios of extremes and slow machines, or followers' reads. **It found one check kinder, and one a little so.**
 
 | Change | Verdict |
@@ -489,7 +489,7 @@ That last was still not fresh 111 s after its last fault, on four cores that man
 
 ## Kafka and replicas since `ef3b092d`
 
-An independent model review read the changed expectations in `internal/sink`, `test/sinks`, `test/replicas`, `test/postgres` and the sinks' tests in `test/tables`, up to `04c55913`.
+An independent model review read the changed expectations in `internal/sink`, `test/sinks`, `test/replicas`, `test/postgres` and the sinks' tests in `test/tables`, up to `312759e1`.
 It read the three deleted files of inherited rows mostly by their cases' names, and did not read the new tests of the audit, of swaps and of killed brokers. **It found no check of a copy's rows kinder, three other checks a little so, and a few cases gone.**
 
 | Change | Verdict |
