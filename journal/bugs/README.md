@@ -48,6 +48,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
+- [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
 
@@ -288,7 +289,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Exports, imports and etcd
 
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
-- [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md)
 - [A sink that is held for a deleted one is given a remedy that nobody can follow](sink-held-for-a-deleted-one.md)
 - [A puller keeps a subscription waiting without end](subscription-waits-for-ever.md)
 - [A clone of etcd that is started within seconds stops the pullers of its original](fresh-clone-stops-its-original.md)

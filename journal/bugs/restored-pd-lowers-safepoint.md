@@ -36,5 +36,5 @@ Lifting the bound once PD's safepoint moves again would be right for TiDB, which
 No test plays this with whole processes. Putting back the stand-in's whole placement folder does take its safepoint back.
 
 **What is left.** The hold rises in PD up to 5 s before a heartbeat records that. In two runs of two, a slow consumer caught up, and the pullers stopped as soon as the collector had followed.
-After a restore of PD its subscription went on with no error, from over 20 s below what had been collected. The stand-in's nodes take PD's safepoint, so no row was missing there. This has no test yet.
+After a restore of PD its subscription went on with no error, from over 20 s below what had been collected. The stand-in's nodes take PD's safepoint, so no row was missing there. `catalog.TestAHoldsLastMoveOutlastsARestoreOfPD` is its expected failure.
 The cure is to record each rise in the ledger before the hold is moved.

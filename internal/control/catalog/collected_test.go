@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -93,4 +95,35 @@ func TestAPositionThatOnlyItsOwnHoldKeepsOutlastsARestartOfPD(t *testing.T) {
 	if w = w.restartPD(safepoint); must(w.safepoint(w.ctx)) != safepoint {
 		t.Error("the safepoint has passed a position that is held")
 	}
+}
+
+// The collector follows a hold at once, and no process may live to write another heartbeat.
+func TestAHoldsLastMoveOutlastsARestoreOfPD(t *testing.T) {
+	w := newListedWorld(t, catalogtest.Etcd(t))
+	keeper, forgotten := newUpkeep(w.Catalog), must(w.safepoint(w.ctx))
+	first := w.Catalog
+	catalogtest.Background(t, func(ctx context.Context) error {
+		first.commitWrites(ctx)
+		return nil
+	})
+	sub := w.consume("orders")
+	w.lead(keeper, time.Hour)
+	w.beat()
+	backup := w.backUpEtcd()
+	caughtUp := w.fake.Advance(time.Minute)
+	check(t, w.Ack(w.ctx, "orders", token(sub, 0, caughtUp)))
+	w.lead(keeper, time.Minute)
+	w.wantHeld(caughtUp)
+	w.unlist(w.ctx)
+
+	w.fake = catalogtest.NewStoreAt(w.fake.Advance(time.Hour))
+	w.fake.Collect(forgotten)
+	w = w.restorePD(backup, w.config.Witness)
+	w.fake.Advance(listedFor)
+	w.beat()
+	var wrong error
+	if safepoint := must(w.safepoint(w.ctx)); safepoint < caughtUp {
+		wrong = fmt.Errorf("the safepoint is %s before what may have been collected", tso.Sub(caughtUp, safepoint))
+	}
+	testtool.KnownIssue(t, "restored-pd-lowers-safepoint", wrong)
 }
