@@ -198,6 +198,13 @@ func (c sinkCatalog) NoteEmptyValue(ctx context.Context, s sink.Sink) error {
 	return c.Catalog.NoteEmptyValue(ctx, s.Name, stillHas(s))
 }
 
+func (c sinkCatalog) NoteLacks(ctx context.Context, s sink.Sink, part int, session uint64, lacks string) error {
+	if sub := c.Cached(s.Name); sub != nil && sub.SinkLacks() == lacks {
+		return nil
+	}
+	return c.NoteSinkLacks(ctx, s.Name, lacks, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
+}
+
 func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session uint64) error {
 	sub, err := c.Refresh(ctx, s.Name)
 	if err != nil {

@@ -13,6 +13,9 @@ import (
 // slicePatience is how long a slice waits for a watermark, while other audits wait for it.
 const slicePatience = 3 * time.Second
 
+// storePatience is how long a flush waits for etcd to take a change of what the copy lacks.
+const storePatience = time.Second
+
 // startAudit does nothing unless the writer has an audit.
 func (d *delivery) startAudit(ctx context.Context, writer destination.Writer) (stop func()) {
 	audited, ok := writer.(destination.Audited)
@@ -65,5 +68,14 @@ func (d *delivery) noteProof(writer destination.Writer) {
 	}
 	if proof != before {
 		d.host.changed.Raise()
+	}
+}
+
+// storeLacks is for after a flush, since a writer that has just been opened has yet to look at its columns.
+func (d *delivery) storeLacks(ctx context.Context, turn Turn, writer destination.Writer) {
+	if _, ok := writer.(destination.Audited); ok {
+		ctx, cancel := context.WithTimeout(ctx, storePatience)
+		defer cancel()
+		_ = d.host.Catalog.NoteLacks(ctx, d.Sink, d.part, turn.Session, d.status().Proof.Lacks) // The next flush tries again.
 	}
 }

@@ -208,7 +208,8 @@ func (d *delivery) subscribe(ctx context.Context, traits destination.Traits, tur
 			d.pace.Settled()
 		}
 		d.host.written.Of(d.Name).Add(changes)
-		if d.noteProof(writer); watchful != nil && watchful.Flaw() != nil {
+		d.noteProof(writer)
+		if d.storeLacks(ctx, turn, writer); watchful != nil && watchful.Flaw() != nil {
 			d.noteFlaw(watchful.Flaw())
 		} else {
 			d.noteProgress(startTS, checkpoint, changes)

@@ -69,6 +69,8 @@ type Catalog interface {
 	// HasNoEmptyValues asks etcd whether the sink has been given every row, and found none with a value of no bytes. NoteEmptyValue says that it has.
 	HasNoEmptyValues(ctx context.Context, sink Sink) (bool, error)
 	NoteEmptyValue(ctx context.Context, sink Sink) error
+	// NoteLacks stores what a replica lacks, for statuses while no process runs it. It asks etcd only if that is news.
+	NoteLacks(ctx context.Context, sink Sink, part int, session uint64, lacks string) error
 	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan.
 	TakenUnscanned(ctx context.Context, sink Sink, part int) (keys.Set, error)
 }

@@ -58,6 +58,7 @@ func (c *Catalog) moveSink(ctx context.Context, checked *Subscription, uri strin
 	place := placeFor(uri, request.place)
 	request.place, request.move = place, func(head *catalogv1.Head) error {
 		leaveTopic(head)
+		head.SinkLacks = ""
 		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // This destination is the latest word.
 		head.SinkIdentity, head.SinkPlace, head.SinkReceipts = nil, place, &fairfeedv1.SinkReceipts{Epoch: head.AcceptTs, MovedAt: head.AcceptTs}
 		return checked.setSink(head, uri)
@@ -121,6 +122,18 @@ func (s *Subscription) HasNoEmptyValues() bool { return s.head.NoEmptyValues && 
 func (c *Catalog) NoteEmptyValue(ctx context.Context, name string, check func(*Subscription) error) error {
 	_, err := c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		head.NoEmptyValues = false
+		return check(sub)
+	})
+	return err
+}
+
+// SinkLacks returns what its replica lacked when that last ran, or "".
+func (s *Subscription) SinkLacks() string { return s.head.SinkLacks }
+
+// NoteSinkLacks keeps a subscription incomplete while no process runs its replica. It changes nothing if check fails.
+func (c *Catalog) NoteSinkLacks(ctx context.Context, name, lacks string, check func(*Subscription) error) error {
+	_, err := c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
+		head.SinkLacks = lacks
 		return check(sub)
 	})
 	return err

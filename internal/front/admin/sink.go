@@ -229,6 +229,7 @@ func (s *Service) addSinkStatus(out *fairfeedv1.Subscription, sub *catalog.Subsc
 	out.PassedKeys = sub.PassedKeys()
 	worst := 0
 	for i, sink := range s.cfg.Sinks.Status(sub) {
+		sink.Lacks = cmp.Or(sink.Lacks, sub.SinkLacks())
 		if out.Parts[i].Sink = sink; sink.Lacks != "" {
 			addLacks(out, []string{sink.Lacks}, func(text string) *fairfeedv1.Lack { return &fairfeedv1.Lack{Reason: text} })
 		}

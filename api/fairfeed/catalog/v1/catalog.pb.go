@@ -955,6 +955,8 @@ type Head struct {
 	HasStrays bool `protobuf:"varint,42,opt,name=has_strays,json=hasStrays,proto3" json:"has_strays,omitempty"`
 	// A sink has had the whole generation, from its snapshot on, and has found no value of no bytes.
 	NoEmptyValues bool `protobuf:"varint,47,opt,name=no_empty_values,json=noEmptyValues,proto3" json:"no_empty_values,omitempty"`
+	// What its replica lacked when it last ran.
+	SinkLacks string `protobuf:"bytes,190,opt,name=sink_lacks,json=sinkLacks,proto3" json:"sink_lacks,omitempty"`
 	// What the destination had been given before this acceptance. A part's own receipt replaces its entry.
 	SinkReceipts *v1.SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	// The latest topics that the sink has left. One that it returns to keeps its shape and its keys' partitions.
@@ -1354,6 +1356,13 @@ func (x *Head) GetNoEmptyValues() bool {
 		return x.NoEmptyValues
 	}
 	return false
+}
+
+func (x *Head) GetSinkLacks() string {
+	if x != nil {
+		return x.SinkLacks
+	}
+	return ""
 }
 
 func (x *Head) GetSinkReceipts() *v1.SinkReceipts {
@@ -2290,7 +2299,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xa6\x13\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xc6\x13\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2352,7 +2361,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"passedKeys\x12\x1d\n" +
 	"\n" +
 	"has_strays\x18* \x01(\bR\thasStrays\x12&\n" +
-	"\x0fno_empty_values\x18/ \x01(\bR\rnoEmptyValues\x12>\n" +
+	"\x0fno_empty_values\x18/ \x01(\bR\rnoEmptyValues\x12\x1e\n" +
+	"\n" +
+	"sink_lacks\x18\xbe\x01 \x01(\tR\tsinkLacks\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceipts\x12:\n" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x12\x18\n" +
