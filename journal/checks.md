@@ -384,3 +384,29 @@ These fixes have had no independent test:
 - a Kafka sink's list of skipped rows at a move, and its deletes before it has first run;
 - Spark's names for columns, smaller Parquet files, and the columns of recovered tables;
 - slow consumers on real links, and lag under [crowding](crowding.md).
+
+## The main job on the more awkward stand-in
+
+Does the main job keep its promises now that the stand-in has more of TiKV's habits? **It did in six runs of six.** Each was valid, and passed every derived check too.
+The two scenarios took turns on an idle machine of 32 AMD EPYC cores, of which the lab had 20, and was at most 83% busy. The seeds were new, and no run was repeated or left out.
+No earlier build ran beside them. After these runs came changes to how a puller reckons its backlog in a burst, to sinks and to rules for tables.
+
+| Scenario | Seed | Withheld by the host | Lag p99 in the scan, s | Longest lag, s | Live, over the floor | Cold start, s | Feeds opened | Pullers' CPU, s | Goals missed |
+|---|---|---|---|---|---|---|---|---|---|
+| `pullers-fail` | 88401 | 3.5% | 4.04 | **5.05** | 1.33 | 10.5 | 370 | 1,114 | The longest lag, and Go consumers' p99 of **3.67 s** |
+| | 88403 | 0.9% | 3.71 | 4.66 | 1.29 | 10.0 | 377 | 1,044 | None. Go consumers' p99 was 2.40 s |
+| | 88405 | 0.04% | 3.84 | 4.83 | 1.28 | 9.7 | 397 | 986 | None. Go consumers' p99 was 2.21 s |
+| `larkspur-tables` | 88402 | 0.2% | **1.76** | 2.70 | **1.24** | 6.2 | 1,188 | 1,019 | Lag, going live, and row latency of **1.12 s** |
+| | 88404 | 0.9% | **1.65** | 2.06 | **1.24** | 6.6 | 1,208 | 1,044 | The same, with **1.12 s** |
+| | 88406 | 0.2% | **1.81** | 2.36 | **1.22** | 7.1 | 1,201 | 1,017 | The same, with **1.13 s** |
+
+`ef3b092d` had been run three times each, on other machines and seeds, and with its own lab:
+
+| Scenario | Lag p99 in the scan, s | Live, over the floor | Also |
+|---|---|---|---|
+| `pullers-fail` | 3.8, 4.0, 3.8 | 1.44, 1.37, 1.33 | Go consumers' p99 was 1.6, 1.9 and 1.7 s. It opened 56,273, 56,267 and 409 feeds |
+| `larkspur-tables` | 1.72, 1.72, 1.83 | 1.24, 1.25, 1.25 | Row latency was 1.11 to 1.16 s, and the pullers took 968 to 977 s. Three more runs, on a busy host, had all failed |
+
+So the promised lag is as it was, and no run opened feeds by the thousand while pullers failed.
+**Two figures are worse, and neither was traced.** With failing pullers, Go consumers' p99 is higher in every run, even on the quiet host. On tables, the pullers take about 5% more CPU.
+The product, the stand-in and the division of the cores have all changed, so these runs cannot say which is the cause.
