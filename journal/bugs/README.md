@@ -53,6 +53,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Consumers, takeovers and gateways
 
 - [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
+- [A rename in a database that is not followed stops a stream](unfollowed-rename-stops-stream.md)
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)
 
