@@ -410,3 +410,16 @@ No earlier build ran beside them. After these runs came changes to how a puller 
 So the promised lag is as it was, and no run opened feeds by the thousand while pullers failed.
 **Two figures are worse, and neither was traced.** With failing pullers, Go consumers' p99 is higher in every run, even on the quiet host. On tables, the pullers take about 5% more CPU.
 The product, the stand-in and the division of the cores have all changed, so these runs cannot say which is the cause.
+
+## Whole runs after the allow-list
+
+Each went on after failures, on 32 cores that other work kept at a load of up to 230.
+
+| Run | Result |
+|---|---|
+| `.ci/run`, first | Eight tests or cases failed on expectations that the new rules had changed, two of them on PostgreSQL's delete trigger. One puller reset its connection, and its log was lost. Fifteen reruns passed |
+| Second, cut short | A restore in one transaction still tripped that trigger, which was the product's fault. One test lacked a flag, one had a race, and one lab node got a `SIGTERM` from an unknown sender. The test of replicas through faults was still waiting for the SQL front after six minutes, where it takes three |
+| Third | One case failed, on [a stop that is now listed](bugs/unfollowed-rename-stops-stream.md). `test/tables` then passed whole |
+| The reproductions of guesses, defaults, leaks and a real TiKV | 24 of 24 hold, unpatched |
+| The model of withholding, with its stricter oracle | 100,000 histories pass, in 14 minutes |
+| A rolling upgrade of three pullers from `ef3b092d`, once, under a light load | PostgreSQL and MySQL replicas and two real topics equalled the source. Nothing withheld reached those, files, a consumer or an imported export |
