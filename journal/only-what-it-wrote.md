@@ -36,9 +36,9 @@ The scans that DDLs cause are made for copies. Three places could leave them out
 |---|---|
 | The sink drops their rows | The store is still read, and the watermark waits. After a restart the sink cannot tell them from a requested snapshot |
 | The puller that describes the DDL | It does not know how far the stream is. `ADD PARTITION` in mid-snapshot moves unread rows to new ids, and they would never come |
-| **The stream, as it reaches the DDL** | Chosen. It spares the scan unless it still owes rows of those tables |
+| **The stream, as it reaches the DDL** | Chosen. It first sends what it owes of the ids that the DDL ends, and then spares the scan |
 
-With several parts, another part may owe the rows. The puller then offers to spare them only if every part has had its rows, and none is past the DDL. So a change or a restart at just that moment [repeats them](bugs/moved-rows-repeat-for-events.md).
+The first version asked the acknowledgements whether another part owed the rows, and [repeated them](bugs/moved-rows-repeat-for-events.md) when those could not tell.
 
 An import's scan stays, since its rows are new and no change brings them. If the table already had rows, they come again with them.
 

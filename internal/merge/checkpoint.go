@@ -27,6 +27,9 @@ func (m *merger) noteScanned(p *piece, message *pullerv1.ReadResponse) {
 	for _, page := range message.Pages {
 		pages.ranges, pages.ts = append(pages.ranges, keys.FromProto(page.Range)), max(pages.ts, page.Ts)
 	}
+	if len(m.exact) > 0 { // A leg's last page covers its whole span.
+		pages.ranges = keys.NewSet(pages.ranges...).Intersect(m.exact)
+	}
 	if !p.merged.scanning { // its last page stands for all that came before
 		pages.ts = max(pages.ts, m.snapshotTS)
 	}

@@ -35,6 +35,8 @@ type Course struct {
 	// It leaves the keys of Kept alone.
 	Restart    bool
 	Scan, Kept keys.Set
+	// Exact, with Restart, has these owed rows come as of the position. The other owed rows wait for the next Restart.
+	Exact keys.Set
 	// Checkpoint asks for one at once, even if it says nothing new.
 	Checkpoint bool
 }
@@ -42,7 +44,7 @@ type Course struct {
 // steer takes the guide's course, for as long as that lets the position move.
 func (m *merger) steer(ctx context.Context) error {
 	for m.Guide != nil {
-		course, err := m.Guide.Next(m.at, m.inSnapshot && !m.Plan.Rolling)
+		course, err := m.Guide.Next(m.at, m.inSnapshot && !m.Plan.Rolling || len(m.exact.Intersect(m.at.Unscanned)) > 0)
 		if err != nil {
 			return err
 		}
@@ -101,6 +103,9 @@ func (m *merger) restart(ctx context.Context, course Course) {
 		}
 	}
 	defer m.retire(m.pieces)
+	if m.exact = course.Exact; len(m.exact) > 0 {
+		m.snapshotTS = m.at.TS // The later pages are void.
+	}
 	if len(course.Scan) > 0 {
 		// Rows from before the floor would bring no watermark sooner. And a consumer may skip the changes below it, if a former part has stored them.
 		m.Plan, m.inSnapshot = proto.CloneOf(m.Plan), true

@@ -85,6 +85,8 @@ type merger struct {
 	limitedBy string
 	// inSnapshot says that SnapshotFinished is still to come, and established that some leg has been found to be live.
 	inSnapshot, established bool
+	// exact is Course.Exact, as of the last restart.
+	exact keys.Set
 	// scanned is the snapshot's pages that at does not count yet, by timestamp, and snapshotTS the latest timestamp of any page.
 	scanned    []scannedPages
 	snapshotTS uint64
@@ -136,6 +138,9 @@ func (m *merger) begin(ctx context.Context) {
 	whole := progress{
 		Progress: keys.Progress{TS: m.at.TS}, unscanned: m.ranges.Intersect(m.at.Unscanned), highTS: plan.MinPageTs, established: m.established,
 		probeRest: time.Duration(plan.ProbeRestMs) * time.Millisecond,
+	}
+	if len(m.exact) > 0 {
+		whole.unscanned = whole.unscanned.Intersect(m.exact)
 	}
 	m.pieces = []*piece{m.newPiece(m.ranges, whole)}
 	m.recut(ctx, m.layouts.current.Load(), nil)

@@ -210,7 +210,7 @@ func (p *piece) leg(at place) *pullerv1.Leg {
 func (p *piece) request() *pullerv1.ReadRequest {
 	return &pullerv1.ReadRequest{
 		Leg: p.leg(p.place()), Unscanned: p.ranges.Outline(p.progress.owed()).Proto(),
-		Rolling: p.merger.Plan.Rolling, MinPageTs: p.progress.highTS, Remembers: p.progress.begun,
+		Rolling: p.merger.Plan.Rolling && len(p.merger.exact) == 0, MinPageTs: p.progress.highTS, Remembers: p.progress.begun,
 	}
 }
 

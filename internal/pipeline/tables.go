@@ -66,10 +66,13 @@ func (t *tableStream) Next(at position.Position, inExactSnapshot bool) (merge.Co
 	course, due, err := t.plot(ts, inExactSnapshot)
 	if due != nil {
 		if len(scannedBy(due)) > 0 {
-			spareOldRows(due, at.Unscanned)
-			course.Restart, course.Scan = true, row.Ranges(scannedBy(due)).Intersect(t.part)
+			course.Restart, course.Exact = true, at.Unscanned.Intersect(movedUnscanned(due)).Intersect(t.part)
 		}
-		if course.Restart || due.ts <= t.selection.ToTs {
+		if len(course.Exact) == 0 && (course.Restart || due.ts <= t.selection.ToTs) {
+			for _, table := range due.tables {
+				table.Snapshot = table.Snapshot && !table.OldRows
+			}
+			course.Scan = row.Ranges(scannedBy(due)).Intersect(t.part)
 			err = t.passSchemaChange()
 		}
 	}
@@ -93,16 +96,16 @@ func scannedBy(c *schemaChange) (ids []int64) {
 	return ids
 }
 
-// spareOldRows drops the scans that would only repeat rows, unless the stream still owes some of the tables concerned.
-func spareOldRows(c *schemaChange, owed keys.Set) {
+// movedUnscanned returns the keys whose rows c moves to other ids, where no scan will find them, since they are old rows.
+// The new ids may be another part's, so a stream sends what it owes of these keys before it passes c.
+func movedUnscanned(c *schemaChange) keys.Set {
+	var before, after []int64
 	for _, table := range c.tables {
-		if len(owed.Intersect(row.Ranges(slices.Concat(schema.PhysicalIDs(table.Before), schema.PhysicalIDs(table.After))))) > 0 {
-			return
+		if after = append(after, schema.PhysicalIDs(table.After)...); table.Snapshot && table.OldRows {
+			before = append(before, schema.PhysicalIDs(table.Before)...)
 		}
 	}
-	for _, table := range c.tables {
-		table.Snapshot = table.Snapshot && !table.OldRows
-	}
+	return row.Ranges(before).Subtract(row.Ranges(after))
 }
 
 func renewedBy(c *schemaChange) map[int64]bool {

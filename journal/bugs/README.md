@@ -57,10 +57,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)
 
-### Kafka and webhooks
-
-- [A DDL repeats old rows to readers of events, if the sink has several parts](moved-rows-repeat-for-events.md) (partly fixed)
-
 ### PostgreSQL, files and their readers
 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
@@ -465,6 +461,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A DDL repeats old rows to readers of events, if the sink has several parts](moved-rows-repeat-for-events.md)
 - [A table's topic did not tell of a skipped row](table-topics-hide-skipped-rows.md)
 - [Two webhooks own the same keys at one receiver, if its URL is written in two ways](one-receiver-has-two-urls.md)
 - [A webhook that had yet to acknowledge kept every new unnamed one out](new-webhook-blocks-all-keys.md)

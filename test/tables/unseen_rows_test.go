@@ -334,7 +334,7 @@ func TestReadersOfEventsGetNoOldRowFromADDLBesideAChange(t *testing.T) {
 	t.Parallel()
 	k := startTopics(t)
 	for name, test := range map[string]struct{ ddl, flags string }{
-		"moved": {"ADD PARTITION PARTITIONS 1", "--parts 2"},
+		"moved": {"ADD PARTITION PARTITIONS 1", "--parts 2"}, "halves": {"ADD m INT DEFAULT 7", "--parts 2"},
 		"whole": {"ADD PARTITION PARTITIONS 1", ""}, "widened": {"ADD m INT DEFAULT 7", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -350,34 +350,51 @@ func TestReadersOfEventsGetNoOldRowFromADDLBesideAChange(t *testing.T) {
 			c.ask("change", "--force --where 'id > 0'")
 			c.ask("resume", "")
 			k.awaitSink(t, name, max(landed, must(k.store.GetTimestamp(t.Context()))))
-			var wrong error
 			if got := len(k.records(t, name+".")); got != 30 {
-				wrong = fmt.Errorf("30 rows have brought %d records", got)
-			}
-			if name == "moved" {
-				testtool.KnownIssue(t, "moved-rows-repeat-for-events", wrong)
-			} else {
-				check(t, wrong)
+				t.Errorf("30 rows have brought %d records", got)
 			}
 		})
 	}
 }
 
+// The DDL comes before any row is read, and may give the rows to another part.
 func TestReadersOfEventsGetAllOfTheSnapshotThatTheyAskedFor(t *testing.T) {
 	t.Parallel()
 	k := startTopics(t)
-	for name, parts := range map[string]int{"whole": 1, "thirds": 3} {
+	const moving = "ALTER TABLE a ADD PARTITION PARTITIONS 1"
+	seek := func(c refillCase) { c.ask("seek", "--force --to now --snapshot=rolling") }
+	add := func(c refillCase) { c.ask("change", "--force --snapshot --add-table "+c.database+".a") }
+	ddl := func(c refillCase) { c.run(moving); c.landed() }
+	narrow := func(c refillCase) { c.ask("change", "--force --where 'id > 0'") }
+	for name, test := range map[string]struct {
+		parts  int
+		tables string
+		steps  []func(refillCase)
+	}{
+		"whole": {1, "*", []func(refillCase){seek, ddl}}, "thirds": {3, "*", []func(refillCase){seek, ddl}},
+		"twice": {2, "*", []func(refillCase){seek, ddl, ddl}}, "changed": {2, "*", []func(refillCase){seek, ddl, narrow}},
+		"added": {2, "b", []func(refillCase){add, ddl}}, "late": {2, "b", []func(refillCase){ddl, add}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := refillCase{k, k.createDatabase(t, name)}
-			c.run("CREATE TABLE a (id INT PRIMARY KEY, n INT) PARTITION BY HASH (id) PARTITIONS 2; INSERT a" + thirtyRows)
+			c.run("CREATE TABLE a (id INT PRIMARY KEY, n INT) PARTITION BY HASH (id) PARTITIONS 2; INSERT a" + thirtyRows + `
+				CREATE TABLE b (id INT PRIMARY KEY, n INT); INSERT b SELECT * FROM a`)
 			c.landed()
-			k.create(c.session, name, "{table}?readers=events", fmt.Sprint("--snapshot=no --parts ", parts))
+			k.expect(t, fmt.Sprintf("fairfeed subscription create %s --timeout 2m --table '%[1]s.%s' --snapshot=no --parts %d --sink %s",
+				name, test.tables, test.parts, k.uri(name+".{table}?readers=events")))
 			c.ask("pause", "")
-			c.ask("seek", "--force --to now --snapshot=rolling")
-			c.run("ALTER TABLE a ADD PARTITION PARTITIONS 1")
+			for _, step := range test.steps {
+				step(c)
+			}
 			c.ask("resume", "")
-			c.same()
+			k.awaitSink(t, name, must(k.store.GetTimestamp(t.Context())))
+			if test.tables == "*" {
+				c.same()
+			}
+			if records := k.records(t, name+".a"); len(records) != 30 || len(canalCopy(t, records)) != 30 {
+				t.Errorf("30 rows have brought %d records, of %d rows", len(records), len(canalCopy(t, records)))
+			}
 		})
 	}
 }

@@ -6311,7 +6311,7 @@ type TableChange struct {
 	Overwritten bool `protobuf:"varint,6,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	// A flashback or a restore has put another version of the table in its place. It is emptied, and the snapshot stands in for that commit's changes.
 	Replaced bool `protobuf:"varint,7,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	// Only for a Kafka sink with readers=events: a snapshot would have no new rows, and is left out unless some were still to come.
+	// Only for a Kafka sink with readers=events: a snapshot would have no new rows, and is left out.
 	OldRows       bool `protobuf:"varint,8,opt,name=old_rows,json=oldRows,proto3" json:"old_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -10,6 +10,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // A debt names keys, and DDLs give tables other keys. A stream that passes a DDL makes up for that itself. So only what takes
@@ -75,6 +76,10 @@ func (c *Catalog) owedByRules(ctx context.Context, sub *Subscription, edition, t
 
 // ApplyRules completes what Resume has returned, with the changes of rules that its position has yet to hear of.
 func (c *Catalog) ApplyRules(ctx context.Context, sub *Subscription, part uint32, start Resumption) (Resumption, error) {
+	start, err := c.withoutLaterTables(ctx, sub, start)
+	if err != nil {
+		return start, err
+	}
 	rows, removed, err := c.owedByRules(ctx, sub, start.Edition, start.At.TS)
 	if len(rows)+len(removed) == 0 {
 		return start, err
@@ -82,6 +87,19 @@ func (c *Catalog) ApplyRules(ctx context.Context, sub *Subscription, part uint32
 	start.At = start.At.Owing(rows, sub.shape.editions.after(start.Edition)[0].edition)
 	start.Clear = sub.Parts[part].Territory.Intersect(start.Clear.Bounds().Union(rows).Union(removed))
 	return start, nil
+}
+
+// withoutLaterTables is for readers of events. A snapshot begins by owing every key, and a stream keeps the owed keys of tables
+// that are yet to come, since an edit may have named them. Rows that a DDL moves there would then come a second time.
+func (c *Catalog) withoutLaterTables(ctx context.Context, sub *Subscription, start Resumption) (Resumption, error) {
+	from := start.From
+	if !sub.SinkKind().EventsOnly || len(from.Unscanned) == 0 || start.Edition > from.TS || sub.Edition <= from.TS || !c.hasDefinitions() {
+		return start, nil
+	}
+	present, err := c.config.Definitions().Picked(ctx, sub.Tables, from.TS, from.TS)
+	named := sub.shape.editions.advance(position.Position{TS: from.TS}, start.Edition).Unscanned
+	start.At.Unscanned = start.At.Unscanned.Intersect(present.Union(named))
+	return start, err
 }
 
 // RewoundFrom returns the time of the last seek, import or change of parts that may have taken a copy of whole tables back, or 0.

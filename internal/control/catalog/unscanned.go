@@ -92,13 +92,3 @@ func (s *shape) hasUnscannedAdds() bool {
 	}
 	return len(lacking.Intersect(s.ranges)) > 0
 }
-
-// SparesOldRows reports whether a stream of s that has had its own rows may do without those that a DDL at ts brings again.
-// The DDL may give this part the rows that another still owes, so the others must have had theirs before it too.
-func (s *Subscription) SparesOldRows(acked Progress, ts uint64) bool {
-	if !s.SinkKind().EventsOnly {
-		return false
-	}
-	mayOwe := func(p PartProgress) bool { return len(p.Owed) > 0 || p.TS >= ts || s.Edition != 0 && !p.Follows(s) }
-	return len(s.Parts) == 1 || !s.WantsRows() || !slices.ContainsFunc(acked, mayOwe)
-}

@@ -32,6 +32,9 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	for _, commit := range commits {
 		c.present.view, c.former.view = c.present.view.At(commit.TS), c.former.view.At(commit.TS)
 		for _, change := range commit.Unpacked().Changes {
+			if c.eventsOnly && commit.TS <= sub.Edition {
+				c.added.dropLeaving(change) // The rows are asked for as of the edit, and would otherwise come before the DDL too.
+			}
 			c.add(change)
 		}
 	}
@@ -63,6 +66,19 @@ func (m *ids) add(table *schema.Definition) {
 	}
 	for _, id := range schema.PhysicalIDs(table.Table) {
 		(*m)[id] = true
+	}
+}
+
+// dropLeaving drops the ids that a change takes from a table that remains.
+func (m *ids) dropLeaving(change schema.Change) {
+	if change.Before == nil || change.After == nil {
+		return
+	}
+	kept := schema.PhysicalIDs(change.After.Table)
+	for _, id := range schema.PhysicalIDs(change.Before.Table) {
+		if !slices.Contains(kept, id) {
+			delete(*m, id)
+		}
 	}
 }
 

@@ -78,7 +78,7 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error {
 	ctx, stop := s.untilNoTables(ctx, sub)
 	defer stop()
-	w := &stepWriter{send: send, sparesRows: func(ts uint64) bool { return sub.SparesOldRows(s.config.Catalog.Progress(sub), ts) }}
+	w := &stepWriter{send: send, eventsOnly: sub.SinkKind().EventsOnly}
 	rules, err := s.Rules(ctx, sub, max(leg.ProgressTs, leg.Selection.FromTs))
 	if err != nil {
 		return err
@@ -144,8 +144,8 @@ type stepWriter struct {
 	// stopped is told of the first commit that the rules do not let pass.
 	stopped func(ts uint64, reason string)
 	send    func(*pullerv1.ReadResponse) error
-	// sparesRows is catalog.Subscription.SparesOldRows.
-	sparesRows func(ts uint64) bool
+	// eventsOnly says that the readers would take a row that comes again for a new one.
+	eventsOnly bool
 	importing  importing
 	awaited    string
 	ts         uint64
@@ -188,7 +188,7 @@ func (w *stepWriter) addTables(commit schema.Commit) error {
 	effects, err := w.effects(commit)
 	for i := 0; i < len(effects) && err == nil; i++ {
 		kind, table := byte('t'), effects[i].After
-		effects[i].OldRows = w.sparesRows(commit.TS) && !commit.Imports(table) // The stream may yet add a snapshot.
+		effects[i].OldRows = w.eventsOnly && !commit.Imports(table) // The stream may yet add a snapshot.
 		if table == nil {
 			kind, table = 'x', effects[i].Before
 		}
