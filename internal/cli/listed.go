@@ -75,7 +75,8 @@ func (in *invocation) seek(request *fairfeedv1.SeekSubscriptionRequest) (*fairfe
 	if err != nil || !sub.GetListChange().GetHistoryLost() {
 		return nil, refusal
 	}
-	in.cmd.PrintErrln("The store no longer has the DDLs since the position, so nothing shows that these tables have no withheld rows.")
+	in.cmd.PrintErrln("The history since the position is lost, so nothing shows that these tables have no withheld rows.\n" +
+		"The copy drops any other, even one that was only renamed. To keep that one: pause, seek, `change --add-table`, and resume.")
 	if in.printListChange(sub.ListChange); !forced(in.cmd) {
 		if err := confirm(in.cmd, "Send them?"); err != nil {
 			return nil, err

@@ -53,7 +53,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Consumers, takeovers and gateways
 
 - [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
-- [A rename in a database that is not followed stops a stream](unfollowed-rename-stops-stream.md)
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)
 
@@ -224,6 +223,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
+- [A rename in a database that is not followed stops a stream](unfollowed-rename-stops-stream.md)
+- [A seek over lost history dropped a renamed table with no question](seek-passes-collected-rename.md)
 - [A copy that goes by names is wrong if it resumes before a rename that it has applied](copy-by-name-resumes-behind-itself.md)
 - [Raw keys that are spelt like the rows of no table are left out](raw-keys-of-no-table-vanish.md)
 - [A replay to before a snapshot brought back rows that a range delete had taken](replay-brings-back-deleted-range.md)

@@ -6,7 +6,9 @@
 
 **Cause.** By reading, `*.*: TRUE` admits every table, followed or not, since an admitted table may later be exchanged or renamed in. `checkReveals` in `tidb/view` then takes the rename for one that lets withheld rows out.
 
-**Tried.** No fix. An unfollowed table should keep its former rules through such a rename, so that the stream stops only if the table enters the rules. That needs the model's 100,000 histories again.
-The case that found it now names its own database in those rules. Its steps and its comparison are the same.
+**Fix.** A permission for `*.*`, by `--new-tables` or by `TRUE`, admits only followed tables. The stream now stops if `other.d` enters the rules, and not before.
+The first idea was that an unfollowed table keeps its former rules through the rename. A stream writes nothing, so it could not remember them.
 
-**Test.** `tables.TestARenameInAnUnfollowedDatabaseStopsNoStream`.
+**Cost.** A staging table outside the rules must be admitted by a name or a narrower pattern. Its DDLs can still stop the stream, since its rows would later enter unasked.
+
+**Test.** `tables.TestARenameInAnUnfollowedDatabaseStopsNoStream`. The model draws that permission too.

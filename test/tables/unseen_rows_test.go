@@ -185,10 +185,10 @@ func TestACopyFromBeforeItsTopicLosesTheRowsThatGo(t *testing.T) {
 			c.ask("resume", "")
 			c.run(emptying)
 		}},
-		"untestable": {"{table}", "--where 'untestable.b: n > 0' --where 'untestable.*: TRUE'", func(c takeover) {
+		"untestable": {"{table}", "--where '*.b: n > 0' --where '*.*: TRUE'", func(c takeover) {
 			c.run("ALTER TABLE b DROP n")
 			c.expect(c.t, "until fairfeed subscription describe untestable | grep -q 'does not suit'; do sleep 0.2; done")
-			c.ask("change", "--force --where 'untestable.b: id < 9' --where 'untestable.*: TRUE'")
+			c.ask("change", "--force --where '*.b: id < 9' --where '*.*: TRUE'")
 			c.run("DELETE FROM b WHERE id >= 9")
 		}},
 		"succeeded": {"{table}", "", func(c takeover) {

@@ -93,17 +93,26 @@ func (s *Service) listForSeek(
 	if err != nil {
 		return nil, nil, err
 	}
-	resolved, err := rules.Resolve(trail, view.Command{Former: rules, CheckedTS: checked, PositionTS: acked.Slowest().TS})
+	return resolveSeek(ctx, sub, acked, rules, trail, req)
+}
+
+func resolveSeek(
+	ctx context.Context, sub *catalog.Subscription, acked catalog.Progress, rules *view.Rules, trail view.Trail, req *fairfeedv1.SeekSubscriptionRequest,
+) (*catalog.Subscription, *fairfeedv1.ListChange, error) {
+	resolved, err := rules.Resolve(trail, view.Command{
+		Former: rules, CheckedTS: sub.CheckedTS(rules, acked), PositionTS: acked.Slowest().TS,
+		HasFailed: sub.Failure != "", HasStopped: sub.Stopped(acked) != "", HasSink: sub.Options().Sink != "",
+	})
 	if err != nil {
 		return nil, nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	listed := listChange(rules, resolved)
 	switch {
 	case !listed.HistoryLost:
-	case security.CallerIs(ctx, security.Consumer):
+	case rules.Narrows() && security.CallerIs(ctx, security.Consumer):
 		return nil, nil, status.Errorf(codes.PermissionDenied, "subscription %q withholds data and has lost its history, so only an administrator may seek it", sub.Name)
 	case req.Confirmed == "" && !req.Preview:
-		return nil, nil, status.Errorf(codes.FailedPrecondition, "subscription %q withholds data, and the store no longer has the DDLs since its position; "+
+		return nil, nil, status.Errorf(codes.FailedPrecondition, "subscription %q no longer has the DDLs since its position, which may have moved its tables; "+
 			"seek with preview to see which tables it would send, and then with the digest of those as confirmed", sub.Name)
 	}
 	return sub.WithList(resolved.List), listed, checkConfirmed(listed, req.Confirmed)
@@ -116,24 +125,25 @@ func (s *Service) skipRenames(
 ) (*catalog.Subscription, *fairfeedv1.ListChange, error) {
 	acked := s.cfg.Catalog.Progress(sub)
 	checked := sub.CheckedTS(rules, acked)
-	if req.Ts != 0 && req.Ts <= checked || sub.Failure != "" || sub.Rules().DropsRenamed {
+	if req.Ts != 0 && req.Ts <= checked || sub.Rules().DropsRenamed {
 		return sub, nil, nil
 	}
 	now, err := s.cfg.Catalog.Now(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	trail, err := s.cfg.Tables.Trail(ctx, sub.Tables, checked, min(cmp.Or(req.Ts, now), now))
+	to := min(cmp.Or(req.Ts, now), now)
+	trail, err := s.cfg.Tables.Trail(ctx, sub.Tables, checked, to)
+	if status.Code(err) == codes.OutOfRange {
+		trail, err = s.cfg.Tables.Trail(ctx, sub.Tables, to, to)
+	}
+	// The catalog refuses a target whose own history is gone.
 	if status.Code(err) == codes.OutOfRange || err != nil && (req.Snapshot || req.Rolling) && sub.Stopped(acked) == "" {
 		return sub, nil, nil
 	} else if err != nil {
 		return nil, nil, err
 	}
-	resolved, err := rules.Resolve(trail, view.Command{Former: rules, CheckedTS: checked})
-	if err != nil {
-		return nil, nil, status.Error(codes.FailedPrecondition, err.Error())
-	}
-	return sub.WithList(resolved.List), nil, nil
+	return resolveSeek(ctx, sub, acked, rules, trail, req)
 }
 
 func listChange(rules *view.Rules, resolved view.Resolution) *fairfeedv1.ListChange {

@@ -64,9 +64,12 @@ func Accepted(rules []string) (all [][2]Pattern) {
 	return all
 }
 
+// IsAny reports whether p is "*", or the zero Pattern.
+func (p Pattern) IsAny() bool { return p == Pattern{} || p.text == "*" }
+
 // Covers reports whether p matches all that other does, as far as their spelling shows.
 func (p Pattern) Covers(other Pattern) bool {
-	return p == Pattern{} || p.text == "*" || p.String() == other.String() || other.Plain != "" && p.Matches(other.Plain)
+	return p.IsAny() || p.String() == other.String() || other.Plain != "" && p.Matches(other.Plain)
 }
 
 // Union returns rules that accept at least what either of two valid lists does.
@@ -78,3 +81,6 @@ func Union(a, b []string) []string {
 
 // EveryTable accepts all but TiDB's own.
 var EveryTable = []string{"*.*"}
+
+// IsEveryTable reports whether a rule is the one of EveryTable.
+func IsEveryTable(text string) bool { return strings.TrimSpace(text) == EveryTable[0] }

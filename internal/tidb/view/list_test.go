@@ -133,6 +133,20 @@ func TestASeekOverLostHistoryKeepsOutWhatMayHaveMoved(t *testing.T) {
 	}
 }
 
+// A subscription that has failed takes no change, so a refusal that asked for one could never be answered.
+func TestASeekOfAFailedSubscriptionAsksAboutARename(t *testing.T) {
+	steps := stepsOf("> 1 t a, > 2 u a; 1 t a > 1 gone a")
+	rules := must(resolve(Spec{Tables: []string{"shop.t", "shop.u"}}, Command{}, steps[0]))
+	command := Command{Former: rules, CheckedTS: steps[0].TS}
+	if _, err := rules.Resolve(TrailOf(steps...), command); err == nil {
+		t.Error("a seek drops the table")
+	}
+	command.HasFailed = true
+	if resolved := must(rules.Resolve(TrailOf(steps...), command)); !resolved.HistoryLost || !slices.Equal(resolved.NewlySent, []string{"shop.u"}) {
+		t.Errorf("it gives %+v", resolved)
+	}
+}
+
 // A create takes its position a moment after it has made the list, and the store may collect all before that.
 func TestTheMomentBeforeAPositionIsNoLostHistory(t *testing.T) {
 	first := stepsOf("> 1 t a b")[0]

@@ -159,6 +159,7 @@ func (m *model) isGranted(name string) bool {
 	isTools := strings.Contains(name, "._")
 	return m.granted[name] || m.follows(name) && !m.needsList() || slices.Contains(m.spec.Tables, name) ||
 		!isTools && (slices.Contains(m.spec.NewTables, name[:5]+"*") || slices.Contains(m.spec.NewTables, name)) ||
+		!isTools && m.follows(name) && slices.Contains(m.spec.NewTables, "*.*") ||
 		slices.ContainsFunc(slices.Concat(m.spec.Columns, m.spec.Where), func(rule string) bool { return strings.HasPrefix(rule, name+":") })
 }
 
@@ -485,7 +486,7 @@ func (m *model) checkOnlyNamedAreSent(given Spec, resolved Resolution) {
 	}
 	for _, line := range resolved.NewlySent {
 		name, rules := printedName(line), slices.Concat(given.Tables, given.NewTables)
-		if !slices.Contains(rules, name) && !slices.Contains(rules, name[:5]+"*") {
+		if !slices.Contains(rules, name) && !slices.Contains(rules, name[:5]+"*") && (!m.follows(name) || !slices.Contains(rules, "*.*")) {
 			m.failf("it does not name %s", line)
 		}
 	}
@@ -545,7 +546,7 @@ func (m *model) drawRules() (given Spec) {
 	case 4:
 		given.Tables = []string{pick(s, []string{"shop.*", "yard.*"})}
 	case 5:
-		given.NewTables = []string{pick(s, []string{"shop.*", "yard.*", "shop.b"})}
+		given.NewTables = []string{pick(s, []string{"shop.*", "yard.*", "shop.b", "*.*"})}
 	case 6:
 		given.Columns = []string{"!" + column}
 	case 7:

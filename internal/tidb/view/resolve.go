@@ -9,6 +9,7 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -23,6 +24,10 @@ type Command struct {
 	// CheckedTS is how far the DDLs are known to have passed the former rules' Check.
 	// PositionTS is where the slowest stream is. It is the later of the two if a command has put the stream there.
 	CheckedTS, PositionTS uint64
+	// HasFailed says that no change can come before this seek, and HasStopped that a stream has stopped at a DDL.
+	HasFailed, HasStopped bool
+	// HasSink says that fairfeed itself keeps the copy.
+	HasSink bool
 }
 
 // Resolution is the list that a command makes.
@@ -34,7 +39,7 @@ type Resolution struct {
 	Differs bool
 	// AddsTables says that some of NewlySent were not sent at all.
 	AddsTables bool
-	// HistoryLost says that the trail begins after the position, so that the whole list must be confirmed.
+	// HistoryLost says that the whole list must be confirmed: the trail begins after the position, or comes too late for a change.
 	HistoryLost bool
 }
 
@@ -78,6 +83,7 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 		return s.create(trail)
 	}
 	s.follow(trail)
+	s.HistoryLost = s.HistoryLost && (r.Narrows() || s.mayHaveLostTable()) || s.HasFailed && len(s.lostBesides(nil)) > 0
 	awaited, err := s.checkNames()
 	if err == nil {
 		err = s.admit()
@@ -89,6 +95,19 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 	s.sortLists()
 	s.List, err = s.encode(awaited)
 	return s.Resolution, err
+}
+
+// mayHaveLostTable is for rules that keep no list, after lost history. Nothing shows which tables a wildcard had matched.
+// A sink would drop one that has left. Any other consumer gets the list of tables, and decides for itself.
+func (s *resolver) mayHaveLostTable() bool {
+	rules := s.rules.spec.Tables
+	return s.HasStopped || slices.ContainsFunc(filter.Accepted(rules), func(names [2]filter.Pattern) bool {
+		database, table := names[0].Plain, names[1].Plain
+		if database == "" || table == "" {
+			return s.HasSink && !filter.IsEveryTable(rules[len(rules)-1])
+		}
+		return s.named[joinName(database, table)] == nil && s.rules.tables().Matches(database, table)
+	})
 }
 
 // create lists the present tables, and then goes back from that list.
@@ -270,7 +289,7 @@ func (s *resolver) admit() error {
 		case !is.sent && is.allowed && !was.allowed && s.rules.withholds && is.shadowOf == "":
 			s.NewlySent = append(s.NewlySent, spell(is.name)+": its rows, should they enter a table that is sent")
 		case !is.sent:
-		case !was.sent || s.HistoryLost && s.rules.Narrows():
+		case !was.sent || s.HistoryLost:
 			s.NewlySent, s.AddsTables = append(s.NewlySent, is.describe()), true
 		case what != "":
 			s.NewlySent = append(s.NewlySent, spell(is.name)+": "+what)

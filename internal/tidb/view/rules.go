@@ -49,8 +49,8 @@ type Rules struct {
 	// plain has those that name one table, and patterns the others.
 	plain    map[tableName][]*rule
 	patterns []*rule
-	// withheld accepts the tables that "!" rules name in full.
-	tables, withheld, newTables func() *filter.Filter
+	// withheld accepts the tables that "!" rules name in full. newOutsiders is newTables without "*.*".
+	tables, withheld, newTables, newOutsiders func() *filter.Filter
 	// withholds says that some rule withholds from a particular table, so that only listed and permitted ones are sent.
 	withholds bool
 	list      *list
@@ -103,6 +103,7 @@ func Parse(spec Spec) (*Rules, error) {
 	rules := &Rules{
 		spec: spec, plain: make(map[tableName][]*rule), withholds: len(withheld) > 0, ts: math.MaxUint64, suits: newTrial(),
 		tables: lazyFilter(spec.Tables), withheld: lazyFilter(withheld), newTables: lazyFilter(spec.NewTables),
+		newOutsiders: lazyFilter(slices.DeleteFunc(slices.Clone(spec.NewTables), filter.IsEveryTable)),
 	}
 	followed := sync.OnceValue(func() [][2]filter.Pattern { return filter.Accepted(spec.Tables) })
 	for i, text := range texts {
@@ -158,9 +159,10 @@ func (r *rule) misses(tables [2]filter.Pattern) bool {
 }
 
 func (r *rule) narrows() bool {
-	isAll := func(p filter.Pattern) bool { return p.String() == "*" }
-	return r.picksRows() || !r.leftOut.empty() || r.hasList() && !slices.ContainsFunc(r.kept.patterns, isAll)
+	return r.picksRows() || !r.leftOut.empty() || r.hasList() && !slices.ContainsFunc(r.kept.patterns, filter.Pattern.IsAny)
 }
+
+func (r *rule) coversAll() bool { return r.database.IsAny() && r.table.IsAny() }
 
 func (r *rule) picksColumns() bool { return r.where == nil }
 

@@ -62,13 +62,16 @@ func (r *Rules) excludes(name tableName) bool {
 
 // permits reports whether the rules allow any table of that name, with no word from the list.
 func (r *Rules) permits(name tableName) bool {
+	isFollowed := r.tables().Matches(splitName(name))
 	switch {
-	case r.tables().Matches(splitName(name)) && (!r.withholds || r.tables().Spells(splitName(name)) || len(r.plain[name]) > 0):
+	case isFollowed && (!r.withholds || r.tables().Spells(splitName(name)) || len(r.plain[name]) > 0):
 		return true
 	case isToolsTable(name):
 		return false
 	}
-	return r.newTables().Matches(splitName(name)) || slices.ContainsFunc(r.named(name), (*rule).takesAllRows)
+	// A permission for "*.*" means the followed tables. Streams must check the DDLs of every allowed table, and may stop at them.
+	return r.newTables().Matches(splitName(name)) && (isFollowed || r.newOutsiders().Matches(splitName(name))) ||
+		slices.ContainsFunc(r.named(name), func(rule *rule) bool { return rule.takesAllRows() && (isFollowed || !rule.coversAll()) })
 }
 
 func (v view) errorf(format string, args ...any) error {
