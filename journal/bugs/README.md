@@ -48,11 +48,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
-- [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md) (partly fixed)
 
 ### Consumers, takeovers and gateways
 
-- [A consumer that was taken over is told to subscribe again, if it was away until after a loss of etcd](later-change-hides-takeover.md) (partly fixed)
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)
 
@@ -378,6 +376,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After a restore, a puller that had just started exited and asked to be restarted](waiting-puller-exits-at-its-witness.md)
 - [A consumer that took over during the scan that a DDL or an import brings outdated every export and backup](takeover-in-a-ddls-scan-outdates-exports.md)
 - [A restored etcd took acknowledgements from consumers that it should have fenced](restored-catalog-takes-late-acks.md)
+- [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md)
+- [A consumer that was taken over was told to subscribe again, after a change of parts or a loss of etcd](later-change-hides-takeover.md)
 - [After a step of PD's clock, two clusters serve one name](clock-step-gives-two-owners.md)
 - [One flipped bit in a data directory refills every copy](damaged-note-refills-every-copy.md)
 - [A puller with no memory serves a restored PD before its peers have looked](empty-puller-serves-restored-pd.md)

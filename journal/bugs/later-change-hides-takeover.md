@@ -28,6 +28,20 @@ It was not kept. Every start of a consumer becomes a write to PD and to every pu
 The record is released from the start, so it is removed as released claims are. An import, or a restored catalog, takes it from the mirror, with no read.
 The sessions of each part count by themselves, so the records are compared part by part. A first draft compared the highest, and would have missed a takeover in a quieter part.
 
-No consumer waits for that write. If etcd is lost within the second before it, the rule of the first acknowledgement still applies. **That is open,** and has an expected failure.
+No consumer waited for that write, which left a loss of etcd within the second before it.
 
-**Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt`, `TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged`, `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, and `TestATakeoverOutlastsEtcd`.
+**Third fix.** Two rules.
+
+1. A takeover is in the ledger, and on the puller's disk, before it is granted. Consumers that start together share a write. If the ledger is away, or takes over half a second, the consumer starts anyway.
+2. So no import can be sure that it knows every takeover. Once a part has had a consumer since an import, every session from before it is told `taken over`, and never to subscribe again.
+   Until that consumer has acknowledged, an old session's `Ack` gets `UNAVAILABLE`. It may be the same program's late one, which must not stop it. A reconnection or a lease cannot be late in that way.
+
+A first draft kept the old answer where the import had a tombstone. But a tombstone may come from a backup, and a sure import may follow an unsure one. One rule for all imports needs no record of either.
+
+**What no rule can tell.** Say that the ledger was away at a takeover, etcd was lost before it came back, and the replaced consumer is the first to ask after the import.
+Everything that is left is then the same as in a history with no takeover, where it must be told to subscribe again. It displaces nobody, since the part has no consumer, and its successor is told to stop. One consumer runs, and no row is lost.
+Only refusing takeovers while PD is away would tell the two apart, and a crashed consumer could then not be replaced.
+
+**Cost.** Each consumer of a part but its first starts three calls to PD and one sync of a disk later.
+
+**Tests.** `catalog.TestATakeoverIsNamedWhateverHasFollowedIt`, `TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart`, `TestAnExportNamesTheTakeoversBeforeIt`, `TestATakeoverIsRecordedBeforeItIsGranted`, `TestNobodyIsToldToDisplaceTheConsumerThatFollowedAnImport`, `TestATakeoverIsNamedAfterAnEarlierExportIsImported`, and `TestATakeoverOutlastsEtcd`.

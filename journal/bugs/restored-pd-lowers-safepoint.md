@@ -35,6 +35,13 @@ Lifting the bound once PD's safepoint moves again would be right for TiDB, which
 **Tests.** `catalog.TestARestoreOfPDBringsNoCollectedHistoryBack`, `TestACollectionWhileNoPullerRanOutlastsARestoreOfPD`, `TestAnAssumedSafepointOutlastsItsProcessAndBlamesNoCollector` and `tikv.TestSafepointIsNoLowerThanItWasRaisedTo`.
 No test plays this with whole processes. Putting back the stand-in's whole placement folder does take its safepoint back.
 
-**What is left.** The hold rises in PD up to 5 s before a heartbeat records that. In two runs of two, a slow consumer caught up, and the pullers stopped as soon as the collector had followed.
-After a restore of PD its subscription went on with no error, from over 20 s below what had been collected. The stand-in's nodes take PD's safepoint, so no row was missing there. `catalog.TestAHoldsLastMoveOutlastsARestoreOfPD` is its expected failure.
-The cure is to record each rise in the ledger before the hold is moved.
+**That left** the last move. The hold rose in PD up to 5 s before a heartbeat recorded that. In two runs of two, a slow consumer caught up, and the pullers stopped as soon as the collector had followed.
+After a restore of PD its subscription went on with no error, from over 20 s below what had been collected.
+
+**Third fix.** The keeper announces each move in the ledger, and its data directory has that, before the hold moves. A hold that falls is announced once it stands, so the record is never below the truth.
+The record is apart from the heartbeat, which any process overwrites from the catalog. Releasing a provisional hold is a rise too, so a young position counts as held only up to the last announcement, and not at all once the ledger shows it sought or deleted.
+A first draft announced only the cluster's hold, and a backup that was seconds younger than a create then took the bound back to its start.
+
+**Cost.** One more write to PD's etcd and to the keeper's disk for each move, at most every 5 s. If the keeper's disk is lost with PD's before a peer has looked, which takes a second, that is [the loss of every witness](etcd-lost-with-every-witness.md).
+
+**Tests.** `catalog.TestAHoldsLastMoveOutlastsARestoreOfPD` and `TestAHoldThatWasLoweredOutlastsARestartOfPD`.

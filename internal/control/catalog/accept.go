@@ -165,11 +165,11 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscrip
 	}
 	conditionOf(ctx).noteOwnWrite(sub)
 	c.apply(updates...)
-	if previous != nil {
-		c.tryRelease(ctx, previous.head.AcceptTs)
-	}
 	if a.head.ImportTs != acceptTS { // An import settles all its names together.
 		_ = c.settle(ctx, a.name) // Or else whoever is to serve it does.
+	}
+	if previous != nil {
+		c.tryRelease(ctx, previous.head.AcceptTs)
 	}
 	return c.cachedAs(sub), nil
 }

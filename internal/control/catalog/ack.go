@@ -127,8 +127,10 @@ func (e entry) checkAck(reader *pullerv1.Reader) error {
 	if e.sub == nil {
 		return notFound(reader.Name)
 	}
-	if e.hasSuccessor(reader) {
-		return position.Ended(reader, pullerv1.Ending_ENDING_TAKEN_OVER)
+	// A consumer that has just subscribed again may still have an acknowledgement on its way, and must not be told to stop.
+	if e.sub.HasSuccessor(reader) && !position.WasTakenOverEarlier(reader, e.sub.Fence()) &&
+		(int(reader.Part) >= len(e.progress) || !e.progress[reader.Part].Acknowledged()) {
+		return unavailable("an import has ended this session of subscription %q, and a later one has begun", reader.Name)
 	}
 	if err := e.sub.checkReader(reader); err != nil {
 		return err

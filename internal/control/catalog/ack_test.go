@@ -216,7 +216,11 @@ func TestATakeoverIsNamedWhateverHasFollowedIt(t *testing.T) {
 				t.Errorf("its lease ends with %v", ending)
 			}
 			for _, sub := range ended[:len(ended)-1] {
-				wantError(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS)), codes.Aborted, "subscribe again")
+				code, words := codes.Aborted, "subscribe again"
+				if w.Cached("orders").ImportedAfter(sub.Epoch) { // It is not told to stop either.
+					code, words = codes.Unavailable, "a later one has begun"
+				}
+				wantError(t, w.Ack(w.ctx, "orders", token(sub, 0, sub.StartTS)), code, words)
 			}
 		})
 	}

@@ -1,8 +1,12 @@
 package catalog
 
 import (
+	"cmp"
+	"context"
+	"slices"
 	"time"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/control/gchold"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -11,6 +15,7 @@ import (
 // no process runs, it may forget a collection that the ledger never heard of. Such a restore cannot be told from a
 // restart. So after either, the collector is taken to have gone as far as it was allowed: to the lowest GC hold that has
 // stood all the while, but no nearer the present than its lifetime. No position that a hold has kept is below that.
+// The collector follows a hold at once, so the ledger and a witness hear of each rise before the hold moves.
 
 // shortestGCLifetime is TiDB's default, and the least that it accepts.
 const shortestGCLifetime = 10 * time.Minute
@@ -33,6 +38,10 @@ func (c *Catalog) boundCollection(found sighting) {
 		if beat.GetCatalogId() == c.ID() { // The hold may have moved since the heartbeat.
 			held = max(held, found.hold.GetTs())
 		}
+		// An earlier release's keeper announces nothing, and leads a later term.
+		if rise := l.announced(beat.GetCatalogId()); len(beat.GetHolds()) > 0 && rise.GetTerm() >= slices.Min(beat.Holds) {
+			held, until = max(held, rise.HoldTs), min(until, rise.HoldExpireTs)
+		}
 		if beat.isLive() && (until > l.now || until == 0 && len(beat.Holds) > 0) {
 			allowed = min(allowed, held)
 		}
@@ -47,12 +56,42 @@ func (c *Catalog) boundCollection(found sighting) {
 func (c *Catalog) lowestProvisional() uint64 {
 	l := c.ledger
 	lowest, covered := l.now, tso.Add(l.catalog(c.ID()).GetStamp(), -2*(gchold.MoveInterval+beatInterval))
+	rise := l.announced(c.ID())
 	for _, e := range c.snapshot() {
-		if accepted := e.sub.head.AcceptTs; accepted > covered && e.sub.Epoch > c.meta.RestoredTs && tso.Sub(l.now, accepted) < c.holds.TTL() {
-			lowest = min(lowest, e.progress.Slowest().TS)
+		accepted, held, claim := e.sub.head.AcceptTs, e.progress.Slowest().TS, l.get(namesDir+e.sub.Name)
+		if accepted < rise.GetStamp() { // The cluster's hold may have replaced its own, and risen.
+			held = max(held, rise.HoldTs)
+		}
+		isReplaced := claim.GetStamp() > e.sub.stamp() || claim.GetStamp() == e.sub.stamp() && claim.Released
+		if accepted > covered && accepted > c.meta.RestoredTs && tso.Sub(l.now, accepted) < c.holds.TTL() && !isReplaced {
+			lowest = min(lowest, held)
 		}
 	}
 	return lowest
+}
+
+func (l *ledger) announced(catalog uint64) record { return l.get(holdsDir + sortable(catalog)) }
+
+func (h holdLedger) Announce(ctx context.Context, hold *catalogv1.Hold, isPlaced bool) error {
+	c := h.catalog
+	return c.withLedger(ctx, func(l *ledger) error {
+		for {
+			last := l.announced(c.ID())
+			// No hold at all lets the collector go as far as the present.
+			next := &catalogv1.Claim{Term: hold.TermTs, HoldTs: cmp.Or(hold.Ts, l.now), HoldExpireTs: cmp.Or(hold.ExpireTs, l.now)}
+			if last.Claim != nil && (!isPlaced || next.Term < last.Term) {
+				next.Term, next.HoldTs = max(next.Term, last.Term), max(next.HoldTs, last.HoldTs)
+			}
+			isKnown := last.isLive() && next.Term == last.Term && next.HoldTs == last.HoldTs && next.HoldExpireTs == last.HoldExpireTs
+			if isKnown {
+				return c.tellWitness(ctx)
+			}
+			next.Stamp = max(l.now, last.GetStamp()+1)
+			if err := l.commit(ctx, conditions(last.unchanged()), last.put(next)); err != nil {
+				return err
+			}
+		}
+	})
 }
 
 // mayHaveGoneBack reports whether PD's etcd has had an election, or a rollback, that no process has run through.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -99,31 +98,68 @@ func TestAPositionThatOnlyItsOwnHoldKeepsOutlastsARestartOfPD(t *testing.T) {
 
 // The collector follows a hold at once, and no process may live to write another heartbeat.
 func TestAHoldsLastMoveOutlastsARestoreOfPD(t *testing.T) {
-	w := newListedWorld(t, catalogtest.Etcd(t))
-	keeper, forgotten := newUpkeep(w.Catalog), must(w.safepoint(w.ctx))
-	first := w.Catalog
-	catalogtest.Background(t, func(ctx context.Context) error {
-		first.commitWrites(ctx)
-		return nil
-	})
-	sub := w.consume("orders")
-	w.lead(keeper, time.Hour)
-	w.beat()
-	backup := w.backUpEtcd()
-	caughtUp := w.fake.Advance(time.Minute)
-	check(t, w.Ack(w.ctx, "orders", token(sub, 0, caughtUp)))
-	w.lead(keeper, time.Minute)
-	w.wantHeld(caughtUp)
-	w.unlist(w.ctx)
-
-	w.fake = catalogtest.NewStoreAt(w.fake.Advance(time.Hour))
-	w.fake.Collect(forgotten)
-	w = w.restorePD(backup, w.config.Witness)
-	w.fake.Advance(listedFor)
-	w.beat()
-	var wrong error
-	if safepoint := must(w.safepoint(w.ctx)); safepoint < caughtUp {
-		wrong = fmt.Errorf("the safepoint is %s before what may have been collected", tso.Sub(caughtUp, safepoint))
+	// Each returns how far the collector may go once the keeper has followed it.
+	moves := map[string]func(*world, *Subscription) uint64{
+		"a consumer catches up": func(w *world, sub *Subscription) uint64 {
+			caughtUp := w.fake.Advance(time.Second)
+			check(w.t, w.Ack(w.ctx, "orders", token(sub, 0, caughtUp)))
+			return caughtUp
+		},
+		"a seek": func(w *world, sub *Subscription) uint64 {
+			return must(w.Seek(w.ctx, sub, w.fake.Advance(time.Second), false, admission.Census{})).StartTS
+		},
+		"a delete": func(w *world, _ *Subscription) uint64 {
+			check(w.t, w.Delete(w.ctx, "orders"))
+			return w.fake.Advance(30 * time.Minute)
+		},
 	}
-	testtool.KnownIssue(t, "restored-pd-lowers-safepoint", wrong)
+	for name, move := range moves {
+		for _, age := range []time.Duration{time.Second, time.Hour} { // A young one still has a hold of its own at the backup.
+			t.Run(fmt.Sprint(name, " after ", age), func(t *testing.T) {
+				t.Parallel()
+				w := newListedWorld(t, catalogtest.Etcd(t))
+				keeper, forgotten := newUpkeep(w.Catalog), must(w.safepoint(w.ctx))
+				first := w.Catalog
+				catalogtest.Background(t, func(ctx context.Context) error {
+					first.commitWrites(ctx)
+					return nil
+				})
+				sub := w.consume("orders")
+				w.lead(keeper, age)
+				w.beat()
+				backup := w.backUpEtcd()
+				collected := move(w, sub)
+				w.lead(keeper, time.Minute)
+				if held := w.fake.Held(); len(held) > 0 && held[0] != collected {
+					t.Fatalf("the hold is %s before where it should have moved", tso.Sub(collected, held[0]))
+				}
+				w.unlist(w.ctx)
+
+				w.fake = catalogtest.NewStoreAt(w.fake.Advance(time.Hour))
+				w.fake.Collect(forgotten)
+				w = w.restorePD(backup, w.config.Witness)
+				w.fake.Advance(listedFor)
+				w.beat()
+				if safepoint := must(w.safepoint(w.ctx)); safepoint < collected {
+					t.Errorf("the safepoint is %s before what may have been collected", tso.Sub(collected, safepoint))
+				}
+			})
+		}
+	}
+}
+
+func TestAHoldThatWasLoweredOutlastsARestartOfPD(t *testing.T) {
+	w := newListedWorld(t, catalogtest.Etcd(t))
+	keeper, safepoint := newUpkeep(w.Catalog), must(w.safepoint(w.ctx))
+	sub := w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+	w.lead(keeper, time.Minute)
+	w.beat()
+	must(w.Seek(w.ctx, sub, safepoint, false, admission.Census{}))
+	w.lead(keeper, time.Second)
+	w.wantHeld(safepoint)
+	w.unlist(w.ctx)
+	w.fake.Advance(time.Hour)
+	if w = w.restartPD(safepoint); must(w.safepoint(w.ctx)) != safepoint {
+		t.Error("the safepoint has passed a position that is held")
+	}
 }

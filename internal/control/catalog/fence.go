@@ -142,18 +142,16 @@ func packSessions(sessions []uint64) *pullerv1.EndedSessions {
 	return packed
 }
 
-// HasSuccessor reports whether an import with no tombstone has ended reader's session, and a later one of its part has acknowledged since.
-// The ledger may have missed a takeover then. Had reader's own consumer come so far, it would no longer be asking about that session.
-func (c *cache) HasSuccessor(reader *pullerv1.Reader) bool {
-	return c.entry(reader.GetName()).hasSuccessor(reader)
-}
-
-func (e entry) hasSuccessor(reader *pullerv1.Reader) bool {
-	if e.sub == nil || e.sub.head.ImportTs == 0 || e.sub.head.HasPredecessor || e.sub.ID != reader.SubscriptionId || int(reader.Part) >= len(e.progress) {
+// HasSuccessor reports whether an import has ended reader's session, and its part has had a consumer since. No import
+// can prove that it knows of every takeover, so such a reader is never told to subscribe again, which would displace that one.
+func (s *Subscription) HasSuccessor(reader *pullerv1.Reader) bool {
+	if s == nil || s.ID != reader.SubscriptionId || reader.Session == 0 || reader.Session >= nextSession(0, s.head.ImportTs) {
 		return false
 	}
-	imported := nextSession(0, e.sub.head.ImportTs)
-	return reader.Session != 0 && reader.Session < imported && e.progress[reader.Part].session > imported
+	return slices.ContainsFunc(s.ended(), func(used *pullerv1.EndedSessions) bool {
+		sharesKeys := used.GetDivided() != reader.Division || position.SessionIn(used, int(reader.Part)) != 0
+		return reader.Session < used.GetImportedSession() && sharesKeys
+	})
 }
 
 // FencesAfter returns the sessions of the subscriptions that were written after revision. It reports false if one of those may have been deleted.

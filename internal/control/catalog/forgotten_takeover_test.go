@@ -1,41 +1,57 @@
 package catalog
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 )
 
-func TestAForgottenTakeoverIsNamedOnceTheSuccessorHasAcknowledged(t *testing.T) {
-	w := newWorld(t)
+// No heartbeat follows the takeover, and only the puller's data directory outlasts PD.
+func TestATakeoverIsRecordedBeforeItIsGranted(t *testing.T) {
+	w := newListedWorld(t, catalogtest.Etcd(t))
 	displaced := w.consume("orders")
-	export := must(w.Export(w.ctx))
-	must(w.TakeOver(w.ctx, "orders", 0, nil))
-	w.fake.Advance(time.Second)
-	check(t, w.Delete(w.ctx, "orders"))
-	must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
-	check(t, w.withLedger(w.ctx, func(l *ledger) error { // as if etcd had gone before the next heartbeat
-		return l.commit(w.ctx, nil, clientv3.OpDelete(ledgerPrefix+takeoversDir+"orders"))
-	}))
-	must(w.Import(w.ctx, export, noCensus))
-	want := func(words string) {
-		t.Helper()
-		wantError(t, w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS)), codes.Aborted, words)
-		_, err := w.Identify(w.ctx, reader(displaced, 0))
-		wantError(t, err, codes.Aborted, words)
+	w.beat()
+	backup := w.backUpEtcd()
+	successor := must(w.TakeOver(Stepped(w.ctx), "orders", 0, nil))
+	w.fake.Advance(2 * listedFor)
+	w = w.restorePD(backup, w.config.Witness)
+	w.fake.Advance(listedFor)
+	w.beat()
+	wantError(t, w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS)), codes.Aborted, "taken over")
+	wantError(t, w.Ack(w.ctx, "orders", token(successor, 0, successor.StartTS)), codes.Aborted, "subscribe again")
+}
+
+func TestNobodyIsToldToDisplaceTheConsumerThatFollowedAnImport(t *testing.T) {
+	for _, then := range []string{"nothing", "a seek"} {
+		t.Run(then, func(t *testing.T) {
+			w := newWorld(t)
+			displaced := w.consume("orders")
+			export := must(w.Export(w.ctx))
+			must(w.TakeOver(w.ctx, "orders", 0, nil))
+			w.fake.Advance(time.Second)
+			check(t, w.Delete(w.ctx, "orders"))
+			must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
+			check(t, w.withLedger(w.ctx, func(l *ledger) error { // as if the ledger had been away at the takeover
+				return l.commit(w.ctx, nil, clientv3.OpDelete(ledgerPrefix+takeoversDir+"orders"))
+			}))
+			must(w.Import(w.ctx, export, noCensus))
+			returned := must(w.TakeOver(w.ctx, "orders", 0, nil))
+			if then == "a seek" {
+				must(w.Seek(w.ctx, returned, returned.StartTS, false, admission.Census{}))
+				returned = must(w.TakeOver(w.ctx, "orders", 0, nil))
+			}
+			_, err := w.Identify(w.ctx, reader(displaced, 0))
+			wantError(t, err, codes.Aborted, "taken over")
+			// This may be the returned consumer's own, and late. It must neither stop that, nor send another to displace it.
+			late := token(displaced, 0, displaced.StartTS)
+			wantError(t, w.Ack(w.ctx, "orders", late), codes.Unavailable, "a later one has begun")
+			check(t, w.Ack(w.ctx, "orders", token(returned, 0, w.fake.Advance(time.Second))))
+			wantError(t, w.Ack(w.ctx, "orders", late), codes.Aborted, "taken over")
+		})
 	}
-	wrong := w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS))
-	if wantError(t, wrong, codes.Aborted, ""); strings.Contains(wrong.Error(), "taken over") {
-		wrong = nil
-	}
-	testtool.KnownIssue(t, "later-change-hides-takeover", wrong)
-	returned := must(w.TakeOver(w.ctx, "orders", 0, nil))
-	want("subscribe again") // This may be the same consumer, whose last acknowledgement was late.
-	check(t, w.Ack(w.ctx, "orders", token(returned, 0, w.fake.Advance(time.Second))))
-	want("taken over")
 }

@@ -245,7 +245,9 @@ func (c *Catalog) releaseAbandonedHolds(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := l.commit(ctx, conditions(other.unchanged()), other.release(l.now)); err != nil {
+		var batch ledgerBatch
+		batch.release(l.now, other, l.announced(other.CatalogId))
+		if err := l.commit(ctx, batch.when, batch.ops...); err != nil {
 			return err
 		}
 	}

@@ -25,6 +25,7 @@ import (
 //	takeovers/NAME      the last sessions of a name's consumers
 //	markers/HASH        the highest number that a file sink's part has reserved
 //	catalogs/ID         a catalog's last heartbeat, its GC holds and the safepoint
+//	holds/ID            how far a catalog's GC hold may have risen; written before the hold moves
 //	registered/ID       written before a catalog's first heartbeat, under its first id, and never removed
 //	pullers/ADDRESS     a process's last heartbeat, and how much of the ledger it has heeded
 //	rollback            when the ledger was last found to have gone back
@@ -37,6 +38,7 @@ const (
 	takeoversDir  = "takeovers/"
 	markersDir    = "markers/"
 	catalogsDir   = "catalogs/"
+	holdsDir      = "holds/"
 	registeredDir = "registered/"
 	pullersDir    = "pullers/"
 	rollbackKey   = "rollback"
@@ -96,12 +98,17 @@ type ledger struct {
 
 // withLedger calls do with a mirror that has every earlier write. Callers that wait together share one read.
 func (c *Catalog) withLedger(ctx context.Context, do func(*ledger) error) error {
+	return c.withLedgerUnless(ctx, ctx, do)
+}
+
+// withLedgerUnless gives up if patience ends before its turn has come.
+func (c *Catalog) withLedgerUnless(ctx, patience context.Context, do func(*ledger) error) error {
 	l, came := c.ledger, time.Now()
 	select {
 	case l.turn <- struct{}{}:
 		defer func() { <-l.turn }()
-	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
+	case <-patience.Done():
+		return status.FromContextError(patience.Err()).Err()
 	}
 	if began := time.Now(); l.watch == nil || !l.readAt.After(came) {
 		l.readAt = time.Time{}

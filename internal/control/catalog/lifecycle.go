@@ -105,8 +105,8 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		if deleted, err := c.bury(ctx, name, tombstoneOf(e), revisionIs(headKey(name), sub.revision), append(retireOps(sub, 0, now), clientv3.OpDelete(headKey(name)))); err != nil {
 			return err
 		} else if deleted {
-			c.tryRelease(ctx, sub.head.AcceptTs)
 			_ = c.settle(ctx, name) // Or else the next heartbeat releases the claim.
+			c.tryRelease(ctx, sub.head.AcceptTs)
 			// The tombstone has them too, for a day.
 			_ = c.withLedger(ctx, func(l *ledger) error { return c.writeTakeovers(ctx, []*Subscription{sub}) })
 			return nil
@@ -124,12 +124,16 @@ func (e *OtherSessionError) Error() string {
 // TakeOver fences a part's consumer, which must be session unless that is nil. The
 // result holds the caller's own new session, even if yet another has taken over since.
 func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
-	return c.TakeOverSink(ctx, name, part, func(sub *Subscription) error {
+	sub, err := c.TakeOverSink(ctx, name, part, func(sub *Subscription) error {
 		if session != nil && *session != sub.Parts[part].Session {
 			return &OtherSessionError{Current: sub.Parts[part].Session}
 		}
 		return sub.AdmitConsumer()
 	})
+	if err == nil && sub.Parts[part].Session > nextSession(0, sub.ID) {
+		c.recordTakeover(ctx, sub)
+	}
+	return sub, err
 }
 
 // TakeOverSink is TakeOver for a process that runs the sink. It changes nothing if check, which sees the current subscription, fails.

@@ -22,11 +22,7 @@ func (c *Catalog) Identify(ctx context.Context, reader *pullerv1.Reader) (*Subsc
 	if err != nil {
 		return nil, err
 	}
-	ended := sub.checkReader(reader)
-	if ended != nil && c.HasSuccessor(reader) {
-		ended = position.Ended(reader, pullerv1.Ending_ENDING_TAKEN_OVER)
-	}
-	return sub, cmp.Or(c.checkServed(ctx, sub), ended)
+	return sub, cmp.Or(c.checkServed(ctx, sub), sub.checkReader(reader))
 }
 
 // Resumes reports whether a stream of s can begin at a position that its consumer stored. It cannot after a seek, a
@@ -70,7 +66,7 @@ func (s *Subscription) checkReader(reader *pullerv1.Reader) error {
 	switch {
 	case s.ID != reader.SubscriptionId:
 		return status.Errorf(codes.NotFound, "subscription %q was deleted, and the one that now has its name is another", s.Name)
-	case len(s.head.Ended) > 0 && position.WasTakenOverEarlier(reader, s.Fence()):
+	case len(s.head.Ended) > 0 && position.WasTakenOverEarlier(reader, s.Fence()), s.HasSuccessor(reader):
 		return position.Ended(reader, pullerv1.Ending_ENDING_TAKEN_OVER)
 	case s.Generation != reader.Generation:
 		return aborted("a seek or an import has moved subscription %q; subscribe again without a position, "+

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -10,11 +11,44 @@ import (
 )
 
 // An export or a backup knows of no later takeover, and would tell its loser to subscribe again, which displaces the
-// winner. So the heartbeat that follows a takeover copies the sessions to the ledger, and an import takes them from
-// there. No consumer waits for that write. The record is released from the start, so it is forgotten as claims are.
+// winner. So a takeover is copied to the ledger before it is granted, and an import takes the sessions from there.
+// If the ledger is away or slow, the consumer starts anyway, and a later heartbeat makes the copy. An import can
+// therefore never be sure: see HasSuccessor. The record is released from the start, so it is forgotten as claims are.
 
-// takeoversPerBeat keeps a crowd of returning consumers from delaying the next look.
-const takeoversPerBeat = 1000
+const (
+	// takeoversPerBeat keeps a crowd of returning consumers from delaying the next look.
+	takeoversPerBeat = 1000
+	// takeoverPatience is how long a new consumer waits for the ledger.
+	takeoverPatience = 500 * time.Millisecond
+)
+
+// recordTakeover shares one write among the consumers that start together.
+func (c *Catalog) recordTakeover(ctx context.Context, sub *Subscription) {
+	if c.health.ledgerSilent.Load() {
+		return
+	}
+	patience, cancel := context.WithTimeout(ctx, takeoverPatience)
+	defer cancel()
+	if isStepped(ctx) {
+		patience = ctx
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// A write that has begun is left to finish, since a cancelled one would cost a read of the whole ledger.
+		ctx := context.WithoutCancel(ctx)
+		_ = c.withLedgerUnless(ctx, patience, func(l *ledger) error {
+			if l.notedHeads >= sub.revision {
+				return nil
+			}
+			return c.noteTakeovers(ctx)
+		})
+	}()
+	select {
+	case <-done:
+	case <-patience.Done():
+	}
+}
 
 // noteTakeovers is for whoever is in withLedger. Every process tries, since the one that made a takeover may have died.
 func (c *Catalog) noteTakeovers(ctx context.Context) error {

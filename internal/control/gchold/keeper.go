@@ -36,6 +36,9 @@ type Ledger interface {
 	// Record replaces the record with next, and reports false if it was no longer previous. The earlier
 	// terms that next leaves out are released once more later, in case a write to one was still on its way.
 	Record(ctx context.Context, previous, next *catalogv1.Hold, now uint64) (stored bool, _ error)
+	// Announce records, where a restore of the store's placement server cannot undo it, how far the collector may go once
+	// hold is placed. Until isPlaced is set the former hold may still stand, so the record only becomes weaker.
+	Announce(ctx context.Context, hold *catalogv1.Hold, isPlaced bool) error
 	// CatchUp waits until Needs reflects all that was stored before the record that Placed returns.
 	CatchUp(ctx context.Context) error
 }
@@ -47,7 +50,7 @@ type Ledger interface {
 // So each leader writes a hold of its own, named by its term, and the ledger says whose counts:
 //
 //  1. A leader records its term, and waits until it knows of every subscription that came before.
-//  2. It places its hold, and records that if its term still stands.
+//  2. It announces its hold, places it, and records that if its term still stands.
 //  3. Only then does it release the holds of earlier terms, and the provisional holds that its own covers.
 type Keeper struct {
 	// AssumedSafepoint is one that the collector may never have set, and by which it is therefore not judged.
@@ -135,6 +138,9 @@ func (k *Keeper) Lead(ctx context.Context, now, safepoint uint64) error {
 		return err
 	}
 	if stored, err := k.ledger.Record(ctx, placed, next, now); !stored {
+		return err
+	}
+	if err := k.ledger.Announce(ctx, next, true); err != nil {
 		return err
 	}
 	k.term.placedAt = now
@@ -229,6 +235,9 @@ func (k *Keeper) place(ctx context.Context, hold *catalogv1.Hold, needs []Need, 
 		if from < k.term.doubtful {
 			k.endTerm() // A failed write could still arrive, and raise this hold. A new term has a new one.
 			return nil
+		}
+		if err := k.ledger.Announce(ctx, hold, false); err != nil {
+			return err
 		}
 		lowest, err := k.holds.Place(ctx, k.term.id, hold.Ts, max(tso.Sub(hold.ExpireTs, now), 0))
 		if err != nil {

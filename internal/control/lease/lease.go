@@ -261,7 +261,7 @@ func (s *Service) endingLocked(reader *pullerv1.Reader, sub *catalog.Subscriptio
 	for _, fence := range []*pullerv1.Fence{cached, s.mu.heard[reader.GetName()].fence} {
 		switch {
 		case !displaces(fence, reader):
-		case s.config.Catalog.HasSuccessor(reader):
+		case sub.HasSuccessor(reader):
 			return pullerv1.Ending_ENDING_TAKEN_OVER, true
 		default:
 			return position.EndingOf(reader, fence), true

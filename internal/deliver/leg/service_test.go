@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -187,11 +188,11 @@ func TestASuccessorBeginsAtAnAcknowledgementThatRacedItsTakeover(t *testing.T) {
 	defer etcd.Close()
 	f.catalogConfig.Etcd = etcd
 	sleeper := f.sleeper()
-	etcd.KV = beforeWrite{etcd.KV, func() {
+	etcd.KV = beforeWrite{etcd.KV, sync.OnceFunc(func() { // The later writes are the ledger's.
 		if err := f.catalog.Ack(t.Context(), "orders", token(old, acked)); err != nil {
 			t.Error(err)
 		}
-	}}
+	})}
 	if plan := catalogtest.Must(sleeper.Open(t.Context(), &fairfeedv1.SubscribeRequest{Name: "orders"})); plan.ResumeTs != acked {
 		t.Errorf("it begins at %d, want %d", plan.ResumeTs, acked)
 	}
