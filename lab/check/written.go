@@ -30,8 +30,8 @@ type Record struct{ keys writtenKeys }
 // NewRecord joins the workload's transactions to the clients' writes, which may repeat.
 func NewRecord(w *workload.Workload, clients []Write) *Record {
 	writes := slices.Clone(clients)
-	if key, value, ok := w.StoredLastID(); ok {
-		writes = append(writes, NewWrite(key, value, false, w.BaseTS()))
+	for key, value := range w.Stored() {
+		writes = append(writes, NewWrite([]byte(key), value, false, w.BaseTS()))
 	}
 	var key, value []byte
 	for _, run := range w.Runs() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/lab/sqlfront/binlog"
 	"github.com/fairfeed/fairfeed/lab/tidbenc"
+	"github.com/fairfeed/fairfeed/lab/workload"
 )
 
 // bridge turns the log into the store's transactions. One goroutine owns it.
@@ -34,7 +35,7 @@ type bridge struct {
 }
 
 func newBridge(s *store, r *replica, source *sql.DB, formats []tidbenc.Format) *bridge {
-	return &bridge{store: s, replica: r, source: source, formats: formats, lastID: s.firstID() - 1,
+	return &bridge{store: s, replica: r, source: source, formats: formats, lastID: s.firstID() - 1, schemaVersion: workload.FirstVersion,
 		databases: map[string]*tidbenc.Database{}, tables: map[name]*table{}}
 }
 

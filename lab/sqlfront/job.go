@@ -12,16 +12,16 @@ import (
 const (
 	createDatabase      = 1
 	dropDatabase        = 2
-	createTable         = 3
+	createTable         = tidbenc.CreateTable
 	dropTable           = 4
-	addColumnJob        = 5
+	addColumnJob        = tidbenc.AddColumn
 	dropColumn          = 6
 	addIndex            = 7
 	dropIndex           = 8
-	truncateTable       = 11
+	truncateTable       = tidbenc.TruncateTable
 	modifyColumn        = 12
 	renameTable         = 14
-	addPartition        = 19
+	addPartition        = tidbenc.AddPartition
 	dropPartition       = 20
 	createView          = 21
 	truncatePartition   = 23
@@ -96,6 +96,7 @@ func (j *job) commit(state int) {
 	b := j.bridge
 	b.schemaVersion++
 	j.State = state
+	b.store.commit(0, func(uint64) writes { return writes{string(tidbenc.SchemaVersionKey()): decimal(b.schemaVersion)} })
 	b.store.commit(0, j.definitions)
 	for _, t := range j.tables {
 		b.adopt(t)
@@ -108,28 +109,36 @@ func (j *job) commit(state int) {
 
 // adopt writes a table's rows by its definition from now on.
 func (b *bridge) adopt(t *table) {
-	t.key, t.encoder = string(tidbenc.TableKey(t.database.ID, t.ID)), tidbenc.NewEncoder(&t.Table, b.replica.weigh)
+	t.storedAt, t.encoder = t.place(), tidbenc.NewEncoder(&t.Table, b.replica.weigh)
+}
+
+func (t *table) place() tidbenc.DiffTable {
+	return tidbenc.DiffTable{DatabaseID: t.database.ID, TableID: t.ID}
 }
 
 func (j *job) definitions(startTS uint64) writes {
 	w, version := writes{}, j.bridge.schemaVersion
-	diff := map[string]any{"version": version, "type": j.Type, "schema_id": j.SchemaID, "old_schema_id": j.SchemaID, "old_table_id": j.TableID}
+	diff := tidbenc.Diff{Version: version, Type: j.Type, DiffTable: tidbenc.DiffTable{DatabaseID: j.SchemaID}}
 	if key := string(tidbenc.DatabaseKey(j.SchemaID)); j.ofDatabase() {
 		if w[key] = nil; j.database.State != tidbenc.StateNone {
 			w[key] = asJSON(j.database)
 		}
 	}
-	for _, t := range j.tables {
-		if t.key != "" {
-			w[t.key] = nil
+	for i, t := range j.tables {
+		if t.storedAt.TableID != 0 {
+			w[t.storedAt.Key()] = nil
 		}
 		if t.UpdateTS = startTS; t.State != tidbenc.StateNone {
-			w[string(tidbenc.TableKey(t.database.ID, t.ID))] = asJSON(&t.Table)
+			w[t.place().Key()] = asJSON(&t.Table)
 		}
-		diff["schema_id"], diff["table_id"] = t.database.ID, t.ID
+		if changed := t.place().From(t.storedAt); i == 0 && !j.ofDatabase() {
+			diff.DiffTable = changed
+		} else {
+			diff.Others = append(diff.Others, changed)
+		}
 	}
 	key, value := j.row()
-	w[key], w[string(tidbenc.SchemaVersionKey())], w[string(tidbenc.DiffKey(version))] = value, decimal(version), asJSON(diff)
+	w[key], w[string(tidbenc.DiffKey(version))] = value, asJSON(diff)
 	return w
 }
 
@@ -183,7 +192,7 @@ func (b *bridge) bootstrap() {
 			addColumn(&t.Table, c)
 		}
 		b.adopt(t)
-		w[t.key] = asJSON(&t.Table)
+		w[t.storedAt.Key()] = asJSON(&t.Table)
 		return t
 	}
 	b.jobs = define(1<<48-2, "tidb_ddl_job", column("reorg", tidbenc.TypeInt), column("schema_ids", tidbenc.TypeMediumText), column("table_ids", tidbenc.TypeMediumText),

@@ -16,9 +16,9 @@ import (
 type table struct {
 	tidbenc.Table
 	database *tidbenc.Database
-	// key and encoder are those of the definition that was last committed.
-	key     string
-	encoder *tidbenc.Encoder
+	// storedAt and encoder are those of the definition that was last committed.
+	storedAt tidbenc.DiffTable
+	encoder  *tidbenc.Encoder
 
 	// logged is the columns of the log's rows, and rows is keyed by those that are stored.
 	logged    []tidbenc.Column

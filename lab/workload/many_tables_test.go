@@ -69,7 +69,7 @@ func TestDefinitionsSortAndDescribeEachTableAfterEachDDL(t *testing.T) {
 		}
 		last = key
 	}
-	if got, want := w.CountRows([]byte("m"), []byte("n"), Never), int64(1202+2+1); got != want {
+	if got, want := w.CountRows([]byte("m"), []byte("n"), Never), int64(1202+2+1+401+1); got != want {
 		t.Errorf("%d definitions, not %d", got, want)
 	}
 	for _, table := range w.Tables() {
@@ -110,8 +110,8 @@ func TestAHundredDDLsASecondEachLockAndCommitInTurn(t *testing.T) {
 			}
 		}
 	}
-	// A truncation writes the old id's key, the new one's, and the last id.
-	if len(tables) != 200 || commits != 200+3*200 {
+	// A truncation writes the old id's key, the new one's, and the last id. Each DDL also writes the version and a diff.
+	if len(tables) != 200 || commits != 200+3*200+2*400 {
 		t.Errorf("%d tables gained a column, and %d keys were committed", len(tables), commits)
 	}
 }
@@ -154,5 +154,25 @@ func BenchmarkStartOfAMillionTables(b *testing.B) {
 				use(started(s))
 			}
 		})
+	}
+}
+
+func TestEachDDLRaisesTheVersionAfterTheLastAndThenCommitsItsDiff(t *testing.T) {
+	w := started(manyTables(t, 1200))
+	version, _ := w.Find(tidbenc.SchemaVersionKey())
+	previous := w.Zero()
+	for i, s := range w.DDL {
+		number, raised := int64(i+FirstVersion+1), version.Version(int64(i+1))
+		if string(raised.AppendValue(nil)) != fmt.Sprint(number) || raised.StartTS <= previous || raised.CommitTS >= w.SchemaTS(s) {
+			t.Fatalf("DDL %d commits at %d, after %d, and raises the version by %+v", i, w.SchemaTS(s), previous, raised)
+		}
+		h, _ := w.Find(tidbenc.DiffKey(number))
+		v, ok := h.Change(w.SchemaTS(s))
+		var diff tidbenc.Diff
+		err := json.Unmarshal(v.AppendValue(nil), &diff)
+		if err != nil || !ok || !h.Deleted(0) || diff.Version != number || diff.TableID != s.ID || (diff.OldTableID == s.Before.ID) != (i >= 200) {
+			t.Fatalf("DDL %d has the diff %+v: %v", i, diff, err)
+		}
+		previous = v.CommitTS
 	}
 }

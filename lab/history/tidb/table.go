@@ -50,8 +50,8 @@ type table struct {
 	importing bool
 	// reserved keeps writers off it, for an import that no definition need tell of.
 	reserved bool
-	// storedAt is the key of its definition, if the store has one.
-	storedAt string
+	// storedAt has the ids in the key of its definition, if the store has one.
+	storedAt tidbenc.DiffTable
 }
 
 func (t *table) ids() []int64 { return t.shown().IDs() }

@@ -67,6 +67,7 @@ type server struct {
 	// latest has each session's share of the last schema.
 	latest  [sessions]record.Schema
 	schemas []record.Schema
+	version int64
 }
 
 // Run writes rows until writing ends, and begins DDL until faults does. What has begun is finished, unless ctx ends.
@@ -108,6 +109,9 @@ func (s *session) bootstrap() {
 	for _, db := range []*tidbenc.Database{mysql, shop, attic} {
 		values[string(tidbenc.DatabaseKey(db.ID))] = asJSON(db)
 	}
+	s.version = 1
+	values[string(tidbenc.SchemaVersionKey())] = fmt.Append(nil, s.version)
+	values[string(tidbenc.DiffKey(s.version))] = asJSON(tidbenc.Diff{Version: s.version, Type: tidbenc.CreateTable, DiffTable: s.jobs.place()})
 	s.commit(writers.Commit{Values: values})
 }
 
@@ -128,17 +132,8 @@ func (s *session) step(tables ...*table) {
 func (s *session) define(others map[string][]byte, refilled []int64, tables ...*table) {
 	s.defining.Lock()
 	defer s.defining.Unlock()
-	c := writers.Commit{Values: map[string][]byte{string(tidbenc.SchemaVersionKey()): fmt.Append(nil, len(s.schemas)+1)}}
+	c := writers.Commit{Values: s.definitions(tables)}
 	maps.Copy(c.Values, others)
-	for _, t := range tables {
-		if t.storedAt != "" {
-			c.Values[t.storedAt], t.storedAt = nil, ""
-		}
-		if t.state != tidbenc.StateNone {
-			t.storedAt = string(tidbenc.TableKey(t.database.ID, t.id))
-			c.Values[t.storedAt] = asJSON(t.stored())
-		}
-	}
 	if s.dml.IntN(20) == 0 { // The other session's later rows then reach the pullers first.
 		c.Delay = chance.Between(s.dml, 0, time.Second)
 	}

@@ -49,7 +49,7 @@ func TestANodeSendsTheSameBytesAtTheSameTimes(t *testing.T) {
 			"2849 messages, 30820775 bytes, c81bf5b46bced140", "2577 messages, 13467391 bytes, 72c1f9cc05430445", "60 messages, 1311814 bytes, 44a9a9666fdcc68b",
 		}},
 		"tables": {[]string{"tables=[{name: shop.items, range: [1, 200]}]", "timeline.1={at_s: 2, do: add_column, table: shop.items}"}, []string{
-			"3393 messages, 33959511 bytes, bcef059bb1e1cc1a", "2967 messages, 15479042 bytes, 5e0fb1cef4e5fd23", "60 messages, 1401542 bytes, b6efa21f3739e9f7",
+			"3352 messages, 34088331 bytes, a6c9232ebc0e152c", "2962 messages, 15544346 bytes, 59449df72a6eb2a2", "60 messages, 1402906 bytes, 200132f70e7d395b",
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

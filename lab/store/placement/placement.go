@@ -187,8 +187,8 @@ func (s *server) beginLocked(origin uint64) {
 	s.initial = topology.NewTable(s.config, s.workload.Layout)
 	s.shards = s.initial.Clone()
 	s.lastID = topology.FirstID + uint64(s.config.Shards) - 1
-	if key, value, ok := s.workload.StoredLastID(); ok {
-		s.data.Apply(ingested(key, value, s.workload.BaseTS()))
+	for key, value := range s.workload.Stored() {
+		s.data.Apply(ingested([]byte(key), value, s.workload.BaseTS()))
 	}
 	s.gc.holds = map[string]*hold{}
 	s.record = newRecord(origin, s.config.Nodes)
