@@ -17,6 +17,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
+// maxCountedLeaders bounds the shards that one Inspect visits. The forecasts of further snapshots go by their censuses.
+const maxCountedLeaders = 500_000
+
 // inspector answers other pullers' questions about this one.
 type inspector struct {
 	peerv1.UnimplementedPeerServer
@@ -66,11 +69,13 @@ func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) 
 		Puller: p.status(standby), Queues: queues, RegistrationSeconds: p.slots.RegistrationTime().Seconds(), LayoutVersion: standby.layoutVersion,
 	}
 	response.StandbyPending = standby.undecided || !cluster.Live(response.Puller.StandbyShards)
-	response.Nodes = slices.DeleteFunc(append(nodes, p.feed.Nodes(p.config.Advertise)...), func(node *fairfeedv1.NodeStatus) bool {
+	followed := p.feed.Nodes(p.config.Advertise)
+	response.Nodes = slices.DeleteFunc(append(nodes, followed...), func(node *fairfeedv1.NodeStatus) bool {
 		return !request.Nodes && len(node.UnreachableFrom) == 0
 	})
+	var mayCount int
 	if request.ScanCosts {
-		response.ScanCosts = p.backfill.Costs.Report()
+		response.ScanCosts, mayCount = p.scanCosts(followed), maxCountedLeaders
 	}
 	view := p.member.View()
 	owned := view.Owned(p.config.Advertise)
@@ -82,9 +87,24 @@ func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) 
 		if err != nil {
 			return nil
 		}
-		return p.report(p.tables.Narrow(sub), owned, listed, int(request.Slowest))
+		narrowed := p.tables.Narrow(sub)
+		report := p.report(narrowed, owned, listed, int(request.Slowest))
+		if unscanned := p.catalog.Progress(sub).Snapshot().Unscanned; mayCount > 0 && len(unscanned) > 0 {
+			report.UnscannedByNode = p.feed.Leaders(unscanned.Intersect(owned).Intersect(narrowed.Ranges))
+			mayCount -= int(report.Shards.Total)
+		}
+		return report
 	})
 	return response, err
+}
+
+// scanCosts adds to the costs of snapshots what else each node does for this puller. A node may have two entries, which add up.
+func (p *Puller) scanCosts(followed []*fairfeedv1.NodeStatus) []*peerv1.ScanCost {
+	costs := p.backfill.Costs.Report()
+	for _, node := range followed {
+		costs = append(costs, &peerv1.ScanCost{NodeId: node.Id, ShardsFollowed: node.Registrations, OtherSlots: p.slots.OtherSlots(node.Id)})
+	}
+	return costs
 }
 
 // reportEach leaves out the reports that say nothing. It stops once its caller has gone:

@@ -63,7 +63,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Statuses and alerts
 
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
-- [A status can miss a scan, or misjudge its wait](scans-have-false-statuses.md)
 
 ### What a copy is owed
 
@@ -675,6 +674,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Statuses and alerts
 
+- [A status could miss a scan, or misjudge its wait](scans-have-false-statuses.md)
 - [`cluster wait` returned while no process ran a sink](cluster-wait-ignores-sinks.md)
 - [`cluster wait` returned just after the process of a sink was killed](cluster-wait-trusts-dead-sink-process.md)
 - [A heartbeat that etcd refused left no trace](failed-heartbeat-is-not-logged.md)

@@ -10,8 +10,20 @@
 
 **Fix** of the third. Upkeep leaves a restored subscription alone until it is mended or held. Seed 31004 was not run again.
 
-**Open** for the forecast. Going by a scan's past pace while it has under half of its slots was built, and left out: its test counted the scan's whole time as a wait for the consumer, so nothing showed that it helps.
+**Fix** of the forecast. Its inputs are now measured when the status is asked for:
 
-**Tests.** `TestAnAddedTableShowsItsScanAtOnce` and `catalog.TestARestoredSubscriptionIsNotCalledFailedBeforeItIsHeld`.
+| Input | Was | Is |
+|---|---|---|
+| The nodes of the shards that are left | As at acceptance | Counted in the owners' feeds. One answer visits about 500,000 shards at most, and further snapshots go by their censuses |
+| Other snapshots' work on the busiest node | An even share | At least that node's share of all followed shards |
+| The slots that pages get | All | Those that polls, registrations and history leave, by the lesser of their means over 3 and 30 s. So a cold start announces no pacing |
 
-**Scenario.** `scenarios/known/forecast-after-lost-nodes.yaml`. No small test can show this, since it compares a forecast with the real time that a scan takes after its leaders have moved. In one run the forecast was 11.6 s off, where 3 are allowed.
+`scenarios/cases/forecast-after-lost-nodes.yaml` was 11.6 s off, and is 0.29 s off. `scan-status.yaml` is 0.04 and 0.12 s off, as before. Each is one run.
+
+| Rejected | Why |
+|---|---|
+| A scan's past pace | It is zero for a snapshot that waits behind others, which was the case that was 28 s off |
+| A new census at the placement server | Every listing would make it visit all shards again |
+| A sample of the leaders | The busiest of 60 nodes would be overrated by about 8%, by arithmetic |
+
+**Tests.** `TestAnAddedTableShowsItsScanAtOnce`, `catalog.TestARestoredSubscriptionIsNotCalledFailedBeforeItIsHeld`, `admin.TestAForecastFollowsTheLeadersAndTheSlotsThatOtherTasksKeep` and `slots.TestOnlyLastingWorkCountsAgainstTheSlotsOfPages`.

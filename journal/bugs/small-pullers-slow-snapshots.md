@@ -27,7 +27,7 @@ It is still slow on four cores. In the minute after the last fault, over 90% of 
 The pullers' 11 MB for pages was held mostly by those waiting reads. With that bug fixed, the snapshots ended about 150 s after the last fault, and 120 s in seed 98008.
 
 **What the status says.** Nearly all said "waiting for scan slots". [Three kinds of wait were misnamed](late-snapshot-names-wrong-cause.md), which is fixed.
-The time that is left is still far too low, often 2 s for a wait of 30. The forecast spreads shards over the nodes that led them at acceptance, and gives pages every slot. The manual says so.
+The time that is left was far too low, often 2 s for a wait of 30, which is [fixed too](scans-have-false-statuses.md).
 
 **Fixed: the starvation.** A snapshot kept its subscription's place in line whenever it was sought again, so one that could never fit in the store's history starved later ones that could.
 A seek now adds the shards that it throws away to a count in the subscription's head. Once that passes the snapshot's own size, the snapshot goes to the back of the line.

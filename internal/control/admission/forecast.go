@@ -30,15 +30,26 @@ const (
 // Costs is the measured slot time of one shard's snapshot, in seconds, by node.
 type Costs map[uint64]float64
 
+// NodeLoad is what a storage node has to do beside one scan.
+type NodeLoad struct {
+	// OtherSlots is how many of its slots are kept by tasks other than pages.
+	OtherSlots float64
+	// Share is the part of all followed shards that it leads. Other snapshots are taken to have as much there.
+	Share float64
+}
+
 // Scan is what a forecast is made from.
 type Scan struct {
 	Census Census
+	// Leaders, if known, says how the shards that are left are spread over the nodes now.
+	Leaders map[uint64]uint64
+	Loads   map[uint64]NodeLoad
 	// Left is how many of the shards are still to be read.
 	Left   float64
 	Rivals Rivals
 	Costs  Costs
-	// Cap is the number of scan slots on each node.
-	Cap int
+	// Cap is the number of scan slots that pages may hold on each node, and Reserved the number that they may not.
+	Cap, Reserved int
 	// Spent is how long the scan has already waited for the store.
 	Spent time.Duration
 }
@@ -58,7 +69,7 @@ type Forecast struct {
 	node               uint64
 	own, ahead, beside float64
 	cost               time.Duration
-	slots              int
+	slots              float64
 }
 
 // Forecast allows for aging: higher priorities do not make a scan late that can be on time by passing them in its last minutes.
@@ -81,29 +92,50 @@ func (s Scan) Forecast() Forecast {
 	return inTurn
 }
 
-// inTurn finds the scan's busiest node. The shards that are left are taken to be spread like the whole.
+// spread returns how many of the whole scan's shards each node would lead, if they were all spread like those that are left.
+func (s Scan) spread() map[uint64]uint64 {
+	var counted uint64
+	for _, shards := range s.Leaders {
+		counted += shards
+	}
+	if counted == 0 {
+		return s.Census.ByNode
+	}
+	whole := make(map[uint64]uint64, len(s.Leaders))
+	for node, shards := range s.Leaders {
+		whole[node] = max(shards*s.Census.Shards/counted, 1)
+	}
+	return whole
+}
+
+// inTurn finds the scan's busiest node.
 func (s Scan) inTurn() Forecast {
 	var worst Forecast
 	var mean float64
 	for _, cost := range s.Costs {
 		mean += cost / float64(len(s.Costs))
 	}
-	slots, shareLeft := float64(max(s.Cap, 1)), min(max(s.Left-s.Rivals.Shared, 0)/float64(max(s.Census.Shards, 1)), 1)
-	for node, shards := range s.Census.ByNode {
+	shareLeft := min(max(s.Left-s.Rivals.Shared, 0)/float64(max(s.Census.Shards, 1)), 1)
+	for node, shards := range s.spread() {
 		cost, measured := s.Costs[node]
 		if !measured {
 			cost = mean
 		}
-		f := Forecast{Behind: s.Rivals.Behind, node: node, own: float64(shards) * shareLeft, cost: Seconds(cost), slots: int(slots)}
-		f.ahead, f.beside = s.Rivals.during(f.own)
+		load := s.Loads[node]
+		slots := max(float64(s.Cap)-max(load.OtherSlots-float64(s.Reserved), 0), 1)
+		f := Forecast{Behind: s.Rivals.Behind, node: node, own: float64(shards) * shareLeft, cost: Seconds(cost), slots: slots}
+		// The rivals' work is that of an average node, and this one may have more.
+		crowd := max(load.Share*s.Rivals.Nodes, 1)
+		ahead, beside := s.Rivals.during(f.own / crowd)
+		f.ahead, f.beside = ahead*crowd, beside*crowd
 		// One shard is read by one slot, however many are idle.
-		rounds := max(math.Ceil(float64(shards)/slots)*shareLeft, (f.own+f.ahead+f.beside)/slots)
+		rounds := max(math.Ceil(float64(shards)/float64(max(s.Cap, 1)))*shareLeft, (f.own+f.ahead+f.beside)/slots)
 		f.Left = Seconds(rounds * cost)
 		if f.Left > worst.Left || f.Left == worst.Left && node < worst.node {
 			worst = f
 		}
 	}
-	roundsBeforeLast := math.Ceil((worst.own+worst.ahead+worst.beside)/slots) - 1
+	roundsBeforeLast := math.Ceil((worst.own+worst.ahead+worst.beside)/worst.slots) - 1
 	worst.Paced = worst.Left > 0 && s.Spent+Seconds(slack*roundsBeforeLast*worst.cost.Seconds()) > StartWithin
 	return worst
 }
@@ -159,7 +191,7 @@ func (f Forecast) String() string {
 	if f.beside >= 1 {
 		rivals += fmt.Sprintf(" in turn with %.0f of other snapshots", f.beside)
 	}
-	return fmt.Sprintf("node %d has %.0f shards to scan%s, at %s each and %d at a time, which takes about %s",
+	return fmt.Sprintf("node %d has %.0f shards to scan%s, at %s each and %.3g at a time, which takes about %s",
 		f.node, math.Ceil(f.own), rivals, f.cost.Round(time.Millisecond), f.slots, f.Left.Round(time.Second))
 }
 

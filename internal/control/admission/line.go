@@ -115,12 +115,13 @@ type Rivals struct {
 	Beside []float64
 	// Shared is how many of our shards, on all nodes, they will read for us.
 	Shared float64
+	// Nodes is how many their work was divided by.
+	Nodes float64
 }
 
 // Rivals returns what the holder of ticket has to share the store with, whether or not it is in the line yet.
 func (l Line) Rivals(ticket Ticket) Rivals {
-	rivals := Rivals{Shared: float64(ticket.shardsIn(l.readBefore(ticket)))}
-	nodes := float64(max(l.nodes, ticket.Nodes, 1))
+	rivals := Rivals{Shared: float64(ticket.shardsIn(l.readBefore(ticket))), Nodes: float64(max(l.nodes, ticket.Nodes, 1))}
 	var before []place
 	for lane, places := range l.lanes {
 		if lane == ticket.Lane() {
@@ -129,7 +130,7 @@ func (l Line) Rivals(ticket Ticket) Rivals {
 				continue
 			}
 		}
-		switch work := float64(places[len(places)-1].through) / nodes; {
+		switch work := float64(places[len(places)-1].through) / rivals.Nodes; {
 		case lane == ticket.Lane():
 			rivals.Ahead = work
 		case lane.Priority < ticket.Priority:

@@ -64,9 +64,9 @@ func (s *Service) refreshReports(ctx context.Context, census admission.Census) {
 }
 
 func (s *Service) scanPlan(ticket admission.Ticket, census admission.Census, left float64, spent time.Duration) admission.Scan {
-	return admission.Scan{
-		Census: census, Left: left, Spent: spent, Rivals: s.cfg.Catalog.Rivals(ticket), Costs: s.reports.scanCosts(), Cap: s.pageCap(),
-	}
+	plan := admission.Scan{Census: census, Left: left, Spent: spent, Rivals: s.cfg.Catalog.Rivals(ticket), Cap: s.pageCap(), Reserved: s.scanCap() - s.pageCap()}
+	plan.Costs, plan.Loads = s.reports.nodes()
+	return plan
 }
 
 // takeCensus fails with a gRPC status.

@@ -18,10 +18,11 @@ const maxReportAge = time.Second
 type lastReports struct {
 	mu sync.Mutex
 	at time.Time
-	// members and costs are replaced, never modified.
+	// These are replaced, never modified.
 	members []member
 	// costs keeps each node's last measurement, even after the puller that made it has gone.
 	costs admission.Costs
+	loads map[uint64]admission.NodeLoad
 }
 
 // recent returns the members that answered, without their subscriptions, or nil if that was too long ago.
@@ -34,16 +35,22 @@ func (r *lastReports) recent() []member {
 	return r.members
 }
 
-func (r *lastReports) scanCosts() admission.Costs {
+func (r *lastReports) nodes() (admission.Costs, map[uint64]admission.NodeLoad) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.costs
+	return r.costs, r.loads
 }
 
 // learn averages the members' costs, weighted by the shards behind them.
 func (r *lastReports) learn(members []member) {
 	answered := []member{}
-	seconds, shards := map[uint64]float64{}, map[uint64]float64{}
+	seconds, shards, loads := map[uint64]float64{}, map[uint64]float64{}, map[uint64]admission.NodeLoad{}
+	var followed float64
+	for _, m := range members {
+		for _, cost := range m.report.GetScanCosts() {
+			followed += float64(cost.ShardsFollowed)
+		}
+	}
 	for _, m := range members {
 		if m.err == nil {
 			// The caller goes on to edit the status.
@@ -51,6 +58,8 @@ func (r *lastReports) learn(members []member) {
 			answered = append(answered, member{Info: m.Info, owned: m.owned, report: &peerv1.InspectResponse{Puller: status}})
 		}
 		for _, cost := range m.report.GetScanCosts() {
+			load := loads[cost.NodeId]
+			loads[cost.NodeId] = admission.NodeLoad{OtherSlots: load.OtherSlots + cost.OtherSlots, Share: load.Share + float64(cost.ShardsFollowed)/max(followed, 1)}
 			if cost.ShardsMeasured > 0 {
 				seconds[cost.NodeId] += cost.SlotSecondsPerShard * float64(cost.ShardsMeasured)
 				shards[cost.NodeId] += float64(cost.ShardsMeasured)
@@ -64,5 +73,5 @@ func (r *lastReports) learn(members []member) {
 	for node := range shards {
 		costs[node] = seconds[node] / shards[node]
 	}
-	r.at, r.members, r.costs = time.Now(), answered, costs
+	r.at, r.members, r.costs, r.loads = time.Now(), answered, costs, loads
 }

@@ -108,6 +108,7 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 	// The legs know better than the acknowledgements of a consumer that seldom sends any.
 	left := min(progress.Left.Shards, float64(held+max(activity.queued+activity.scanning, 1)))
 	plan := s.scanPlan(s.cfg.Catalog.TicketLeft(o.sub), census, left, spent)
+	plan.Leaders = o.unscannedByNode(acked.Unscanned)
 	forecast := plan.Forecast()
 	if !o.sub.Paused && o.sub.Failure == "" && !sent {
 		scan.Behind = forecast.Behind
@@ -151,6 +152,21 @@ func (s *Service) scanStatus(o *observation) (*fairfeedv1.ScanStatus, string) {
 		return scan, cmp.Or(pacing, "waiting for scan slots, behind "+snapshotsOf(forecast.Behind))
 	}
 	return scan, cmp.Or(pacing, activity.reason())
+}
+
+// unscannedByNode returns nil unless every puller that owns some of the unscanned keys has counted their leaders.
+func (o *observation) unscannedByNode(unscanned keys.Set) map[uint64]uint64 {
+	unscanned, sum := unscanned.Intersect(o.sub.Ranges), map[uint64]uint64{}
+	for _, m := range o.members {
+		counted := m.subscriptions[o.sub.Name].GetUnscannedByNode()
+		if len(counted) == 0 && overlap(m.owned, unscanned) {
+			return nil
+		}
+		for node, shards := range counted {
+			sum[node] += shards
+		}
+	}
+	return sum
 }
 
 // warnOfExpiry is for an exact snapshot that has become too slow for its hold since it was admitted.

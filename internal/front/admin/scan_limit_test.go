@@ -44,3 +44,30 @@ func TestAStatusNamesWhomItWaitsBehindAndFollowsAChangeOfPriority(t *testing.T) 
 	leg.HeldBack, leg.SecondsWaitingForConsumer = false, 5
 	wantLimit(fairfeedv1.ScanStatus_CONSUMER, "--parts")
 }
+
+func TestAForecastFollowsTheLeadersAndTheSlotsThatOtherTasksKeep(t *testing.T) {
+	w := newWorld(t)
+	w.measure(10)
+	must(w.create(snapshotOf("first", 3600)))
+	must(w.create(snapshotOf("second", 3600)))
+	want := func(when, name string, seconds int) {
+		t.Helper()
+		if got := w.show(name).Scan.SecondsLeftEstimate; int(got+0.5) != seconds {
+			t.Errorf("%s, %s needs %.1f s, want %d", when, name, got, seconds)
+		}
+	}
+	want("at acceptance", "first", 100)
+	w.report("a", &peerv1.SubscriptionReport{Name: "first", UnscannedByNode: map[uint64]uint64{1: 300}})
+	want("while one puller has not counted", "first", 100)
+	w.report("b", &peerv1.SubscriptionReport{Name: "first", UnscannedByNode: map[uint64]uint64{1: 2100, 2: 1200}})
+	want("with two nodes left", "first", 4000)
+
+	node := w.reports["a"].ScanCosts[0]
+	node.OtherSlots = 2
+	want("beside polls", "first", 6000)
+
+	node.OtherSlots, node.ShardsFollowed = 0, 3600
+	w.report("a", &peerv1.SubscriptionReport{Name: "second", UnscannedByNode: map[uint64]uint64{1: 300}})
+	w.report("b", &peerv1.SubscriptionReport{Name: "second", UnscannedByNode: map[uint64]uint64{1: 3300}})
+	want("with one node left for both", "second", 12000)
+}

@@ -50,6 +50,7 @@ type backlog struct {
 	took, ended [queue.Classes]time.Duration
 	// registration is a running mean of the time for which those that met no crowd held a slot.
 	registration time.Duration
+	others       occupancy
 	home         *link // nil until members are known
 	probe        probe
 	wakes        wakes
@@ -117,7 +118,9 @@ func (b *borrower) release(t *Ticket, served bool) {
 		n.inWindow[class]--
 		n.window.Leave()
 	} else {
-		n.borrowed[class]--
+		if n.borrowed[class]--; class != queue.Page {
+			n.others.add(t.held, now)
+		}
 		n.handOn(t, now)
 	}
 	n.fillWindow()

@@ -548,3 +548,30 @@ func TestTheStuckPagesOfOneBorrowerCloseNoOthersWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLastingWorkCountsAgainstTheSlotsOfPages(t *testing.T) {
+	s := newStage(t, 6)
+	broker := &Broker{borrower: s.a.borrower}
+	keepTwoSlots := func(length time.Duration) float64 {
+		for range length / tick {
+			for range 2 {
+				read := new(Ticket)
+				read.task = queue.Task[*Ticket]{Order: queue.Order{Lane: queue.Lane{Class: queue.History}}, Value: read}
+				s.a.submit(s.node, read)
+			}
+			s.talk(s.a, s.b, s.c)
+			s.pass(1, s.a, s.b, s.c)
+			s.a.finishAll()
+		}
+		return broker.OtherSlots(s.node)
+	}
+	if slots := keepTwoSlots(2 * time.Second); slots > 0.2 {
+		t.Errorf("a burst counts for %.2f slots", slots)
+	}
+	if slots := keepTwoSlots(2 * time.Minute); slots < 1.8 || slots > 2.2 {
+		t.Errorf("two slots count for %.2f", slots)
+	}
+	if s.now += 10 * time.Second; broker.OtherSlots(s.node) > 0.2 {
+		t.Errorf("work that is over counts for %.2f slots", broker.OtherSlots(s.node))
+	}
+}

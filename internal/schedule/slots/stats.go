@@ -2,6 +2,7 @@ package slots
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -76,4 +77,31 @@ func (b *Broker) RegistrationTime() time.Duration {
 		}
 	}
 	return sum / time.Duration(max(nodes*nodes, 1))
+}
+
+// occupancy is the mean number of slots that some tasks have held, over each of occupancyPeriods.
+type occupancy struct {
+	means [2]float64
+	at    time.Duration
+}
+
+var occupancyPeriods = [2]time.Duration{3 * time.Second, 30 * time.Second}
+
+func (o *occupancy) add(held, now time.Duration) {
+	for i, period := range occupancyPeriods {
+		o.means[i] = o.means[i]*math.Exp((o.at-now).Seconds()/period.Seconds()) + held.Seconds()/period.Seconds()
+	}
+	o.at = now
+}
+
+// OtherSlots returns how many of a node's slots this puller keeps from pages. A burst that is brief, or over, counts for little.
+func (b *Broker) OtherSlots(node uint64) float64 {
+	b.borrower.mu.Lock()
+	defer b.borrower.mu.Unlock()
+	n := b.borrower.nodes[node]
+	if n == nil {
+		return 0
+	}
+	n.others.add(0, b.borrower.now())
+	return slices.Min(n.others.means[:])
 }

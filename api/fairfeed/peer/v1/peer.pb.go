@@ -362,9 +362,11 @@ type SubscriptionReport struct {
 	// The streams that it merges for such consumers, if they wait for something here.
 	Relays []*RelayReport `protobuf:"bytes,7,rep,name=relays,proto3" json:"relays,omitempty"`
 	// Its legs of schemas, with only their part, sent_ts and waiting_for.
-	SchemaLegs    []*LegReport `protobuf:"bytes,8,rep,name=schema_legs,json=schemaLegs,proto3" json:"schema_legs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SchemaLegs []*LegReport `protobuf:"bytes,8,rep,name=schema_legs,json=schemaLegs,proto3" json:"schema_legs,omitempty"`
+	// How many shards of its unfinished snapshot each storage node leads now, in the slices that this puller owns. It comes with scan_costs.
+	UnscannedByNode map[uint64]uint64 `protobuf:"bytes,50,rep,name=unscanned_by_node,json=unscannedByNode,proto3" json:"unscanned_by_node,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubscriptionReport) Reset() {
@@ -442,6 +444,13 @@ func (x *SubscriptionReport) GetRelays() []*RelayReport {
 func (x *SubscriptionReport) GetSchemaLegs() []*LegReport {
 	if x != nil {
 		return x.SchemaLegs
+	}
+	return nil
+}
+
+func (x *SubscriptionReport) GetUnscannedByNode() map[uint64]uint64 {
+	if x != nil {
+		return x.UnscannedByNode
 	}
 	return nil
 }
@@ -774,8 +783,12 @@ type ScanCost struct {
 	NodeId              uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	SlotSecondsPerShard float64                `protobuf:"fixed64,2,opt,name=slot_seconds_per_shard,json=slotSecondsPerShard,proto3" json:"slot_seconds_per_shard,omitempty"`
 	ShardsMeasured      uint64                 `protobuf:"varint,3,opt,name=shards_measured,json=shardsMeasured,proto3" json:"shards_measured,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The slots that this puller's other tasks keep there, such as polls and reads of history.
+	OtherSlots float64 `protobuf:"fixed64,4,opt,name=other_slots,json=otherSlots,proto3" json:"other_slots,omitempty"`
+	// The shards that it follows there.
+	ShardsFollowed uint64 `protobuf:"varint,5,opt,name=shards_followed,json=shardsFollowed,proto3" json:"shards_followed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanCost) Reset() {
@@ -825,6 +838,20 @@ func (x *ScanCost) GetSlotSecondsPerShard() float64 {
 func (x *ScanCost) GetShardsMeasured() uint64 {
 	if x != nil {
 		return x.ShardsMeasured
+	}
+	return 0
+}
+
+func (x *ScanCost) GetOtherSlots() float64 {
+	if x != nil {
+		return x.OtherSlots
+	}
+	return 0
+}
+
+func (x *ScanCost) GetShardsFollowed() uint64 {
+	if x != nil {
+		return x.ShardsFollowed
 	}
 	return 0
 }
@@ -1014,7 +1041,7 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	" \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\x06slices\x12'\n" +
 	"\x0fstandby_pending\x18\v \x01(\bR\x0estandbyPending\x121\n" +
 	"\x14registration_seconds\x18\f \x01(\x01R\x13registrationSeconds\x12%\n" +
-	"\x0elayout_version\x18\r \x01(\x04R\rlayoutVersion\"\xff\x02\n" +
+	"\x0elayout_version\x18\r \x01(\x04R\rlayoutVersion\"\xaa\x04\n" +
 	"\x12SubscriptionReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\bresolved\x18\x06 \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\bresolved\x120\n" +
@@ -1023,7 +1050,11 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x04legs\x18\x05 \x03(\v2\x1b.fairfeed.peer.v1.LegReportR\x04legs\x125\n" +
 	"\x06relays\x18\a \x03(\v2\x1d.fairfeed.peer.v1.RelayReportR\x06relays\x12<\n" +
 	"\vschema_legs\x18\b \x03(\v2\x1b.fairfeed.peer.v1.LegReportR\n" +
-	"schemaLegsJ\x04\b\x02\x10\x03\"\x80\x01\n" +
+	"schemaLegs\x12e\n" +
+	"\x11unscanned_by_node\x182 \x03(\v29.fairfeed.peer.v1.SubscriptionReport.UnscannedByNodeEntryR\x0funscannedByNode\x1aB\n" +
+	"\x14UnscannedByNodeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x02\x10\x03\"\x80\x01\n" +
 	"\vRelayReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -1064,11 +1095,14 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01\x12\v\n" +
 	"\aHISTORY\x10\x02\x12\a\n" +
-	"\x03LOG\x10\x03\"\x81\x01\n" +
+	"\x03LOG\x10\x03\"\xcb\x01\n" +
 	"\bScanCost\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x123\n" +
 	"\x16slot_seconds_per_shard\x18\x02 \x01(\x01R\x13slotSecondsPerShard\x12'\n" +
-	"\x0fshards_measured\x18\x03 \x01(\x04R\x0eshardsMeasured\"6\n" +
+	"\x0fshards_measured\x18\x03 \x01(\x04R\x0eshardsMeasured\x12\x1f\n" +
+	"\vother_slots\x18\x04 \x01(\x01R\n" +
+	"otherSlots\x12'\n" +
+	"\x0fshards_followed\x18\x05 \x01(\x04R\x0eshardsFollowed\"6\n" +
 	"\vLoadRequest\x12'\n" +
 	"\x0fwithout_readers\x18\x01 \x01(\bR\x0ewithoutReaders\"F\n" +
 	"\fLoadResponse\x126\n" +
@@ -1097,7 +1131,7 @@ func file_fairfeed_peer_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fairfeed_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fairfeed_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fairfeed_peer_v1_peer_proto_goTypes = []any{
 	(LegReport_Phase)(0),       // 0: fairfeed.peer.v1.LegReport.Phase
 	(*GiveWayRequest)(nil),     // 1: fairfeed.peer.v1.GiveWayRequest
@@ -1112,44 +1146,46 @@ var file_fairfeed_peer_v1_peer_proto_goTypes = []any{
 	(*LoadRequest)(nil),        // 10: fairfeed.peer.v1.LoadRequest
 	(*LoadResponse)(nil),       // 11: fairfeed.peer.v1.LoadResponse
 	(*LoadSample)(nil),         // 12: fairfeed.peer.v1.LoadSample
-	(*v1.PullerStatus)(nil),    // 13: fairfeed.v1.PullerStatus
-	(*v1.NodeStatus)(nil),      // 14: fairfeed.v1.NodeStatus
-	(*v1.QueueStatus)(nil),     // 15: fairfeed.v1.QueueStatus
-	(*v1.ShardCounts)(nil),     // 16: fairfeed.v1.ShardCounts
-	(*v1.ShardStatus)(nil),     // 17: fairfeed.v1.ShardStatus
-	(*v1.KeyRange)(nil),        // 18: fairfeed.v1.KeyRange
-	(v1.ScanStatus_Limit)(0),   // 19: fairfeed.v1.ScanStatus.Limit
+	nil,                        // 13: fairfeed.peer.v1.SubscriptionReport.UnscannedByNodeEntry
+	(*v1.PullerStatus)(nil),    // 14: fairfeed.v1.PullerStatus
+	(*v1.NodeStatus)(nil),      // 15: fairfeed.v1.NodeStatus
+	(*v1.QueueStatus)(nil),     // 16: fairfeed.v1.QueueStatus
+	(*v1.ShardCounts)(nil),     // 17: fairfeed.v1.ShardCounts
+	(*v1.ShardStatus)(nil),     // 18: fairfeed.v1.ShardStatus
+	(*v1.KeyRange)(nil),        // 19: fairfeed.v1.KeyRange
+	(v1.ScanStatus_Limit)(0),   // 20: fairfeed.v1.ScanStatus.Limit
 }
 var file_fairfeed_peer_v1_peer_proto_depIdxs = []int32{
-	13, // 0: fairfeed.peer.v1.InspectResponse.puller:type_name -> fairfeed.v1.PullerStatus
+	14, // 0: fairfeed.peer.v1.InspectResponse.puller:type_name -> fairfeed.v1.PullerStatus
 	5,  // 1: fairfeed.peer.v1.InspectResponse.subscriptions:type_name -> fairfeed.peer.v1.SubscriptionReport
-	14, // 2: fairfeed.peer.v1.InspectResponse.nodes:type_name -> fairfeed.v1.NodeStatus
-	15, // 3: fairfeed.peer.v1.InspectResponse.queues:type_name -> fairfeed.v1.QueueStatus
+	15, // 2: fairfeed.peer.v1.InspectResponse.nodes:type_name -> fairfeed.v1.NodeStatus
+	16, // 3: fairfeed.peer.v1.InspectResponse.queues:type_name -> fairfeed.v1.QueueStatus
 	9,  // 4: fairfeed.peer.v1.InspectResponse.scan_costs:type_name -> fairfeed.peer.v1.ScanCost
 	7,  // 5: fairfeed.peer.v1.InspectResponse.slices:type_name -> fairfeed.peer.v1.Resolved
 	7,  // 6: fairfeed.peer.v1.SubscriptionReport.resolved:type_name -> fairfeed.peer.v1.Resolved
-	16, // 7: fairfeed.peer.v1.SubscriptionReport.shards:type_name -> fairfeed.v1.ShardCounts
-	17, // 8: fairfeed.peer.v1.SubscriptionReport.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	17, // 7: fairfeed.peer.v1.SubscriptionReport.shards:type_name -> fairfeed.v1.ShardCounts
+	18, // 8: fairfeed.peer.v1.SubscriptionReport.slowest_shards:type_name -> fairfeed.v1.ShardStatus
 	8,  // 9: fairfeed.peer.v1.SubscriptionReport.legs:type_name -> fairfeed.peer.v1.LegReport
 	6,  // 10: fairfeed.peer.v1.SubscriptionReport.relays:type_name -> fairfeed.peer.v1.RelayReport
 	8,  // 11: fairfeed.peer.v1.SubscriptionReport.schema_legs:type_name -> fairfeed.peer.v1.LegReport
-	18, // 12: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
-	16, // 13: fairfeed.peer.v1.Resolved.shards:type_name -> fairfeed.v1.ShardCounts
-	18, // 14: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
-	0,  // 15: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
-	19, // 16: fairfeed.peer.v1.LegReport.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	12, // 17: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
-	3,  // 18: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
-	10, // 19: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
-	1,  // 20: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
-	4,  // 21: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
-	11, // 22: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
-	2,  // 23: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 12: fairfeed.peer.v1.SubscriptionReport.unscanned_by_node:type_name -> fairfeed.peer.v1.SubscriptionReport.UnscannedByNodeEntry
+	19, // 13: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
+	17, // 14: fairfeed.peer.v1.Resolved.shards:type_name -> fairfeed.v1.ShardCounts
+	19, // 15: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
+	0,  // 16: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
+	20, // 17: fairfeed.peer.v1.LegReport.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	12, // 18: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
+	3,  // 19: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
+	10, // 20: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
+	1,  // 21: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
+	4,  // 22: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
+	11, // 23: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
+	2,  // 24: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
+	22, // [22:25] is the sub-list for method output_type
+	19, // [19:22] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_peer_proto_init() }
@@ -1163,7 +1199,7 @@ func file_fairfeed_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_peer_proto_rawDesc), len(file_fairfeed_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

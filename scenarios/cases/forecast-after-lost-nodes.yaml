@@ -1,5 +1,5 @@
 # Three of four nodes die just after a snapshot is accepted, and the last leads every shard.
-# The forecast still spreads the shards over all four.
+# The forecast must follow them.
 name: forecast-after-lost-nodes
 seed: 33
 duration_s: 30
