@@ -49,6 +49,15 @@ func (c Cells) Double(f float64) Cells { return c.add('d', math.Float64bits(f)) 
 // Text appends a value that the API gives as text.
 func (c Cells) Text(text []byte) Cells { return append(c.add('t', uint64(len(text))), text...) }
 
+// BeginText appends a text whose bytes the caller then appends.
+func (c Cells) BeginText() Cells { return c.add('t', 0) }
+
+// EndText completes the text that was begun when c had that length.
+func (c Cells) EndText(began int) Cells {
+	binary.LittleEndian.PutUint64(c[began+1:], uint64(len(c)-began-cellBytes))
+	return c
+}
+
 // Other appends a value of a type that the lab's tables do not have.
 func (c Cells) Other() Cells { return c.add('?', 0) }
 
@@ -94,18 +103,16 @@ func (c Cells) truth(p *workload.Physical, handle int64, op fairfeedv1.Row_Op, v
 	if p.Table.Partitioned {
 		partitionID = p.ID
 	}
-	var text [24]byte
 	columns := v.Columns()
 	c = c.Begin(len(firstColumns)+added, op, p.TableID, partitionID).Int(handle).Uint(columns.Customer).Int(columns.Quantity)
-	c = c.Text(columns.AppendPrice(text[:0])).Text([]byte(workload.States[columns.State]))
-	if c = c.Text(columns.AppendDue(text[:0])); columns.NoWeight {
+	c = Cells(columns.AppendPrice(c.BeginText())).EndText(len(c))
+	c = append(c.add('t', uint64(len(workload.States[columns.State]))), workload.States[columns.State]...)
+	if c = Cells(columns.AppendDue(c.BeginText())).EndText(len(c)); columns.NoWeight {
 		c = c.Null()
 	} else {
 		c = c.Double(columns.Weight)
 	}
-	noteAt := len(c) + cellBytes
-	c = v.AppendNote(c.Text(nil))
-	binary.LittleEndian.PutUint64(c[noteAt-8:], uint64(len(c)-noteAt))
+	c = Cells(v.AppendNote(c.BeginText())).EndText(len(c))
 	for i := range added {
 		c = c.Int(v.Added(i))
 	}

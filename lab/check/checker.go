@@ -133,7 +133,8 @@ type Batch struct {
 	// shapes is of the rows of tables that have DDL, and truth is space for one row.
 	shapes []shape
 	truth  Cells
-	// physical is that of the last row, and often of the next.
+	// These are of the row that is being verified.
+	history  workload.History
 	physical *workload.Physical
 }
 
@@ -184,7 +185,10 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	if last := len(b.pageTimestamps) - 1; snapshot && (last < 0 || b.pageTimestamps[last] != change.CommitTS) {
 		b.pageTimestamps = append(b.pageTimestamps, change.CommitTS)
 	}
-	history, computed := c.config.Workload.Find(change.Key)
+	history, computed := &b.history, true
+	if b.physical = c.config.Workload.FindRow(history, change.Key); b.physical == nil {
+		*history, computed = c.config.Workload.Find(change.Key)
+	}
 	if !computed || !history.Background() {
 		if !c.config.Keys.Contains(change.Key) {
 			return outOfRange
@@ -212,9 +216,6 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 	if !ok {
 		return neverCommitted
 	}
-	if b.physical == nil || !b.physical.Contains(history.Row) {
-		b.physical = history.Physical()
-	}
 	if !snapshot && change.CommitTS >= droppedTS(c.config.Workload, b.physical) {
 		return "written to a table that had been truncated"
 	}
@@ -226,7 +227,7 @@ func (c *Checker) verify(b *Batch, change *client.Change) (fault string) {
 		return "not its transaction's start timestamp"
 	}
 	if c.config.Tables != nil {
-		return c.verifyCells(b, change.Value, &history, version, snapshot)
+		return c.verifyCells(b, change.Value, history, version, snapshot)
 	}
 	return ""
 }

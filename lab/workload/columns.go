@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 
 	"github.com/fairfeed/fairfeed/lab/tidbenc"
 )
@@ -82,12 +81,9 @@ func newForm(added int, noWeight bool) form {
 
 // asRow makes v a row of h's table. The note fills it to the size that was drawn, and added columns come on top.
 func (h *History) asRow(v *Version) {
-	added, shapes, noWeight := 0, h.w.shapes, 0
-	if p := h.w.alteredAt(h.Row); p != nil {
-		added = h.w.SchemaAt(p.Table, h.CommitTS(v.N)-schemaDelay).Added
-	}
-	if v.seed>>62 == 0 {
-		noWeight = 1
+	added, shapes, noWeight := 0, h.w.shapes, oneIf(v.seed>>62 == 0)
+	if h.altered != nil {
+		added = h.w.SchemaAt(h.altered.Table, h.CommitTS(v.N)-schemaDelay).Added
 	}
 	v.form = &shapes[added].forms[noWeight]
 	v.Size = max(v.Size-shapes[0].forms[noWeight].fixedBytes, 0) + v.form.fixedBytes
@@ -118,17 +114,22 @@ func (v Version) Columns() Columns {
 
 // AppendPrice appends it as SQL prints it.
 func (c *Columns) AppendPrice(dst []byte) []byte {
-	return appendDigits(append(strconv.AppendInt(dst, c.Cents/100, 10), '.'), c.Cents%100, 2)
+	whole := uint32(c.Cents) / 100
+	text := twoDigits(whole/100)>>8 | twoDigits(whole%100)<<8 | '.'<<24 | twoDigits(uint32(c.Cents)%100)<<32
+	zeros := oneIf(whole < 100) + oneIf(whole < 10)
+	return binary.LittleEndian.AppendUint64(dst, text>>(8*zeros))[:len(dst)+len("000.00")-int(zeros)]
 }
 
 // AppendDue appends it as SQL prints it.
 func (c *Columns) AppendDue(dst []byte) []byte {
-	dst = appendDigits(dst, int64(c.Due.Year), 4)
-	for i, n := range [...]int{c.Due.Month, c.Due.Day, c.Due.Hour, c.Due.Minute, c.Due.Second} {
-		dst = append(dst, "-- ::"[i], byte('0'+n/10), byte('0'+n%10))
-	}
-	return dst
+	d, le := &c.Due, binary.LittleEndian
+	dst = le.AppendUint64(dst, twoDigits(uint32(d.Year)/100)|twoDigits(uint32(d.Year)%100)<<16|'-'<<32|twoDigits(uint32(d.Month))<<40|'-'<<56)
+	dst = le.AppendUint64(dst, twoDigits(uint32(d.Day))|' '<<16|twoDigits(uint32(d.Hour))<<24|':'<<40|twoDigits(uint32(d.Minute))<<48)
+	return le.AppendUint16(append(dst, ':'), uint16(twoDigits(uint32(d.Second))))
 }
+
+// twoDigits returns the text of a number below 100, with its first byte lowest.
+func twoDigits(n uint32) uint64 { return uint64('0' + n/10 | ('0'+n%10)<<8) }
 
 // Written returns how many of the added columns the row was written with.
 func (v Version) Written() int { return v.form.added }

@@ -32,6 +32,8 @@ type History struct {
 	definition []definitionVersion
 	// created is whether the key is a table's row that has no value until some DDL.
 	created bool
+	// altered is nil unless a DDL changes the row's table.
+	altered *Physical
 
 	stream *stream // nil unless a stream writes the row
 	clock  clock
@@ -61,7 +63,7 @@ func (w *Workload) load(h *History, row Row) {
 // enter sets what all the rows of a zone share.
 func (w *Workload) enter(h *History, z *zone) {
 	*h = History{}
-	h.w, h.sizes, h.created = w, &z.segment.sizes, w.firstCreatedRow <= z.Lo
+	h.w, h.sizes, h.created, h.altered = w, &z.segment.sizes, w.firstCreatedRow <= z.Lo, z.altered
 	if z.stream != nil {
 		h.clock = w.plan.Load().clocks[z.clock]
 	}

@@ -32,9 +32,9 @@ type zone struct {
 	segment *segment
 	stream  *stream
 	first   uint64 // the stream's own number for the row Lo
-	// switched is nil unless a DDL starts or stops the zone's writes. The zone is then within that Physical.
-	switched *Physical
-	// clock is the number of its stream's, unless it is switched.
+	// altered is nil unless a DDL changes the zone's table. The zone is then within that Physical.
+	altered *Physical
+	// clock is the number of its stream's, unless it is switched: a DDL starts or stops its writes.
 	clock int
 }
 
@@ -45,9 +45,7 @@ func (w *Workload) divide() {
 		cuts = append(cuts, s.firstRow)
 	}
 	for _, p := range w.alteredIDs {
-		if !p.Lasts() {
-			cuts = append(cuts, p.Lo, p.Hi)
-		}
+		cuts = append(cuts, p.Lo, p.Hi)
 	}
 	for _, write := range w.scenario.Writes {
 		if write.Clients == 0 {
@@ -59,7 +57,7 @@ func (w *Workload) divide() {
 	slices.Sort(cuts)
 	cuts = slices.Compact(cuts)
 	for i := range len(cuts) - 1 {
-		z := zone{Span: Span{cuts[i], cuts[i+1]}, segment: w.segmentOfRow(cuts[i])}
+		z := zone{Span: Span{cuts[i], cuts[i+1]}, segment: w.segmentOfRow(cuts[i]), altered: w.alteredAt(cuts[i])}
 		for _, s := range w.streams {
 			if !z.segment.empty && w.Span(s.Range).Contains(z.Lo) && (z.stream == nil || s.Range.Width() < z.stream.Range.Width()) {
 				z.stream = s
@@ -67,8 +65,7 @@ func (w *Workload) divide() {
 		}
 		if z.stream != nil {
 			z.first, z.clock = z.stream.rows, z.stream.number
-			if p := w.alteredAt(z.Lo); p != nil && !p.Lasts() {
-				z.switched = p
+			if z.altered != nil && !z.altered.Lasts() {
 				z.clock, w.switched = len(w.streams)+len(w.switched), append(w.switched, i)
 			}
 			z.stream.rows += uint64(z.Hi - z.Lo)

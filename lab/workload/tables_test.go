@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"testing"
 
@@ -112,5 +113,17 @@ func BenchmarkEncodeRow(b *testing.B) {
 	v := Version{Size: 100, form: &w.shapes[0].forms[0]}
 	for value := make([]byte, 0, 200); b.Loop(); v.seed++ {
 		v.AppendValue(value)
+	}
+}
+
+func TestPricesAndDatesArePrintedAsSQLDoes(t *testing.T) {
+	for cents := range int64(1 << 16) {
+		c := Version{seed: uint64(cents), form: new(form)}.Columns()
+		d := c.Due
+		c.Cents = cents
+		want := fmt.Sprintf("%d.%02d%d-%02d-%02d %02d:%02d:%02d", cents/100, cents%100, d.Year, d.Month, d.Day, d.Hour, d.Minute, d.Second)
+		if got := string(c.AppendDue(c.AppendPrice(nil))); got != want {
+			t.Fatalf("%q, not %q", got, want)
+		}
 	}
 }
