@@ -35,4 +35,4 @@ We guessed that decoding was the cost. It is 13% of the consumers' profile. The 
 ## What is left
 
 A table's row waits until the definitions have resolved past it, so rows come in one burst for each resolved interval. Their latency p99 is 1.04 s, where raw keys have tens of milliseconds.
-A read of TiDB's schema version at a fresh timestamp could release them sooner. That has not been built.
+A read of TiDB's schema version at a fresh timestamp could release them sooner. [That was built later](reading-ahead.md).

@@ -52,7 +52,7 @@ func (t *tableStream) narrowTo(n *Narrowing) {
 	t.out.Changes = func(encoded []byte) error {
 		switch narrowed, err := stream.Narrow(encoded); {
 		case err != nil:
-			return stop(t.limit, err)
+			return stop(t.passTo, err)
 		case len(narrowed) > 0:
 			return send(narrowed)
 		}

@@ -44,6 +44,7 @@ type schemaNews struct {
 	changes    []*schemaChange
 	imports    []awaitedImport
 	resolved   uint64
+	unchanged  *pullerv1.Unchanged
 	waitingFor string
 	err        error
 }
@@ -85,7 +86,8 @@ func (r *schemaReader) run(ctx context.Context, rows merge.Config) (err error) {
 			Plan: &pullerv1.Plan{
 				Reader: plan.Reader, Ranges: keys.Set{schema.Keys}.Proto(), ResumeTs: r.pausedTS, Layout: plan.Layout, Established: true, ProbeRestMs: plan.ProbeRestMs,
 			},
-			Selection: &pullerv1.Selection{Schemas: true, FromTs: r.startTS}, Cluster: rows.Cluster, Memory: rows.Memory, Changes: r.collect, Event: r.handle,
+			Selection: &pullerv1.Selection{Schemas: true, FromTs: r.startTS, Unchanged: true},
+			Cluster:   unchangedTaker{rows.Cluster, r}, Memory: rows.Memory, Changes: r.collect, Event: r.handle,
 		})
 		if errors.Is(err, errBacklogFull) {
 			clear(r.unresolved)
@@ -93,6 +95,22 @@ func (r *schemaReader) run(ctx context.Context, rows merge.Config) (err error) {
 		}
 	}
 	return err
+}
+
+// unchangedTaker takes out of a leg of schemas the messages that a merge has no use for.
+type unchangedTaker struct {
+	merge.Cluster
+	reader *schemaReader
+}
+
+func (t unchangedTaker) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
+	return t.Cluster.Read(ctx, puller, request, func(message *pullerv1.ReadResponse) error {
+		if message.Unchanged == nil {
+			return deliver(message)
+		}
+		t.reader.update(func(n *schemaNews) { n.unchanged = message.Unchanged })
+		return nil
+	})
 }
 
 func (r *schemaReader) collect(encoded []byte) error {

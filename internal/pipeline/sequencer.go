@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -14,19 +15,23 @@ import (
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
+
+var errUnannounced = errors.New("TiDB has changed a table without a schema diff")
 
 // sequencer finds each schema change its place among a merge's changes, for tables and for their raw keys alike.
 //
 // A position at some timestamp has the tables as of then. A schema change is due when the position is just below it. Until
 // then no change of a table from its timestamp on is passed on, and nor is any that may yet turn out to follow one.
+// Changes go beyond the position's limit as far as a puller has found the stream's tables unchanged.
 // While an import fills some of the stream's keys, rows and positions go on, and only the watermark is withheld.
 type sequencer struct {
 	out     Output
 	schemas *schemaReader
-	// held has the changes of tables above limit. Once they are many, gate stops the pieces that are past that. One that is behind must be read on, so
+	// held has the changes of tables above passTo. Once they are many, gate stops the pieces that are past limit. One that is behind must be read on, so
 	// they may fill the memory still, as history in key order does. If they fill the disk too they are dropped, as are those that follow, and read again.
 	held   *sorter.Sorter
 	memory *budget.Bytes
@@ -45,8 +50,13 @@ type sequencer struct {
 	pending    []*schemaChange
 	resolved   uint64
 	waitingFor string
-	// limit is how far changes are passed on.
-	limit uint64
+	// unchanged is the latest word on what follows resolved. misled says that one has proved false, so none counts any more.
+	unchanged *pullerv1.Unchanged
+	misled    bool
+	// limit is how far the position may go, and passTo how far changes are passed on. None above passedTS has been.
+	limit, passTo, passedTS uint64
+	// scanning says that the position owes rows. No rewind takes back those, so none goes beyond limit.
+	scanning bool
 	// started says that the merge has had a course, and uncovered that something has been passed on since the last checkpoint.
 	started, uncovered bool
 
@@ -61,7 +71,7 @@ func newSequencer(config merge.Config, disk *scratch.Disk) *sequencer {
 	ts := config.Plan.ResumeTs
 	return &sequencer{
 		out: Output{config.Changes, config.Event}, schemas: newSchemaReader(config), held: sorter.New(config.Memory, disk), memory: config.Memory,
-		part: keys.SetFromProto(config.Plan.Ranges), schemaTS: ts, limit: ts, floor: config.Plan.WatermarkFloor, imports: make([]awaitedImport, 1),
+		part: keys.SetFromProto(config.Plan.Ranges), schemaTS: ts, limit: ts, passTo: ts, floor: config.Plan.WatermarkFloor, imports: make([]awaitedImport, 1),
 	}
 }
 
@@ -88,7 +98,9 @@ func (s *sequencer) News() <-chan struct{}             { return s.schemas.news }
 func (s *sequencer) HoldsUp(ts uint64) <-chan struct{} { return s.gate.holdsUp(ts) }
 
 // plot begins a guide's Next. It returns the schema change that is due, if any.
-func (s *sequencer) plot(ts uint64, inExactSnapshot bool) (_ merge.Course, due *schemaChange, _ error) {
+func (s *sequencer) plot(at position.Position, inExactSnapshot bool) (_ merge.Course, due *schemaChange, _ error) {
+	ts := at.TS
+	s.scanning = len(at.Unscanned) > 0
 	if err := s.takeNews(); err != nil || !s.started {
 		s.started = true
 		return merge.Course{Restart: true}, nil, err
@@ -99,7 +111,7 @@ func (s *sequencer) plot(ts uint64, inExactSnapshot bool) (_ merge.Course, due *
 			return merge.Course{Checkpoint: true}, nil, nil
 		}
 	}
-	return merge.Course{Restart: atLimit && s.overflow != nil}, due, nil
+	return merge.Course{Restart: atLimit && ts == s.passTo && s.overflow != nil}, due, nil
 }
 
 // pop takes the next schema change as passed on.
@@ -116,14 +128,17 @@ func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
 		s.held.DropAll()
 		s.overflow = nil
 	}
-	limit := s.resolved
+	limit, passTo := s.resolved, s.resolved
 	if len(s.pending) > 0 {
-		limit = s.pending[0].ts - 1
+		limit, passTo = s.pending[0].ts-1, s.pending[0].ts-1
+	} else if !s.misled && !s.scanning && !course.Restart && s.unchanged.GetAfterTs() <= s.resolved {
+		passTo = max(passTo, s.unchanged.GetToTs())
 	}
-	if limit > s.limit && s.overflow == nil {
-		s.limit = limit
+	if passTo > s.passTo && s.overflow == nil {
+		s.passTo = passTo
 		err = s.release()
 	}
+	s.limit = max(s.limit, min(limit, s.passTo))
 	s.gate.set(s.overflow != nil || s.held.Spilled() || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit)
 	if course.Limit, course.WaitingFor = s.limit, s.waitingFor; s.overflow != nil {
 		course.WaitingFor += "; later changes will be read again, since they cannot be held: " + s.overflow.Error()
@@ -131,10 +146,15 @@ func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
 	return course, err
 }
 
-// sift holds the changes of tables above the limit, and returns the others.
+// sift holds the changes of tables above passTo, and returns the others.
 func (s *sequencer) sift(encoded []byte) (ready []byte) {
-	waits := func(c *change.Change) bool { return c.CommitTS > s.limit && schema.IsTableKey(c.Key) }
-	ready = change.Filter(encoded, func(c *change.Change) bool { return !waits(c) })
+	waits := func(c *change.Change) bool { return c.CommitTS > s.passTo && schema.IsTableKey(c.Key) }
+	ready = change.Filter(encoded, func(c *change.Change) bool {
+		if c.CommitTS <= s.passTo {
+			s.passedTS = max(s.passedTS, c.CommitTS)
+		}
+		return !waits(c)
+	})
 	if len(ready) == len(encoded) || s.overflow != nil {
 		return ready
 	}
@@ -147,10 +167,11 @@ func (s *sequencer) sift(encoded []byte) (ready []byte) {
 	return ready
 }
 
-// release passes on the changes up to the limit.
+// release passes on the changes up to passTo.
 func (s *sequencer) release() error {
-	defer s.held.DropThrough(s.limit)
-	for encoded, err := range s.held.Through(s.limit) {
+	defer s.held.DropThrough(s.passTo)
+	s.passedTS = max(s.passedTS, min(s.held.Newest(), s.passTo))
+	for encoded, err := range s.held.Through(s.passTo) {
 		if err == nil {
 			err = s.passChanges(encoded)
 		}
@@ -167,7 +188,21 @@ func (s *sequencer) takeNews() error {
 	if s.waitingFor = "TiDB's definitions of its tables"; news.waitingFor != "" {
 		s.waitingFor += ", which wait for " + news.waitingFor
 	}
+	if s.unchanged = news.unchanged; news.err == nil && len(s.pending) > 0 && s.pending[0].ts > s.limit && s.pending[0].ts <= s.passTo {
+		return s.takeBack(s.pending[0].ts - 1)
+	}
 	return news.err
+}
+
+// takeBack makes room above ts for a schema change that no diff has announced.
+func (s *sequencer) takeBack(ts uint64) error {
+	if s.misled, s.passTo = true, ts; s.passedTS <= ts {
+		return nil
+	}
+	s.held.DropAll()
+	s.overflow, s.passedTS = errUnannounced, ts
+	rewind := &fairfeedv1.Rewind{Ranges: s.part.Clip(schema.TableKeys).Proto(), Ts: ts}
+	return s.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Rewind{Rewind: rewind}})
 }
 
 func (s *sequencer) passChanges(encoded []byte) error {

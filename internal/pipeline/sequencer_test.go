@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -21,18 +24,18 @@ func TestNoRowLiesBetweenASchemaChangeAndTheCheckpointBeforeIt(t *testing.T) {
 	}, nil)
 	s.started, s.pending, s.filter = true, []*schemaChange{{ts: 5}}, func(encoded []byte) []byte { return encoded }
 	_ = s.passChanges([]byte("a page of a rolling snapshot"))
-	if course, due, _ := s.plot(4, false); due != nil || !course.Checkpoint {
+	if course, due, _ := s.plot(position.Position{TS: 4}, false); due != nil || !course.Checkpoint {
 		t.Fatalf("after some rows, the course is %+v and %v is due", course, due)
 	}
 	_ = s.passCheckpoint(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Checkpoint{Checkpoint: &fairfeedv1.Checkpoint{ResumeTs: 4}}})
-	if _, due, _ := s.plot(4, false); due == nil {
+	if _, due, _ := s.plot(position.Position{TS: 4}, false); due == nil {
 		t.Fatal("after a checkpoint, nothing is due")
 	}
 }
 
 // History comes in key order, so most of a long debt arrives before the position can reach a schema change within it.
 func TestADebtThatOutgrowsMemoryIsNotReadAgainForASchemaChange(t *testing.T) {
-	const keys, versions, ddl = 2000, 10, 3
+	const rows, versions, ddl = 2000, 10, 3
 	latest := make(map[string]uint64)
 	disk := scratch.Open(t.TempDir(), 1<<30)
 	s := newSequencer(merge.Config{Memory: budget.New(256 << 10), Plan: new(pullerv1.Plan), Changes: func(encoded []byte) error {
@@ -46,7 +49,7 @@ func TestADebtThatOutgrowsMemoryIsNotReadAgainForASchemaChange(t *testing.T) {
 	s.started, s.resolved, s.pending, s.filter = true, versions, []*schemaChange{{ts: ddl}}, func(encoded []byte) []byte { return encoded }
 	expect := func(ts uint64) {
 		t.Helper()
-		if _, err := s.follow(merge.Course{}); err != nil || len(latest) != keys {
+		if _, err := s.follow(merge.Course{}); err != nil || len(latest) != rows {
 			t.Fatalf("it has passed on %d keys, with %v", len(latest), err)
 		}
 		for key, got := range latest {
@@ -56,7 +59,7 @@ func TestADebtThatOutgrowsMemoryIsNotReadAgainForASchemaChange(t *testing.T) {
 		}
 	}
 	_, _ = s.follow(merge.Course{})
-	for key := range keys {
+	for key := range rows {
 		var history []byte
 		for ts := range uint64(versions) {
 			history = change.Append(history, &change.Change{Key: fmt.Append([]byte(row.Range(1).Start), key), CommitTS: ts + 1, Value: make([]byte, 100)})
@@ -76,5 +79,91 @@ func TestAStreamSaysWhyItCannotHoldChanges(t *testing.T) {
 	s.sift(change.Append(nil, &change.Change{Key: []byte(row.Range(1).Start), CommitTS: 1}))
 	if course, _ := s.follow(merge.Course{}); !strings.Contains(course.WaitingFor, "there is no disk") {
 		t.Errorf("it waits for %q", course.WaitingFor)
+	}
+}
+
+// aheadStream is a sequencer that is resolved to 10, and notes what it passes on.
+type aheadStream struct {
+	*sequencer
+	got []string
+}
+
+func newAheadStream() *aheadStream {
+	a := new(aheadStream)
+	a.sequencer = newSequencer(merge.Config{
+		Memory: budget.New(1 << 20), Plan: &pullerv1.Plan{ResumeTs: 10, Ranges: keys.Set{keys.Everything}.Proto()},
+		Changes: func(encoded []byte) error {
+			for c := range change.All(encoded) {
+				a.got = append(a.got, fmt.Sprint(c.CommitTS))
+			}
+			return nil
+		},
+		Event: func(event *fairfeedv1.SubscribeResponse) error {
+			a.got = append(a.got, fmt.Sprint("rewind to ", event.GetRewind().GetTs()))
+			return nil
+		},
+	}, nil)
+	a.started, a.filter, a.schemas.fresh.resolved = true, func(encoded []byte) []byte { return encoded }, 10
+	return a
+}
+
+func (a *aheadStream) commit(stamps ...uint64) {
+	for _, ts := range stamps {
+		_ = a.passChanges(a.sift(change.Append(nil, &change.Change{Key: []byte(row.Range(1).Start), CommitTS: ts})))
+	}
+}
+
+func (a *aheadStream) expect(t *testing.T, at position.Position, limit uint64, got string) merge.Course {
+	t.Helper()
+	course, due, _ := a.plot(at, false)
+	if due != nil {
+		a.pop()
+		a.got = append(a.got, "ddl")
+	}
+	if course, _ = a.follow(course); course.Limit != limit || strings.Join(a.got, ", ") != got {
+		t.Fatalf("the limit is %d, and it has passed on %q", course.Limit, a.got)
+	}
+	return course
+}
+
+func TestRowsGoAsFarAsTheirTablesAreUnchangedAndPositionsDoNot(t *testing.T) {
+	a, at := newAheadStream(), position.Position{TS: 10}
+	a.commit(12, 16)
+	a.schemas.fresh.unchanged = &pullerv1.Unchanged{AfterTs: 11, ToTs: 20}
+	a.expect(t, at, 10, "") // There may be a step at 11.
+	a.schemas.fresh.unchanged = &pullerv1.Unchanged{AfterTs: 10, ToTs: 15}
+	a.expect(t, position.Position{TS: 10, Unscanned: keys.Set{row.Range(2)}}, 10, "")
+	a.expect(t, at, 10, "12")
+}
+
+func TestASchemaChangeWithNoDiffTakesBackTheRowsThatPassedIt(t *testing.T) {
+	a := newAheadStream()
+	a.schemas.fresh.unchanged = &pullerv1.Unchanged{AfterTs: 10, ToTs: 20}
+	a.commit(12, 16, 22)
+	a.expect(t, position.Position{TS: 10}, 10, "12, 16")
+	a.schemas.fresh.resolved, a.schemas.fresh.changes = 18, []*schemaChange{{ts: 15}}
+	a.expect(t, position.Position{TS: 10}, 14, "12, 16, rewind to 14")
+	a.commit(14, 17)
+	a.uncovered = false
+	if !a.expect(t, position.Position{TS: 14}, 18, "12, 16, rewind to 14, 14, ddl").Restart {
+		t.Fatal("the later rows are not read again")
+	}
+	a.commit(16, 19)
+	a.expect(t, position.Position{TS: 18}, 18, "12, 16, rewind to 14, 14, ddl, 16")
+}
+
+func TestRowsThatWentAheadAreNotRepeatedWhenLaterOnesCannotBeHeld(t *testing.T) {
+	a := newAheadStream()
+	a.schemas.fresh.unchanged = &pullerv1.Unchanged{AfterTs: 10, ToTs: 20}
+	a.commit(16)
+	a.expect(t, position.Position{TS: 10}, 10, "16")
+	a.overflow = errors.New("full")
+	if a.expect(t, position.Position{TS: 10}, 10, "16").Restart {
+		t.Fatal("it reads them again")
+	}
+	a.schemas.fresh.resolved = 30
+	a.expect(t, position.Position{TS: 10}, 20, "16")
+	if !a.expect(t, position.Position{TS: 20}, 30, "16").Restart {
+		t.Fatal("it does not read again what it has dropped")
 	}
 }

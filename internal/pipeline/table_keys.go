@@ -39,8 +39,7 @@ type keyStream struct {
 }
 
 func (k *keyStream) Next(at position.Position, inExactSnapshot bool) (merge.Course, error) {
-	ts := at.TS
-	course, due, err := k.plot(ts, inExactSnapshot)
+	course, due, err := k.plot(at, inExactSnapshot)
 	if due != nil {
 		hidden, scanned := k.apply(k.pop())
 		if course.Scan = scanned.Intersect(k.part); len(course.Scan) > 0 {

@@ -63,7 +63,7 @@ type tableStream struct {
 
 func (t *tableStream) Next(at position.Position, inExactSnapshot bool) (merge.Course, error) {
 	ts := at.TS
-	course, due, err := t.plot(ts, inExactSnapshot)
+	course, due, err := t.plot(at, inExactSnapshot)
 	if due != nil {
 		if len(scannedBy(due)) > 0 {
 			course.Restart, course.Exact = true, at.Unscanned.Intersect(movedUnscanned(due)).Intersect(t.part)

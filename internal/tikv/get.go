@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -75,31 +74,24 @@ func (s *Store) routesOf(ctx context.Context, changes []*change.Change) (routes 
 
 // getBelow reads keys that were all written at commitTS. It passes their locks, since whoever holds one now commits no earlier.
 func (s *Store) getBelow(ctx context.Context, route Route, wanted [][]byte, commitTS uint64) ([]*kvrpcpb.KvPair, error) {
-	conn, err := s.readConn(ctx, route.Node)
-	if err != nil {
-		return nil, err
-	}
 	request := &kvrpcpb.BatchGetRequest{Context: s.header(route), Keys: wanted, Version: commitTS - 1}
 	s.giveWayToTransactions(request.Context)
 	for {
-		response, err := tikvpb.NewTikvClient(conn).KvBatchGet(ctx, request)
+		pairs, err := s.batchGet(ctx, route, request)
 		if err != nil {
 			return nil, err
 		}
-		if response.RegionError != nil {
-			return nil, regionError(response.RegionError)
-		}
 		passed := len(request.Context.ResolvedLocks)
-		for _, pair := range append(response.Pairs, &kvrpcpb.KvPair{Error: response.Error}) {
+		for _, pair := range pairs {
 			switch lock := pair.Error.GetLocked(); {
 			case lock != nil && !slices.Contains(request.Context.ResolvedLocks[:passed], lock.LockVersion):
 				request.Context.ResolvedLocks = append(request.Context.ResolvedLocks, lock.LockVersion)
-			case pair.Error != nil:
+			case lock != nil:
 				return nil, fmt.Errorf("the store refused a read: %w", keyError(pair.Error))
 			}
 		}
 		if len(request.Context.ResolvedLocks) == passed {
-			return response.Pairs, nil
+			return pairs, nil
 		}
 	}
 }

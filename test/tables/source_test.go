@@ -15,6 +15,7 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/lab/tidbenc"
 )
 
 // The database shop is followed, and attic is not.
@@ -37,6 +38,10 @@ type source struct {
 	// committed has the last value that any commit gave each key.
 	committed map[string]string
 	states    []state
+	// version is the schema's, and places has what a diff says of each table's key. While unannounced is set, commits have no diff.
+	version     int64
+	places      map[string]map[string]any
+	unannounced bool
 }
 
 type state struct {
@@ -91,6 +96,7 @@ func rowKey(at [2]int64) string {
 
 func newSource(t testing.TB, store *txnkv.Client, seed uint64) *source {
 	s := &source{t: t, store: store, random: rand.New(rand.NewPCG(seed, 0)), lastID: 10, writes: map[string]string{}, committed: map[string]string{}}
+	s.places = make(map[string]map[string]any)
 	for id, name := range map[int]string{shop: "shop", attic: "attic"} {
 		s.writes[metaKey("DBs", fmt.Sprint("DB:", id))] = fmt.Sprintf(`{"id":%d,"db_name":{"O":%q},"state":5}`, id, name)
 	}
@@ -218,7 +224,11 @@ func (s *source) mark() (flashBack func()) {
 			}
 		}
 		s.tables, s.dropped = tables, dropped
+		s.announce(`{"type":62,"table_id":-1}`)
+		s.unannounced = true
 		s.commitAsDefined(must(s.store.Begin()))
+		s.unannounced = false
+		s.announce(`{"type":62,"table_id":-1,"regenerate_schema_map":true}`)
 	}
 }
 
@@ -234,12 +244,15 @@ func cloneTables(tables []*table) (clones []*table) {
 func (s *source) commitAsDefined(txn *transaction.KVTxn) {
 	definitions := map[string]string{string(codec.EncodeUint(codec.EncodeBytes([]byte("m"), []byte("NextGlobalID")), 's')): fmt.Sprint(s.lastID)}
 	for _, t := range s.tables {
-		definitions[t.key()] = t.definition()
+		definitions[t.key()], s.places[t.key()] = t.definition(), map[string]any{"schema_id": t.database, "table_id": t.id}
 	}
 	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(s.stored)), maps.Keys(definitions)) {
 		if definitions[key] != s.stored[key] {
 			s.writes[key] = definitions[key]
 		}
+	}
+	if diff := s.diff(); diff != "" && !s.unannounced {
+		s.writes[s.raiseVersion()] = diff
 	}
 	for key, value := range s.writes {
 		if value == "" {
@@ -252,6 +265,39 @@ func (s *source) commitAsDefined(txn *transaction.KVTxn) {
 	maps.Copy(s.committed, s.writes)
 	s.stored, s.writes = definitions, make(map[string]string)
 	s.states = append(s.states, state{transaction.TxnProbe{KVTxn: txn}.GetCommitTS(), s.text()})
+}
+
+// diff returns that of the next commit, if it defines anything.
+func (s *source) diff() string {
+	var places []map[string]any
+	for key := range s.writes {
+		if strings.HasPrefix(key, "mDB") && s.places[key] == nil {
+			return `{"type":1}`
+		} else if s.places[key] != nil {
+			places = append(places, s.places[key])
+		}
+	}
+	if len(places) == 0 {
+		return ""
+	}
+	diff := maps.Clone(places[0])
+	diff["affected_options"] = places[1:]
+	return string(must(json.Marshal(diff)))
+}
+
+// raiseVersion returns the key of the new version's diff.
+func (s *source) raiseVersion() string {
+	s.version++
+	s.set(string(tidbenc.SchemaVersionKey()), fmt.Sprint(s.version))
+	return string(tidbenc.DiffKey(s.version))
+}
+
+func (s *source) announce(diff string) { s.set(s.raiseVersion(), diff) }
+
+func (s *source) set(key, value string) {
+	txn := must(s.store.Begin())
+	check(s.t, txn.Set([]byte(key), []byte(value)))
+	check(s.t, txn.Commit(s.t.Context()))
 }
 
 func (s *source) text() string {

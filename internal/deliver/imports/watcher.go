@@ -123,6 +123,17 @@ func (w *Watcher) Latest() []*Record { return w.view.Load().records }
 // Knows reports whether Await would return at once.
 func (w *Watcher) Knows(ts uint64) bool { return w.view.Load().knownTo >= ts }
 
+// QuietTo returns how far, up to ts, no record can end above from.
+func (w *Watcher) QuietTo(from, ts uint64) uint64 {
+	v := w.view.Load()
+	for _, r := range v.records {
+		if r.Until > from {
+			ts = min(ts, r.Until-1)
+		}
+	}
+	return min(ts, v.knownTo)
+}
+
 // AwaitBegun returns once every import that began before ts has its record.
 func (w *Watcher) AwaitBegun(ctx context.Context, ts uint64) error {
 	if ts = tso.Add(ts, notice); !w.Knows(ts) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -76,8 +77,11 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 
 // SendSchemas implements leg.Selector.
 func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error {
+	var ahead sync.WaitGroup
+	defer ahead.Wait()
 	ctx, stop := s.untilNoTables(ctx, sub)
 	defer stop()
+	send = oneAtATime(send)
 	w := &stepWriter{send: send, eventsOnly: sub.SinkKind().EventsOnly}
 	rules, err := s.Rules(ctx, sub, max(leg.ProgressTs, leg.Selection.FromTs))
 	if err != nil {
@@ -105,6 +109,9 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		if w.view = rules; w.importing == nil {
 			w.importing = make(importing)
 			w.importing.apply(list)
+			if a := w.audience; leg.Selection.Unchanged {
+				ahead.Go(func() { s.sendUnchanged(ctx, a, send) })
+			}
 			// An earlier leg may have heard of an import sooner or later than this one.
 			w.ts, w.awaited = sent+1, w.importing.awaited(w.audience)
 			w.add('A', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Awaited{Awaited: w.awaited}})

@@ -707,7 +707,9 @@ type Selection struct {
 	ToTs   uint64                 `protobuf:"varint,2,opt,name=to_ts,json=toTs,proto3" json:"to_ts,omitempty"`
 	// The leg carries their definitions as of from_ts, and then what each later commit does to them.
 	// Each is a change of its own key, whose value is a SchemaStep.
-	Schemas       bool `protobuf:"varint,3,opt,name=schemas,proto3" json:"schemas,omitempty"`
+	Schemas bool `protobuf:"varint,3,opt,name=schemas,proto3" json:"schemas,omitempty"`
+	// Its reader wants to be sent Unchanged too.
+	Unchanged     bool `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +765,67 @@ func (x *Selection) GetSchemas() bool {
 	return false
 }
 
+func (x *Selection) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
+}
+
+// By TiDB's schema diffs, a leg of schemas has no step above after_ts and up to to_ts. That is ahead of resolved_ts.
+// The reader may pass on rows up to there, but no position: if a step comes after all, it must rewind.
+type Unchanged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterTs       uint64                 `protobuf:"fixed64,1,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
+	ToTs          uint64                 `protobuf:"fixed64,2,opt,name=to_ts,json=toTs,proto3" json:"to_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unchanged) Reset() {
+	*x = Unchanged{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unchanged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unchanged) ProtoMessage() {}
+
+func (x *Unchanged) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
+func (*Unchanged) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Unchanged) GetAfterTs() uint64 {
+	if x != nil {
+		return x.AfterTs
+	}
+	return 0
+}
+
+func (x *Unchanged) GetToTs() uint64 {
+	if x != nil {
+		return x.ToTs
+	}
+	return 0
+}
+
 // One thing that a DDL or an import does to a stream.
 type SchemaStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -784,7 +847,7 @@ type SchemaStep struct {
 
 func (x *SchemaStep) Reset() {
 	*x = SchemaStep{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +859,7 @@ func (x *SchemaStep) String() string {
 func (*SchemaStep) ProtoMessage() {}
 
 func (x *SchemaStep) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +872,7 @@ func (x *SchemaStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaStep.ProtoReflect.Descriptor instead.
 func (*SchemaStep) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SchemaStep) GetStep() isSchemaStep_Step {
@@ -975,7 +1038,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1050,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1063,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetRange() *v1.KeyRange {
@@ -1035,7 +1098,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1110,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1123,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetLeg() *Leg {
@@ -1131,14 +1194,16 @@ type ReadResponse struct {
 	// The least time between two rounds of probes for this leg. It grows with the puller's legs, so that their probes do not.
 	ProbeRestMs uint32 `protobuf:"varint,13,opt,name=probe_rest_ms,json=probeRestMs,proto3" json:"probe_rest_ms,omitempty"`
 	// How many storage nodes the puller has lost. When it rises, the reader probes without waiting for a stall.
-	LostNodes     uint32 `protobuf:"varint,30,opt,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	LostNodes uint32 `protobuf:"varint,30,opt,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// A message that has this has nothing else.
+	Unchanged     *Unchanged `protobuf:"bytes,70,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1215,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1228,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetChanges() []byte {
@@ -1257,6 +1322,13 @@ func (x *ReadResponse) GetLostNodes() uint32 {
 	return 0
 }
 
+func (x *ReadResponse) GetUnchanged() *Unchanged {
+	if x != nil {
+		return x.Unchanged
+	}
+	return nil
+}
+
 type ProbeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LayoutVersion uint64                 `protobuf:"varint,3,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
@@ -1283,7 +1355,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1367,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1380,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeResponse) GetLayoutVersion() uint64 {
@@ -1448,11 +1520,15 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x05ahead\x18\x06 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05ahead\x12 \n" +
 	"\vestablished\x18\x05 \x01(\bR\vestablished\x12;\n" +
 	"\tselection\x18\a \x01(\v2\x1d.fairfeed.puller.v1.SelectionR\tselection\x12+\n" +
-	"\x05spans\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spansJ\x04\b\x04\x10\x05\"S\n" +
+	"\x05spans\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spansJ\x04\b\x04\x10\x05\"q\n" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
-	"\aschemas\x18\x03 \x01(\bR\aschemas\"\xb9\x02\n" +
+	"\aschemas\x18\x03 \x01(\bR\aschemas\x12\x1c\n" +
+	"\tunchanged\x18\x04 \x01(\bR\tunchanged\";\n" +
+	"\tUnchanged\x12\x19\n" +
+	"\bafter_ts\x18\x01 \x01(\x06R\aafterTs\x12\x13\n" +
+	"\x05to_ts\x18\x02 \x01(\x06R\x04toTs\"\xb9\x02\n" +
 	"\n" +
 	"SchemaStep\x120\n" +
 	"\x05table\x18\x01 \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\x05table\x12\x16\n" +
@@ -1478,7 +1554,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	" \x01(\x04R\tminPageTs\x12\x1c\n" +
 	"\tremembers\x18\f \x01(\bR\tremembers\x12\x1f\n" +
 	"\vfrom_puller\x18< \x01(\bR\n" +
-	"fromPullerJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xf0\x03\n" +
+	"fromPullerJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xad\x04\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -1496,7 +1572,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\ain_step\x18\f \x01(\bR\x06inStep\x12\"\n" +
 	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMs\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x1e \x01(\rR\tlostNodesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\xbc\x02\n" +
+	"lost_nodes\x18\x1e \x01(\rR\tlostNodes\x12;\n" +
+	"\tunchanged\x18F \x01(\v2\x1d.fairfeed.puller.v1.UnchangedR\tunchangedJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\xbc\x02\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +
@@ -1527,7 +1604,7 @@ func file_fairfeed_puller_v1_puller_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_puller_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Reader)(nil),               // 0: fairfeed.puller.v1.Reader
 	(*Plan)(nil),                 // 1: fairfeed.puller.v1.Plan
@@ -1537,57 +1614,59 @@ var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Timeline)(nil),             // 5: fairfeed.puller.v1.Timeline
 	(*Leg)(nil),                  // 6: fairfeed.puller.v1.Leg
 	(*Selection)(nil),            // 7: fairfeed.puller.v1.Selection
-	(*SchemaStep)(nil),           // 8: fairfeed.puller.v1.SchemaStep
-	(*Progress)(nil),             // 9: fairfeed.puller.v1.Progress
-	(*ReadRequest)(nil),          // 10: fairfeed.puller.v1.ReadRequest
-	(*ReadResponse)(nil),         // 11: fairfeed.puller.v1.ReadResponse
-	(*ProbeResponse)(nil),        // 12: fairfeed.puller.v1.ProbeResponse
-	(*v1.KeyRange)(nil),          // 13: fairfeed.v1.KeyRange
-	(*v1.SubscribeResponse)(nil), // 14: fairfeed.v1.SubscribeResponse
-	(*v1.PartKeys)(nil),          // 15: fairfeed.v1.PartKeys
-	(*v1.Slice)(nil),             // 16: fairfeed.v1.Slice
-	(*v1.TableChange)(nil),       // 17: fairfeed.v1.TableChange
-	(*v1.Table)(nil),             // 18: fairfeed.v1.Table
-	(*v1.SubscribeRequest)(nil),  // 19: fairfeed.v1.SubscribeRequest
+	(*Unchanged)(nil),            // 8: fairfeed.puller.v1.Unchanged
+	(*SchemaStep)(nil),           // 9: fairfeed.puller.v1.SchemaStep
+	(*Progress)(nil),             // 10: fairfeed.puller.v1.Progress
+	(*ReadRequest)(nil),          // 11: fairfeed.puller.v1.ReadRequest
+	(*ReadResponse)(nil),         // 12: fairfeed.puller.v1.ReadResponse
+	(*ProbeResponse)(nil),        // 13: fairfeed.puller.v1.ProbeResponse
+	(*v1.KeyRange)(nil),          // 14: fairfeed.v1.KeyRange
+	(*v1.SubscribeResponse)(nil), // 15: fairfeed.v1.SubscribeResponse
+	(*v1.PartKeys)(nil),          // 16: fairfeed.v1.PartKeys
+	(*v1.Slice)(nil),             // 17: fairfeed.v1.Slice
+	(*v1.TableChange)(nil),       // 18: fairfeed.v1.TableChange
+	(*v1.Table)(nil),             // 19: fairfeed.v1.Table
+	(*v1.SubscribeRequest)(nil),  // 20: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
-	13, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
-	13, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
+	14, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
+	14, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
 	4,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
-	14, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
+	15, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
 	5,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
-	15, // 6: fairfeed.puller.v1.Plan.keys:type_name -> fairfeed.v1.PartKeys
-	15, // 7: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
+	16, // 6: fairfeed.puller.v1.Plan.keys:type_name -> fairfeed.v1.PartKeys
+	16, // 7: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
 	2,  // 8: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
-	15, // 9: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
-	16, // 10: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	16, // 9: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
+	17, // 10: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
 	0,  // 11: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	13, // 12: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	14, // 12: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
 	5,  // 13: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
 	7,  // 14: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
-	13, // 15: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
-	17, // 16: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
-	18, // 17: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
-	13, // 18: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	14, // 15: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
+	18, // 16: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
+	19, // 17: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
+	14, // 18: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
 	6,  // 19: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	13, // 20: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	9,  // 21: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	14, // 20: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	10, // 21: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
 	5,  // 22: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	13, // 23: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	19, // 24: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 25: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	10, // 26: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 27: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 28: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 29: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	11, // 30: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	12, // 31: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	28, // [28:32] is the sub-list for method output_type
-	24, // [24:28] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 23: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	8,  // 24: fairfeed.puller.v1.ReadResponse.unchanged:type_name -> fairfeed.puller.v1.Unchanged
+	20, // 25: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 26: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	11, // 27: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 28: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 29: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 30: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	12, // 31: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	13, // 32: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	29, // [29:33] is the sub-list for method output_type
+	25, // [25:29] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1596,7 +1675,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 		return
 	}
 	file_fairfeed_puller_v1_puller_proto_msgTypes[1].OneofWrappers = []any{}
-	file_fairfeed_puller_v1_puller_proto_msgTypes[8].OneofWrappers = []any{
+	file_fairfeed_puller_v1_puller_proto_msgTypes[9].OneofWrappers = []any{
 		(*SchemaStep_Table)(nil),
 		(*SchemaStep_Shown)(nil),
 		(*SchemaStep_Hidden)(nil),
@@ -1613,7 +1692,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_puller_proto_rawDesc), len(file_fairfeed_puller_v1_puller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

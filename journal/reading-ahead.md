@@ -1,0 +1,50 @@
+# Rows ahead of the definitions' resolved timestamp
+
+## The problem
+
+A table's row waited until the feed had resolved the definitions past it, which TiKV does once a second. Rows took a second at p99, where raw keys took 35 ms.
+They also came in one burst a second, and the next watermark queued behind that: 0.4 s more lag.
+
+To pass on a row at some timestamp, a stream must know that none of its tables has changed by then. There can be a million tables, and 100 DDLs a second.
+
+## Options
+
+| Option | Cost to the store | Outcome |
+|---|---|---|
+| A scan for locks at a fresh timestamp, and a catch-up, every 25 ms | For each shard of definitions: a registration with ten lines of log, a scan slot, a round trip to PD and a warning, since TiKV 8.5 checks a fresh `max_ts` in `scan_lock` (`concurrency_manager/src/lib.rs`, `double_check`) | A prototype got 41 ms. It cannot be shipped, and any DDL sent every stream back to waiting |
+| TiKV's own rule on demand: raise `max_ts` with a get, check the locks in memory, then send a request that the feed refuses, as a barrier | Two reads for each shard, and a line of log for each node (`sink_error_event`): 3,200 reads and 1,600 lines a second at a million tables | Not built. It is the only one that assumes nothing of TiDB |
+| Read the definitions themselves, or their checksum | Grows with the tables | Not built |
+| Read `SchemaVersionKey` alone | One get | **Wrong.** Since 6.2 TiDB raises the version in one transaction, and commits the definitions in a later one (pingcap/tiflash issues 5244 and 5397). The version can stand still across a change |
+| **Read the version and its diffs, and wait until the feed has shown the definitions that they name** | One or two batch gets a round, at the one puller that serves the legs of schemas. A get is checked against the drifted limit, so it logs nothing | Chosen. It is how TiDB's own servers and TiFlash learn of DDLs, so no row can be *written* under a definition that it misses |
+
+A diff only certifies that the feed has shown all of a step. Whom the step concerns is judged from the definitions, so no type of DDL has to be understood, and a diff that names too much costs a second of waiting.
+
+## Only rows go by it
+
+It was tempting to extend the history itself to the fresh timestamp: no new message, and no change in clients. But positions would then rest on TiDB's habits, which could not be tried on a real TiDB, and the end of an `IMPORT INTO` has no diff at all.
+So positions and watermarks still wait for the feed. If a schema change turns up below rows that have gone, the stream rewinds, reads them again, and stops going ahead.
+
+| With no diff | What keeps rows behind it |
+|---|---|
+| The end of an import's job | A stream goes no further than the job's first write, until the import is over. Only a job that begins and ends before the feed shows either needs the rewind |
+| An import that only PD's etcd tells of | Its end is set five seconds ahead |
+| `FLASHBACK CLUSTER` | Nothing goes ahead between a diff of type 62 and the next. That an early step leaves such a diff is recalled, and was not confirmed. Otherwise the rewind applies |
+
+## The model
+
+`unchanged_test.go` runs the real reader against TiKV's rules for locks and `max_ts`, with each key on a node of its own. Commits are in two phases or async, steps fail, leaders are lost, and the feed is late and out of order.
+The oracle is every commit that is ever made. Six rules were taken out in turn, and it caught each:
+
+- one diff beyond the version is read, or an async commit can land below the read;
+- a missing diff is read again;
+- a lock lowers the timestamp;
+- two steps of one table need two writes;
+- the names that a write concerns are found again after each resolved timestamp;
+- the flashback.
+
+The fourth survived until several steps could pass between two reads.
+
+## What still waits
+
+The API promises that every later row follows a `SchemaChange`, and that a checkpoint just below comes before it. So a DDL holds all rows of the streams that follow its table until their watermark passes it, and a subscription with DDLs every second gains nothing.
+Holding only that table's rows would break batches, sinks and consumers that were written to the promise. It would have to be asked for.
