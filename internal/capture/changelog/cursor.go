@@ -247,6 +247,19 @@ func (c *Cursor) stampOf(b *block) uint64 {
 	return ts
 }
 
+// FirstStampAbove returns the first watermark above ts that the log has for the cursor's keys, or 0.
+func (c *Cursor) FirstStampAbove(ts uint64) uint64 {
+	l := c.log
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, b := range l.mu.blocks[l.searchLocked(ts):] {
+		if stamp := c.stampOf(b); stamp > ts {
+			return stamp
+		}
+	}
+	return 0
+}
+
 // peek fills space with copies of the next blocks.
 func (c *Cursor) peek(space []block) ([]block, error) {
 	c.log.mu.RLock()

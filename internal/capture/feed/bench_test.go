@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -51,7 +55,7 @@ func BenchmarkRounds(b *testing.B) {
 
 // liveFeed returns a feed of whose keys half are watched five times, and the ids of each node's shards.
 func liveFeed(nodes, shards int) (*Feed, [][]uint64) {
-	f := New(Config{Log: changelog.New(changelog.Config{MemoryBytes: plentyOfMemory}), MemoryBytes: plentyOfMemory, Now: tso.FromTime(time.Now()), Logger: slog.New(slog.DiscardHandler)})
+	f := New(Config{Log: changelog.New(changelog.Config{MemoryBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler)}), MemoryBytes: plentyOfMemory, Now: tso.FromTime(time.Now()), Logger: slog.New(slog.DiscardHandler)})
 	f.stop()
 	for id := range nodes {
 		f.nodeLocked(uint64(id + 1))
@@ -70,4 +74,57 @@ func liveFeed(nodes, shards int) (*Feed, [][]uint64) {
 		f.Watch(set(key(i%20*shards/40), key((i%20+1)*shards/40)), 0, change.NoPrevious)
 	}
 	return f, lists
+}
+
+// BenchmarkChange times a change from its prewrite to the log, with its share of the rounds, the watchdog and the frontier.
+// Each turn of the loop is a second of the store's time, with 200,000 changes. Late nodes are up to three seconds apart.
+func BenchmarkChange(b *testing.B) {
+	const nodes, shards, ticks, changesPerMessage = 40, 200_000, int(time.Second / PublishInterval), 100
+	for _, lag := range []time.Duration{0, 30 * time.Second} {
+		b.Run(fmt.Sprint("lag=", lag), func(b *testing.B) {
+			f, lists := liveFeed(nodes, shards)
+			dice, value, e := rand.New(rand.NewPCG(1, 3)), make([]byte, 150), new(release)
+			prewrites, commits := make([]tikv.Event, changesPerMessage), make([]tikv.Event, changesPerMessage)
+			for i := range prewrites {
+				prewrites[i].Rows, commits[i].Rows = []tikv.Row{{Key: make([]byte, 0, 16)}}, make([]tikv.Row, 1)
+			}
+			tick := func(tick int) {
+				f.now.Store(tso.Add(f.Now(), PublishInterval))
+				for i, n := range f.nodeList {
+					ts := tso.Add(f.Now(), -lag-lag/10*time.Duration(i)/nodes)
+					for j := range prewrites {
+						id := lists[i][dice.IntN(len(lists[i]))]
+						key := strconv.AppendUint(append(prewrites[j].Rows[0].Key[:0], 't'), 1e10+id/4*100+uint64(j), 10)
+						key = append(key[:1], key[2:]...)
+						prewrites[j].Group, prewrites[j].Shard, commits[j].Group, commits[j].Shard = sharedGroup, id, sharedGroup, id
+						prewrites[j].Rows[0] = tikv.Row{Kind: tikv.Prewrite, Key: key, Value: value, StartTS: ts - 1}
+						commits[j].Rows[0] = tikv.Row{Kind: tikv.Commit, Key: key, StartTS: ts - 1, CommitTS: ts}
+					}
+					_, _ = n.apply(&tikv.Batch{Events: prewrites}), n.apply(&tikv.Batch{Events: commits})
+					if tick == i {
+						_ = n.apply(&tikv.Batch{Resolved: tikv.Resolved{Group: sharedGroup, TS: ts, Shards: lists[i]}})
+					}
+					if tick%(ticks/ticksPerSecond) == 0 {
+						n.check(true, (tick+i)%ticksPerSweep == 0)
+					}
+				}
+				f.output.nextMarks = time.Time{}
+				f.gather(e)
+				f.deliver(e)
+			}
+			for _, n := range f.nodeList {
+				n.conn = idleStream{}
+			}
+			f.slots = slots.New(slots.Config{Self: "self"})
+			for b.Loop() {
+				for i := range ticks {
+					tick(i)
+				}
+			}
+			if logged := testutil.ToFloat64(f.metrics.changes); logged != float64(b.N*ticks*nodes*changesPerMessage) {
+				b.Fatalf("%v changes were logged", logged)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*ticks*nodes*changesPerMessage), "ns/change")
+		})
+	}
 }

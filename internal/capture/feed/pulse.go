@@ -29,7 +29,7 @@ type pulse struct {
 
 type roundSummary struct {
 	listed int
-	// began is the store's time at its first listing.
+	// began is the stream's time at its first listing.
 	lowTS, began uint64
 }
 

@@ -11,7 +11,7 @@ const maxHeldSteps = 8
 
 // sliceStampLocked returns steps that cover a slice. If there is a frontier, the shards that are held
 // back have steps of their own, so that they take no watermarks from a late reader of other shards.
-func (f *Feed) sliceStampLocked(slice keys.Range, frontier *Frontier) (stamp keys.Timeline) {
+func (f *Feed) sliceStampLocked(slice keys.Range, frontier *Frontier) keys.Timeline {
 	var steps keys.Timeline
 	if frontier != nil {
 		steps = frontier.Resolved.Clip(slice)
@@ -19,17 +19,6 @@ func (f *Feed) sliceStampLocked(slice keys.Range, frontier *Frontier) (stamp key
 	if len(steps) < 2 {
 		return keys.Timeline{{Range: slice, TS: f.table.LowestResolved(keys.Set{slice})}}
 	}
-	free, done := steps.Max(), slice.Start
-	held := slices.DeleteFunc(steps, func(step keys.Step) bool { return step.TS == free })
-	for neighbours := range slices.Chunk(held, len(held)/maxHeldSteps+1) {
-		joined := neighbours[0]
-		for _, step := range neighbours {
-			joined.End, joined.TS = step.End, min(joined.TS, step.TS)
-		}
-		stamp.Add(keys.Range{Start: done, End: joined.Start}, free)
-		stamp.Add(joined.Range, joined.TS)
-		done = joined.End
-	}
-	stamp.Add(keys.Range{Start: done, End: slice.End}, free)
-	return stamp
+	free := steps.Max()
+	return slices.DeleteFunc(steps, func(step keys.Step) bool { return step.TS == free }).Cover(slice, free, maxHeldSteps)
 }

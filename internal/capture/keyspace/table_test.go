@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -139,6 +140,34 @@ func compareQueries(t *testing.T, table *Table[*entry], list []*entry, set keys.
 	for _, e := range found {
 		if e.Since() == total.Since && !slices.Contains(kept, e) {
 			t.Fatalf("the summary of the leaf of %v hides its timestamp %d", e.Span(), e.Since())
+		}
+	}
+}
+
+func TestAFrontierHasFewStepsAndClaimsTooMuchForNoKey(t *testing.T) {
+	const entries, maxHeld, present = 5000, 16, 1 << 50
+	for _, held := range []int{0, 1, maxHeld, 2 * maxHeld, entries / 2} {
+		table, random := New(&entry{keys: keys.Everything}), rand.New(rand.NewPCG(uint64(held), 0))
+		for i := 1; i < entries; i++ {
+			left := table.At(keys.Next(fmt.Sprintf("%04d", i)))
+			right := &entry{keys: span(fmt.Sprintf("%04d", i), keys.Infinity)}
+			left.keys.End = right.keys.Start
+			table.Split(left, right)
+		}
+		all := auditTable(t, &table)
+		for i, at := range random.Perm(entries) {
+			if all[at].Publish(present); i < held {
+				all[at].Publish(random.Uint64N(1000))
+			}
+		}
+		frontier := table.Frontier(time.Second, maxHeld)
+		if len(frontier) > 2*maxHeld+1 {
+			t.Errorf("%d held entries make %d steps", held, len(frontier))
+		}
+		for _, e := range all {
+			if ts := frontier.Min(keys.Set{e.keys}); ts > e.Published() || held <= maxHeld && ts != e.Published() {
+				t.Fatalf("with %d held, %v is resolved to %d and shown at %d", held, e.keys, e.Published(), ts)
+			}
 		}
 	}
 }

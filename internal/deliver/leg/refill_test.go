@@ -213,3 +213,25 @@ func TestAPeekLeavesTheConsumersRefillAlone(t *testing.T) {
 		})
 	})
 }
+
+func TestAStreamThatGotNowhereIsServedFromTheLogAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+		defer m.log.Pin(keys.Set{keys.Everything}, 0).Close()
+		r := &reader{model: m, service: service, life: 1000, ts: now(), latest: make(map[string]uint64)}
+		time.Sleep(30 * time.Second)
+		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: &pullerv1.Reader{Session: 1}, ProgressTs: r.ts}}
+		l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, nil)
+		l.watch = service.config.Feed.(feedOf)
+		first := newTail(t.Context(), l, nil)
+		first.mend(t.Context())
+		first.close()
+
+		r.liveOnce(t.Context(), t, 1)
+		m.locked(func() {
+			if len(m.fetches) > 0 {
+				t.Errorf("the store was read for %v", m.fetches)
+			}
+		})
+	})
+}

@@ -66,17 +66,21 @@ func (t Timeline) Reached(ts uint64) Set {
 	return NewSet(ranges...)
 }
 
-// StepsAbove counts the steps that are later than ts, once for each range of set that they overlap.
-func (t Timeline) StepsAbove(set Set, ts uint64) (count int) {
-	for _, r := range set {
-		t = t[t.search(r.Start):]
-		for _, step := range t[:sort.Search(len(t), func(i int) bool { return t[i].Start >= r.End })] {
-			if step.TS > ts {
-				count++
-			}
+// Cover joins neighbouring steps, at their lowest timestamp, until at most so many are left.
+// It gives the other keys of span, which must hold all steps, the timestamp rest.
+func (t Timeline) Cover(span Range, rest uint64, most int) (covered Timeline) {
+	done := span.Start
+	for neighbours := range slices.Chunk(t, max((len(t)+most-1)/most, 1)) {
+		joined := neighbours[0]
+		for _, step := range neighbours {
+			joined.End, joined.TS = step.End, min(joined.TS, step.TS, rest)
 		}
+		covered.Add(Range{done, joined.Start}, rest)
+		covered.Add(joined.Range, joined.TS)
+		done = joined.End
 	}
-	return count
+	covered.Add(Range{done, span.End}, rest)
+	return covered
 }
 
 // Clip returns a copy of the steps inside r.

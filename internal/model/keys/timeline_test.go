@@ -1,12 +1,19 @@
 package keys
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
-func TestStepsAboveCountsThoseInEachRange(t *testing.T) {
-	timeline := Timeline{{Range{"a", "c"}, 5}, {Range{"c", "d"}, 2}, {Range{"d", "h"}, 3}, {Range{"h", "k"}, 9}, {Range{"m", "n"}, 9}}
-	for want, set := range []Set{{{"c", "d"}, {"k", "m"}}, {{"b", "d"}}, {{"d", "e"}, {"f", "h"}}, {{"", "m"}}} {
-		if got := timeline.StepsAbove(set, 2); got != want {
-			t.Errorf("%v has %d, want %d", set, got, want)
+func TestCoverJoinsNeighboursAtTheirLowest(t *testing.T) {
+	held := Timeline{{Range{"b", "c"}, 5}, {Range{"d", "e"}, 2}, {Range{"f", "g"}, 3}}
+	for most, want := range map[int]Timeline{
+		1: {{Range{"a", "b"}, 9}, {Range{"b", "g"}, 2}, {Range{"g", "h"}, 9}},
+		2: {{Range{"a", "b"}, 9}, {Range{"b", "e"}, 2}, {Range{"e", "f"}, 9}, {Range{"f", "g"}, 3}, {Range{"g", "h"}, 9}},
+		3: held.Earliest(Timeline{{Range{"a", "h"}, 9}}),
+	} {
+		if got := held.Cover(Range{"a", "h"}, 9, most); !slices.Equal(got, want) {
+			t.Errorf("in %d steps it is %v, want %v", most, got, want)
 		}
 	}
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Sockets *Sockets
 	// Feeds yields each storage node's id, with how much later than usual its changes arrive, and all their bytes so far.
 	Feeds func(yield func(node uint64, delay time.Duration, bytes uint64))
+	// Saturated returns how long live changes have waited for a processor, outside the runtime's own queue.
+	Saturated func() time.Duration
 	// Alarm asks the other pullers to call GiveWay. It must not block.
 	Alarm func(path, host string)
 	// LinkQueue is told at each step how long packets wait on the puller's own link.
@@ -111,7 +113,7 @@ func (g *Governor) Run(ctx context.Context) {
 		sensors.Go(func() { timeEchoes(ctx, g.config.Echo, &g.echoes[i]) })
 	}
 	for wait.Sleep(ctx, step) {
-		g.step(g.runQueue.delay())
+		g.step(max(g.runQueue.delay(), g.config.Saturated()))
 	}
 }
 

@@ -1,0 +1,78 @@
+package feed
+
+import (
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+)
+
+// yieldAfter is how long a turn passes from reader to reader before other goroutines get its processor. Go runs a goroutine that
+// was just woken ahead of those that the network woke, so without a yield those would wait for seconds.
+const yieldAfter = 2 * time.Millisecond
+
+// turns lets one node's reader for each processor apply a message at a time. See journal/being-late.md.
+//
+// A reader that is behind always has more to do. Left to Go's scheduler, each would run for 10 ms or more, and the publisher,
+// legs, heartbeats and statuses would wait behind them all. Those take no turn, so what has been read is delivered before more is read.
+// The stream that is furthest behind goes first, since a watermark is the slowest node's.
+type turns struct {
+	mu   sync.Mutex
+	free int
+	// line has the latest timestamp first, and no turn has been free since fullSince. Both are empty while one is.
+	line      []*place
+	fullSince time.Time
+}
+
+// place is one reader's. Its stream has come as far as ts.
+type place struct {
+	ts uint64
+	// given brings a turn, with the time at which its holders last yielded. That is in yielded meanwhile.
+	given   chan time.Time
+	yielded time.Time
+}
+
+func newPlace() *place { return &place{given: make(chan time.Time, 1)} }
+
+// take waits for a turn. Whoever has one waits only for mutexes and for the log, so no context is needed.
+func (t *turns) take(p *place) {
+	t.mu.Lock()
+	if t.free > 0 {
+		t.free--
+		t.mu.Unlock()
+		return
+	}
+	if t.fullSince.IsZero() {
+		t.fullSince = time.Now()
+	}
+	t.line = slices.Insert(t.line, sort.Search(len(t.line), func(i int) bool { return t.line[i].ts <= p.ts }), p)
+	t.mu.Unlock()
+	if p.yielded = <-p.given; time.Since(p.yielded) >= yieldAfter {
+		runtime.Gosched()
+		p.yielded = time.Now()
+	}
+}
+
+func (t *turns) end(p *place) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last := len(t.line) - 1
+	if last < 0 {
+		t.free, t.fullSince = t.free+1, time.Time{}
+		return
+	}
+	t.line[last].given <- p.yielded
+	t.line = t.line[:last]
+}
+
+// Saturated returns for how long the nodes' changes have waited for a processor without a break, beyond the tick in which
+// they are read together. It is 0 while the puller keeps up. It does not wait for the feed's mutex.
+func (f *Feed) Saturated() time.Duration {
+	f.turns.mu.Lock()
+	defer f.turns.mu.Unlock()
+	if f.turns.fullSince.IsZero() {
+		return 0
+	}
+	return max(time.Since(f.turns.fullSince)-PublishInterval, 0)
+}

@@ -1,0 +1,69 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+func TestTheLatestStreamHasTheNextTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &Feed{turns: turns{free: 1}}
+		f.turns.take(newPlace())
+		var order []uint64
+		for _, ts := range []uint64{5, 9, 2, 7} {
+			p := newPlace()
+			p.ts = ts
+			go func() {
+				f.turns.take(p)
+				order = append(order, ts)
+				f.turns.end(p)
+			}()
+		}
+		time.Sleep(PublishInterval)
+		if f.Saturated() != 0 || len(order) > 0 {
+			t.Fatalf("within a tick it is saturated for %s, and %v had turns", f.Saturated(), order)
+		}
+		if time.Sleep(time.Second); f.Saturated() != time.Second {
+			t.Fatalf("a second later it is saturated for %s", f.Saturated())
+		}
+		f.turns.end(newPlace())
+		if synctest.Wait(); !slices.Equal(order, []uint64{2, 5, 7, 9}) || f.Saturated() != 0 || f.turns.free != 1 {
+			t.Fatalf("the order is %v, it is saturated for %s, and %d turns are free", order, f.Saturated(), f.turns.free)
+		}
+	})
+}
+
+func TestANodeThatAwaitsItsTurnIsNotSilent(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		r.round(left)
+		n := r.nodes[1]
+		n.awaitsTurn.Store(true)
+		for range 2 * unresolvedTicks {
+			n.check(true, false)
+		}
+		if n.state != nodeUp {
+			t.Errorf("the node is in state %d", n.state)
+		}
+	})
+}
+
+func TestALateStreamGivesTheWatchdogNothingToExamine(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		r.pass(time.Minute)
+		n := r.nodes[1]
+		for range 5 {
+			r.pass(time.Second)
+			r.resolve(tso.Add(r.Now(), -30*time.Second), left, right)
+		}
+		r.watchdogTurn()
+		if slices.ContainsFunc(n.shards.members, func(m member) bool { return !m.resting }) {
+			t.Error("the watchdog has looked at shards that are as far as their stream")
+		}
+	})
+}
