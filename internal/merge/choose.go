@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
@@ -27,8 +28,8 @@ const (
 	// freedFor takes its place when the other hears the very node that the leg waits for. The other
 	// would have stopped saying so before the first began to wait, so only a node's return needs allowing for.
 	freedFor = 400 * time.Millisecond
-	// A piece that has left quickMoves pullers within waryFor treats a ready one as any other, so false alarms cannot keep it moving.
-	quickMoves, waryFor = 3, time.Minute
+	// A leg is outrun once it has waited for outrunAfter, and for its rest between probes, for what another puller already had.
+	outrunAfter = 400 * time.Millisecond
 	// A suspected puller gets lastChance to answer a probe once the others have.
 	lastChance = 25 * time.Millisecond
 	// A snapshot moves for roomToMove times the room. Pullers whose links are equally full differ by less.
@@ -41,6 +42,23 @@ type answer struct {
 	refused bool
 	// final says that the puller would end the stream, as after a change of the subscription.
 	final bool
+	// handicap is from the stream's record.
+	handicap time.Duration
+	// outruns says that the present leg has waited too long for what this puller had.
+	outruns bool
+}
+
+// reach returns how far the piece could expect to be at that puller, or 0.
+func (a answer) reach() uint64 {
+	if !a.ready() || a.ResolvedTs == 0 {
+		return 0
+	}
+	return tso.Add(a.ResolvedTs, -a.handicap)
+}
+
+// proven reports whether that puller is fit to have back the legs that left it for the other.
+func (a answer) proven(other answer) bool {
+	return a.GetAbreast() && (a.Covers || other.lacks()) && a.hearsAsMuch(other) && a.handicap == 0 && !a.Slow
 }
 
 // ready reports whether a move to that puller would cost little.
@@ -62,10 +80,10 @@ func (a answer) hearsAsMuch(other answer) bool {
 // outscans reports whether a snapshot would be far quicker at that puller than at the other.
 func (a answer) outscans(other answer) bool { return a.GetScanRoom() > roomToMove*other.GetScanRoom() }
 
-// pick is the whole rule for choosing a puller. A move may make a puller register a whole slice, so a piece stays
-// where it is however busy that is. It leaves a puller that is gone, cut off from the store or too full to let its leg in, and
-// it returns to one that is listed earlier once that is ready. It reports whether the reason for the move must last a while.
-// A move to a puller that is ready costs little, so a first sign is enough for that.
+// pick is the whole rule for choosing a puller: a piece belongs where it is measured to be fresher. It leaves a puller that
+// another has outrun, and returns to one that is listed earlier once that has proved itself. A puller that is not ready would
+// have to register a whole slice, so the piece goes there only from one that is gone, cut off from the store or too full to let
+// its leg in. It reports whether the reason for the move must last a while. A first sign is enough for a move that costs little.
 //
 // A snapshot also goes to a puller that has far more room and nothing to read, since pages cost far more than registrations.
 // It does so once, and ends there: a puller that it has left soon seems to have room again, and would draw it back.
@@ -75,13 +93,15 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 	here := answers[current]
 	gone := here.ProbeResponse == nil && !here.final && (here.refused || at.silentTooLong())
 	for i, other := range answers {
-		cheap := other.ready() && !at.wary
+		cheap := other.ready() && other.handicap == 0
 		switch {
 		case i == current || other.ProbeResponse == nil || here.frees(other):
 		case other.Full && here.ProbeResponse != nil:
 		case here.GetFull() && at.unserved:
 			return i, false
-		case i < current && other.Abreast && (other.Covers || here.lacks()) && other.hearsAsMuch(here) && (!at.scanning || !at.movedForRoom):
+		case other.outruns:
+			return i, false
+		case i < current && other.proven(here) && (!at.scanning || !at.movedForRoom):
 			return i, false
 		case here.ProbeResponse == nil: // it may be too busy sending to answer, so its leg must be silent as well
 			if here.refused || at.silentTooLong() || cheap && (at.suspected || at.silent >= probeTimeout) {
@@ -101,6 +121,43 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 	return current, false
 }
 
+// insists reports whether an heir must serve the piece however busy that is, since the owner would not do. A reader that
+// merely finds its owner quiet for a moment leaves the decision to the heir, which has the owner's heartbeats.
+func insists(owner, here answer, at place, insisted bool) bool {
+	switch {
+	case owner.ProbeResponse == nil:
+		return insisted || owner.refused || at.silent > deadAfter
+	case owner.Full, owner.HeldBy != 0, !owner.Abreast && owner.ResolvedTs == 0:
+		return true
+	default:
+		return here.ProbeResponse != nil && !owner.hearsAsMuch(here) || at.away && owner.handicap > 0 && owner.reach() < at.progress.TS
+	}
+}
+
+// race times a leg against the furthest of the other pullers. It compares no clocks, and a transaction holds both back alike.
+type race struct {
+	rival string
+	// goal is the rival's reach at began, which is by the leg's clock.
+	goal  uint64
+	began time.Time
+}
+
+// judge marks the answer of a rival that has won, and begins the next race once one is over.
+// A leg that gains on the store is not stalled, so one that only has a backlog stays where it is.
+func (r *race) judge(answers []answer, candidates []string, current int, at place) {
+	rival := slices.Index(candidates, r.rival)
+	if rival >= 0 && rival != current && at.progress.TS < min(r.goal, answers[rival].reach()) && at.established && !at.scanning {
+		answers[rival].outruns = at.stalled && at.clock.Sub(r.began) >= outrunAfter+at.probeRest
+		return
+	}
+	*r = race{began: at.clock}
+	for i, other := range answers {
+		if i != current && other.reach() > r.goal {
+			r.rival, r.goal = candidates[i], other.reach()
+		}
+	}
+}
+
 // choose asks the pullers that could serve the piece, and returns the one to read from.
 func (p *piece) choose(ctx context.Context, at func() place) string {
 	candidates := p.candidates()
@@ -117,8 +174,11 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 		p.merger.layouts.refresh()
 	}
 	latest := at()
-	latest.movedForRoom, latest.wary = p.movedForRoom, time.Since(p.left[0]) < waryFor
+	latest.movedForRoom = p.movedForRoom
+	p.race.judge(answers, candidates, current, latest)
+	p.insists = insists(answers[0], answers[current], latest, p.insists)
 	best, mustLast := pick(answers, current, latest)
+	forRoom := mustLast && latest.scanning && answers[best].outscans(answers[current])
 	if mustLast {
 		// Unless the piece is watched, no probe sees a stall end. The next one must not inherit its wait.
 		if p.cutOffSince.IsZero() || !latest.watched() && p.cutOffSince.Before(latest.lastProgress) {
@@ -131,11 +191,11 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 		if time.Since(p.cutOffSince) < patience {
 			return p.puller
 		}
-		p.movedForRoom = p.movedForRoom || latest.scanning && answers[best].outscans(answers[current])
+		p.movedForRoom = p.movedForRoom || forRoom
 	}
 	p.cutOffSince = time.Time{}
-	if best > current && !answers[current].refused {
-		p.left[copy(p.left[:], p.left[1:])] = time.Now()
+	if answers[best].outruns || best > current && !answers[current].refused && !forRoom {
+		p.merger.record.leave(p.puller, max(tso.Sub(max(answers[best].GetResolvedTs(), latest.progress.TS), latest.progress.TS), outrunAfter))
 	}
 	return candidates[best]
 }
@@ -178,7 +238,10 @@ func (p *piece) probe(ctx context.Context, candidates []string, current int, lat
 	answers := make([]answer, len(candidates))
 	ask := func(i int) {
 		response, err := p.merger.Cluster.Probe(ctx, candidates[i], leg)
-		answers[i] = answer{response, status.Code(err) == codes.Unavailable && ctx.Err() == nil, Final(err) && !protocol.IsTooOld(err)}
+		answers[i] = answer{
+			ProbeResponse: response, refused: status.Code(err) == codes.Unavailable && ctx.Err() == nil, final: Final(err) && !protocol.IsTooOld(err),
+			handicap: p.merger.record.handicap(candidates[i]),
+		}
 		p.merger.layouts.heardOf(response.GetLayoutVersion())
 	}
 	var own, others sync.WaitGroup

@@ -196,7 +196,12 @@ func (c *fakeCluster) Probe(ctx context.Context, puller string, leg *pullerv1.Le
 		return nil, err
 	}
 	abreast := !v.state.cold && tso.Add(v.resolved, time.Second) >= leg.ProgressTs
-	return &pullerv1.ProbeResponse{Abreast: abreast, Covers: true, Unheard: v.unheard, HeldBy: v.state.heldBy, LayoutVersion: v.layoutVersion, Full: v.state.full}, nil
+	if v.state.cold {
+		v.resolved = 0
+	}
+	return &pullerv1.ProbeResponse{
+		Abreast: abreast, Covers: true, Unheard: v.unheard, HeldBy: v.state.heldBy, LayoutVersion: v.layoutVersion, Full: v.state.full, ResolvedTs: v.resolved,
+	}, nil
 }
 
 func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {

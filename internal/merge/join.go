@@ -138,7 +138,7 @@ func (m *merger) separate(joined *piece) {
 	for _, was := range joined.members {
 		p := m.succeed(was.ranges, []*piece{joined}, nil)
 		p.pullers.Store(was.pullers.Load())
-		p.left, p.movedForRoom, p.joinFailures, p.inherited = was.left, was.movedForRoom, joined.joinFailures, joined.inherited
+		p.movedForRoom, p.joinFailures, p.inherited = was.movedForRoom, joined.joinFailures, joined.inherited
 		members = append(members, p)
 	}
 	m.replace([]*piece{joined}, members...)

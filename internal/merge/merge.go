@@ -78,6 +78,7 @@ type merger struct {
 	layouts *layoutWatcher
 	pieces  []*piece
 	minimum minimum
+	record  record
 
 	at position.Position
 	// limit is how far at may go, and limitedBy says why.

@@ -232,6 +232,8 @@ func TestPick(t *testing.T) {
 		lateRound       = says(&pullerv1.ProbeResponse{Abreast: true, Covers: true, UnheardNodes: []uint64{1}})
 		elsewhere       = says(&pullerv1.ProbeResponse{Unheard: 1, UnheardNodes: []uint64{2}})
 		likewise        = says(&pullerv1.ProbeResponse{Unheard: 1, UnheardNodes: []uint64{1}})
+		left            = answer{ProbeResponse: ready.ProbeResponse, handicap: time.Second}
+		slow            = says(&pullerv1.ProbeResponse{Abreast: true, Covers: true, Slow: true})
 		silent, refused = answer{}, answer{refused: true}
 		stalled         = place{stalled: true}
 	)
@@ -249,10 +251,10 @@ func TestPick(t *testing.T) {
 		"or briefly, if the heir is ready":          {owner: silent, heir: ready, at: place{silent: 900 * ms}, want: 1},
 		"or has left a ping unanswered":             {owner: silent, heir: ready, at: place{suspected: true}, want: 1},
 		"which is too little for a cold heir":       {owner: silent, heir: idle, at: place{suspected: true}},
-		"or after several moves":                    {owner: silent, heir: ready, at: place{suspected: true, silent: 900 * ms, wary: true}},
+		"or for one that was lately left":           {owner: silent, heir: left, at: place{suspected: true, silent: 900 * ms}},
 		"a lost node is left before any stall":      {owner: muted, heir: ready, want: 1},
 		"but not for a cold heir":                   {owner: muted, heir: idle},
-		"nor after several moves":                   {owner: muted, heir: ready, at: place{wary: true}},
+		"nor for one that was lately left":          {owner: muted, heir: left},
 		"nor at once if the heir has lost it too":   {owner: heldUp, heir: muted, at: stalled, want: 1, mustLast: true},
 		"and a late round there sends nothing back": {owner: muted, heir: lateRound, current: 1, want: 1},
 		"one that is cut off is left if that lasts": {owner: cutOff, heir: idle, at: stalled, want: 1, mustLast: true},
@@ -265,6 +267,9 @@ func TestPick(t *testing.T) {
 		"it returns to an owner that is ready":      {owner: ready, heir: ready, current: 1},
 		"also from an heir too busy to answer":      {owner: ready, heir: silent, current: 1},
 		"not to one that is starting":               {owner: idle, heir: ready, current: 1, want: 1},
+		"nor to one that was lately left":           {owner: left, heir: ready, current: 1, want: 1},
+		"nor to one that is slow":                   {owner: slow, heir: ready, current: 1, want: 1},
+		"unless the heir sends it back":             {owner: slow, heir: refused, current: 1},
 		"nor to one that is still cut off":          {owner: cutOff, heir: ready, current: 1, want: 1},
 		"nor from a log to the store":               {owner: lacking, heir: ready, current: 1, want: 1},
 		"unless it reads the store anyway":          {owner: lacking, heir: lacking, current: 1},

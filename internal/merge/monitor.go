@@ -9,6 +9,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
@@ -16,6 +17,10 @@ const (
 	// A leg has stalled when it has made no progress for stallAfter, or for a little more than it usually takes, up to maxUsualGap.
 	// That is TiKV's default resolved interval.
 	stallAfter, maxUsualGap = 500 * time.Millisecond, time.Second
+	// A leg that is steadily later than it was is forgiven one part in forgiveness of each advance.
+	forgiveness = 50
+	// The consumer sets the pace once it takes creditPerWait times as long as the leg has lately kept it waiting, or longer than maxCredit.
+	creditPerWait, maxCredit = 3, 100 * time.Millisecond
 	// A stalled leg's pullers are probed less often as the stall goes on, but at least every maxProbeGap.
 	// A leg that is away from its slice's owner probes every stallAfter, to learn when it can return.
 	maxProbeGap = 2 * time.Second
@@ -42,20 +47,20 @@ type place struct {
 	away, movedForRoom bool
 	probeRest          time.Duration
 	lostNodes          uint32
-	// suspected says that its puller has left a ping unanswered, and wary that the piece has moved too often to act on so little.
-	stalled, suspected, wary bool
+	// stalled says that it has stopped, or has lost ground, and suspected that its puller has left a ping unanswered.
+	stalled, suspected bool
 	// unserved says that its leg has brought no message, and has ended or is overdue with one.
 	unserved bool
 	// silent is how long nothing has arrived for its leg, which is lost after lostAfter.
 	silent, lostAfter time.Duration
-	lastProgress      time.Time
+	// clock is the present, less the time for which the leg has waited for its consumer.
+	lastProgress, clock time.Time
 }
 
 // watched reports whether the piece probes its pullers even while it makes progress.
 func (at place) watched() bool { return at.away || at.scanning }
 
-// silentTooLong allows for a crowded puller's being slow to speak. Its heir is likely as crowded, and would have to register the slice.
-func (at place) silentTooLong() bool { return at.silent > min(goneAfter+at.probeRest, deadAfter) }
+func (at place) silentTooLong() bool { return at.silent > goneAfter }
 
 func (p *piece) place() place {
 	return place{
@@ -116,6 +121,13 @@ type legHealth struct {
 	opened, lastHeard, lastProgress, probed time.Time
 	// gaps is the last two times from one progress to the next.
 	gaps [2]time.Duration
+	// behind is how much ground the leg had lost at its last progress, beside the freshest that it has been.
+	behind time.Duration
+	// excused sums the time in which the consumer set the pace, and excusedBefore is that sum at the last progress.
+	excused, excusedBefore time.Duration
+	// credit is how long deliveries may take before that is so, and receivedAt when the last began.
+	credit     time.Duration
+	receivedAt time.Time
 }
 
 // symptoms is what a leg's health has seen of late.
@@ -128,7 +140,7 @@ func (h *legHealth) symptoms() *symptoms {
 	silent := h.read().silent
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return &symptoms{silent: silent, stalled: time.Since(h.lastProgress), gaps: h.gaps}
+	return &symptoms{silent: silent, stalled: h.stalledLocked(), gaps: h.gaps}
 }
 
 func newLegHealth(at place, inherited *symptoms, look func()) *legHealth {
@@ -157,7 +169,8 @@ func (h *legHealth) received() {
 	h.watch.Heard()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.delivering = true
+	h.delivering, h.receivedAt = true, time.Now()
+	h.credit = min(h.credit+creditPerWait*h.receivedAt.Sub(h.lastHeard), maxCredit)
 }
 
 func (h *legHealth) delivered(progressed bool, at place) {
@@ -165,6 +178,8 @@ func (h *legHealth) delivered(progressed bool, at place) {
 	defer h.mu.Unlock()
 	now := time.Now()
 	lostNode := at.lostNodes > h.place.lostNodes && at.probeRest < stallAfter // or thousands of legs would probe at once
+	took, advance := now.Sub(h.receivedAt), tso.Sub(at.progress.TS, h.place.progress.TS)
+	h.excused, h.credit = h.excused+max(took-h.credit, 0), max(h.credit-took, 0)
 	h.delivering, h.place, h.lastHeard = false, at, now
 	h.watch.SetRest(pingRests * at.probeRest)
 	if h.blocked {
@@ -172,15 +187,22 @@ func (h *legHealth) delivered(progressed bool, at place) {
 		h.alarm.Reset(monitorInterval)
 	}
 	if progressed {
-		h.gaps, h.lastProgress = [2]time.Duration{h.gaps[1], now.Sub(h.lastProgress)}, now
+		gap := now.Sub(h.lastProgress)
+		if advance > 0 && at.established { // Pages from the store move no watermark until the last.
+			h.behind = max(h.behind+gap-(h.excused-h.excusedBefore)-advance-advance/forgiveness, 0)
+		}
+		h.gaps, h.lastProgress, h.excusedBefore = [2]time.Duration{h.gaps[1], gap}, now, h.excused
 	}
 	switch {
 	case lostNode:
 		h.warnLocked()
-	case progressed && !at.watched() && !h.warned:
-		h.alarm.Reset(h.patienceLocked())
+	case progressed && !at.watched() && !h.warned && h.behind < h.patienceLocked():
+		h.alarm.Reset(h.patienceLocked() - h.behind)
 	}
 }
+
+// stalledLocked returns how much later than at its best the leg is.
+func (h *legHealth) stalledLocked() time.Duration { return h.behind + time.Since(h.lastProgress) }
 
 // patienceLocked returns when a stall begins. A leg of a few shards advances once in
 // a resolved interval, and would otherwise probe its pullers for half of each.
@@ -192,8 +214,9 @@ func (h *legHealth) read() place {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	at := h.place
-	at.lastProgress, at.stalled = h.lastProgress, time.Since(h.lastProgress) >= h.patienceLocked()
+	at.lastProgress, at.stalled, at.clock = h.lastProgress, h.stalledLocked() >= h.patienceLocked(), h.receivedAt.Add(-h.excused)
 	if !h.delivering {
+		at.clock = time.Now().Add(-h.excused)
 		at.unserved = h.lastHeard.Equal(h.opened) && (h.ended || time.Since(h.opened) > goneAfter+at.probeRest)
 		at.silent, at.suspected = h.watch.Silence(h.lastHeard, at.lostAfter), h.watch.Suspected()
 	}
@@ -205,7 +228,7 @@ func (h *legHealth) check() (lost, probe bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	lostAfter := h.place.lostAfter
-	silent, stalled, sinceProbe, patience := h.watch.Silence(h.lastHeard, lostAfter), time.Since(h.lastProgress), time.Since(h.probed), h.patienceLocked()
+	silent, stalled, sinceProbe, patience := h.watch.Silence(h.lastHeard, lostAfter), h.stalledLocked(), time.Since(h.probed), h.patienceLocked()
 	keptFor := min(h.place.probeRest, maxCrowdsPause)
 	if h.lastHeard.Equal(h.opened) { // On a crowded puller it waits to be let in, and opening another would add to the crowd.
 		lostAfter, keptFor = lostAfter+h.place.probeRest, 0

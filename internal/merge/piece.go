@@ -56,8 +56,9 @@ type piece struct {
 	// unansweredSince is when the last candidate stopped answering probes, and cutOffSince when the piece's
 	// puller began to hear less of the store than another. Each is zero while that is not so.
 	unansweredSince, cutOffSince time.Time
-	// left is when it last left a puller that still took connections, oldest first.
-	left [quickMoves]time.Time
+	race                         race
+	// insists is passed on to pullers that may be heirs.
+	insists bool
 	// movedForRoom says that its snapshot has left a puller for one with more room.
 	movedForRoom bool
 	// lostAfter is 0 unless legs have fallen silent since it last got on briskly.
@@ -161,7 +162,7 @@ func (p *piece) read(ctx context.Context) (place, error) {
 	request := p.request()
 	health, stopMonitor := p.monitor(legCtx, cancel)
 	lastProgress := time.Now()
-	p.steadiness, p.inherited = steadiness{}, nil
+	p.steadiness, p.inherited, p.race = steadiness{}, nil, race{}
 	err := p.merger.Cluster.Read(health.watch.Attach(legCtx), p.puller, request, func(message *pullerv1.ReadResponse) error {
 		health.received()
 		if !p.awaitGuideBriefly(ctx) {
@@ -199,7 +200,7 @@ func (p *piece) read(ctx context.Context) (place, error) {
 func (p *piece) leg(at place) *pullerv1.Leg {
 	leg := &pullerv1.Leg{
 		Reader: p.merger.Plan.Reader, Span: p.span.Proto(), ProgressTs: at.progress.TS, Ahead: at.progress.Ahead.Proto(), Established: at.established,
-		Selection: p.selection.Load(),
+		Selection: p.selection.Load(), Insists: p.insists,
 	}
 	for _, member := range p.members {
 		leg.Spans = append(leg.Spans, member.span.Proto())

@@ -76,7 +76,7 @@ func (m *merger) succeed(ranges keys.Set, parents []*piece, added keys.Timeline)
 		p.delivered.absorb(&parent.delivered, p.span)
 	}
 	if len(parents) == 1 { // that puller follows the keys already, and the new owner may not yet
-		p.puller = parents[0].puller
+		p.puller, p.insists = parents[0].puller, parents[0].insists
 	}
 	return p
 }

@@ -136,7 +136,7 @@ func TestAStutteringPullerIsLeftOnlyAFewTimes(t *testing.T) {
 			time.Sleep(1500 * time.Millisecond)
 		}
 		c.locked(func() {
-			if c.reads != 1+2*quickMoves {
+			if c.reads != 4 {
 				t.Errorf("it opened %d legs", c.reads)
 			}
 		})

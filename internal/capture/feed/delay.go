@@ -86,5 +86,8 @@ func (f *Feed) measureDelay() {
 	f.transits.Store(&transits)
 }
 
+// Delay returns how much later than usual the median node's changes are read.
+func (f *Feed) Delay() time.Duration { return time.Duration(f.medianDelay.Load()) }
+
 // Transits describes every node, as of a tenth of a second ago.
 func (f *Feed) Transits() []Transit { return *f.transits.Load() }

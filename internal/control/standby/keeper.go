@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
@@ -17,6 +18,12 @@ const Tick = 100 * time.Millisecond
 const (
 	// Second copies are taken up while live changes then fill at most linkShare of the link. They are kept until it is full.
 	linkShare = 0.7
+	// They may bring the processors to processorShare. Following the store takes followShare of what a puller uses, and delivering the rest.
+	processorShare, followShare = 0.8, 0.5
+	// What an idle puller uses says little of a change's cost, so that is spread over at least leastTraffic.
+	leastTraffic = 10_000
+	// The processors are still busy with a recovery's catch-ups for calmAfter.
+	calmAfter = 3 * time.Second
 	// While other work waits for the link, they may take contendedShare of what the first copy leaves.
 	contendedShare = 0.1
 	// Shards' rates are known sampledAfter they go live. It waits for that unless its link carries ampleLink times what comes in.
@@ -31,10 +38,12 @@ const (
 	bulkPatience, beganWeight = 8 * time.Second, 20
 	// Recoveries fill the processors for a while, and a second copy is most wanted when pullers are failing. Otherwise late changes count lateWeight times.
 	processorPatience, lateWeight = 10 * time.Second, 10
+	// Whatever is short, they go once the puller has been late for behindPatience with no gain.
+	behindPatience = 1500 * time.Millisecond
 )
 
-// pathFromStore is short somewhere beyond the puller's own link.
-const pathFromStore capacity.Kind = "path from a storage node"
+// pathFromStore is short somewhere beyond the puller's own link. machine stands for a shortage that shows only in late changes.
+const pathFromStore, machine capacity.Kind = "path from a storage node", "machine"
 
 // Survey is what a puller could keep a second copy of. It never changes.
 type Survey struct {
@@ -52,6 +61,10 @@ type Reading struct {
 	// LiveShards counts those of the second copy.
 	LiveShards int
 	HeapFull   bool
+	// Delay is how late it reads the store, and Slow says that other pullers are fresher. Cores is what it uses.
+	Delay time.Duration
+	Slow  bool
+	Cores float64
 }
 
 // Keeper holds as much of a second copy as there is room for. It gives way at once, and comes back slowly.
@@ -59,6 +72,8 @@ type Keeper struct {
 	// LinkSpeed is in bytes a second, or 0 if it is not known. MaxShards is how many of both copies fit in memory.
 	LinkSpeed float64
 	MaxShards int
+	// Cores is how many the puller has, or 0 if they are not to be weighed.
+	Cores float64
 
 	survey Survey
 	held   keys.Set
@@ -74,11 +89,13 @@ type Keeper struct {
 	// measuredLimit is what passed when the link was last full, at fullAt.
 	measuredLimit float64
 	fullAt        time.Duration
+	// delay is a running mean of the puller's.
+	delay time.Duration
 	// otherBytes is the live traffic that is not the feed's, such as that of the streams which it merges.
 	otherBytes float64
 	// traffic is a running mean of that of both copies, as long as the one of a reading's bytes.
-	traffic                                          float64
-	linkWait, pathWait, outboundWait, processorsFull streak
+	traffic                                                  float64
+	linkWait, pathWait, outboundWait, processorsFull, behind streak
 }
 
 // streak rises while something lasts, and falls twice as fast when it does not.
@@ -119,11 +136,14 @@ func (k *Keeper) Step(r Reading) {
 	pathFull := k.pathWait.reaches(bulkPatience, r.BulkWaitsForPath, 1) || r.PathFull
 	processorsFull := k.processorsFull.reaches(processorPatience, r.ProcessorsFull, weight)
 	outboundFull := k.outboundWait.reaches(bulkPatience, r.OutboundShare > linkShare, bulkWeight) || r.OutboundFull
+	// A puller that catches up after a pause has room, and one that is no later than the others may only have a slow store.
+	late := r.Delay > health.Margin
+	behind := k.behind.reaches(behindPatience, late && r.Delay >= k.delay*9/10 && (r.Slow || r.Queued), 1)
 	k.measure(r, linkFull)
 
 	width := k.bytesPerTraffic(r)
 	first := k.otherBytes + width*k.survey.Own.traffic()
-	room := allowance{shards: k.MaxShards - k.survey.Own.Shards, bytes: linkShare*k.limit() - first, bytesPerTraffic: width}
+	room := allowance{shards: k.MaxShards - k.survey.Own.Shards, bytes: linkShare*k.limit() - first, bytesPerTraffic: width, traffic: k.processorRoom(r)}
 	switch {
 	case r.HeapFull:
 		k.giveUp(capacity.Memory, nil)
@@ -136,9 +156,11 @@ func (k *Keeper) Step(r Reading) {
 		k.giveUp(capacity.InboundLink, k.trimmed(room))
 	case pathFull:
 		k.giveUp(pathFromStore, nil)
+	case behind:
+		k.giveUp(machine, nil)
 	case k.size.Shards > max(room.shards, 0)+k.MaxShards/10: // splits alone must not make it come and go
 		k.giveUp(capacity.Memory, k.trimmed(room))
-	case r.Recovering || r.Queued:
+	case r.Recovering || r.Queued || late:
 	case k.now >= max(k.restsUntil, k.nextLook) && (k.now-k.recoveredAt >= sampledAfter || k.limit() > ampleLink*r.LiveBytes):
 		k.takeUp(room)
 	case k.reordered && len(k.held) > 0:
@@ -159,10 +181,21 @@ func (k *Keeper) measure(r Reading, linkFull bool) {
 	if r.Recovering {
 		k.recoveredAt = k.now
 	}
+	k.delay += (r.Delay - k.delay) / (time.Second / Tick)
 	k.traffic += (k.survey.Own.traffic() + k.liveShare(r)*k.size.traffic() - k.traffic) * Tick.Seconds() / headroom.MeanOver.Seconds()
 	if !r.Recovering && !r.Queued && (len(k.held) == 0 || k.liveShare(r) > 0.99) { // catch-ups would count
 		k.otherBytes = r.LiveBytes - r.FeedBytes
 	}
+}
+
+// processorRoom returns the most traffic of second copies that the processors have room for. Bulk work counts as
+// load, so none is taken up while streams catch up with all that is free. It is no reason to give one up.
+func (k *Keeper) processorRoom(r Reading) float64 {
+	if k.Cores == 0 || r.Cores == 0 {
+		return math.Inf(1)
+	}
+	coresPerTraffic := followShare * r.Cores / max(k.traffic, leastTraffic)
+	return k.liveShare(r)*k.size.traffic() + (processorShare*k.Cores-r.Cores)/coresPerTraffic
 }
 
 func (k *Keeper) limit() float64 {
@@ -217,7 +250,7 @@ func (k *Keeper) exchange() {
 		}
 	}
 	slices.SortStableFunc(pieces, func(a, b Piece) int { return cmp.Compare(a.priority, b.priority) })
-	same := allowance{shards: k.size.Shards, bytes: k.size.traffic() + 1, bytesPerTraffic: 1}
+	same := allowance{shards: k.size.Shards, bytes: k.size.traffic() + 1, bytesPerTraffic: 1, traffic: math.Inf(1)}
 	next, _ := k.fill(pieces, same, Size{}, func(piece keys.Set) keys.Set { return piece })
 	k.reordered = false
 	k.hold(next)
@@ -229,6 +262,9 @@ func (k *Keeper) lackedOf(set keys.Set) keys.Set { return set.Subtract(k.held.Me
 func (k *Keeper) takeUp(room allowance) {
 	var added keys.Set
 	added, k.lacks = k.fill(k.survey.Pieces, room, k.size, k.lackedOf)
+	if k.lacks == capacity.CPU && k.now-k.recoveredAt < calmAfter {
+		k.lacks = "" // it is too soon to say
+	}
 	if len(added) > 0 {
 		k.tookUpAt = k.now
 		k.hold(k.held.Union(added))
@@ -238,7 +274,7 @@ func (k *Keeper) takeUp(room allowance) {
 
 // trimmed returns as much of what it holds as fits. If it must cut, it cuts to half of the bytes, since figures from a full link are too low.
 func (k *Keeper) trimmed(room allowance) keys.Set {
-	if room.lacks(k.size) == "" {
+	if room.traffic = math.Inf(1); room.lacks(k.size) == "" {
 		return k.held
 	}
 	room.bytes /= 2
@@ -267,6 +303,8 @@ func (k *Keeper) hold(set keys.Set) { k.held, k.size = set, k.survey.Load.Of(set
 type allowance struct {
 	shards                 int
 	bytes, bytesPerTraffic float64
+	// traffic is what the processors allow.
+	traffic float64
 }
 
 func (a allowance) lacks(size Size) capacity.Kind {
@@ -275,6 +313,8 @@ func (a allowance) lacks(size Size) capacity.Kind {
 		return capacity.Memory
 	case size.traffic()*a.bytesPerTraffic > a.bytes:
 		return capacity.InboundLink
+	case size.traffic() > a.traffic:
+		return capacity.CPU
 	}
 	return ""
 }

@@ -100,6 +100,7 @@ func TestItGivesWayAtOnceAndReturnsAfterMinutesOfRoom(t *testing.T) {
 		capacity.CPU:          {func(r *Reading) { r.ProcessorsFull, r.Late = true, true }, time.Second},
 		capacity.InboundLink:  {func(r *Reading) { r.LinkFull, r.LinkCapacity = true, 1200 }, Tick},
 		capacity.OutboundLink: {func(r *Reading) { r.OutboundShare, r.ReadsBegan = 0.8, true }, time.Second / 2},
+		machine:               {func(r *Reading) { r.Delay, r.Slow, r.Recovering = time.Second, true, true }, behindPatience},
 		pathFromStore:         {func(r *Reading) { r.PathFull = true }, Tick},
 	} {
 		m := newModel(t, 1e6)
@@ -123,6 +124,37 @@ func TestARecoveryOrAHiccupCostsNoCopy(t *testing.T) {
 		r.Recovering, r.Late, r.ProcessorsFull, r.LinkFull, r.BulkWaitsForPath = true, true, true, true, true
 	}
 	m.expectAfter(7*time.Second, 10)
+}
+
+func TestAPullerThatCatchesUpOrHasASlowStoreKeepsItsCopies(t *testing.T) {
+	m := newModel(t, 1e6)
+	m.run(time.Second)
+	m.trouble = func(r *Reading) { r.Delay = 5 * time.Second }
+	m.expectAfter(time.Minute, 10)
+	delay := 5 * time.Second
+	m.trouble = func(r *Reading) { delay -= Tick; r.Delay, r.Slow, r.Queued = delay, true, true }
+	m.expectAfter(delay, 10)
+}
+
+func TestCopiesAreAdmittedByFreeProcessorsOnceThePullerIsFresh(t *testing.T) {
+	// A slice takes a twentieth of what the first copy does with its streams.
+	for firstCores, want := range map[float64]int{0.3: 10, 0.63: 5, 0.85: 0} {
+		m := newModel(t, 1e6)
+		m.Cores = 1
+		spans, load := []keys.Range{}, new(Load)
+		for i := range 10 {
+			spans = append(spans, span(i, i+1))
+			load.Add(spans[i].Start, Size{sliceShards, leastTraffic})
+		}
+		m.Consider(Survey{Pieces: Pieces(spans, Ranks([]*catalog.Subscription{subscription(low, 0, 10)}, load), load), Load: load, Own: load.Total()})
+		m.trouble = func(r *Reading) { r.Delay, r.Cores = time.Second, firstCores }
+		m.expectAfter(time.Minute, 0)
+		m.trouble = func(r *Reading) { r.Cores = firstCores * (1 + float64(m.size.Shards/sliceShards)/20) }
+		m.expectAfter(time.Minute, want)
+		if lacks, _ := m.Lacks(); (lacks == capacity.CPU) != (want < 10) {
+			t.Errorf("at %v cores it lacks %q", firstCores, lacks)
+		}
+	}
 }
 
 func TestASnapshotKeepsNineTenthsOfWhatTheFirstCopyLeaves(t *testing.T) {

@@ -55,14 +55,13 @@ func TestLegsOfFewChangesShareALimitThatSparesTheOthers(t *testing.T) {
 	}
 }
 
-func TestACrowdedPullerAsksItsLegsToProbeLess(t *testing.T) {
+func TestAPullerWithManyLegsAsksThemToProbeLess(t *testing.T) {
 	for _, c := range []struct {
-		legs     int64
-		crowding float64
-		wantMS   uint32
-	}{{100, 1, 100}, {100, 8, 800}, {1000, 8, 2000}, {5000, 8, 5000}} {
+		legs   int64
+		wantMS uint32
+	}{{100, 100}, {1000, 1000}, {5000, 5000}} {
 		s := newService(emptyCatalog{})
-		s.probeRestPerLeg, s.config.Crowding = time.Millisecond, func() float64 { return c.crowding }
+		s.probeRestPerLeg = time.Millisecond
 		if s.legCount.Store(c.legs); s.probeRestMS() != c.wantMS {
 			t.Errorf("%+v: they rest for %d ms", c, s.probeRestMS())
 		}

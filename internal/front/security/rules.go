@@ -47,6 +47,7 @@ var callers = map[string]Role{
 	pullerv1.Leases_Hear_FullMethodName:      Peer,
 
 	peerv1.Peer_Inspect_FullMethodName:      Peer,
+	peerv1.Peer_Heartbeat_FullMethodName:    Peer,
 	peerv1.Peer_GiveWay_FullMethodName:      Peer,
 	peerv1.Peer_Load_FullMethodName:         Peer,
 	peerv1.Slots_Borrow_FullMethodName:      Peer,

@@ -74,7 +74,96 @@ func (x LegReport_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LegReport_Phase.Descriptor instead.
 func (LegReport_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{7, 0}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{9, 0}
+}
+
+type HeartbeatRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeartbeatRequest) Reset() {
+	*x = HeartbeatRequest{}
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeartbeatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeartbeatRequest) ProtoMessage() {}
+
+func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
+func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{0}
+}
+
+type HeartbeatResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How much later than usual live changes pass through it, and what is slow about it if they are late.
+	DelayMs       uint64 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	Cause         string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeartbeatResponse) Reset() {
+	*x = HeartbeatResponse{}
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeartbeatResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeartbeatResponse) ProtoMessage() {}
+
+func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
+func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HeartbeatResponse) GetDelayMs() uint64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
 }
 
 type GiveWayRequest struct {
@@ -89,7 +178,7 @@ type GiveWayRequest struct {
 
 func (x *GiveWayRequest) Reset() {
 	*x = GiveWayRequest{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[0]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +190,7 @@ func (x *GiveWayRequest) String() string {
 func (*GiveWayRequest) ProtoMessage() {}
 
 func (x *GiveWayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[0]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +203,7 @@ func (x *GiveWayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveWayRequest.ProtoReflect.Descriptor instead.
 func (*GiveWayRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{0}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GiveWayRequest) GetPath() string {
@@ -139,7 +228,7 @@ type GiveWayResponse struct {
 
 func (x *GiveWayResponse) Reset() {
 	*x = GiveWayResponse{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +240,7 @@ func (x *GiveWayResponse) String() string {
 func (*GiveWayResponse) ProtoMessage() {}
 
 func (x *GiveWayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +253,7 @@ func (x *GiveWayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveWayResponse.ProtoReflect.Descriptor instead.
 func (*GiveWayResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 type InspectRequest struct {
@@ -181,7 +270,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +282,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +295,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InspectRequest) GetSubscriptions() []string {
@@ -259,7 +348,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +360,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +373,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InspectResponse) GetPuller() *v1.PullerStatus {
@@ -371,7 +460,7 @@ type SubscriptionReport struct {
 
 func (x *SubscriptionReport) Reset() {
 	*x = SubscriptionReport{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +472,7 @@ func (x *SubscriptionReport) String() string {
 func (*SubscriptionReport) ProtoMessage() {}
 
 func (x *SubscriptionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +485,7 @@ func (x *SubscriptionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionReport.ProtoReflect.Descriptor instead.
 func (*SubscriptionReport) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubscriptionReport) GetName() string {
@@ -470,7 +559,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +571,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +584,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayReport) GetPart() uint32 {
@@ -540,7 +629,7 @@ type Resolved struct {
 
 func (x *Resolved) Reset() {
 	*x = Resolved{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +641,7 @@ func (x *Resolved) String() string {
 func (*Resolved) ProtoMessage() {}
 
 func (x *Resolved) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +654,7 @@ func (x *Resolved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolved.ProtoReflect.Descriptor instead.
 func (*Resolved) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resolved) GetSlice() *v1.KeyRange {
@@ -630,7 +719,7 @@ type LegReport struct {
 
 func (x *LegReport) Reset() {
 	*x = LegReport{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +731,7 @@ func (x *LegReport) String() string {
 func (*LegReport) ProtoMessage() {}
 
 func (x *LegReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +744,7 @@ func (x *LegReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegReport.ProtoReflect.Descriptor instead.
 func (*LegReport) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LegReport) GetPart() uint32 {
@@ -793,7 +882,7 @@ type ScanCost struct {
 
 func (x *ScanCost) Reset() {
 	*x = ScanCost{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +894,7 @@ func (x *ScanCost) String() string {
 func (*ScanCost) ProtoMessage() {}
 
 func (x *ScanCost) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +907,7 @@ func (x *ScanCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCost.ProtoReflect.Descriptor instead.
 func (*ScanCost) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanCost) GetNodeId() uint64 {
@@ -866,7 +955,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +967,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +980,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LoadRequest) GetWithoutReaders() bool {
@@ -911,7 +1000,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1012,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1025,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LoadResponse) GetSamples() []*LoadSample {
@@ -959,7 +1048,7 @@ type LoadSample struct {
 
 func (x *LoadSample) Reset() {
 	*x = LoadSample{}
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1060,7 @@ func (x *LoadSample) String() string {
 func (*LoadSample) ProtoMessage() {}
 
 func (x *LoadSample) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_fairfeed_peer_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1073,7 @@ func (x *LoadSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadSample.ProtoReflect.Descriptor instead.
 func (*LoadSample) Descriptor() ([]byte, []int) {
-	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_peer_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LoadSample) GetStart() []byte {
@@ -1019,7 +1108,11 @@ var File_fairfeed_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfairfeed/peer/v1/peer.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"8\n" +
+	"\x1bfairfeed/peer/v1/peer.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x12\n" +
+	"\x10HeartbeatRequest\"D\n" +
+	"\x11HeartbeatResponse\x12\x19\n" +
+	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\"8\n" +
 	"\x0eGiveWayRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\x11\n" +
@@ -1112,11 +1205,12 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12,\n" +
 	"\x12changes_per_second\x18\x03 \x01(\x01R\x10changesPerSecond\x12\x18\n" +
-	"\areaders\x18\x04 \x01(\rR\areaders2\xed\x01\n" +
+	"\areaders\x18\x04 \x01(\rR\areaders2\xc3\x02\n" +
 	"\x04Peer\x12N\n" +
 	"\aInspect\x12 .fairfeed.peer.v1.InspectRequest\x1a!.fairfeed.peer.v1.InspectResponse\x12E\n" +
 	"\x04Load\x12\x1d.fairfeed.peer.v1.LoadRequest\x1a\x1e.fairfeed.peer.v1.LoadResponse\x12N\n" +
-	"\aGiveWay\x12 .fairfeed.peer.v1.GiveWayRequest\x1a!.fairfeed.peer.v1.GiveWayResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
+	"\aGiveWay\x12 .fairfeed.peer.v1.GiveWayRequest\x1a!.fairfeed.peer.v1.GiveWayResponse\x12T\n" +
+	"\tHeartbeat\x12\".fairfeed.peer.v1.HeartbeatRequest\x1a#.fairfeed.peer.v1.HeartbeatResponseB:Z8github.com/fairfeed/fairfeed/api/fairfeed/peer/v1;peerv1b\x06proto3"
 
 var (
 	file_fairfeed_peer_v1_peer_proto_rawDescOnce sync.Once
@@ -1131,58 +1225,62 @@ func file_fairfeed_peer_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fairfeed_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fairfeed_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fairfeed_peer_v1_peer_proto_goTypes = []any{
 	(LegReport_Phase)(0),       // 0: fairfeed.peer.v1.LegReport.Phase
-	(*GiveWayRequest)(nil),     // 1: fairfeed.peer.v1.GiveWayRequest
-	(*GiveWayResponse)(nil),    // 2: fairfeed.peer.v1.GiveWayResponse
-	(*InspectRequest)(nil),     // 3: fairfeed.peer.v1.InspectRequest
-	(*InspectResponse)(nil),    // 4: fairfeed.peer.v1.InspectResponse
-	(*SubscriptionReport)(nil), // 5: fairfeed.peer.v1.SubscriptionReport
-	(*RelayReport)(nil),        // 6: fairfeed.peer.v1.RelayReport
-	(*Resolved)(nil),           // 7: fairfeed.peer.v1.Resolved
-	(*LegReport)(nil),          // 8: fairfeed.peer.v1.LegReport
-	(*ScanCost)(nil),           // 9: fairfeed.peer.v1.ScanCost
-	(*LoadRequest)(nil),        // 10: fairfeed.peer.v1.LoadRequest
-	(*LoadResponse)(nil),       // 11: fairfeed.peer.v1.LoadResponse
-	(*LoadSample)(nil),         // 12: fairfeed.peer.v1.LoadSample
-	nil,                        // 13: fairfeed.peer.v1.SubscriptionReport.UnscannedByNodeEntry
-	(*v1.PullerStatus)(nil),    // 14: fairfeed.v1.PullerStatus
-	(*v1.NodeStatus)(nil),      // 15: fairfeed.v1.NodeStatus
-	(*v1.QueueStatus)(nil),     // 16: fairfeed.v1.QueueStatus
-	(*v1.ShardCounts)(nil),     // 17: fairfeed.v1.ShardCounts
-	(*v1.ShardStatus)(nil),     // 18: fairfeed.v1.ShardStatus
-	(*v1.KeyRange)(nil),        // 19: fairfeed.v1.KeyRange
-	(v1.ScanStatus_Limit)(0),   // 20: fairfeed.v1.ScanStatus.Limit
+	(*HeartbeatRequest)(nil),   // 1: fairfeed.peer.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),  // 2: fairfeed.peer.v1.HeartbeatResponse
+	(*GiveWayRequest)(nil),     // 3: fairfeed.peer.v1.GiveWayRequest
+	(*GiveWayResponse)(nil),    // 4: fairfeed.peer.v1.GiveWayResponse
+	(*InspectRequest)(nil),     // 5: fairfeed.peer.v1.InspectRequest
+	(*InspectResponse)(nil),    // 6: fairfeed.peer.v1.InspectResponse
+	(*SubscriptionReport)(nil), // 7: fairfeed.peer.v1.SubscriptionReport
+	(*RelayReport)(nil),        // 8: fairfeed.peer.v1.RelayReport
+	(*Resolved)(nil),           // 9: fairfeed.peer.v1.Resolved
+	(*LegReport)(nil),          // 10: fairfeed.peer.v1.LegReport
+	(*ScanCost)(nil),           // 11: fairfeed.peer.v1.ScanCost
+	(*LoadRequest)(nil),        // 12: fairfeed.peer.v1.LoadRequest
+	(*LoadResponse)(nil),       // 13: fairfeed.peer.v1.LoadResponse
+	(*LoadSample)(nil),         // 14: fairfeed.peer.v1.LoadSample
+	nil,                        // 15: fairfeed.peer.v1.SubscriptionReport.UnscannedByNodeEntry
+	(*v1.PullerStatus)(nil),    // 16: fairfeed.v1.PullerStatus
+	(*v1.NodeStatus)(nil),      // 17: fairfeed.v1.NodeStatus
+	(*v1.QueueStatus)(nil),     // 18: fairfeed.v1.QueueStatus
+	(*v1.ShardCounts)(nil),     // 19: fairfeed.v1.ShardCounts
+	(*v1.ShardStatus)(nil),     // 20: fairfeed.v1.ShardStatus
+	(*v1.KeyRange)(nil),        // 21: fairfeed.v1.KeyRange
+	(v1.ScanStatus_Limit)(0),   // 22: fairfeed.v1.ScanStatus.Limit
 }
 var file_fairfeed_peer_v1_peer_proto_depIdxs = []int32{
-	14, // 0: fairfeed.peer.v1.InspectResponse.puller:type_name -> fairfeed.v1.PullerStatus
-	5,  // 1: fairfeed.peer.v1.InspectResponse.subscriptions:type_name -> fairfeed.peer.v1.SubscriptionReport
-	15, // 2: fairfeed.peer.v1.InspectResponse.nodes:type_name -> fairfeed.v1.NodeStatus
-	16, // 3: fairfeed.peer.v1.InspectResponse.queues:type_name -> fairfeed.v1.QueueStatus
-	9,  // 4: fairfeed.peer.v1.InspectResponse.scan_costs:type_name -> fairfeed.peer.v1.ScanCost
-	7,  // 5: fairfeed.peer.v1.InspectResponse.slices:type_name -> fairfeed.peer.v1.Resolved
-	7,  // 6: fairfeed.peer.v1.SubscriptionReport.resolved:type_name -> fairfeed.peer.v1.Resolved
-	17, // 7: fairfeed.peer.v1.SubscriptionReport.shards:type_name -> fairfeed.v1.ShardCounts
-	18, // 8: fairfeed.peer.v1.SubscriptionReport.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	8,  // 9: fairfeed.peer.v1.SubscriptionReport.legs:type_name -> fairfeed.peer.v1.LegReport
-	6,  // 10: fairfeed.peer.v1.SubscriptionReport.relays:type_name -> fairfeed.peer.v1.RelayReport
-	8,  // 11: fairfeed.peer.v1.SubscriptionReport.schema_legs:type_name -> fairfeed.peer.v1.LegReport
-	13, // 12: fairfeed.peer.v1.SubscriptionReport.unscanned_by_node:type_name -> fairfeed.peer.v1.SubscriptionReport.UnscannedByNodeEntry
-	19, // 13: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
-	17, // 14: fairfeed.peer.v1.Resolved.shards:type_name -> fairfeed.v1.ShardCounts
-	19, // 15: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
+	16, // 0: fairfeed.peer.v1.InspectResponse.puller:type_name -> fairfeed.v1.PullerStatus
+	7,  // 1: fairfeed.peer.v1.InspectResponse.subscriptions:type_name -> fairfeed.peer.v1.SubscriptionReport
+	17, // 2: fairfeed.peer.v1.InspectResponse.nodes:type_name -> fairfeed.v1.NodeStatus
+	18, // 3: fairfeed.peer.v1.InspectResponse.queues:type_name -> fairfeed.v1.QueueStatus
+	11, // 4: fairfeed.peer.v1.InspectResponse.scan_costs:type_name -> fairfeed.peer.v1.ScanCost
+	9,  // 5: fairfeed.peer.v1.InspectResponse.slices:type_name -> fairfeed.peer.v1.Resolved
+	9,  // 6: fairfeed.peer.v1.SubscriptionReport.resolved:type_name -> fairfeed.peer.v1.Resolved
+	19, // 7: fairfeed.peer.v1.SubscriptionReport.shards:type_name -> fairfeed.v1.ShardCounts
+	20, // 8: fairfeed.peer.v1.SubscriptionReport.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	10, // 9: fairfeed.peer.v1.SubscriptionReport.legs:type_name -> fairfeed.peer.v1.LegReport
+	8,  // 10: fairfeed.peer.v1.SubscriptionReport.relays:type_name -> fairfeed.peer.v1.RelayReport
+	10, // 11: fairfeed.peer.v1.SubscriptionReport.schema_legs:type_name -> fairfeed.peer.v1.LegReport
+	15, // 12: fairfeed.peer.v1.SubscriptionReport.unscanned_by_node:type_name -> fairfeed.peer.v1.SubscriptionReport.UnscannedByNodeEntry
+	21, // 13: fairfeed.peer.v1.Resolved.slice:type_name -> fairfeed.v1.KeyRange
+	19, // 14: fairfeed.peer.v1.Resolved.shards:type_name -> fairfeed.v1.ShardCounts
+	21, // 15: fairfeed.peer.v1.LegReport.span:type_name -> fairfeed.v1.KeyRange
 	0,  // 16: fairfeed.peer.v1.LegReport.phase:type_name -> fairfeed.peer.v1.LegReport.Phase
-	20, // 17: fairfeed.peer.v1.LegReport.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	12, // 18: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
-	3,  // 19: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
-	10, // 20: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
-	1,  // 21: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
-	4,  // 22: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
-	11, // 23: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
-	2,  // 24: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
-	22, // [22:25] is the sub-list for method output_type
-	19, // [19:22] is the sub-list for method input_type
+	22, // 17: fairfeed.peer.v1.LegReport.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	14, // 18: fairfeed.peer.v1.LoadResponse.samples:type_name -> fairfeed.peer.v1.LoadSample
+	5,  // 19: fairfeed.peer.v1.Peer.Inspect:input_type -> fairfeed.peer.v1.InspectRequest
+	12, // 20: fairfeed.peer.v1.Peer.Load:input_type -> fairfeed.peer.v1.LoadRequest
+	3,  // 21: fairfeed.peer.v1.Peer.GiveWay:input_type -> fairfeed.peer.v1.GiveWayRequest
+	1,  // 22: fairfeed.peer.v1.Peer.Heartbeat:input_type -> fairfeed.peer.v1.HeartbeatRequest
+	6,  // 23: fairfeed.peer.v1.Peer.Inspect:output_type -> fairfeed.peer.v1.InspectResponse
+	13, // 24: fairfeed.peer.v1.Peer.Load:output_type -> fairfeed.peer.v1.LoadResponse
+	4,  // 25: fairfeed.peer.v1.Peer.GiveWay:output_type -> fairfeed.peer.v1.GiveWayResponse
+	2,  // 26: fairfeed.peer.v1.Peer.Heartbeat:output_type -> fairfeed.peer.v1.HeartbeatResponse
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -1199,7 +1297,7 @@ func file_fairfeed_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_peer_v1_peer_proto_rawDesc), len(file_fairfeed_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,9 +21,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Inspect_FullMethodName = "/fairfeed.peer.v1.Peer/Inspect"
-	Peer_Load_FullMethodName    = "/fairfeed.peer.v1.Peer/Load"
-	Peer_GiveWay_FullMethodName = "/fairfeed.peer.v1.Peer/GiveWay"
+	Peer_Inspect_FullMethodName   = "/fairfeed.peer.v1.Peer/Inspect"
+	Peer_Load_FullMethodName      = "/fairfeed.peer.v1.Peer/Load"
+	Peer_GiveWay_FullMethodName   = "/fairfeed.peer.v1.Peer/GiveWay"
+	Peer_Heartbeat_FullMethodName = "/fairfeed.peer.v1.Peer/Heartbeat"
 )
 
 // PeerClient is the client API for Peer service.
@@ -37,6 +38,8 @@ type PeerClient interface {
 	Load(ctx context.Context, in *LoadRequest, opts ...grpc.CallOption) (*LoadResponse, error)
 	// Has this puller's newcomers give way for a moment, if any of them is at the end of a short path.
 	GiveWay(ctx context.Context, in *GiveWayRequest, opts ...grpc.CallOption) (*GiveWayResponse, error)
+	// Says how late this puller is. It waits for no other work.
+	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
 }
 
 type peerClient struct {
@@ -77,6 +80,16 @@ func (c *peerClient) GiveWay(ctx context.Context, in *GiveWayRequest, opts ...gr
 	return out, nil
 }
 
+func (c *peerClient) Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HeartbeatResponse)
+	err := c.cc.Invoke(ctx, Peer_Heartbeat_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -88,6 +101,8 @@ type PeerServer interface {
 	Load(context.Context, *LoadRequest) (*LoadResponse, error)
 	// Has this puller's newcomers give way for a moment, if any of them is at the end of a short path.
 	GiveWay(context.Context, *GiveWayRequest) (*GiveWayResponse, error)
+	// Says how late this puller is. It waits for no other work.
+	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedPeerServer) Load(context.Context, *LoadRequest) (*LoadRespons
 }
 func (UnimplementedPeerServer) GiveWay(context.Context, *GiveWayRequest) (*GiveWayResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GiveWay not implemented")
+}
+func (UnimplementedPeerServer) Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Heartbeat not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -182,6 +200,24 @@ func _Peer_GiveWay_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_Heartbeat_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HeartbeatRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Heartbeat(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Heartbeat_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Heartbeat(ctx, req.(*HeartbeatRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GiveWay",
 			Handler:    _Peer_GiveWay_Handler,
+		},
+		{
+			MethodName: "Heartbeat",
+			Handler:    _Peer_Heartbeat_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,133 @@
+package health
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+)
+
+const (
+	// Each peer is asked every interval, or less often in a cluster so large that the calls would be under callSpacing apart.
+	interval, callSpacing = 250 * time.Millisecond, 15 * time.Millisecond
+	// A delay counts once it has lasted for so many measurements.
+	lastingSamples = 4
+)
+
+// Config connects a Board to its process.
+type Config struct {
+	Self string
+	// Measure returns the process's own health at this moment.
+	Measure func() Health
+	// Peers lists the other pullers.
+	Peers func() []string
+	Dial  func(address string) grpc.ClientConnInterface
+}
+
+// Board has a process's own health, and its peers' by heartbeats. It needs no etcd, and is safe for concurrent use.
+type Board struct {
+	config Config
+
+	mu sync.Mutex
+	// samples is the last of its own, oldest first.
+	samples [lastingSamples]Health
+	peers   map[string]*peer
+}
+
+type peer struct {
+	said   Health
+	asking bool
+	// waited is for how long it has left a heartbeat unanswered. It grows by ticks, so a pause of this process counts against no peer.
+	waited time.Duration
+}
+
+// NewBoard returns one on which all are fresh until Run.
+func NewBoard(config Config) *Board { return &Board{config: config, peers: map[string]*peer{}} }
+
+// Run works until ctx ends.
+func (b *Board) Run(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for rested := time.Duration(0); wait.Sleep(ctx, interval); rested += interval {
+		own, addresses := b.config.Measure(), b.config.Peers()
+		due := rested >= callSpacing*time.Duration(len(addresses))-interval
+		if due {
+			rested = -interval
+		}
+		b.mu.Lock()
+		b.samples = [lastingSamples]Health(append(b.samples[1:], own))
+		maps.DeleteFunc(b.peers, func(address string, _ *peer) bool { return !slices.Contains(addresses, address) })
+		for _, address := range addresses {
+			if b.peers[address] == nil {
+				b.peers[address] = new(peer)
+			}
+			if p := b.peers[address]; p.asking {
+				p.waited += interval
+			} else if due {
+				p.asking = true
+				asking.Go(func() { b.ask(ctx, address, p) })
+			}
+		}
+		b.mu.Unlock()
+	}
+}
+
+func (b *Board) ask(ctx context.Context, address string, p *peer) {
+	ctx, cancel := context.WithTimeout(ctx, 2*goneAfter)
+	defer cancel()
+	answer, err := peerv1.NewPeerClient(b.config.Dial(address)).Heartbeat(ctx, new(peerv1.HeartbeatRequest))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	*p = peer{said: Health{
+		Delay: time.Duration(answer.GetDelayMs()) * time.Millisecond, Cause: answer.GetCause(),
+		Gone: err != nil && status.Code(err) != codes.Unimplemented, // A puller of the last release has answered, and counts as fresh.
+	}}
+}
+
+// Answer is this process's answer to a heartbeat.
+func (b *Board) Answer() *peerv1.HeartbeatResponse {
+	own := b.Of(b.config.Self)
+	return &peerv1.HeartbeatResponse{DelayMs: uint64(own.Delay.Milliseconds()), Cause: own.Cause}
+}
+
+// Of returns the health of this process or a peer. One that is not listed is gone.
+func (b *Board) Of(address string) Health {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.ofLocked(address)
+}
+
+func (b *Board) ofLocked(address string) Health {
+	if address == b.config.Self {
+		lasting := b.samples[lastingSamples-1]
+		for _, sample := range b.samples {
+			lasting.Delay = min(lasting.Delay, sample.Delay)
+		}
+		return lasting
+	}
+	p := b.peers[address]
+	if p == nil {
+		return Health{Gone: true}
+	}
+	known := p.said
+	known.Gone = known.Gone || p.waited >= goneAfter
+	return known
+}
+
+// Slow reports whether some other puller is fresh, and clearly better than the one at address.
+func (b *Board) Slow(address string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	judged := b.ofLocked(address)
+	return judged.Late() && slices.ContainsFunc(append(slices.Collect(maps.Keys(b.peers)), b.config.Self), func(other string) bool {
+		return judged.SlowBeside(b.ofLocked(other))
+	})
+}

@@ -1,0 +1,83 @@
+package health
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+)
+
+// machine answers heartbeats, unless it is frozen or has a code to fail with.
+type machine struct {
+	grpc.ClientConnInterface
+	delay  time.Duration
+	frozen bool
+	code   codes.Code
+}
+
+func (m machine) Invoke(ctx context.Context, _ string, _, reply any, _ ...grpc.CallOption) error {
+	if m.frozen {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	reply.(*peerv1.HeartbeatResponse).DelayMs = uint64(m.delay.Milliseconds())
+	return status.Error(m.code, "")
+}
+
+func run(t *testing.T, own func() time.Duration, peer machine) *Board {
+	board := NewBoard(Config{
+		Self: "self", Measure: func() Health { return Health{Delay: own()} },
+		Peers: func() []string { return []string{"peer"} }, Dial: func(string) grpc.ClientConnInterface { return peer },
+	})
+	var running sync.WaitGroup
+	running.Go(func() { board.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return board
+}
+
+func TestAPullerIsSlowOnlyBesideOneThatIsFresh(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		own                       time.Duration
+		peer                      machine
+		slow, peerSlow, declining bool
+	}{
+		"both are fresh":           {},
+		"within the margin":        {own: Margin},
+		"it alone is late":         {own: s, slow: true, declining: true},
+		"the peer alone is late":   {peer: machine{delay: s}, peerSlow: true},
+		"both are late":            {own: 5 * s, peer: machine{delay: 9 * s}, declining: true},
+		"the peer is far worse":    {own: s, peer: machine{delay: 9 * s}},
+		"the peer is frozen":       {own: 9 * s, peer: machine{frozen: true}},
+		"the peer is dead":         {peer: machine{code: codes.Unavailable}, peerSlow: true},
+		"the peer is of a release": {own: s, peer: machine{code: codes.Unimplemented}, slow: true, declining: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			board := run(t, func() time.Duration { return c.own }, c.peer)
+			time.Sleep(2 * s)
+			slow, peerSlow, declining := board.Slow("self"), board.Slow("peer"), board.Of("self").Declines(board.Of("peer"))
+			if slow != c.slow || peerSlow != c.peerSlow || declining != c.declining {
+				t.Errorf("%s: it is slow: %t, its peer: %t, and it declines: %t", name, slow, peerSlow, declining)
+			}
+		})
+	}
+}
+
+func TestAHiccupMakesNoPullerLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		board := run(t, func() time.Duration { return time.Since(began) % time.Second * 5 }, machine{})
+		for range 50 {
+			if time.Sleep(100 * time.Millisecond); board.Of("self").Late() {
+				t.Fatalf("it is late after %v", time.Since(began))
+			}
+		}
+	})
+}

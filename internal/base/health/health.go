@@ -1,0 +1,39 @@
+// Package health says how fresh each puller is, by outcome: how late live changes pass through it.
+//
+// Work belongs where it is fresher. So a puller is slow only beside one that is not, and by a margin.
+// A slow store, or a load that is too much for all, makes none slow. See journal/placement.md.
+package health
+
+import "time"
+
+const (
+	// Margin is the least difference that moves any work. Healthy pullers differ by a tenth of it.
+	Margin = 500 * time.Millisecond
+	// goneAfter is several missed heartbeats.
+	goneAfter = 1500 * time.Millisecond
+)
+
+// Health is what is known of one puller. The zero value is that of a fresh one.
+type Health struct {
+	// Delay is how much later than usual live changes pass through it. No open transaction, slow consumer or single storage node counts.
+	Delay time.Duration
+	// Cause says in a few words what is slow about it, while it is late.
+	Cause string
+	// Gone says that it refuses heartbeats, or has long left them unanswered.
+	Gone bool
+}
+
+// Late reports whether it delays changes, whoever is to blame.
+func (h Health) Late() bool { return h.Gone || h.Delay > Margin }
+
+// WorseThan reports whether work would be clearly fresher at the other. Two that both fall behind are never that far apart for long.
+func (h Health) WorseThan(other Health) bool {
+	return !other.Gone && (h.Gone || h.Delay > 2*other.Delay+Margin)
+}
+
+// SlowBeside reports whether the other is fresh, and clearly better.
+func (h Health) SlowBeside(other Health) bool { return !other.Late() && h.WorseThan(other) }
+
+// Declines reports whether an heir should leave a slice's streams to its owner. One that is late
+// itself would only be later with them, and the slice would be followed twice.
+func (h Health) Declines(owner Health) bool { return h.Late() && !owner.WorseThan(h) }

@@ -1,0 +1,61 @@
+package leg
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/deliver/start"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+func TestALateHeirSendsBackAllButTheReadersThatInsist(t *testing.T) {
+	f := newFixture(t)
+	plan, log := f.open(new(fairfeedv1.SubscribeRequest)), changelog.New(changelog.Config{MemoryBytes: 1 << 20})
+	followed := feed.New(feed.Config{Log: log, Now: plan.ResumeTs})
+	followed.Follow(subscribed, plan.ResumeTs)
+	var late atomic.Bool
+	f.config.Feed, f.config.Log, f.config.Starts = followed, log, start.New(followed, f.catalog, nil)
+	f.config.Backfill.Gate = f.config.Sends
+	f.config.Declines = func(keys.Range) error {
+		if late.Load() {
+			return status.Error(codes.Unavailable, "go to the owner")
+		}
+		return nil
+	}
+	leg := func(insists bool) *pullerv1.Leg {
+		return &pullerv1.Leg{Reader: plan.Reader, Span: keys.Everything.Proto(), ProgressTs: plan.ResumeTs, Established: true, Insists: insists}
+	}
+	read := func(insists bool) <-chan error {
+		ctx, cancel := context.WithCancel(t.Context())
+		ended := make(chan error, 1)
+		go func() {
+			defer cancel()
+			ended <- f.Serve(t.Context(), &pullerv1.ReadRequest{Leg: leg(insists)}, func(*pullerv1.ReadResponse) error { cancel(); return nil })
+		}()
+		<-ctx.Done()
+		return ended
+	}
+	guest, _ := read(false), read(true)
+	if f.SendBack(); f.Legs() != 2 {
+		t.Fatalf("a fresh heir kept %d legs", f.Legs())
+	}
+	late.Store(true)
+	f.SendBack()
+	catalogtest.WantError(t, <-guest, codes.Unavailable, "go to the owner")
+	catalogtest.WantError(t, <-read(false), codes.Unavailable, "go to the owner")
+	_, err := f.Probe(t.Context(), leg(false))
+	catalogtest.WantError(t, err, codes.Unavailable, "go to the owner")
+	catalogtest.Must(f.Probe(t.Context(), leg(true)))
+	if read(true); f.Legs() != 2 {
+		t.Errorf("of the two legs that insist, %d are open", f.Legs())
+	}
+}

@@ -1,0 +1,58 @@
+package puller
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/health"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+func (p *Puller) newHealthBoard() *health.Board {
+	return health.NewBoard(health.Config{Self: p.config.Advertise, Measure: p.measureHealth, Peers: p.otherPullers, Dial: p.peers.Conn})
+}
+
+// otherPullers includes those that have lost only etcd.
+func (p *Puller) otherPullers() []string {
+	addresses := p.otherMembers()
+	for _, slice := range p.member.View().Layout.Slices {
+		if owner := slice.Pullers[0]; owner != p.config.Advertise && !slices.Contains(addresses, owner) {
+			addresses = append(addresses, owner)
+		}
+	}
+	return addresses
+}
+
+func (p *Puller) measureHealth() health.Health {
+	own := health.Health{Delay: p.feed.Delay(), Cause: "changes from the store reach it late"}
+	for _, resource := range p.headroom.Report().Resources {
+		if resource.OverCapacity {
+			own.Cause = "its " + resource.Name + " is full"
+		}
+	}
+	return own
+}
+
+func (i inspector) Heartbeat(context.Context, *peerv1.HeartbeatRequest) (*peerv1.HeartbeatResponse, error) {
+	return i.puller.health.Answer(), nil
+}
+
+// declines returns why the legs in span should stay with their slice's owner, or nil.
+func (p *Puller) declines(span keys.Range) error {
+	own := p.health.Of(p.config.Advertise)
+	if !own.Late() {
+		return nil
+	}
+	view := p.member.View()
+	holds := func(slice *fairfeedv1.Slice) bool { return keys.FromProto(slice.Range).Contains(span.Start) }
+	owner := view.Layout.Slices[slices.IndexFunc(view.Layout.Slices, holds)].Pullers[0]
+	if p.firstCopies(view).Contains(span.Start) || !own.Declines(p.health.Of(owner)) {
+		return nil
+	}
+	return status.Errorf(codes.Unavailable, "the puller is behind, and leaves these keys to their owner %s", owner)
+}
