@@ -22,6 +22,9 @@ const (
 	SharedCores = "shared"
 )
 
+// hugeHeapPerCore is for the consumers. Dozens of them in one heap miss the TLB as no user's process does.
+const hugeHeapPerCore = 256 << 20
+
 // coresWanted counts the cores that the pullers and the scenario's machines take, or returns 0 if a puller has no limit.
 func coresWanted(s *scenario.Scenario) (total int) {
 	for i := range s.MaxPullers() {
@@ -67,6 +70,7 @@ func (m *machine) divideCores() (err error) {
 		return err
 	}
 	m.ownCores = m.allCores[:own]
+	proc.AdviseHugeHeap(own * hugeHeapPerCore)
 	m.printf("the lab has %d of the %d cores to itself", own, len(m.allCores))
 	return proc.ConfineSelf(m.ownCores...)
 }
