@@ -208,6 +208,9 @@ func (r *run) disturb(ctx, faults context.Context, fleet *consumers.Fleet) {
 	if r.setting.Slow {
 		disturbing.Go(func() { r.rig.DisturbSlowly(ctx, faults, r.note) })
 	}
+	if r.Extras.Has(extras.Overload) {
+		disturbing.Go(func() { r.rig.Overload(ctx, faults, r.note) })
+	}
 	r.rig.Disturb(ctx, faults, r.FaultGap, r.note)
 	disturbing.Wait()
 }

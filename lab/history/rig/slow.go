@@ -18,15 +18,35 @@ func (r *Rig) DisturbSlowly(ctx, faults context.Context, note func(kind string, 
 	var playing sync.WaitGroup
 	defer playing.Wait()
 	for i, draw := range []func(*rand.Rand) fault{r.throttle, r.weakenPath, r.slowEtcd} {
-		random := chance.New(r.config.Seed, fmt.Sprint("slow faults ", i))
-		playing.Go(func() {
-			for chance.Sleep(faults, chance.Between(random, 0, 2*r.config.LongestFault)) {
-				f, length := draw(random), chance.Between(random, ShortestFault, 2*r.config.LongestFault)
-				note(f.kind, "target", f.target, slog.Duration("length", length.Round(time.Millisecond)))
-				f.play(ctx, length)
-			}
-		})
+		playing.Go(func() { r.playInTurn(ctx, faults, fmt.Sprint("slow faults ", i), draw, note) })
 	}
+}
+
+// Overload now and then leaves every puller too little CPU for its work, so that none is a better place for it.
+func (r *Rig) Overload(ctx, faults context.Context, note func(kind string, args ...any)) {
+	r.playInTurn(ctx, faults, "overloads", r.throttleAll, note)
+}
+
+func (r *Rig) playInTurn(ctx, faults context.Context, source string, draw func(*rand.Rand) fault, note func(kind string, args ...any)) {
+	random := chance.New(r.config.Seed, source)
+	for chance.Sleep(faults, chance.Between(random, 0, 2*r.config.LongestFault)) {
+		f, length := draw(random), chance.Between(random, ShortestFault, 2*r.config.LongestFault)
+		note(f.kind, "target", f.target, slog.Duration("length", length.Round(time.Millisecond)))
+		f.play(ctx, length)
+	}
+}
+
+func (r *Rig) throttleAll(random *rand.Rand) fault {
+	cores := chance.Pick(random, 0.02, 0.04, 0.08)
+	return fault{"overload", fmt.Sprintf("all pullers, to %g cores", cores), nil, func(ctx context.Context, length time.Duration) {
+		ctx, stop := context.WithTimeout(ctx, length)
+		defer stop()
+		var throttling sync.WaitGroup
+		for _, m := range r.pullers {
+			throttling.Go(func() { proc.Throttle(ctx, cores, m.process.Load) })
+		}
+		throttling.Wait()
+	}}
 }
 
 func (r *Rig) throttle(random *rand.Rand) fault {
