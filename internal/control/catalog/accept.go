@@ -3,260 +3,217 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
+
+// Create, change, seek and import all reach etcd by one path:
+//
+//  1. plan takes a timestamp, and has the command make a draft of the next state. Nothing is written so far.
+//  2. stage places a provisional GC hold for the draft, and uploads its shape if that is large.
+//  3. publish swaps the head and the positions in one transaction, or else abandons what was staged.
 
 // provisionalTTL is when the GC hold and the chunks of a puller that died in mid-acceptance are swept.
 const provisionalTTL = 10 * time.Minute
 
 var errTooSlow = unavailable("storing the subscription took more than %s; try again", provisionalTTL)
 
-// acceptance is a generation on its way into the catalog, by create, seek, change or
-// import. The steps are stage, then publish or abandon.
-//
-// Each has a provisional GC hold of its own, until the cluster's covers it. So
-// nothing that is done to another hold, however late, can lose its history.
+// acceptance is a command on its way into the catalog.
 type acceptance struct {
-	// endedInLedger is what the ledger knows of an imported subscription's takeovers.
-	endedInLedger []*pullerv1.EndedSessions
-	name          string
-	head          *catalogv1.Head
-	shape         *shape
-	// positions is set for every part, unless it is a create. replaces is what a change or a seek made them from.
-	positions, replaces Progress
-	// exported is what an import made them from.
-	exported entry
-	// alsoOwed is what neither of those shows: a seek's rows for the DDLs and the changes of rules that no stream will meet now, or an import's refill.
-	alsoOwed keys.Set
-	// previous is an earlier state of an import that the catalog has, or nil.
-	previous *Subscription
-	// prepare, if set, completes the head or the shape once the acceptance has its timestamp.
-	prepare func(now uint64) error
-	// upload is the revision of the marker by which the hold and the chunks are swept, unless a is published.
-	upload int64
-	// sharedHold, if set, stands in for a hold of its own.
-	sharedHold *sharedHold
-	// isAuthorized says that the head names the claim that it takes. Otherwise that is the previous head's.
-	isAuthorized bool
-	// place, if set, had room for its keys at that revision of the ledger.
-	place          string
-	ledgerRevision int64
+	command Command
+	// before is the state that it applies to, which is empty for a new name.
+	before Standing
+	// env has no timestamp until plan.
+	env    Env
+	permit permit
 	// tombstone is the revision of the name's tombstone, if the name is new and has one.
 	tombstone int64
+
+	draft *Draft
+	// hold is its own until the cluster's covers it, so nothing that is done to another hold, however late, can lose
+	// its history. If sharedHold is set, that stands in, and hold only marks the chunks.
+	hold       provisionalHold
+	sharedHold *provisionalHold
+	// shape is the draft's, compressed, unless that has been uploaded in so many chunks.
+	shape  []byte
+	chunks uint32
 }
 
-// stage takes a's timestamp, places its hold and uploads its shape. It fills in
-// a missing id or start. After an error there is nothing to abandon.
-func (c *Catalog) stage(ctx context.Context, a *acceptance) error {
+// execute returns ErrConflict if the command must begin again from the present state, and nil if it changes nothing.
+func (c *Catalog) execute(ctx context.Context, a *acceptance) (*Subscription, error) {
+	if err := c.plan(ctx, a); err != nil || a.draft == nil {
+		return nil, err
+	}
+	if err := c.stage(ctx, a); err != nil {
+		return nil, err
+	}
+	return c.publish(ctx, a)
+}
+
+func (c *Catalog) plan(ctx context.Context, a *acceptance) (err error) {
 	if err := cmp.Or(c.awaitOriginal(ctx), c.budget.admitHead(ctx)); err != nil {
 		return err
 	}
-	now, err := c.Now(ctx)
-	if err != nil {
+	if a.env.Now, err = c.Now(ctx); err != nil {
 		return err
 	}
-	head := a.head
-	head.AcceptTs = now
-	if head.Id == 0 {
-		head.Id, head.CreateUnixMs = now, tso.Time(now).UnixMilli()
+	a.env.MaxAge, a.env.Definitions = c.pd.Holds.MaxAge(), c.definitions()
+	switch a.draft, err = a.command.Plan(ctx, a.before, a.env); {
+	case err != nil || a.draft == nil:
+		return err
+	case a.before.Subscription == nil:
+		return c.checkRoom(shapes{a.draft.Shape}, nil)
+	case !slices.Equal(a.draft.Shape.ranges, a.before.Ranges):
+		return c.checkRoom(shapes{a.draft.Shape}, shapes{a.before.shape})
 	}
-	if head.StartTs == 0 {
-		head.StartTs = now
-	}
-	if a.prepare != nil {
-		if err := a.prepare(now); err != nil {
+	return nil
+}
+
+// stage leaves nothing to abandon after an error.
+func (c *Catalog) stage(ctx context.Context, a *acceptance) (err error) {
+	if a.draft.NeedsFormat {
+		if err := c.RequireFormat(ctx); err != nil {
 			return err
 		}
 	}
-	needed := []uint64{head.StartTs}
-	if a.positions != nil {
-		needed = each(a.positions, func(p PartProgress) uint64 { return p.TS })
+	ts := a.draft.OldestTS()
+	if a.hold, err = c.markHold(ctx, a.env.Now); err != nil {
+		return err
 	}
-	if latest := slices.Max(needed); latest > now {
-		return inFuture(latest, now)
+	if a.sharedHold == nil {
+		err = c.placeHold(ctx, &a.hold, ts)
 	}
-	if err = c.placeHold(ctx, a, slices.Min(needed)); err == nil {
+	// The store does not say itself whether a hold came in time.
+	if oldest := cmp.Or(a.sharedHold, &a.hold).oldest; err == nil && ts < oldest && !a.draft.Head.Lost {
+		err = status.Error(codes.OutOfRange, c.whyNotHeld(ctx, ts, oldest))
+	}
+	if err == nil {
 		err = c.upload(ctx, a)
 	}
 	if err != nil {
-		c.abandon(ctx, a)
+		c.abandon(ctx, &a.hold)
 	}
 	return err
 }
 
-func (c *Catalog) upload(ctx context.Context, a *acceptance) error {
-	compressed := a.shape.encode()
-	a.head.Shape, a.head.ShapeChunks = nil, 0
+func (c *Catalog) upload(ctx context.Context, a *acceptance) (err error) {
+	compressed := a.draft.Shape.encode()
 	if len(compressed) <= inlineShapeBytes {
-		a.head.Shape = compressed
+		a.shape = compressed
 		return nil
 	}
 	if err := c.budget.checkRoom(len(compressed)); err != nil {
 		return err
 	}
-	c.shareOf(a.name).seeks.charge(len(compressed))
-	marker := uploadKey(a.head.AcceptTs)
+	c.shareOf(a.draft.Name).seeks.charge(len(compressed))
 	for chunk := range slices.Chunk(compressed, chunkBytes) {
-		resp, err := c.commit(ctx, conditions(revisionIs(marker, a.upload)),
-			clientv3.OpPut(marker, ""),
-			clientv3.OpPut(chunkKey(a.head.AcceptTs, int(a.head.ShapeChunks)), string(chunk)))
+		marked, err := c.etcd.Commit(ctx, conditions(a.hold.isUnswept()),
+			clientv3.OpPut(uploadKey(a.hold.id), ""), clientv3.OpPut(chunkKey(a.hold.id, int(a.chunks)), string(chunk)))
 		if err != nil {
-			return err
+			return cmp.Or(unlessConflict(err), errTooSlow)
 		}
-		if !resp.Succeeded {
-			return errTooSlow
-		}
-		a.upload = resp.Header.Revision
-		a.head.ShapeChunks++
+		a.hold.marked, a.chunks = marked, a.chunks+1
 	}
 	return nil
 }
 
-// publish makes a current in place of previous, which is nil for a new name.
-// It returns nil if the name has changed meanwhile. After an error a may have
-// been published, so it must not be abandoned.
-func (c *Catalog) publish(ctx context.Context, a *acceptance, previous *Subscription) (*Subscription, error) {
-	if err := cmp.Or(conditionOf(ctx).check(previous), a.checkOwed(previous), c.stamp(ctx, a, previous)); err != nil {
-		c.abandon(ctx, a)
-		return nil, err
+// publish makes a's draft current. Acknowledgements and takeovers go on meanwhile, and none may be undone, so after
+// each the draft is rebased. If etcd does not answer, the draft may have been published, and is left to the sweep.
+func (c *Catalog) publish(ctx context.Context, a *acceptance) (*Subscription, error) {
+	var refusal, unanswered error
+	sub, err := Retry(ctx, func() (*Subscription, error) {
+		if refusal = cmp.Or(conditionOf(ctx).check(a.draft.Replaces.Subscription), c.stamp(ctx, a.draft, a.permit)); refusal != nil {
+			return nil, nil
+		}
+		sub, err := c.swapState(ctx, a)
+		if !errors.Is(err, ErrConflict) {
+			unanswered = err
+			return sub, err
+		}
+		if refusal = c.rebase(ctx, a.draft); refusal != nil {
+			return nil, nil
+		}
+		return nil, ErrConflict
+	})
+	if sub == nil && unanswered == nil {
+		c.abandon(ctx, &a.hold)
 	}
-	acceptTS := a.head.AcceptTs
-	if noteEnded(a.head, previous); knowsMore(a.endedInLedger, a.head.Ended) {
-		a.head.Ended = a.endedInLedger
+	return sub, cmp.Or(refusal, err)
+}
+
+func (c *Catalog) rebase(ctx context.Context, d *Draft) error {
+	last := d.Replaces
+	current, err := c.read(ctx, d.Name)
+	if err := unlessDeleted(err); err != nil {
+		return err
 	}
-	ops := append(putHeadOps(a.name, a.head), clientv3.OpDelete(uploadKey(acceptTS)))
-	when := conditions(revisionIs(uploadKey(acceptTS), a.upload))
-	if hold := a.sharedHold; hold != nil {
-		when = append(when, revisionIs(uploadKey(hold.head.AcceptTs), hold.upload))
+	if err = d.Rebase(current); err == nil && current.revision == last.revision && slices.EqualFunc(d.Replaces.Progress, last.Progress, sameRevision) {
+		return errTooSlow // Only the sweep can have failed the write.
+	}
+	return err
+}
+
+func sameRevision(a, b PartProgress) bool { return a.revision == b.revision }
+
+// swapState is the one write by which a command takes effect.
+func (c *Catalog) swapState(ctx context.Context, a *acceptance) (*Subscription, error) {
+	d, previous := a.draft, a.draft.Replaces.Subscription
+	name, acceptTS := d.Name, d.Head.AcceptTs
+	d.Head.Shape, d.Head.ShapeChunks = a.shape, a.chunks
+	ops := append(putHeadOps(name, d.Head), clientv3.OpDelete(uploadKey(acceptTS)))
+	when := conditions(a.hold.isUnswept())
+	if a.sharedHold != nil {
+		when = append(when, a.sharedHold.isUnswept())
 	}
 	if previous == nil {
-		when = append(when, revisionIs(headKey(a.name), 0), revisionIs(tombstoneKey(a.name), a.tombstone))
+		when = append(when, revisionIs(headKey(name), 0), revisionIs(tombstoneKey(name), a.tombstone))
 	} else {
-		when = append(when, revisionIs(headKey(a.name), previous.revision))
-		ops = append(ops, retireOps(previous, len(a.positions), acceptTS)...)
+		when = append(when, revisionIs(headKey(name), previous.revision))
+		ops = append(ops, retireOps(previous, len(d.Positions), acceptTS)...)
 	}
-	for part, replaced := range a.replaces {
-		when = append(when, revisionIs(partKey(a.name, part), replaced.revision))
+	for part, replaced := range d.Replaces.Progress {
+		when = append(when, revisionIs(partKey(name, part), replaced.revision))
 	}
-	updates := []update{{name: a.name}}
-	sub := newSubscription(a.name, a.head, a.shape, 0)
-	for part, progress := range a.positions {
+	updates := []update{{name: name}}
+	for part, progress := range d.Positions {
 		progress.advanceTS = acceptTS
-		stored := progress.encode(acceptTS, sub.Parts[part])
-		stored.Owed = a.shape.publishable(part, progress.Owed).Proto()
-		ops = append(ops, putOp(partKey(a.name, part), stored))
-		updates = append(updates, update{name: a.name, part: part, progress: stored})
+		stored := progress.encode(acceptTS, d.Shape.parts[part])
+		stored.Owed = d.Shape.publishable(part, progress.Owed).Proto()
+		ops = append(ops, putOp(partKey(name, part), stored))
+		updates = append(updates, update{name: name, part: part, progress: stored})
 	}
-	resp, err := c.commit(ctx, when, ops...)
-	if err != nil || !resp.Succeeded {
+	revision, err := c.etcd.Commit(ctx, when, ops...)
+	if err != nil {
 		return nil, err
 	}
-	sub.revision, updates[0].sub = resp.Header.Revision, sub
+	sub := newSubscription(name, d.Head, d.Shape, revision)
+	updates[0].sub = sub
 	for i := range updates {
-		updates[i].revision = sub.revision
+		updates[i].revision = revision
 	}
 	conditionOf(ctx).noteOwnWrite(sub)
 	c.apply(updates...)
-	if a.head.ImportTs != acceptTS { // An import settles all its names together.
-		_ = c.settle(ctx, a.name) // Or else whoever is to serve it does.
+	if d.Head.ImportTs != acceptTS { // An import settles all its names together.
+		_ = c.settle(ctx, name) // Or else whoever is to serve it does.
 	}
 	if previous != nil {
-		c.tryRelease(ctx, previous.head.AcceptTs)
+		c.pd.TryRelease(ctx, previous.Epoch)
 	}
 	return c.cachedAs(sub), nil
 }
 
-// publishOver publishes a in place of e's subscription, as long as that fits. Acknowledgements and takeovers go on meanwhile, and none may
-// be undone, so complete makes a's head and positions from each state. It returns nil if the request must begin again: another has
-// come first, perhaps with a later timestamp, so that the epoch would fall. Or more is owed than was staged.
-func (c *Catalog) publishOver(ctx context.Context, a *acceptance, e entry, fits, complete func(entry) error) (*Subscription, error) {
-	err := complete(e)
-	for err == nil {
-		last := e
-		a.replaces = e.progress
-		if sub, err := c.publish(ctx, a, e.sub); sub != nil || err != nil {
-			return sub, err
-		}
-		if e, err = c.refreshEntry(ctx, a.name); err == nil {
-			err = fits(e)
-		}
-		if err != nil || !e.sub.sameAcceptance(last.sub) || e.wentBackFrom(last) || e.sub.Lost != last.sub.Lost {
-			break
-		}
-		if err = complete(e); e.sub.revision == last.sub.revision && slices.EqualFunc(e.progress, last.progress, sameRevision) {
-			err = errTooSlow
-		}
-	}
-	c.abandon(ctx, a)
-	return nil, err
-}
-
-func (c *Catalog) stamp(ctx context.Context, a *acceptance, previous *Subscription) error {
-	head, from := a.head, a.head.StartTs
-	if a.positions != nil {
-		from = a.positions.Slowest().TS
-	}
-	if a.place != "" {
-		head.SinkPlace, head.LedgerRevision = a.place, a.ledgerRevision
-	}
-	if a.isAuthorized {
-		head.Stamp, head.ReplayFromTs = head.AcceptTs, from
-		return nil
-	}
-	keepsPositions := head.Generation == previous.Generation && a.shape.editions.division == previous.Division
-	if keepsPositions {
-		from = 0
-	}
-	replayFrom := from
-	if !slices.ContainsFunc(a.replaces, func(p PartProgress) bool { return p.TS > from }) {
-		replayFrom = 0
-	}
-	err := c.restamp(ctx, head, previous, replayFrom)
-	head.RestartFromTs = earlier(head.RestartFromTs, from)
-	return err
-}
-
-// abandon undoes stage. What it cannot undo is swept.
-func (c *Catalog) abandon(ctx context.Context, a *acceptance) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
-	defer cancel()
-	if a.upload == 0 {
-		return
-	}
-	acceptTS := a.head.AcceptTs
-	c.tryRelease(ctx, acceptTS)
-	if err := c.dropUpload(ctx, acceptTS, retireHoldOp(acceptTS, acceptTS)); err != nil {
-		c.logger.Warn("cannot delete unused ranges yet", "subscription", a.name, "error", err)
-	}
-}
-
-// dropUpload deletes chunks and runs ops, unless a head has claimed them.
-func (c *Catalog) dropUpload(ctx context.Context, acceptTS uint64, ops ...clientv3.Op) error {
-	marker := uploadKey(acceptTS)
-	_, err := c.commit(ctx, conditions(clientv3.Compare(clientv3.ModRevision(marker), ">", 0)),
-		append(ops, clientv3.OpDelete(marker), clientv3.OpDelete(chunksPrefix(acceptTS), clientv3.WithPrefix()))...)
-	return err
-}
-
 // retireOps deletes sub's chunks and all but its first positions, and records that its hold must go.
 func retireOps(sub *Subscription, positionsKept int, now uint64) []clientv3.Op {
-	ops := []clientv3.Op{clientv3.OpDelete(chunksPrefix(sub.head.AcceptTs), clientv3.WithPrefix()), retireHoldOp(sub.head.AcceptTs, now)}
+	ops := []clientv3.Op{clientv3.OpDelete(chunksPrefix(sub.Epoch), clientv3.WithPrefix()), retireHoldOp(sub.Epoch, now)}
 	for part := positionsKept; part < len(sub.Parts); part++ {
 		ops = append(ops, clientv3.OpDelete(partKey(sub.Name, part)))
 	}
 	return ops
-}
-
-func retireHoldOp(id, now uint64) clientv3.Op {
-	return clientv3.OpPut(retiredPrefix+sortable(now)+"/"+sortable(id), "")
 }
 
 // cachedAs returns the cache's own value for sub's revision, if it still has one.

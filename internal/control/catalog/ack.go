@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -25,55 +26,62 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 	case reader.Session == 0:
 		return invalid("the position comes from a peek, and cannot be acknowledged")
 	}
-	// The cache is good enough to try a write, which is conditional, but not to
-	// refuse or skip one.
-	for fresh := false; ; fresh = true {
-		if fresh {
-			if _, err := c.Refresh(ctx, name); err != nil {
-				return err
+	// The cache is good enough to try a write, which is conditional, but not to refuse or skip one.
+	sub, err := c.ack(ctx, c.lookup(name), reader, token, false)
+	if errors.Is(err, ErrConflict) {
+		sub, err = Retry(ctx, func() (*Subscription, error) {
+			e, err := c.read(ctx, name)
+			if err != nil {
+				return nil, err
 			}
-		}
-		e := c.entry(name)
-		if err := e.checkAck(reader); err != nil {
-			if fresh {
-				return err
-			}
-			continue
-		}
-		if err := c.checkServed(ctx, e.sub); err != nil { // A restored head has sessions that may have ended.
-			return err
-		}
-		_, acked, _ := e.sub.PositionKey().Open(token) // It has been decoded once.
-		at := e.sub.shape.editions.advance(acked, reader.Edition)
-		stored := e.progress[reader.Part]
-		if at.TS > stored.TS || reader.Edition > stored.edition { // A DDL, an import or new rules may have brought rows.
-			stored.Owed = stored.Owed.Union(at.Unscanned.Clip(schema.TableKeys))
-		}
-		next, moved := stored.accept(at, reader, e.sub.Parts[reader.Part], e.sub.Census)
-		next.receipt = e.receiptAfter(reader.Part, reader.Session, token)
-		done := fresh
-		if moved || next.receipt != e.progress[reader.Part].receipt {
-			if done, err = c.storeProgress(ctx, e.sub, int(reader.Part), e.progress[reader.Part], next, at); err != nil {
-				return err
-			}
-		}
-		if done && e.sub.Failure != "" {
-			return c.updateFailure(ctx, name)
-		}
-		if done {
-			return nil
-		}
+			return c.ack(ctx, e, reader, token, true)
+		})
 	}
+	if err == nil && sub.Failure != "" {
+		return c.updateFailure(ctx, name)
+	}
+	return err
 }
 
-// storeProgress reports false if sub or the part's position has changed meanwhile.
-func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, last, next PartProgress, acked position.Position) (bool, error) {
+func (c *Catalog) ack(ctx context.Context, e Standing, reader *pullerv1.Reader, token []byte, isFresh bool) (*Subscription, error) {
+	if err := e.checkAck(reader); err != nil && isFresh {
+		return nil, err
+	} else if err != nil {
+		return nil, ErrConflict
+	}
+	if err := c.checkServed(ctx, e.Subscription); err != nil { // A restored head has sessions that may have ended.
+		return nil, err
+	}
+	next, at, isNews := e.afterAck(reader, token)
+	if isNews {
+		return e.Subscription, c.storeProgress(ctx, e.Subscription, int(reader.Part), e.Progress[reader.Part], next, at)
+	} else if !isFresh {
+		return nil, ErrConflict
+	}
+	return e.Subscription, nil
+}
+
+// afterAck returns a part's stored position once reader has acknowledged token, and the token's own under the present edition.
+func (e Standing) afterAck(reader *pullerv1.Reader, token []byte) (next PartProgress, at position.Position, isNews bool) {
+	_, acked, _ := e.PositionKey().Open(token) // It has been decoded once.
+	at = e.shape.editions.advance(acked, reader.Edition)
+	stored := e.Progress[reader.Part]
+	if at.TS > stored.TS || reader.Edition > stored.edition { // A DDL, an import or new rules may have brought rows.
+		stored.Owed = stored.Owed.Union(at.Unscanned.Clip(schema.TableKeys))
+	}
+	next, moved := stored.accept(at, reader, e.Parts[reader.Part], e.Census)
+	next.receipt = e.receiptAfter(reader.Part, reader.Session, token)
+	return next, at, moved || next.receipt != stored.receipt
+}
+
+// storeProgress returns ErrConflict if sub or the part's position has changed meanwhile.
+func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int, last, next PartProgress, acked position.Position) error {
 	now, err := c.Now(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
 	if next.TS > now {
-		return false, inFuture(next.TS, now)
+		return inFuture(next.TS, now)
 	}
 	if next.TS > last.TS {
 		next.advanceTS = now
@@ -91,14 +99,14 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	// The copy has gone back, so earlier exports vouch for more than it has.
 	head := proto.CloneOf(sub.head)
 	if err := c.restamp(ctx, head, sub, next.TS); err != nil {
-		return false, err
+		return err
 	}
-	if sub, err = c.swapHead(ctx, sub, head, write.when, putOp(write.key, write.update.progress)); sub == nil {
-		return false, err
+	if sub, err = c.swapHead(ctx, sub, head, write.when, putOp(write.key, write.update.progress)); err != nil {
+		return err
 	}
 	write.update.revision = sub.revision
 	c.apply(write.update)
-	return true, c.settle(ctx, sub.Name)
+	return c.settle(ctx, sub.Name)
 }
 
 // owedAgain returns the keys that acked owes, and that a stream from last would never scan.
@@ -123,19 +131,19 @@ func (c *Catalog) CheckPast(ctx context.Context, ts uint64) error {
 }
 
 // checkAck says why a position of reader cannot be merged into e, which is empty if there is no such subscription.
-func (e entry) checkAck(reader *pullerv1.Reader) error {
-	if e.sub == nil {
+func (e Standing) checkAck(reader *pullerv1.Reader) error {
+	if e.Subscription == nil {
 		return notFound(reader.Name)
 	}
 	// A consumer that has just subscribed again may still have an acknowledgement on its way, and must not be told to stop.
-	if e.sub.HasSuccessor(reader) && !position.WasTakenOverEarlier(reader, e.sub.Fence()) &&
-		(int(reader.Part) >= len(e.progress) || !e.progress[reader.Part].Acknowledged()) {
+	if e.HasSuccessor(reader) && !position.WasTakenOverEarlier(reader, e.Fence()) &&
+		(int(reader.Part) >= len(e.Progress) || !e.Progress[reader.Part].Acknowledged()) {
 		return unavailable("an import has ended this session of subscription %q, and a later one has begun", reader.Name)
 	}
-	if err := e.sub.checkReader(reader); err != nil {
+	if err := e.checkReader(reader); err != nil {
 		return err
 	}
-	if !e.sub.shape.editions.knows(reader.Edition) {
+	if !e.shape.editions.knows(reader.Edition) {
 		return invalid("the position is of edition %d, which subscription %q does not know", reader.Edition, reader.Name)
 	}
 	return nil

@@ -86,7 +86,7 @@ func TestTheHoldOfAClusterThatHasNamesLeftGoesOnlyOnTheOperatorsWord(t *testing.
 	w.beat()
 	w.leadInformed(k, 10*time.Second)
 	stays := old.Cached("stays")
-	old.tryRelease(w.ctx, stays.Epoch) // as its keeper would
+	old.Catalog.pd.TryRelease(w.ctx, stays.Epoch) // as its keeper would
 	w.wantHeld(start, acked)
 
 	export.OldClusterGone = new(true)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -110,14 +111,17 @@ func (q *writeQueue) failAll(err error) {
 	clear(q.byKey)
 }
 
-// groupCommit reports whether w was stored. It was not if its conditions failed, or a later write took its place.
-func (c *Catalog) groupCommit(ctx context.Context, w *write) (bool, error) {
+// groupCommit returns ErrConflict if w's conditions failed, or a later write took its place.
+func (c *Catalog) groupCommit(ctx context.Context, w *write) error {
 	t := c.writes.put(w)
 	select {
 	case <-t.done:
-		return t.stored && t.write == w, t.err
+		if t.stored && t.write == w {
+			return nil
+		}
+		return cmp.Or(t.err, ErrConflict)
 	case <-ctx.Done():
-		return false, status.Error(status.FromContextError(ctx.Err()).Code(),
+		return status.Error(status.FromContextError(ctx.Err()).Code(),
 			"the position is not durable yet: it is waiting for etcd, or for the cluster's write budget")
 	}
 }
@@ -141,7 +145,7 @@ func (c *Catalog) commitBatch(ctx context.Context, batch []*queuedWrite) error {
 	if len(batch) == 0 {
 		return nil
 	}
-	resp, err := c.commit(ctx, nil, each(batch, func(t *queuedWrite) clientv3.Op {
+	resp, err := c.etcd.Txn(ctx, nil, each(batch, func(t *queuedWrite) clientv3.Op {
 		return clientv3.OpTxn(t.write.when, []clientv3.Op{putOp(t.write.key, t.write.update.progress)}, nil)
 	})...)
 	if err != nil && ctx.Err() != nil {

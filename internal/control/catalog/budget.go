@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"sync/atomic"
@@ -181,4 +180,11 @@ func (c *Catalog) AdmitConsumerSeek(sub *Subscription) error {
 	return nil
 }
 
-func (c *Catalog) shareOf(name string) *share { return cmp.Or(c.entry(name).share, newShare()) }
+func (c *cache) shareOf(name string) *share {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if e := c.entries[name]; e != nil {
+		return e.share
+	}
+	return newShare()
+}

@@ -40,10 +40,8 @@ type cache struct {
 }
 
 type entry struct {
-	sub *Subscription
-	// progress is replaced, never modified, so it may be shared.
-	progress Progress
-	share    *share
+	Standing
+	share *share
 }
 
 // update is one record's state at a revision. At most one of its cases is set.
@@ -73,7 +71,7 @@ func newCache() *cache {
 
 // All returns every cached subscription, in no order.
 func (c *cache) All() []*Subscription {
-	return each(c.snapshot(), func(e entry) *Subscription { return e.sub })
+	return each(c.snapshot(), func(e Standing) *Subscription { return e.Subscription })
 }
 
 // ScanCap returns the cluster's scan cap, or 0 if it is unset.
@@ -101,35 +99,40 @@ func (c *cache) Changed() <-chan struct{} {
 // Progress returns the cached positions of sub's parts: their starting ones if
 // sub's generation is over. The caller must not modify the result.
 func (c *cache) Progress(sub *Subscription) Progress {
-	if e := c.entry(sub.Name); e.sub != nil && e.sub.sameAcceptance(sub) {
-		return e.progress
+	if e := c.lookup(sub.Name); e.Subscription != nil && e.sameAcceptance(sub) {
+		return e.Progress
 	}
 	return startOf(sub)
 }
 
-// entry returns a copy of name's entry, whose sub is nil if there is none.
-func (c *cache) entry(name string) entry {
+// withProgress pairs sub with what Progress returns.
+func (c *cache) withProgress(sub *Subscription) Standing {
+	return Standing{Subscription: sub, Progress: c.Progress(sub)}
+}
+
+// lookup returns name's cached state, whose Subscription is nil if there is none.
+func (c *cache) lookup(name string) Standing {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if e := c.entries[name]; e != nil {
-		return *e
+		return e.Standing
 	}
-	return entry{}
+	return Standing{}
 }
 
-// snapshot returns a copy of every entry, in no order.
-func (c *cache) snapshot() []entry {
+// snapshot returns every cached state, in no order.
+func (c *cache) snapshot() []Standing {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	all := make([]entry, 0, len(c.entries))
+	all := make([]Standing, 0, len(c.entries))
 	for _, e := range c.entries {
-		all = append(all, *e)
+		all = append(all, e.Standing)
 	}
 	return all
 }
 
 // Cached returns the cached subscription, or nil.
-func (c *cache) Cached(name string) *Subscription { return c.entry(name).sub }
+func (c *cache) Cached(name string) *Subscription { return c.lookup(name).Subscription }
 
 // Revision returns the revision of etcd up to which the cache has missed nothing.
 func (c *cache) Revision() int64 {
@@ -187,7 +190,7 @@ func (c *cache) advanceLocked(revision int64, updates []update) (headBytes, posi
 		case u.progress != nil:
 			switch {
 			case !c.ackLocked(u):
-			case c.entries[u.name].sub.revision == u.revision: // It was admitted with that head.
+			case c.entries[u.name].revision == u.revision: // It was admitted with that head.
 				headBytes += writeCost(u.name, u.progress)
 			default:
 				positionBytes += writeCost(u.name, u.progress)
@@ -212,22 +215,22 @@ func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 	if stale && e == nil {
 		c.lostHead = max(c.lostHead, sub.revision)
 	}
-	if stale || e != nil && e.sub.revision >= sub.revision {
-		close(sub.outdated)
+	if stale || e != nil && e.revision >= sub.revision {
+		sub.markOutdated()
 		return false
 	}
-	if e == nil || e.sub.ID != sub.ID || e.sub.Edition != sub.Edition {
+	if e == nil || e.ID != sub.ID || e.Edition != sub.Edition {
 		c.notifyLocked()
 	}
-	next := &entry{sub: sub, progress: startOf(sub)}
+	next := &entry{Standing: Standing{Subscription: sub, Progress: startOf(sub)}}
 	if e != nil {
 		c.removeLocked(e)
-		sub.inheritTakeovers(e.sub)
-		if e.sub.sameAcceptance(sub) {
-			next.progress = e.progress
+		sub.inheritTakeovers(e.Subscription)
+		if e.sameAcceptance(sub) {
+			next.Progress = e.Progress
 		}
 	}
-	if e != nil && e.sub.ID == sub.ID {
+	if e != nil && e.ID == sub.ID {
 		next.share = e.share
 	} else {
 		next.share = newShare()
@@ -242,33 +245,33 @@ func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 
 func (c *cache) deleteLocked(name string, revision int64) {
 	e := c.entries[name]
-	if e != nil && e.sub.revision > revision {
+	if e != nil && e.revision > revision {
 		return
 	}
 	c.deleted[name] = revision
 	if e != nil {
-		c.lostHead = max(c.lostHead, e.sub.revision)
+		c.lostHead = max(c.lostHead, e.revision)
 		c.removeLocked(e)
 		c.notifyLocked()
 	}
 }
 
 func (c *cache) removeLocked(e *entry) {
-	delete(c.entries, e.sub.Name)
-	c.keyBytes -= e.sub.shape.keyBytes
-	c.heldBytes -= e.sub.shape.heldBytes()
-	c.parts -= len(e.sub.Parts)
-	close(e.sub.outdated)
+	delete(c.entries, e.Name)
+	c.keyBytes -= e.shape.keyBytes
+	c.heldBytes -= e.shape.heldBytes()
+	c.parts -= len(e.Parts)
+	e.markOutdated()
 }
 
 func (c *cache) ackLocked(u update) (news bool) {
 	e := c.entries[u.name]
-	if e == nil || e.sub.head.AcceptTs != u.progress.AcceptTs ||
-		u.part < 0 || u.part >= len(e.progress) || e.progress[u.part].revision >= u.revision {
+	if e == nil || e.head.AcceptTs != u.progress.AcceptTs ||
+		u.part < 0 || u.part >= len(e.Progress) || e.Progress[u.part].revision >= u.revision {
 		return false
 	}
-	e.progress = slices.Clone(e.progress)
-	e.progress[u.part] = decodeProgress(u.progress, e.sub.Parts[u.part], u.revision)
+	e.Progress = slices.Clone(e.Progress)
+	e.Progress[u.part] = decodeProgress(u.progress, e.Parts[u.part], u.revision)
 	return true
 }
 
@@ -277,22 +280,16 @@ func (c *cache) notifyLocked() {
 	c.changed = make(chan struct{})
 }
 
-// Standing is a subscription with the positions that belong to it.
-type Standing struct {
-	Subscription *Subscription
-	Progress     Progress
-}
-
 // Standing returns sub as it now stands, which may be after a seek or a change.
 func (c *cache) Standing(sub *Subscription) Standing {
 	if latest, exists := c.Latest(sub); exists {
 		return latest
 	}
-	return Standing{sub, startOf(sub)}
+	return Standing{Subscription: sub, Progress: startOf(sub)}
 }
 
 // Latest is Standing, but reports false if sub has been deleted.
 func (c *cache) Latest(sub *Subscription) (_ Standing, exists bool) {
-	e := c.entry(sub.Name)
-	return Standing{e.sub, e.progress}, e.sub != nil && e.sub.ID == sub.ID
+	e := c.lookup(sub.Name)
+	return e, e.Subscription != nil && e.ID == sub.ID
 }

@@ -79,7 +79,7 @@ func TestWipedEtcdIsReported(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "b"))
 	c := w.openOn(w.etcd)
-	c.etcd = catalogtest.Etcd(t)
+	c.etcd.Client = catalogtest.Etcd(t)
 	_, err := c.Refresh(w.ctx, "orders")
 	wantError(t, err, codes.FailedPrecondition, "restart the pullers")
 	must(c.Get(w.ctx, "orders"))
@@ -126,8 +126,8 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 				c.replace(history[watched].Header.Revision, updates)
 				watched++
 			}
-			if e := c.entry("orders"); e.sub != nil {
-				seen = append(seen, max(e.sub.revision, e.progress[0].revision))
+			if e := c.lookup("orders"); e.Subscription != nil {
+				seen = append(seen, max(e.revision, e.Progress[0].revision))
 			}
 		}
 		if !slices.IsSorted(seen) || c.Cached("orders").revision != w.Cached("orders").revision {

@@ -1,14 +1,22 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/gchold"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -40,32 +48,88 @@ func Unreachable(ctx context.Context, server string, err error) error {
 	return status.Errorf(code, "%s did not answer: %v", server, err)
 }
 
-func (c *Catalog) get(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	return call(ctx, "etcd", func(ctx context.Context) (*clientv3.GetResponse, error) {
-		return c.etcd.Get(ctx, key, opts...)
-	})
+// boundedEtcd is a client whose calls have a time limit, and whose errors have gRPC codes.
+type boundedEtcd struct {
+	Client *clientv3.Client
+	// Name is what errors call it.
+	Name string
+	term atomic.Uint64
 }
 
-// commit runs ops if every condition holds. After an error, they may or may not have run.
-func (c *Catalog) commit(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	resp, err := call(ctx, "etcd", func(ctx context.Context) (*clientv3.TxnResponse, error) {
-		return c.etcd.Txn(ctx).If(when...).Then(ops...).Commit()
+// Term returns that of etcd's leader in its last answer to a transaction.
+func (e *boundedEtcd) Term() uint64 { return e.term.Load() }
+
+func (e *boundedEtcd) Get(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return call(ctx, e.Name, func(ctx context.Context) (*clientv3.GetResponse, error) { return e.Client.Get(ctx, key, opts...) })
+}
+
+// Txn runs ops if every condition holds. After an error, they may or may not have run.
+func (e *boundedEtcd) Txn(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	resp, err := call(ctx, e.Name, func(ctx context.Context) (*clientv3.TxnResponse, error) {
+		return e.Client.Txn(ctx).If(when...).Then(ops...).Commit()
 	})
 	if err == nil {
-		c.term.Store(resp.Header.RaftTerm)
+		e.term.Store(resp.Header.RaftTerm)
 	}
 	return resp, err
 }
 
-// commitAndApply is commit for the write that u describes. It reports whether the conditions held.
-func (c *Catalog) commitAndApply(ctx context.Context, u update, when []clientv3.Cmp, ops ...clientv3.Op) (bool, error) {
-	resp, err := c.commit(ctx, when, ops...)
+// Commit is Txn for a write. It returns the new revision, or ErrConflict if a condition has failed.
+func (e *boundedEtcd) Commit(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) (int64, error) {
+	resp, err := e.Txn(ctx, when, ops...)
 	if err != nil || !resp.Succeeded {
-		return false, err
+		return 0, cmp.Or(err, ErrConflict)
 	}
-	u.revision = resp.Header.Revision
-	c.apply(u)
-	return true, nil
+	return resp.Header.Revision, nil
+}
+
+func (e *boundedEtcd) Grant(ctx context.Context, ttl time.Duration) (clientv3.LeaseID, error) {
+	granted, err := call(ctx, e.Name, func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) {
+		return e.Client.Grant(ctx, int64(ttl.Seconds()))
+	})
+	if err != nil {
+		return 0, err
+	}
+	return granted.ID, nil
+}
+
+// ErrConflict says that another write came first, and that nothing was done.
+var ErrConflict = unavailable("the subscription was changed meanwhile; try again")
+
+// ErrContended says that other writes came first so often that the caller has given up.
+var ErrContended = unavailable("other writes to etcd kept coming first; try again")
+
+// MaxConflicts is how many a caller takes in a row.
+const MaxConflicts = 100
+
+// Retry calls try again while it returns ErrConflict. The pause is random, and is measured in tries: it doubles up to
+// 32 times as long as the last one took. So rivals spread out, and ask less of etcd the slower it is.
+func Retry[T any](ctx context.Context, try func() (T, error)) (none T, _ error) {
+	for conflicts := range MaxConflicts {
+		began := time.Now()
+		if result, err := try(); !errors.Is(err, ErrConflict) {
+			return result, err
+		}
+		if !wait.Sleep(ctx, rand.N(1+min(time.Since(began)<<min(conflicts, 5), callTimeout))) {
+			return none, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return none, ErrContended
+}
+
+// commitAndApply commits the write that u describes.
+func (c *Catalog) commitAndApply(ctx context.Context, u update, when []clientv3.Cmp, ops ...clientv3.Op) (err error) {
+	if u.revision, err = c.etcd.Commit(ctx, when, ops...); err == nil {
+		c.apply(u)
+	}
+	return err
+}
+
+func unlessConflict(err error) error {
+	if errors.Is(err, ErrConflict) {
+		return nil
+	}
+	return err
 }
 
 func each[From, To any](items []From, convert func(From) To) []To {
@@ -86,17 +150,41 @@ func revisionIs(key string, revision int64) clientv3.Cmp {
 // Placement names the placement server in errors.
 const Placement = "the store's placement server"
 
-// Now returns a fresh timestamp from the placement server.
-func (c *Catalog) Now(ctx context.Context) (uint64, error) {
-	return call(ctx, Placement, c.store.Now)
+// PD is the placement server, with calls that are bounded as those to etcd are.
+type PD struct {
+	Store  Store
+	Holds  *gchold.Holds
+	logger *slog.Logger
+	// LastSafepoint is from the last call of Safepoint.
+	LastSafepoint atomic.Uint64
 }
 
-func (c *Catalog) safepoint(ctx context.Context) (uint64, error) {
-	ts, err := call(ctx, Placement, c.store.Safepoint)
+// NewPD keeps the history of a position for holdTTL after it last advanced.
+func NewPD(store Store, holdTTL time.Duration, logger *slog.Logger) *PD {
+	pd := &PD{Store: store, logger: logger}
+	pd.Holds = gchold.New(pd, holdTTL)
+	return pd
+}
+
+func (p *PD) Now(ctx context.Context) (uint64, error) { return call(ctx, Placement, p.Store.Now) }
+
+func (p *PD) Safepoint(ctx context.Context) (uint64, error) {
+	ts, err := call(ctx, Placement, p.Store.Safepoint)
 	if err == nil {
-		c.lastSafepoint.Store(ts)
+		p.LastSafepoint.Store(ts)
 	}
 	return ts, err
+}
+
+func (p *PD) Hold(ctx context.Context, id string, ts uint64, ttl time.Duration) (uint64, error) {
+	return call(ctx, Placement, func(ctx context.Context) (uint64, error) { return p.Store.Hold(ctx, id, ts, ttl) })
+}
+
+// TryRelease releases a hold that will be swept anyway.
+func (p *PD) TryRelease(ctx context.Context, id uint64) {
+	if err := p.Holds.Release(ctx, id); err != nil {
+		p.logger.Warn("cannot release a GC hold yet", "hold", gchold.Name(id), "error", err)
+	}
 }
 
 func invalid(format string, args ...any) error {

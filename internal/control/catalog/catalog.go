@@ -78,9 +78,8 @@ type Catalog struct {
 	*cache
 	config  Config
 	line    snapshotLine
-	etcd    *clientv3.Client
-	store   Store
-	holds   *gchold.Holds
+	etcd    *boundedEtcd
+	pd      *PD
 	logger  *slog.Logger
 	writes  *writeQueue
 	returns returns
@@ -95,10 +94,6 @@ type Catalog struct {
 	lookedAt    atomic.Int64
 	// raised says that etcd is known to have formatVersion.
 	raised atomic.Bool
-	// term is that of etcd's leader in its last answer.
-	term atomic.Uint64
-	// lastSafepoint is from the last read of that.
-	lastSafepoint atomic.Uint64
 	// servedElsewhere is set only while a catalog of an earlier release is first opened.
 	servedElsewhere map[uint64]uint64
 	// compactor is nil unless Config.CompactEtcd is set.
@@ -118,13 +113,12 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 	c := &Catalog{
 		config:      cfg,
 		cache:       newCache(),
-		etcd:        cfg.Etcd,
-		store:       cfg.Store,
-		holds:       gchold.New(holdStore{cfg.Store}, cmp.Or(cfg.HoldTTL, DefaultHoldTTL)),
+		etcd:        &boundedEtcd{Client: cfg.Etcd, Name: "etcd"},
+		pd:          NewPD(cfg.Store, cmp.Or(cfg.HoldTTL, DefaultHoldTTL), cmp.Or(cfg.Logger, slog.Default())),
 		logger:      cmp.Or(cfg.Logger, slog.Default()),
 		writes:      newWriteQueue(),
 		returns:     returns{at: map[returnedPart]uint64{}},
-		ledger:      &ledger{etcd: cmp.Or(cfg.Ledger, cfg.Etcd), turn: make(chan struct{}, 1), raiseSafepoint: cfg.Store.RaiseSafepoint},
+		ledger:      &ledger{etcd: &boundedEtcd{Client: cmp.Or(cfg.Ledger, cfg.Etcd), Name: ledgerName}, turn: make(chan struct{}, 1), raiseSafepoint: cfg.Store.RaiseSafepoint},
 		judged:      judgements{byName: map[string]judgement{}, wanted: map[string]bool{}},
 		ledgerGrace: min(cmp.Or(cfg.LedgerGrace, defaultLedgerGrace), defaultLedgerGrace),
 	}
@@ -176,9 +170,11 @@ func (c *Catalog) SetScanCap(ctx context.Context, scanCap uint32, when ...client
 		return invalid("a scan cap of %d is over the limit of %d", scanCap, MaxScanCap)
 	}
 	settings := &catalogv1.Settings{ScanCap: scanCap}
-	_, err := c.commitAndApply(ctx, update{settings: settings}, when, putOp(settingsKey, settings))
-	return err
+	return unlessConflict(c.commitAndApply(ctx, update{settings: settings}, when, putOp(settingsKey, settings)))
 }
+
+// Now returns a fresh timestamp from the placement server.
+func (c *Catalog) Now(ctx context.Context) (uint64, error) { return c.pd.Now(ctx) }
 
 // ID tells this catalog from every other of its store.
 func (c *Catalog) ID() uint64 { return c.meta.CatalogId }

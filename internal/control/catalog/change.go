@@ -6,10 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
-
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
@@ -86,101 +82,44 @@ func ParseKeys(wire *fairfeedv1.Keys) (keys.Set, error) {
 	return parseKeys(wire.GetRanges(), wire.GetPrefixes())
 }
 
-// Change changes a subscription in place. Keys that it already has, or already lacks, are no error.
-func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) (*Subscription, error) {
-	e, err := c.refreshEntry(ctx, change.Name)
-	if err != nil {
-		return nil, err
-	}
-	if change.Parts > 1 && e.sub.head.Spec.CopyByName {
+// Plan keeps the positions, and adds an edit that tells consumers what to clear and scan.
+func (change Change) Plan(ctx context.Context, before Standing, env Env) (*Draft, error) {
+	if change.Parts > 1 && before.head.Spec.CopyByName {
 		return nil, errPartsByName
 	}
-	staged := &catalogv1.Head{Id: e.sub.ID, StartTs: e.sub.StartTS}
-	a := &acceptance{name: change.Name, head: staged}
-	if _, err := c.require(ctx, e.sub, awaitsOwner, blocked); err != nil {
+	shape, edit, err := change.reshape(ctx, before, env.Count)
+	if shape == nil || err != nil {
 		return nil, err
 	}
-	if err := c.askForPlace(ctx, a, e.sub.place(), change.Add.Subtract(e.sub.Ranges), false); err != nil {
-		return nil, err
+	edit.edition = env.Now
+	kept := before.forgetOldEdits(env.horizon())
+	kept.changesOnly = shape.editions.changesOnly
+	if shape.editions = kept.with(edit); edit.divided {
+		notePassedRescans(before, shape.editions.edits)
 	}
-	shape, edit, err := change.reshape(ctx, e, e.sub.shape.editions.everCleared(), count)
-	if err != nil {
-		return e.sub, err
-	}
-	if shape == nil {
-		if same, err := c.noteEmptyChange(ctx, e.sub); same != nil || err != nil {
-			return same, err
-		}
-		return c.Change(ctx, change, count)
-	}
-	if _, err := change.unseenAfter(e, edit); err != nil {
-		return nil, err
-	}
-	if change.OfRules() {
-		if err := c.requireFormatFor(ctx, change.RulesFor(e.sub)); err != nil {
-			return nil, err
-		}
-	}
-	if change.CheckClear != nil && (len(edit.scan)+len(edit.clear) > 0 || edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED) {
-		if err := change.CheckClear(e.sub.head.Spec.Sink); err != nil {
-			return nil, err
-		}
-	}
-	if err := c.checkRoom(shapes{shape}, shapes{e.sub.shape}); err != nil {
-		return nil, err
-	}
-	safepoint, err := c.safepoint(ctx)
-	if err != nil {
-		return nil, err
-	}
-	a.shape = shape
-	a.prepare = func(now uint64) error {
-		edit.edition = now
-		kept := e.forgetOldEdits(c.horizonAt(now, safepoint))
-		kept.changesOnly = shape.editions.changesOnly
-		shape.editions = kept.with(edit)
-		if edit.divided {
-			e.notePassedRescans(shape.editions.edits)
-		}
-		a.positions = e.carryPositions(shape, edit.divided)
-		return shape.checkEdits(a.positions)
-	}
-	err = c.stage(ctx, a)
-	// The cluster's hold follows acknowledgements, so it may have left the positions that were read above.
-	if status.Code(err) == codes.OutOfRange && c.acknowledgedSince(ctx, e) {
-		return c.Change(ctx, change, count)
-	}
-	if err != nil {
-		return nil, err
-	}
-	fits := func(current entry) error {
-		if !current.sub.isAsAsked(e.sub) || current.sub.Failure != "" {
+	d := &Draft{Name: change.Name, Shape: shape, NeedsFormat: change.OfRules() && change.RulesFor(before.Subscription).needsFormat()}
+	d.Fits = func(e Standing) error {
+		if !e.isAsAsked(before.Subscription) || e.Failure != "" {
 			return aborted("subscription %q was changed, repositioned or failed meanwhile; look at it and try again", change.Name)
 		}
 		return nil
 	}
-	if changed, err := c.publishOver(ctx, a, e, fits, func(e entry) (err error) {
-		a.head, a.positions = change.head(e, staged, shape, edit), e.carryPositions(shape, edit.divided)
-		shape.noteScansIn(a.head, a.positions)
-		a.head.UnseenRows, err = change.unseenAfter(e, edit)
-		return err
-	}); changed != nil || err != nil {
-		return changed, err
+	d.Build = func(e Standing) (err error) {
+		d.Head, d.Positions = change.head(e, shape, edit), carryPositions(e, shape, edit.divided)
+		shape.noteScansIn(d.Head, d.Positions)
+		d.Head.UnseenRows, err = change.unseenAfter(e, edit)
+		return cmp.Or(err, shape.checkEdits(d.Positions))
 	}
-	return c.Change(ctx, change, count)
+	err = d.Over(before)
+	if err == nil && change.CheckClear != nil && (len(edit.scan)+len(edit.clear) > 0 || edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED) {
+		err = change.CheckClear(before.head.Spec.Sink)
+	}
+	return d, err
 }
-
-// acknowledgedSince reports whether the slowest position is now later than in e.
-func (c *Catalog) acknowledgedSince(ctx context.Context, e entry) bool {
-	current, err := c.refreshEntry(ctx, e.sub.Name)
-	return err == nil && current.progress.Slowest().TS > e.progress.Slowest().TS
-}
-
-func sameRevision(a, b PartProgress) bool { return a.revision == b.revision }
 
 // reshape returns the next shape, whose editions are provisional, and what consumers must do about it. The shape is nil if nothing changes.
-func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set, count CountShards) (*shape, edit, error) {
-	sub, old := e.sub, e.sub.shape
+func (change Change) reshape(ctx context.Context, e Standing, count CountShards) (*shape, edit, error) {
+	sub, old := e.Subscription, e.shape
 	added := change.Add.Subtract(old.ranges)
 	ranges := old.ranges.Subtract(change.Remove).Union(added)
 	rescan := change.Rescan.Intersect(ranges)
@@ -204,7 +143,7 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 	}
 	next := newShape(ranges, division, admission.Census{})
 
-	edit, err := change.edit(e, next, mayBeInCopy)
+	edit, err := change.edit(e, next)
 	if err != nil {
 		return nil, edit, err
 	}
@@ -213,7 +152,7 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 		next.editions.changesOnly = sub.ChangesOnlyKeys().Subtract(edit.scan)
 	}
 	var owed keys.Set
-	for _, progress := range e.carryPositions(next, edit.divided) {
+	for _, progress := range carryPositions(e, next, edit.divided) {
 		owed = owed.Union(progress.Owed)
 	}
 	if edit.divided && sub.hasConsumers() {
@@ -231,8 +170,8 @@ func (change Change) reshape(ctx context.Context, e entry, mayBeInCopy keys.Set,
 }
 
 // edit returns what the step from e's shape to next asks of consumers. It has no timestamp yet, and is later than every position.
-func (change Change) edit(e entry, next *shape, mayBeInCopy keys.Set) (edit, error) {
-	old := e.sub.shape
+func (change Change) edit(e Standing, next *shape) (edit, error) {
+	old := e.shape
 	added, rescan := change.Add.Subtract(old.ranges), change.Rescan.Intersect(next.ranges)
 	moved := old.division.Moved(next.division, next.ranges.Subtract(added))
 	unscanned, err := change.unscannedKeys(e, moved)
@@ -240,7 +179,7 @@ func (change Change) edit(e entry, next *shape, mayBeInCopy keys.Set) (edit, err
 		return edit{}, err
 	}
 	// A copy that was restored, or whose part was away, may have missed the removal of keys that now come back.
-	returning := added.Intersect(mayBeInCopy)
+	returning := added.Intersect(old.editions.everCleared())
 	edit := edit{
 		edition: math.MaxUint64, divided: change.Parts > 0, rescan: rescan, unscannedAdds: added.Intersect(unscanned),
 		scan:  added.Union(moved).Subtract(unscanned).Union(rescan),
@@ -254,7 +193,7 @@ func (change Change) edit(e entry, next *shape, mayBeInCopy keys.Set) (edit, err
 	}
 	edit.passed = edit.clear.Intersect(added).Subtract(unscanned) // or fromStore would take them for keys that only changed parts
 	edit.scansMoved = len(moved.Intersect(unscanned)) == 0
-	if e.sub.hasConsumers() {
+	if e.hasConsumers() {
 		edit.former = formerDivision{edition: old.editions.division, parts: old.division, unscanned: !edit.scansMoved, acked: e.acknowledgements()}
 	}
 	// A part may resume from a position that has heard of clears which the keys' former part had not.
@@ -264,8 +203,8 @@ func (change Change) edit(e entry, next *shape, mayBeInCopy keys.Set) (edit, err
 	return edit, nil
 }
 
-func (change Change) divide(ctx context.Context, e entry, ranges, added keys.Set, count CountShards) (admission.Division, error) {
-	old := e.sub.shape
+func (change Change) divide(ctx context.Context, e Standing, ranges, added keys.Set, count CountShards) (admission.Division, error) {
+	old := e.shape
 	divide := func(set keys.Set, parts int) (_ admission.Division, err error) {
 		var census admission.Census
 		if parts > 1 {
@@ -296,17 +235,17 @@ func (change Change) divide(ctx context.Context, e entry, ranges, added keys.Set
 
 // carryPositions returns the positions of next's parts. Under a new
 // division, each part starts from the lowest of those that had its keys, and owes all that they did.
-func (e entry) carryPositions(next *shape, divided bool) Progress {
+func carryPositions(e Standing, next *shape, divided bool) Progress {
 	carried := make(Progress, len(next.parts))
 	for part, share := range next.parts {
-		p, sources := PartProgress{TS: math.MaxUint64, edition: e.progress.oldestEdition()}, e.sub.partsMeeting(share.Ranges)
+		p, sources := PartProgress{TS: math.MaxUint64, edition: e.Progress.oldestEdition()}, e.partsMeeting(share.Ranges)
 		if !divided {
-			own := e.progress[part]
+			own := e.Progress[part]
 			p, sources = PartProgress{TS: own.TS, Rows: own.Rows, Bytes: own.Bytes, edition: own.edition, session: own.session, receipt: own.receipt}, []int{part}
 		}
 		var unscanned keys.Set
 		for _, source := range sources {
-			at := e.progress[source].position(e.sub.Parts[source].Ranges)
+			at := e.Progress[source].position(e.Parts[source].Ranges)
 			p.TS, unscanned = min(p.TS, at.TS), unscanned.Union(at.Unscanned)
 		}
 		owing := next.positionOwing(part, position.Position{TS: p.TS, Unscanned: unscanned, Rows: p.Rows, Bytes: p.Bytes}, p.edition)
@@ -317,12 +256,12 @@ func (e entry) carryPositions(next *shape, divided bool) Progress {
 }
 
 // notePassedRescans records which rescanned keys need nothing more from before their rescan. A new part may go back behind it.
-func (e entry) notePassedRescans(edits []edit) {
+func notePassedRescans(e Standing, edits []edit) {
 	for i, edit := range edits {
 		passed := edit.rescan
-		for part, acked := range e.progress {
+		for part, acked := range e.Progress {
 			if acked.TS < edit.edition {
-				passed = passed.Subtract(e.sub.Parts[part].Ranges)
+				passed = passed.Subtract(e.Parts[part].Ranges)
 			}
 		}
 		edits[i].passed = edit.passed.Union(passed)
@@ -343,35 +282,27 @@ func (s *Subscription) partsMeeting(set keys.Set) (meeting []int) {
 }
 
 // head returns e's head after the change.
-func (change Change) head(e entry, staged *catalogv1.Head, shape *shape, edit edit) *catalogv1.Head {
-	head := e.sub.reaccept(staged)
-	head.HasStrays, head.SinkReceipts, head.PlacedTs = e.hasStrays(), e.receipts(head.AcceptTs), e.sub.placedTS()
-	if edit.divided || change.OfRules() || !slices.Equal(shape.ranges, e.sub.Ranges) {
+func (change Change) head(e Standing, shape *shape, edit edit) *catalogv1.Head {
+	head := reaccept(e.Subscription, edit.edition)
+	head.HasStrays, head.SinkReceipts, head.PlacedTs = e.hasStrays(), e.receipts(head.AcceptTs), e.placedTS()
+	if edit.divided || change.OfRules() || !slices.Equal(shape.ranges, e.Ranges) {
 		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // These keys, rules and parts are the latest word.
 	}
-	head.SkippedRows = new(e.sub.SkippedRows() || len(edit.unscannedAdds) > 0 || change.OfRules() && change.ChangesOnly)
+	head.SkippedRows = new(e.SkippedRows() || len(edit.unscannedAdds) > 0 || change.OfRules() && change.ChangesOnly)
 	if len(head.CreatedDigest) == 0 {
-		head.CreatedDigest = digest(e.sub.Ranges, e.sub.Rules(), len(e.sub.Parts))
+		head.CreatedDigest = digest(e.Ranges, e.Rules(), len(e.Parts))
 	}
 	if change.applyTo(head.Spec); change.List != nil {
 		head.AllowList, head.Lineage = change.List, nil
 	}
 	if edit.divided {
 		head.Spec.Parts = uint32(len(shape.parts))
-		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.sub.ID)}, len(shape.parts))
+		head.Sessions = slices.Repeat([]uint64{nextSession(slices.Max(head.Sessions), e.ID)}, len(shape.parts))
 	}
-	if len(edit.scan) > 0 && (e.sub.WantsRows() || change.Snapshot || len(edit.rescan) > 0) {
+	if len(edit.scan) > 0 && (e.WantsRows() || change.Snapshot || len(edit.rescan) > 0) {
 		// An exact snapshot that is under way can take more keys.
-		head.Snapshot, head.Rolling = true, head.Rolling || !e.progress.owesRows()
+		head.Snapshot, head.Rolling = true, head.Rolling || !e.Progress.owesRows()
 	}
-	return head
-}
-
-// reaccept returns a copy of s's head, for the acceptance that staged describes.
-func (s *Subscription) reaccept(staged *catalogv1.Head) *catalogv1.Head {
-	head := proto.CloneOf(s.head)
-	head.AcceptTs, head.Shape, head.ShapeChunks, head.OpenUnixMs = staged.AcceptTs, staged.Shape, staged.ShapeChunks, 0
-	head.EmptyChangeTs, head.PlacedTs = 0, 0
 	return head
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -279,7 +279,7 @@ func TestAnAddIsRememberedUntilEveryPositionHasPassedIt(t *testing.T) {
 	behind, added := w.consume("orders").StartTS, keys.Set{span("0", "9")}
 	sub := w.change(Change{Name: "orders", Add: added, ChangesOnly: true})
 	check(t, w.Ack(w.ctx, "orders", token(sub, 0, behind)))
-	w.fake.Advance(w.holds.MaxAge() + time.Hour)
+	w.fake.Advance(w.Catalog.pd.Holds.MaxAge() + time.Hour)
 	sub = w.change(Change{Name: "orders", Remove: keys.Set{span("y", "z")}})
 	if got, _ := sub.FromStore(behind); !slices.Equal(got, added) {
 		t.Errorf("the keys whose earlier changes must come from the store are %v", got)
@@ -288,15 +288,12 @@ func TestAnAddIsRememberedUntilEveryPositionHasPassedIt(t *testing.T) {
 
 func TestASlowCreateCannotLowerTheEpoch(t *testing.T) {
 	w := newWorld(t)
-	request := spec("orders", 1, span("a", "z"))
-	slow := &acceptance{name: "orders", isAuthorized: true, shape: newShape(request.Ranges, admission.Contiguous(nil), admission.Census{}),
-		head: &catalogv1.Head{Generation: 1, Spec: request.Options, Sessions: []uint64{0}}}
-	must(w.readTombstone(w.ctx, slow))
+	slow := w.planCreate(spec("orders", 1, span("a", "z")))
 	check(t, w.stage(w.ctx, slow))
 	w.consume("orders")
 	check(t, w.Delete(w.ctx, "orders"))
-	if sub := must(w.publish(w.ctx, slow, nil)); sub != nil {
-		t.Errorf("a subscription of epoch %d follows a later one", sub.Epoch)
+	if _, err := w.publish(w.ctx, slow); !errors.Is(err, ErrConflict) {
+		t.Errorf("an earlier epoch was to follow a later one, and got %v", err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -263,7 +264,7 @@ func (c *Catalog) whyNotOurs(claim record) string {
 
 // swap adds the writes that give sub its claims to batch, and returns pending, unless its place rules that out.
 func (c *Catalog) swap(sub *Subscription, prior record, batch *ledgerBatch) (verdict, string) {
-	l, uncleared := c.ledger, entry{sub: sub, progress: c.Progress(sub)}.owedClears().clear
+	l, uncleared := c.ledger, c.withProgress(sub).owedClears().clear
 	touched := sub.Ranges.Union(uncleared)
 	next := &catalogv1.Claim{
 		CatalogId: c.ID(), Stamp: sub.stamp(), SubscriptionId: sub.ID, RollbackTs: l.rollbackTS(), Place: sub.place(),
@@ -339,8 +340,7 @@ func (c *Catalog) hold(ctx context.Context, sub *Subscription, reason string) er
 	for part, session := range head.Sessions {
 		head.Sessions[part] = nextSession(session, now)
 	}
-	next, err := c.swapHead(unbudgeted(unconditional(ctx)), sub, head, nil)
-	if next == nil && err == nil {
+	if _, err = c.swapHead(unbudgeted(unconditional(ctx)), sub, head, nil); errors.Is(err, ErrConflict) {
 		_, err = c.Refresh(ctx, sub.Name)
 		if err = unlessDeleted(err); err == nil && c.Cached(sub.Name) == sub {
 			err = c.stopForRestore()

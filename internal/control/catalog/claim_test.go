@@ -9,14 +9,15 @@ import (
 	"testing"
 	"time"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/control/admission"
-	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func (w *world) beat() { w.t.Helper(); check(w.t, w.Heartbeat(w.ctx)) }
@@ -313,7 +314,7 @@ func TestAClaimIsForgottenOnceNoPositionFromBeforeItsDeleteIsUsable(t *testing.T
 	w.createAt("gone", span("a", "m"))
 	w.createAt("kept", span("n", "z"))
 	check(t, w.Delete(w.ctx, "gone"))
-	k, later := newUpkeep(w.Catalog), w.fake.Advance(w.holds.MaxAge()+time.Minute)
+	k, later := newUpkeep(w.Catalog), w.fake.Advance(w.Catalog.pd.Holds.MaxAge()+time.Minute)
 	for _, want := range []int64{4, 2} {
 		w.lead(k, provisionalTTL)
 		left := must(w.pd.Get(w.ctx, ledgerPrefix+namesDir, clientv3.WithRange(ledgerPrefix+pullersDir), clientv3.WithCountOnly()))

@@ -58,12 +58,12 @@ func (c *Catalog) lowestProvisional() uint64 {
 	lowest, covered := l.now, tso.Add(l.catalog(c.ID()).GetStamp(), -2*(gchold.MoveInterval+beatInterval))
 	rise := l.announced(c.ID())
 	for _, e := range c.snapshot() {
-		accepted, held, claim := e.sub.head.AcceptTs, e.progress.Slowest().TS, l.get(namesDir+e.sub.Name)
+		accepted, held, claim := e.head.AcceptTs, e.Progress.Slowest().TS, l.get(namesDir+e.Name)
 		if accepted < rise.GetStamp() { // The cluster's hold may have replaced its own, and risen.
 			held = max(held, rise.HoldTs)
 		}
-		isReplaced := claim.GetStamp() > e.sub.stamp() || claim.GetStamp() == e.sub.stamp() && claim.Released
-		if accepted > covered && accepted > c.meta.RestoredTs && tso.Sub(l.now, accepted) < c.holds.TTL() && !isReplaced {
+		isReplaced := claim.GetStamp() > e.stamp() || claim.GetStamp() == e.stamp() && claim.Released
+		if accepted > covered && accepted > c.meta.RestoredTs && tso.Sub(l.now, accepted) < c.pd.Holds.TTL() && !isReplaced {
 			lowest = min(lowest, held)
 		}
 	}

@@ -16,7 +16,8 @@ func TestSeparateEtcdIsCompactedOnlyOnceItIsHalfFull(t *testing.T) {
 	t.Parallel()
 	const quota = 8 << 20
 	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
-	w.Catalog = must(Open(w.ctx, Config{Etcd: catalogtest.EtcdWithQuota(t, quota), CompactEtcd: true, Store: w.fake, Logger: slog.New(slog.DiscardHandler)}))
+	w.etcd = catalogtest.EtcdWithQuota(t, quota)
+	w.Catalog = must(Open(w.ctx, Config{Etcd: w.etcd, CompactEtcd: true, Store: w.fake, Logger: slog.New(slog.DiscardHandler)}))
 	sub, first := w.consume("orders"), w.revision()
 	used := func() int64 { return must(w.etcd.Status(w.ctx, w.etcd.Endpoints()[0])).DbSizeInUse }
 	for used() < quota*3/4 {

@@ -25,7 +25,9 @@ func TestASeekKeepsTheClearOfAPendingRepairAmongWithheldRows(t *testing.T) {
 				rescanRow(w, 9, handle)
 			}
 		},
-		"after its history has gone": func(w shopWorld) { w.fake.Collect(tso.Add(w.fake.Advance(2*w.holds.MaxAge()), -time.Minute)) },
+		"after its history has gone": func(w shopWorld) {
+			w.fake.Collect(tso.Add(w.fake.Advance(2*w.Catalog.pd.Holds.MaxAge()), -time.Minute))
+		},
 	} {
 		for _, start := range []fairfeedv1.SubscriptionSpec_Start{fairfeedv1.SubscriptionSpec_NOW, fairfeedv1.SubscriptionSpec_ROLLING} {
 			t.Run(name+", from "+start.String(), func(t *testing.T) {

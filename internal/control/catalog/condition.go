@@ -22,7 +22,7 @@ func (c *Catalog) If(ctx context.Context, name string, epoch, revision *uint64) 
 		return ctx, nil
 	}
 	ctx = context.WithValue(ctx, conditionKey{}, &condition{epoch, revision})
-	_, err := c.refreshIf(ctx, name, conditionOf(ctx).check)
+	_, err := c.readIf(ctx, name, conditionOf(ctx).check)
 	return ctx, err
 }
 
@@ -43,7 +43,7 @@ func (c *condition) check(replaced *Subscription) error {
 // namedEpoch is what a request must name. Unlike the epoch, it also moves at a change that finds nothing to do.
 func (s *Subscription) namedEpoch() uint64 { return max(s.Epoch, s.head.EmptyChangeTs) }
 
-// noteEmptyChange voids the requests that such a change has overtaken, and disturbs no stream. It returns nil if sub is outdated.
+// noteEmptyChange voids the requests that such a change has overtaken, and disturbs no stream.
 func (c *Catalog) noteEmptyChange(ctx context.Context, sub *Subscription) (_ *Subscription, err error) {
 	head := proto.CloneOf(sub.head)
 	head.EmptyChangeTs, err = c.Now(ctx)

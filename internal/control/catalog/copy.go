@@ -37,13 +37,13 @@ func checkCopyIsKnown(name string, head *catalogv1.Head) error {
 // CheckCopyIsKnown fails if s was rebuilt by an import, and its consumers must wait until someone says whose rows their copy has.
 func (s *Subscription) CheckCopyIsKnown() error { return checkCopyIsKnown(s.Name, s.head) }
 
-// consumersStrays returns the keys that a part's consumer must clear, and those of which it must clear only sub's rows.
-func (c *Catalog) consumersStrays(sub *Subscription, part uint32) (all, own keys.Set) {
-	spec := sub.head.Spec
-	if !sub.head.HasStrays || spec.Sink != "" || spec.Copy == copyUnsaid || c.Progress(sub)[part].Acknowledged() {
+// consumersStrays returns the keys that a part's consumer must clear, and those of which it must clear only e's rows.
+func (e Standing) consumersStrays(part uint32) (all, own keys.Set) {
+	spec := e.head.Spec
+	if !e.head.HasStrays || spec.Sink != "" || spec.Copy == copyUnsaid || e.Progress[part].Acknowledged() {
 		return nil, nil
 	}
-	strays := keys.Set{keys.Everything}.Subtract(sub.Ranges)
+	strays := keys.Set{keys.Everything}.Subtract(e.Ranges)
 	if spec.Copy == fairfeedv1.SubscriptionSpec_SHARED {
 		return nil, strays
 	}

@@ -40,8 +40,12 @@ type Definitions interface {
 // ErrNoDefinitions says that this process cannot tell what a change of rules owes.
 var ErrNoDefinitions = unavailable("this process does not read TiDB's definitions")
 
-func (c *Catalog) hasDefinitions() bool {
-	return c.config.Definitions != nil && c.config.Definitions() != nil
+// definitions returns nil in a process that reads none.
+func (c *Catalog) definitions() Definitions {
+	if c.config.Definitions == nil {
+		return nil
+	}
+	return c.config.Definitions()
 }
 
 // Difference has the keys of the tables that new rules treat otherwise than former ones.
@@ -53,18 +57,18 @@ type Difference struct {
 }
 
 // owedByRules returns what the changes of rules after an edition ask of a position at ts: rows, and clears that bring none.
-func (c *Catalog) owedByRules(ctx context.Context, sub *Subscription, edition, ts uint64) (rows, removed keys.Set, _ error) {
-	_, ofRules := sub.shape.editions.splitTables(edition)
-	if len(ofRules) > 0 && !c.hasDefinitions() {
+func (s *Subscription) owedByRules(ctx context.Context, tables Definitions, edition, ts uint64) (rows, removed keys.Set, _ error) {
+	_, ofRules := s.shape.editions.splitTables(edition)
+	if len(ofRules) > 0 && tables == nil {
 		return nil, nil, ErrNoDefinitions
 	}
 	for _, edit := range ofRules {
-		difference, err := c.config.Definitions().Compare(ctx, sub, edit.formerRules, ts)
+		difference, err := tables.Compare(ctx, s, edit.formerRules, ts)
 		if err != nil {
 			return nil, nil, err
 		}
 		rows, removed = rows.Union(difference.Rekeyed), removed.Union(difference.Removed)
-		if edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED && !sub.SinkKind().EventsOnly {
+		if edit.brings >= fairfeedv1.Edit_BRINGS_CHANGED && !s.SinkKind().EventsOnly {
 			rows = rows.Union(difference.Changed)
 		}
 		if edit.brings == fairfeedv1.Edit_BRINGS_ALL {
@@ -75,29 +79,29 @@ func (c *Catalog) owedByRules(ctx context.Context, sub *Subscription, edition, t
 }
 
 // ApplyRules completes what Resume has returned, with the changes of rules that its position has yet to hear of.
-func (c *Catalog) ApplyRules(ctx context.Context, sub *Subscription, part uint32, start Resumption) (Resumption, error) {
-	start, err := c.withoutLaterTables(ctx, sub, start)
+func (s *Subscription) ApplyRules(ctx context.Context, tables Definitions, part uint32, start Resumption) (Resumption, error) {
+	start, err := s.withoutLaterTables(ctx, tables, start)
 	if err != nil {
 		return start, err
 	}
-	rows, removed, err := c.owedByRules(ctx, sub, start.Edition, start.At.TS)
+	rows, removed, err := s.owedByRules(ctx, tables, start.Edition, start.At.TS)
 	if len(rows)+len(removed) == 0 {
 		return start, err
 	}
-	start.At = start.At.Owing(rows, sub.shape.editions.after(start.Edition)[0].edition)
-	start.Clear = sub.Parts[part].Territory.Intersect(start.Clear.Bounds().Union(rows).Union(removed))
+	start.At = start.At.Owing(rows, s.shape.editions.after(start.Edition)[0].edition)
+	start.Clear = s.Parts[part].Territory.Intersect(start.Clear.Bounds().Union(rows).Union(removed))
 	return start, nil
 }
 
 // withoutLaterTables is for readers of events. A snapshot begins by owing every key, and a stream keeps the owed keys of tables
 // that are yet to come, since an edit may have named them. Rows that a DDL moves there would then come a second time.
-func (c *Catalog) withoutLaterTables(ctx context.Context, sub *Subscription, start Resumption) (Resumption, error) {
+func (s *Subscription) withoutLaterTables(ctx context.Context, tables Definitions, start Resumption) (Resumption, error) {
 	from := start.From
-	if !sub.SinkKind().EventsOnly || len(from.Unscanned) == 0 || start.Edition > from.TS || sub.Edition <= from.TS || !c.hasDefinitions() {
+	if !s.SinkKind().EventsOnly || len(from.Unscanned) == 0 || start.Edition > from.TS || s.Edition <= from.TS || tables == nil {
 		return start, nil
 	}
-	present, err := c.config.Definitions().Picked(ctx, sub.Tables, from.TS, from.TS)
-	named := sub.shape.editions.advance(position.Position{TS: from.TS}, start.Edition).Unscanned
+	present, err := tables.Picked(ctx, s.Tables, from.TS, from.TS)
+	named := s.shape.editions.advance(position.Position{TS: from.TS}, start.Edition).Unscanned
 	start.At.Unscanned = start.At.Unscanned.Intersect(present.Union(named))
 	return start, err
 }
@@ -122,61 +126,67 @@ func (s *Subscription) mayGoByNames() bool {
 }
 
 // mayHaveMissedList reports whether a copy may have tables that an earlier seek's list lacked. That seek has left their ids owed.
-func (e entry) mayHaveMissedList() bool {
-	return slices.ContainsFunc(e.progress, func(p PartProgress) bool { return !p.Acknowledged() && len(p.Owed) > 0 })
+func (e Standing) mayHaveMissedList() bool {
+	return slices.ContainsFunc(e.Progress, func(p PartProgress) bool { return !p.Acknowledged() && len(p.Owed) > 0 })
 }
 
 // owedByDefinitions returns the rows that a seek's generation owes, although e's positions do not say so yet.
-func (c *Catalog) owedByDefinitions(ctx context.Context, e entry, request seek, safepoint, now uint64) (keys.Set, error) {
-	ts, from, edition := request.ts, e.progress.Slowest().TS, e.progress.oldestEdition()
-	byNames := e.sub.mayGoByNames() && request.move == nil
-	_, ofRules := e.sub.shape.editions.splitTables(edition)
-	e.sub = e.sub.WithList(request.list)
-	if !c.hasDefinitions() || ts <= from && len(ofRules) == 0 && !byNames {
+func (s seek) owedByDefinitions(ctx context.Context, e Standing, env Env) (keys.Set, error) {
+	tables := env.Definitions
+	ts, from, edition := s.ts, e.Progress.Slowest().TS, e.Progress.oldestEdition()
+	byNames := e.mayGoByNames() && s.move == nil
+	_, ofRules := e.shape.editions.splitTables(edition)
+	e.Subscription = e.WithList(s.list)
+	if tables == nil || ts <= from && len(ofRules) == 0 && !byNames {
 		return nil, nil
 	}
-	if e.sub.SinkKind().EventsOnly && len(ofRules) == 0 && len(e.allOwedRows()) == 0 { // It has no copy that DDLs could leave wrong.
+	if e.SinkKind().EventsOnly && len(ofRules) == 0 && len(e.allOwedRows()) == 0 { // It has no copy that DDLs could leave wrong.
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
 	defer cancel()
-	tableKeys := c.config.Definitions().TableKeys(ctx, e.sub.Ranges)
+	tableKeys := tables.TableKeys(ctx, e.Ranges)
 	if len(tableKeys) == 0 {
 		return nil, nil
 	}
 	var owed keys.Set
 	var err error
-	isGone := min(from, ts) < safepoint || e.sub.Lost
+	isGone := min(from, ts) < env.Safepoint || e.Lost
 	if !isGone {
-		owed, err = c.owedBetween(ctx, e.sub, edition, from, ts)
+		owed, err = owedBetween(ctx, tables, e.Subscription, edition, from, ts)
 	}
 	if !isGone && err == nil && byNames {
 		var renamed keys.Set // The copy may be anywhere beyond its position.
-		renamed, err = c.config.Definitions().Renamed(ctx, e.sub, min(from, ts), ts, now, e.mayHaveMissedList())
-		owed = owed.Union(renamed.Subtract(e.sub.ChangesOnlyKeys()))
+		renamed, err = tables.Renamed(ctx, e.Subscription, min(from, ts), ts, env.Now, e.mayHaveMissedList())
+		owed = owed.Union(renamed.Subtract(e.ChangesOnlyKeys()))
 	}
 	if isGone || status.Code(err) == codes.OutOfRange {
-		unasked := tableKeys.Intersect(e.sub.ChangesOnlyKeys())
-		if len(unasked) == 0 || e.sub.mayHaveTakenOver() {
+		unasked := tableKeys.Intersect(e.ChangesOnlyKeys())
+		if len(unasked) == 0 || e.mayHaveTakenOver() {
 			return tableKeys, nil
 		}
 		// New rules have asked for rows all the same, and the definitions from ts on show whose.
-		owed, err = c.owedBetween(ctx, e.sub, edition, ts, ts)
+		owed, err = owedBetween(ctx, tables, e.Subscription, edition, ts, ts)
 		owed = owed.Union(tableKeys.Subtract(unasked))
 	}
 	if err == nil || status.Code(err) == codes.OutOfRange {
 		return owed, err
 	}
 	return nil, unavailable("cannot tell yet which schema changes subscription %q would pass: %s; try again, or seek with a snapshot",
-		e.sub.Name, status.Convert(err).Message())
+		e.Name, status.Convert(err).Message())
 }
 
 // owedBetween is owedByDefinitions for a position of some edition whose history the store has.
-func (c *Catalog) owedBetween(ctx context.Context, sub *Subscription, edition, from, to uint64) (keys.Set, error) {
-	rows, _, err := c.owedByRules(ctx, sub, edition, from)
+func owedBetween(ctx context.Context, tables Definitions, sub *Subscription, edition, from, to uint64) (keys.Set, error) {
+	rows, _, err := sub.owedByRules(ctx, tables, edition, from)
 	if err != nil || to <= from {
 		return rows, err
 	}
-	skipped, err := c.config.Definitions().Skipped(ctx, sub, from, to)
+	skipped, err := tables.Skipped(ctx, sub, from, to)
 	return rows.Union(skipped), err
+}
+
+// ApplyRules completes what Resume has returned, by TiDB's definitions.
+func (c *Catalog) ApplyRules(ctx context.Context, sub *Subscription, part uint32, start Resumption) (Resumption, error) {
+	return sub.ApplyRules(ctx, c.definitions(), part, start)
 }

@@ -234,8 +234,9 @@ func TestNoStateIsPublishedThatOwesLess(t *testing.T) {
 		"a clear": {TS: acked[0].TS, edition: sub.Edition},
 		"changes": {TS: acked[0].TS + 1},
 	} {
-		a := &acceptance{name: "orders", head: sub.reaccept(sub.head), shape: sub.shape, replaces: acked, positions: Progress{next}}
-		_, err := w.publish(w.ctx, a, sub)
+		d := &Draft{Name: "orders", Head: reaccept(sub, w.fake.Advance(time.Second)), Shape: sub.shape, Positions: Progress{next}}
+		d.Build = func(Standing) error { return nil }
+		err := d.Over(w.Standing(sub))
 		wantError(t, err, codes.Internal, "would drop "+dropped)
 	}
 }
@@ -257,14 +258,13 @@ func TestAnImportThatWouldDropADebtIsNotPublished(t *testing.T) {
 		{"changes", false, PartProgress{TS: acked.TS + 1}},
 		{"rows", true, acked},
 	} {
-		in := must(w.parseExport(export))[0]
-		in.deleted = must(w.readTombstone(w.ctx, &in.acceptance))
-		check(t, w.review(w.ctx, []*imported{in}, false))
-		editions := in.shape.editions
-		in.since.isOutdated = c.outdated
-		check(t, w.stage(w.ctx, &in.acceptance))
-		in.positions, in.shape.editions = Progress{c.next}, editions
-		_, err := w.publish(w.ctx, &in.acceptance, nil)
+		r := &restoring{imported: must(parseExport(export, w.fake.ID))[0]}
+		check(t, w.findImported(w.ctx, r))
+		check(t, w.review(w.ctx, []*restoring{r}, false))
+		r.since.isOutdated = c.outdated
+		d := must(r.Plan(w.ctx, Standing{}, Env{Now: w.fake.Advance(time.Second), Count: noCensus}))
+		d.Positions, d.Shape.editions = Progress{c.next}, r.shape.editions
+		err := d.Over(Standing{})
 		wantError(t, err, codes.Internal, "would drop "+c.dropped)
 	}
 }

@@ -24,7 +24,7 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 	if err := c.sync(ctx, func(damage error) error { return damage }); err != nil {
 		return nil, err
 	}
-	export := &fairfeedv1.Export{FormatVersion: exportVersion, ClusterId: c.store.ClusterID()}
+	export := &fairfeedv1.Export{FormatVersion: exportVersion, ClusterId: c.pd.Store.ClusterID()}
 	if scanCap := c.ScanCap(); scanCap != 0 {
 		export.ScanCap = new(uint32(scanCap))
 	}
@@ -33,9 +33,9 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 	page, more := c.Page(after)
 	splitKeys := c.surveySplits(ctx, page)
 	for _, listed := range page {
-		if e := c.entry(listed.Name); e.sub != nil {
-			exported, atStake := e.export(), e.sub.keysAtStake()
-			exported.SplitKeys = atStake.Outline(splitKeys(e.sub).Meeting(atStake.Span())).Proto()
+		if e := c.lookup(listed.Name); e.Subscription != nil {
+			exported, atStake := exportOf(e), e.keysAtStake()
+			exported.SplitKeys = atStake.Outline(splitKeys(e.Subscription).Meeting(atStake.Span())).Proto()
 			export.Subscriptions = append(export.Subscriptions, exported)
 		}
 	}

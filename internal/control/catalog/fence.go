@@ -162,8 +162,8 @@ func (c *cache) FencesAfter(revision int64) (fences []*pullerv1.Fence, whole boo
 		return nil, whole
 	}
 	for _, e := range c.entries {
-		if e.sub.revision > revision {
-			fences = append(fences, e.sub.Fence())
+		if e.revision > revision {
+			fences = append(fences, e.Fence())
 		}
 	}
 	return fences, true

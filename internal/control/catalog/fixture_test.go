@@ -38,24 +38,33 @@ type world struct {
 	t    testing.TB
 	ctx  context.Context
 	fake *catalogtest.Store
-	// pd has the ledger.
-	pd *clientv3.Client
+	// pd has the ledger, and etcd the catalog.
+	pd, etcd *clientv3.Client
 }
 
 func newWorld(t testing.TB) *world { return newWorldOn(t, catalogtest.Etcd(t)) }
 
 func newWorldOn(t testing.TB, etcd *clientv3.Client) *world {
-	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
-	w.Catalog = w.openOn(etcd)
+	w := newStore(t).start(etcd, Config{})
 	catalogtest.Background(t, w.Run)
 	return w
 }
 
 // newStillWorld is a world whose catalog does not run, and so outlasts an upgrade.
-func newStillWorld(t testing.TB) *world {
-	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
-	w.Catalog = w.openOn(catalogtest.Etcd(t))
-	return w
+func newStillWorld(t testing.TB) *world { return newStore(t).start(catalogtest.Etcd(t), Config{}) }
+
+// newStore is a world with no catalog yet.
+func newStore(t testing.TB) *world {
+	return &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
+}
+
+func (w *world) safepoint(ctx context.Context) (uint64, error) { return w.Catalog.pd.Safepoint(ctx) }
+
+// planCreate takes a create as far as its draft.
+func (w *world) planCreate(request Spec) *acceptance {
+	a := must(w.prepareCreate(w.ctx, Creation{Spec: request, Division: admission.Contiguous(nil)}))
+	check(w.t, w.plan(w.ctx, a))
+	return a
 }
 
 func (w *world) openOn(etcd *clientv3.Client) *Catalog { return w.start(etcd, Config{}).Catalog }
@@ -64,7 +73,7 @@ func (w *world) openOn(etcd *clientv3.Client) *Catalog { return w.start(etcd, Co
 func (w *world) start(etcd *clientv3.Client, config Config) *world {
 	config.Etcd, config.Store, config.Ledger, config.Logger = etcd, w.fake, cmp.Or(config.Ledger, w.pd), slog.New(slog.DiscardHandler)
 	w.fake.TimeLeases(cmp.Or(config.Ledger, etcd))
-	return &world{must(Open(w.ctx, config)), w.t, w.ctx, w.fake, w.pd}
+	return &world{must(Open(w.ctx, config)), w.t, w.ctx, w.fake, w.pd, etcd}
 }
 
 // deaf opens another puller's catalog, whose watch never delivers.
@@ -100,7 +109,7 @@ func (w *world) revision() int64 { return must(w.etcd.Get(w.ctx, metaKey)).Heade
 
 // writeCount is the revision less the heartbeats, which come at any time.
 func (w *world) writeCount() int64 {
-	resp := must(w.commit(w.ctx, nil, clientv3.OpGet(beatKey)))
+	resp := must(w.Catalog.etcd.Txn(w.ctx, nil, clientv3.OpGet(beatKey)))
 	return resp.Header.Revision - firstKV(resp, 0).Version
 }
 
@@ -185,14 +194,14 @@ func (c *Catalog) ReadAcked(ctx context.Context, sub *Subscription, part uint32)
 	if err := sub.checkPart(part); err != nil {
 		return position.Position{}, err
 	}
-	e, err := c.refreshEntry(ctx, sub.Name)
+	e, err := c.read(ctx, sub.Name)
 	if err != nil {
 		return position.Position{}, err
 	}
-	if err := e.sub.checkReader(&pullerv1.Reader{SubscriptionId: sub.ID, Generation: sub.Generation, Division: e.sub.Division}); err != nil {
+	if err := e.checkReader(&pullerv1.Reader{SubscriptionId: sub.ID, Generation: sub.Generation, Division: e.Division}); err != nil {
 		return position.Position{}, err
 	}
-	return e.progress[part].position(sub.Parts[part].Ranges), nil
+	return e.Progress[part].position(sub.Parts[part].Ranges), nil
 }
 
 func (c *Catalog) Export(ctx context.Context) (*fairfeedv1.Export, error) {

@@ -14,14 +14,14 @@ func (c *Catalog) Foresee(ctx context.Context, s Standing) Progress {
 	for part, acked := range progress {
 		at := [2]uint64{acked.edition, acked.TS}
 		if _, known := found[at]; !known {
-			rows, _, err := c.owedByRules(ctx, s.Subscription, acked.edition, acked.TS)
+			rows, _, err := s.owedByRules(ctx, c.definitions(), acked.edition, acked.TS)
 			if err != nil {
 				return s.Progress
 			}
 			found[at] = rows
 		}
 		if rows := found[at]; len(rows) > 0 {
-			progress[part].Owed = acked.Owed.Union(rows.Intersect(s.Subscription.Parts[part].Territory.Bounds()))
+			progress[part].Owed = acked.Owed.Union(rows.Intersect(s.Parts[part].Territory.Bounds()))
 		}
 	}
 	return progress

@@ -5,7 +5,6 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -34,20 +33,16 @@ type horizon struct {
 	held, safepoint uint64
 }
 
-func (c *Catalog) horizonAt(now, safepoint uint64) horizon {
-	return horizon{held: tso.Add(now, -c.holds.MaxAge()), safepoint: safepoint}
-}
-
 // needs reports whether a stream may yet begin before edit, and would then go wrong without it.
 func (h horizon) needs(edit edit) bool {
 	return edit.edition > h.held || len(edit.rescan) > 0 && edit.edition > h.safepoint
 }
 
 // forgetOldEdits returns e's editions with room for one more. It forgets those that every part has acknowledged and no usable position needs.
-func (e entry) forgetOldEdits(h horizon) editions {
-	kept := e.sub.shape.editions
+func (e Standing) forgetOldEdits(h horizon) editions {
+	kept := e.shape.editions
 	var rescanned keys.Set // by edits that go only for their size
-	for len(kept.edits) > 0 && e.progress.isPast(kept.edits[0]) {
+	for len(kept.edits) > 0 && e.Progress.isPast(kept.edits[0]) {
 		oldest := kept.edits[0]
 		if h.needs(oldest) {
 			if kept.keyBytes() < MaxRangeBytes/2 {
@@ -62,7 +57,7 @@ func (e entry) forgetOldEdits(h horizon) editions {
 		kept.edits = slices.Concat([]edit{{edition: kept.base, scan: rescanned, rescan: rescanned}}, kept.edits)
 		kept.base--
 	}
-	for len(kept.edits) >= MaxEdits && kept.edits[1].edition <= e.progress.oldestEdition() {
+	for len(kept.edits) >= MaxEdits && kept.edits[1].edition <= e.Progress.oldestEdition() {
 		kept = kept.atMost(len(kept.edits) - 1)
 	}
 	return kept

@@ -32,7 +32,7 @@ func replayToBeforeARescan(t *testing.T, age time.Duration) {
 
 			w.fake.Collect(w.Progress(w.settle("orders"))[0].TS)
 			forget(w)
-			if kept := w.Cached("orders").shape.editions.rescannedAfter(0); len(kept) > 0 && age > w.holds.TTL() {
+			if kept := w.Cached("orders").shape.editions.rescannedAfter(0); len(kept) > 0 && age > w.Catalog.pd.Holds.TTL() {
 				t.Errorf("no seek can go behind the rescan of %v, and it is still kept", kept)
 			}
 		})
@@ -42,7 +42,7 @@ func replayToBeforeARescan(t *testing.T, age time.Duration) {
 func TestARescanThatIsTooLargeToKeepIsKeptInOutline(t *testing.T) {
 	huge := keys.Set{span("c", "d"), span("e", "f"+string(make([]byte, MaxRangeBytes/4))), span("g", "h")}
 	rescanned := editions{}.with(edit{edition: 100, scan: huge, rescan: huge})
-	e := entry{sub: &Subscription{shape: &shape{editions: rescanned}}, progress: Progress{{TS: 200, edition: 100}}}
+	e := Standing{Subscription: &Subscription{shape: &shape{editions: rescanned}}, Progress: Progress{{TS: 200, edition: 100}}}
 	kept := e.forgetOldEdits(horizon{held: 50, safepoint: 50})
 	if kept.keyBytes() > maxFormerBytes || !kept.knows(100) || kept.knows(0) {
 		t.Errorf("it keeps %d bytes, from edition %d on", kept.keyBytes(), kept.base)

@@ -211,7 +211,7 @@ func (c *Catalog) download(ctx context.Context, head *catalogv1.Head) ([]byte, e
 	}
 	var compressed []byte
 	for chunk := range int(head.ShapeChunks) {
-		resp, err := c.get(ctx, chunkKey(head.AcceptTs, chunk))
+		resp, err := c.etcd.Get(ctx, chunkKey(head.AcceptTs, chunk))
 		if err != nil {
 			return nil, err
 		}

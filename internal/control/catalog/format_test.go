@@ -41,7 +41,8 @@ func (c goldenClock) Now(ctx context.Context) (uint64, error) {
 // A catalog that format 1 stored must read as the same one written today.
 func TestStoredFormat(t *testing.T) {
 	w := &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
-	w.Catalog = must(Open(w.ctx, Config{Etcd: catalogtest.Etcd(t), Store: goldenClock{w.fake, catalogtest.NewStore(), w}}))
+	w.etcd = catalogtest.Etcd(t)
+	w.Catalog = must(Open(w.ctx, Config{Etcd: w.etcd, Store: goldenClock{w.fake, catalogtest.NewStore(), w}}))
 	catalogtest.Background(t, func(ctx context.Context) error { w.commitWrites(ctx); return nil })
 	census := admission.Census{Shards: 2, ByNode: map[uint64]uint64{1: 1, 2: 1}, Marks: []admission.Mark{{Key: "a"}, {Key: "m", Before: 1}}}
 	request := spec("orders", 2, span("a", "c"), span("m", keys.Infinity))
@@ -53,7 +54,7 @@ func TestStoredFormat(t *testing.T) {
 	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: &paused, ScanRowsPerSecond: &rate}))
 	w.fake.Advance(time.Second)
 	wide := w.create("wide", 1, scattered(150)...)
-	must(w.groupCommit(w.ctx, progressWrite(wide, 0, PartProgress{TS: wide.StartTS}))) // or the seek would carry its snapshot on
+	check(t, w.groupCommit(w.ctx, progressWrite(wide, 0, PartProgress{TS: wide.StartTS}))) // or the seek would carry its snapshot on
 	wide = must(w.Seek(w.ctx, wide, 0, false, admission.Census{}))
 	check(t, w.Fail(w.ctx, wide, "history is gone"))
 	check(t, w.SetScanCap(w.ctx, 4))
@@ -91,7 +92,7 @@ func TestStoredFormat(t *testing.T) {
 	}
 	orders := old.Cached("orders")
 	expiry := func(c *Catalog) uint64 {
-		return c.holds.KeptUntil(c.entry("orders").need(), &catalogv1.Hold{ExpireTs: math.MaxUint64})
+		return c.pd.Holds.KeptUntil(needOf(c.lookup("orders")), &catalogv1.Hold{ExpireTs: math.MaxUint64})
 	}
 	if !reflect.DeepEqual(orders.Census, census) || old.ScanCap() != 4 || old.Cached("wide").Failure != "history is gone" ||
 		expiry(old) != expiry(w.Catalog) {

@@ -66,9 +66,9 @@ func formerDivisionFromProto(wire *fairfeedv1.FormerDivision) formerDivision {
 }
 
 // acknowledgements returns formerDivision.acked for e's present division.
-func (e entry) acknowledgements() []*fairfeedv1.FormerDivision_Acknowledged {
-	return each(e.progress, func(p PartProgress) *fairfeedv1.FormerDivision_Acknowledged {
-		if p.edition < e.sub.Division {
+func (e Standing) acknowledgements() []*fairfeedv1.FormerDivision_Acknowledged {
+	return each(e.Progress, func(p PartProgress) *fairfeedv1.FormerDivision_Acknowledged {
+		if p.edition < e.Division {
 			return new(fairfeedv1.FormerDivision_Acknowledged)
 		}
 		return &fairfeedv1.FormerDivision_Acknowledged{Ts: p.TS, SnapshotRows: p.Rows, Edition: p.edition}
@@ -92,7 +92,7 @@ func (c *Catalog) OutlastsDivision(sub *Subscription, issued *pullerv1.Reader, a
 		}
 	}
 	switch {
-	case !(entry{sub: sub, progress: c.Progress(sub)}).acknowledgedBeyond(issued, at):
+	case !c.withProgress(sub).acknowledgedBeyond(issued, at):
 		return allScanned && len(sub.Parts[issued.Part].Ranges.Subtract(moved)) > 0, nil
 	case allScanned && !hasNewParts: // A new part has no position in that backup, and would not notice.
 		return true, nil
@@ -102,11 +102,11 @@ func (c *Catalog) OutlastsDivision(sub *Subscription, issued *pullerv1.Reader, a
 }
 
 // acknowledgedBeyond reports whether a part has gone on from its position of an earlier division. One that has been away since starts afresh.
-func (e entry) acknowledgedBeyond(issued *pullerv1.Reader, at position.Position) bool {
-	if e.progress[issued.Part].edition >= e.sub.Division {
+func (e Standing) acknowledgedBeyond(issued *pullerv1.Reader, at position.Position) bool {
+	if e.Progress[issued.Part].edition >= e.Division {
 		return true
 	}
-	for _, edit := range slices.Backward(e.sub.shape.editions.after(issued.Edition)) {
+	for _, edit := range slices.Backward(e.shape.editions.after(issued.Edition)) {
 		switch former := edit.former; {
 		case len(former.acked) == 0:
 		case int(issued.Part) >= len(former.acked):
@@ -116,7 +116,7 @@ func (e entry) acknowledgedBeyond(issued *pullerv1.Reader, at position.Position)
 			sameScan := last.GetTs() == at.TS && last.GetEdition() >= issued.Edition // A later edition counts its rows afresh.
 			return last.GetTs() > at.TS || sameScan && last.GetSnapshotRows() > at.Rows
 		case former.edition < issued.Division: // An import has undone the position's division.
-			return former.acked[issued.Part].GetTs() > e.sub.ImportTS()
+			return former.acked[issued.Part].GetTs() > e.ImportTS()
 		case former.acked[issued.Part].GetTs() != 0:
 			return true
 		}

@@ -71,14 +71,14 @@ func (c *Catalog) probeEtcd(ctx context.Context) {
 		readAt    time.Time
 	)
 	for answered, ok := time.Now(), true; ok; ok = wait.Sleep(ctx, quotaInterval) {
-		found, err := c.get(ctx, metaKey, clientv3.WithCountOnly())
+		found, err := c.etcd.Get(ctx, metaKey, clientv3.WithCountOnly())
 		if c.health.silent.Store(err != nil && time.Since(answered) > silentAfter); err != nil {
 			continue
 		}
 		answered = time.Now()
 		c.health.emptied.Store(found.Count == 0)
 		state, err := call(ctx, "etcd", func(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
-			return etcdserverpb.NewMaintenanceClient(c.etcd.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+			return etcdserverpb.NewMaintenanceClient(c.etcd.Client.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
 		})
 		if err != nil {
 			continue
@@ -109,7 +109,7 @@ func (c *Catalog) publishedQuota(ctx context.Context) int64 {
 		scheme = "https://"
 	}
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: c.config.EtcdTLS, DisableKeepAlives: true}}
-	for _, endpoint := range c.etcd.Endpoints() {
+	for _, endpoint := range c.etcd.Client.Endpoints() {
 		host := endpoint[strings.LastIndex(endpoint, "/")+1:]
 		if quota := readQuotaMetric(ctx, client, scheme+host+"/metrics"); quota > 0 {
 			return quota

@@ -210,12 +210,12 @@ func (c *Catalog) writeBeat(ctx context.Context, found sighting, next pulse) err
 	}
 	if !roll.mayBeClone && found.beat < sortable(l.now) && c.budget.checkRoom(0) == nil {
 		// A catalog that is too full for this cannot change either.
-		if resp, err := c.commit(ctx, conditions(revisionIs(beatKey, found.beatRevision)), clientv3.OpPut(beatKey, sortable(l.now))); err != nil {
+		if resp, err := c.etcd.Txn(ctx, conditions(revisionIs(beatKey, found.beatRevision)), clientv3.OpPut(beatKey, sortable(l.now))); err != nil {
 			c.config.Logger.Warn("cannot write a heartbeat to etcd; a restore to this time would be harder to notice", "error", err)
 		} else if resp.Succeeded {
 			own := l.catalog(c.ID())
 			beat := &catalogv1.Claim{
-				CatalogId: c.ID(), Stamp: l.now, Holds: next.holds, FirstHeld: next.firstHeld, Safepoint: max(own.GetSafepoint(), c.lastSafepoint.Load()),
+				CatalogId: c.ID(), Stamp: l.now, Holds: next.holds, FirstHeld: next.firstHeld, Safepoint: max(own.GetSafepoint(), c.pd.LastSafepoint.Load()),
 			}
 			beat.AssumedSafepoint, beat.Term = l.assumedSafepoint.Load(), l.term
 			beat.HoldTs, beat.HoldExpireTs = found.hold.GetTs(), max(gchold.HeededUntil(found.hold), l.now)

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -24,8 +22,7 @@ import (
 // Hold returns until when the store holds the history that sub needs, if it does at the store's time now.
 func (c *Catalog) Hold(sub *Subscription, now uint64) (until time.Time, kept bool) {
 	placed, _ := c.placedHold()
-	standing := c.Standing(sub)
-	expiry := c.holds.KeptUntil(entry{sub: standing.Subscription, progress: standing.Progress}.need(), placed)
+	expiry := c.pd.Holds.KeptUntil(needOf(c.Standing(sub)), placed)
 	return tso.Time(expiry), expiry > now && sub.Failure == ""
 }
 
@@ -43,7 +40,7 @@ func (c *Catalog) OtherHolders(ctx context.Context, safepoint uint64) (holders [
 			} else if slices.Contains(c.meta.FormerIds, other.CatalogId) {
 				holder, renewed = "this cluster as it was before etcd was restored", c.meta.RestoredTs
 			}
-			if names := c.holdersIn(other); len(names) > 0 && safepoint <= renewed && tso.Sub(l.now, renewed) < c.holds.TTL() {
+			if names := c.holdersIn(other); len(names) > 0 && safepoint <= renewed && tso.Sub(l.now, renewed) < c.pd.Holds.TTL() {
 				if holder += ", for " + slices.Min(names); len(names) > 1 {
 					holder += fmt.Sprintf(" and %d more", len(names)-1)
 				}
@@ -62,57 +59,13 @@ func (c *Catalog) CollectorLifetime() time.Duration {
 }
 
 // LongestHold returns how long the history above a fresh timestamp can be kept.
-func (c *Catalog) LongestHold() time.Duration { return c.holds.Longest(holdLedger{c}.Placed()) }
+func (c *Catalog) LongestHold() time.Duration { return c.pd.Holds.Longest(holdLedger{c}.Placed()) }
 
-// placeHold places an acceptance's provisional hold, and checks that it came in time: the store does not say so itself.
-func (c *Catalog) placeHold(ctx context.Context, a *acceptance, ts uint64) error {
-	oldest, err := c.markAndHold(ctx, a, ts)
-	if err == nil && ts < oldest && !a.head.Lost {
-		return status.Error(codes.OutOfRange, c.whyNotHeld(ctx, ts, oldest))
-	}
-	return err
-}
-
-// whyNotHeld explains a hold that came too late. History that the store still has is refused all the same, since it could go at any moment.
-func (c *Catalog) whyNotHeld(ctx context.Context, ts, oldest uint64) string {
-	if safepoint, err := c.safepoint(ctx); err == nil && ts < safepoint {
-		return historyGone(ts, oldest)
-	}
-	return fmt.Sprintf("history at %s can no longer be held: the store's next garbage collection takes it, and the oldest usable timestamp is %s",
-		describeTS(ts), describeTS(oldest))
-}
-
-// markAndHold returns the oldest usable timestamp. The hold lasts as long as the reply
-// will promise, since no keeper may run after it. So it is marked for sweeping first.
-func (c *Catalog) markAndHold(ctx context.Context, a *acceptance, ts uint64) (oldest uint64, _ error) {
-	marked, err := c.commit(ctx, nil, clientv3.OpPut(uploadKey(a.head.AcceptTs), ""))
-	if err != nil {
-		return 0, err
-	}
-	a.upload = marked.Header.Revision
-	if a.sharedHold != nil {
-		return a.sharedHold.oldest, nil
-	}
-	lowest, err := c.holds.Place(ctx, a.head.AcceptTs, ts, c.holds.TTL())
-	if err != nil {
-		return 0, err
-	}
-	safepoint, err := c.safepoint(ctx)
-	return max(lowest, safepoint), err
-}
-
-// tryRelease releases a hold that will be swept anyway.
-func (c *Catalog) tryRelease(ctx context.Context, id uint64) {
-	if err := c.holds.Release(ctx, id); err != nil {
-		c.logger.Warn("cannot release a GC hold yet", "hold", gchold.Name(id), "error", err)
-	}
-}
-
-// need returns the history that e needs. A subscription whose data the store has lost needs none.
-func (e entry) need() gchold.Need {
-	need := gchold.Need{AcceptTS: e.sub.head.AcceptTs, PlacedTS: e.sub.placedTS()}
-	if !e.sub.Lost {
-		for _, p := range e.progress {
+// needOf returns the history that e needs. A subscription whose data the store has lost needs none.
+func needOf(e Standing) gchold.Need {
+	need := gchold.Need{AcceptTS: e.head.AcceptTs, PlacedTS: e.placedTS()}
+	if !e.Lost {
+		for _, p := range e.Progress {
 			need.Positions = append(need.Positions, gchold.Position{TS: p.TS, AdvanceTS: p.advanceTS})
 		}
 	}
@@ -122,17 +75,10 @@ func (e entry) need() gchold.Need {
 // placedTS leaves out changes, or a run of them would hold history for ever.
 func (s *Subscription) placedTS() uint64 { return cmp.Or(s.head.PlacedTs, s.head.AcceptTs) }
 
-// holdStore bounds each call about a hold, and gives its failure a gRPC code.
-type holdStore struct{ store Store }
-
-func (s holdStore) Hold(ctx context.Context, id string, ts uint64, ttl time.Duration) (uint64, error) {
-	return call(ctx, Placement, func(ctx context.Context) (uint64, error) { return s.store.Hold(ctx, id, ts, ttl) })
-}
-
 // holdLedger is the catalog as a gchold.Ledger.
 type holdLedger struct{ catalog *Catalog }
 
-func (l holdLedger) Needs() []gchold.Need { return each(l.catalog.snapshot(), entry.need) }
+func (l holdLedger) Needs() []gchold.Need { return each(l.catalog.snapshot(), needOf) }
 
 func (l holdLedger) Placed() *catalogv1.Hold {
 	placed, _ := l.catalog.placedHold()
@@ -154,11 +100,11 @@ func (l holdLedger) Record(ctx context.Context, previous, next *catalogv1.Hold, 
 			ops = append(ops, retireHoldOp(term, now))
 		}
 	}
-	stored, err := l.catalog.commitAndApply(ctx, update{hold: next}, conditions(unchanged), ops...)
-	if lifetime := gchold.CollectorLifetime(next); stored && lifetime > 0 && gchold.CollectorLifetime(previous) == 0 {
+	err := l.catalog.commitAndApply(ctx, update{hold: next}, conditions(unchanged), ops...)
+	if lifetime := gchold.CollectorLifetime(next); err == nil && lifetime > 0 && gchold.CollectorLifetime(previous) == 0 {
 		l.catalog.logger.Warn("the store's garbage collector ignores GC holds, so a consumer that is away for longer than its lifetime will fail", "lifetime", lifetime)
 	}
-	return stored, err
+	return err == nil, unlessConflict(err)
 }
 
 func (l holdLedger) CatchUp(ctx context.Context) error {
@@ -179,11 +125,11 @@ func (c *Catalog) HoldHistory(ctx context.Context, ts uint64) {
 		}
 	}
 	for again := true; again; again = wait.Sleep(ctx, gchold.RenewInterval) {
-		_, _ = c.holds.Place(ctx, id, ts, passingHoldTTL)
+		_, _ = c.pd.Holds.Place(ctx, id, ts, passingHoldTTL)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
-	c.tryRelease(ctx, id)
+	c.pd.TryRelease(ctx, id)
 }
 
 // A crowd of returns waits for the write budget anyway, so it is gone through less often.
@@ -204,7 +150,7 @@ type returnedPart struct {
 // NoteReturn renews the hold for a consumer that is back at the store's time now, and needs
 // time to catch up. It writes in the background, and only if the position has stood still.
 func (c *Catalog) NoteReturn(sub *Subscription, part uint32, now uint64) {
-	if tso.Sub(now, c.Progress(sub)[part].advanceTS) <= c.holds.RenewEvery() {
+	if tso.Sub(now, c.Progress(sub)[part].advanceTS) <= c.pd.Holds.RenewEvery() {
 		return
 	}
 	c.returns.mu.Lock()
@@ -224,11 +170,11 @@ func (c *Catalog) storeReturns(ctx context.Context) {
 
 // offerReturn reports whether the return still had to be stored.
 func (c *Catalog) offerReturn(returned returnedPart, at uint64) bool {
-	e := c.entry(returned.name)
-	if e.sub == nil || e.sub.head.AcceptTs != returned.acceptTS || e.progress[returned.part].advanceTS >= at {
+	e := c.lookup(returned.name)
+	if e.Subscription == nil || e.head.AcceptTs != returned.acceptTS || e.Progress[returned.part].advanceTS >= at {
 		return false
 	}
-	write := progressWrite(e.sub, returned.part, e.progress[returned.part])
+	write := progressWrite(e.Subscription, returned.part, e.Progress[returned.part])
 	write.update.progress.AdvanceTs, write.yields = at, true
 	c.writes.put(write)
 	return true

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/control/gchold"
@@ -269,7 +268,7 @@ func TestLeaderRepairsALostHold(t *testing.T) {
 	w := newWorld(t)
 	sub, k := w.consume("orders"), newUpkeep(w.Catalog)
 	w.lead(k, 0)
-	check(t, w.holds.Release(w.ctx, holdLedger{w.Catalog}.Placed().TermTs))
+	check(t, w.Catalog.pd.Holds.Release(w.ctx, holdLedger{w.Catalog}.Placed().TermTs))
 	w.lead(k, gchold.RenewInterval)
 	w.wantHeld(sub.StartTS)
 }
@@ -297,11 +296,7 @@ func TestHoldCallsDoNotGrowWithSubscriptions(t *testing.T) {
 
 func TestInterruptedCreateIsSweptAndCannotFinish(t *testing.T) {
 	w := newWorld(t)
-	request := spec("orders", 1, scattered(500)...)
-	a := &acceptance{
-		name: "orders", isAuthorized: true, shape: newShape(request.Ranges, admission.Contiguous(nil), admission.Census{}),
-		head: &catalogv1.Head{Spec: request.Options, Sessions: []uint64{0}},
-	}
+	a := w.planCreate(spec("orders", 1, scattered(500)...))
 	check(t, w.stage(w.ctx, a))
 	k := newUpkeep(w.Catalog)
 	w.lead(k, provisionalTTL/2)
@@ -310,7 +305,7 @@ func TestInterruptedCreateIsSweptAndCannotFinish(t *testing.T) {
 	}
 	w.lead(k, provisionalTTL)
 	w.wantHeld()
-	_, err := w.publishOrFind(w.ctx, a, func() (*Subscription, error) { return w.Find(w.ctx, request) })
+	_, err := w.publish(w.ctx, a)
 	wantError(t, err, codes.Unavailable, "try again")
 	if records := w.count(rootPrefix); records != 3 {
 		t.Errorf("etcd has %d records, want the meta, the beat and the hold's alone", records)
@@ -334,11 +329,7 @@ func TestNewSubscriptionIsHeldAsPromisedThoughNoKeeperEverRuns(t *testing.T) {
 func TestHoldOfAFailedCreateIsSweptThoughItArrivesLate(t *testing.T) {
 	w := newWorld(t)
 	land := w.fake.DelayNextHold()
-	request := spec("orders", 1, span("a", "z"))
-	err := w.stage(w.ctx, &acceptance{
-		name: "orders", shape: newShape(request.Ranges, admission.Contiguous(nil), admission.Census{}),
-		head: &catalogv1.Head{Spec: request.Options, Sessions: []uint64{0}},
-	})
+	err := w.stage(w.ctx, w.planCreate(spec("orders", 1, span("a", "z"))))
 	wantError(t, err, codes.Unavailable, "did not answer")
 	land()
 	w.lead(newUpkeep(w.Catalog), 2*retireGrace)

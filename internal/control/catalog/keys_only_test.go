@@ -16,7 +16,7 @@ func TestWhatAnEarlierReleaseWouldMisreadIsStoredInAFormatThatItRefuses(t *testi
 		// As it starts, release 9638e84 adds a field that this one does not know.
 		must(pd.Put(t.Context(), metaKey, string(must(pd.Get(t.Context(), metaKey)).Kvs[0].Value)+"\x18\x0c"))
 		w := storeOf9638e84(t, pd).start(pd, Config{})
-		format := func() uint32 { return must(w.parseMeta(must(w.get(w.ctx, metaKey)).Kvs[0].Value)).FormatVersion }
+		format := func() uint32 { return must(w.parseMeta(must(w.etcd.Get(w.ctx, metaKey)).Kvs[0].Value)).FormatVersion }
 		if must(w.Create(w.ctx, must(ParseSpec(newer)), admission.Census{})); format() < 3 {
 			t.Errorf("%s is stored in format %d", newer.Name, format())
 		}

@@ -69,7 +69,7 @@ func (r record) release(now uint64) clientv3.Op {
 
 // ledger is a process's mirror of the ledger. All of it belongs to whoever is in withLedger.
 type ledger struct {
-	etcd *clientv3.Client
+	etcd *boundedEtcd
 	turn chan struct{}
 	// dirs has the records by the folder and the last element of their keys.
 	dirs map[string]map[string]record
@@ -125,7 +125,7 @@ func (c *Catalog) readLedger(ctx context.Context) (err error) {
 	if l.now, err = c.Now(ctx); err != nil {
 		return err
 	}
-	resp, err := l.txn(ctx, nil, clientv3.OpGet(ledgerPrefix+latestKey), clientv3.OpGet(l.witness.key()))
+	resp, err := l.etcd.Txn(ctx, nil, clientv3.OpGet(ledgerPrefix+latestKey), clientv3.OpGet(l.witness.key()))
 	if err != nil {
 		return err
 	}
@@ -154,16 +154,10 @@ func firstKV(resp *clientv3.TxnResponse, op int) *mvccpb.KeyValue {
 	return new(mvccpb.KeyValue)
 }
 
-func (l *ledger) txn(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	return call(ctx, ledgerName, func(ctx context.Context) (*clientv3.TxnResponse, error) {
-		return l.etcd.Txn(ctx).If(when...).Then(ops...).Commit()
-	})
-}
-
 // commit runs ops if every condition holds. The mirror then has them, or else the write that came first.
 func (l *ledger) commit(ctx context.Context, when []clientv3.Cmp, ops ...clientv3.Op) error {
 	write := clientv3.OpTxn(when, append(ops, clientv3.OpPut(ledgerPrefix+latestKey, rand.Text())), nil)
-	resp, err := l.txn(ctx, nil, write, clientv3.OpGet(ledgerPrefix+latestKey))
+	resp, err := l.etcd.Txn(ctx, nil, write, clientv3.OpGet(ledgerPrefix+latestKey))
 	if err != nil {
 		return err
 	}
@@ -220,10 +214,7 @@ func (l *ledger) dropWatch() {
 func (l *ledger) reload(ctx context.Context) error {
 	l.dropWatch()
 	l.dirs, l.revision, l.latest = map[string]map[string]record{}, 0, ""
-	get := func(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-		return call(ctx, ledgerName, func(ctx context.Context) (*clientv3.GetResponse, error) { return l.etcd.Get(ctx, key, opts...) })
-	}
-	revision, err := readAll(ctx, get, ledgerPrefix, func(kv *mvccpb.KeyValue) error { l.apply(kv); return nil })
+	revision, err := readAll(ctx, l.etcd.Get, ledgerPrefix, func(kv *mvccpb.KeyValue) error { l.apply(kv); return nil })
 	if err != nil {
 		return err
 	}
@@ -237,7 +228,7 @@ func (l *ledger) reload(ctx context.Context) error {
 	l.claimsRevision, l.pulse.heeded = revision, min(l.pulse.heeded, l.revision)
 	watching, stop := context.WithCancel(clientv3.WithRequireLeader(context.Background()))
 	defer time.AfterFunc(callTimeout, stop).Stop() // Watch waits for a connection.
-	l.watch, l.stopWatch = l.etcd.Watch(watching, ledgerPrefix, clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(revision+1)), stop
+	l.watch, l.stopWatch = l.etcd.Client.Watch(watching, ledgerPrefix, clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(revision+1)), stop
 	return nil
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,13 +16,14 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Find returns the subscription that spec has already created, or nil if the
 // name is free. It fails with ALREADY_EXISTS if the name has other settings.
 func (c *Catalog) Find(ctx context.Context, spec Spec) (*Subscription, error) {
-	e, err := c.refreshIf(ctx, spec.Name, spec.conflict)
-	return e.sub, unlessDeleted(err)
+	e, err := c.readIf(ctx, spec.Name, spec.conflict)
+	return e.Subscription, unlessDeleted(err)
 }
 
 // Create adds a subscription whose parts are divided by census, under a verified GC
@@ -31,87 +33,150 @@ func (c *Catalog) Create(ctx context.Context, spec Spec, census admission.Census
 }
 
 func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admission.Division, census admission.Census) (*Subscription, error) {
-	if spec.Options.Copy != copyUnsaid && spec.Options.Sink != "" {
-		return nil, errSinksCopy
-	}
-	if err := c.requireFormatFor(ctx, RulesOf(spec.Options)); err != nil {
-		return nil, err
-	}
-	if spec.Options.CopyByName {
-		if err := c.RequireFormat(ctx); err != nil {
+	return Retry(ctx, func() (*Subscription, error) {
+		a, err := c.prepareCreate(ctx, Creation{Spec: spec, Division: division, Census: census})
+		if err != nil {
 			return nil, err
 		}
-	}
-	if !spec.Snapshot() {
-		census = admission.Census{}
-	}
-	a := &acceptance{name: spec.Name, shape: newShape(spec.Ranges, division, census), head: &catalogv1.Head{
-		Generation:        1,
-		Spec:              spec.Options,
-		AllowList:         spec.List,
-		StartTs:           spec.Options.StartTs,
-		Snapshot:          spec.Snapshot(),
-		HasStrays:         spec.Snapshot() && spec.Options.Copy != copyUnsaid,
-		Rolling:           spec.Rolling(),
-		SkippedRows:       new(!startsWithRows(spec.Options)),
-		NoEmptyValues:     spec.Snapshot() && spec.Options.Sink != "",
-		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond,
-		Priority:          spec.Options.Priority,
-		Sessions:          make([]uint64, spec.Options.Parts),
-	}}
-	if err := c.checkRoom(shapes{a.shape}, nil); err != nil {
+		sub, err := c.execute(ctx, a)
+		if errors.Is(err, ErrConflict) {
+			if sub, err = c.Find(ctx, spec); sub == nil && err == nil {
+				err = ErrConflict
+			}
+		}
+		return sub, err
+	})
+}
+
+// prepareCreate asks for the name and the sink's keys, and finds what earlier subscriptions of the name have left.
+func (c *Catalog) prepareCreate(ctx context.Context, create Creation) (a *acceptance, err error) {
+	a = new(acceptance)
+	spec, place := create.Spec, placeFor(create.Spec.Options.Sink, create.Spec.SinkPlace)
+	if a.permit, err = c.askForName(ctx, &create); err != nil {
 		return nil, err
 	}
-	var err error
-	if a.head.UnseenRows, err = unseenAtCreate(a.head); err != nil {
+	var deleted *catalogv1.Tombstone
+	if deleted, a.tombstone, err = c.readTombstone(ctx, spec.Name); err != nil {
 		return nil, err
 	}
-	giveKey(a.head)
-	a.head.SinkPlace = placeFor(spec.Options.Sink, spec.SinkPlace)
-	if err := c.succeed(ctx, a, spec); err != nil {
+	if create.HasPredecessor = create.HasPredecessor || a.tombstone != 0; deleted.SinkPlace == spec.SinkPlace {
+		create.Uncleared = keys.SetFromProto(deleted.Uncleared).Subtract(c.followedAt(place, spec.SinkPlace, 0))
+	}
+	a.command = create
+	return a, c.askForPlace(ctx, &a.permit, spec.Name, place, spec.Ranges.Union(create.Uncleared), spec.Claim)
+}
+
+// Change changes a subscription in place. Keys that it already has, or already lacks, are no error.
+func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) (*Subscription, error) {
+	return Retry(ctx, func() (_ *Subscription, err error) {
+		a := &acceptance{command: change, env: Env{Count: count}}
+		if a.before, err = c.read(ctx, change.Name); err != nil {
+			return nil, err
+		}
+		if _, err := c.require(ctx, a.before.Subscription, awaitsOwner, blocked); err != nil {
+			return nil, err
+		}
+		sub, err := c.executeAt(ctx, a, a.before.place(), change.Add.Subtract(a.before.Ranges))
+		if sub == nil && err == nil {
+			return c.noteEmptyChange(ctx, a.before.Subscription)
+		}
+		return sub, c.unlessOvertaken(ctx, a.before, err)
+	})
+}
+
+// Seek starts a new generation of sub at ts, or now if ts is 0. The census is
+// for the snapshot, or if none is wanted for the keys of OwedAt.
+func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapshot bool, census admission.Census) (*Subscription, error) {
+	return c.seek(ctx, seek{checked: sub, ts: ts, snapshot: snapshot, census: census})
+}
+
+// SeekRolling is Seek with a rolling snapshot.
+func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64, census admission.Census) (*Subscription, error) {
+	return c.seek(ctx, seek{checked: sub, ts: ts, snapshot: true, rolling: true, census: census})
+}
+
+// MoveSink gives a subscription another destination, and in the same write starts a new generation at the acknowledged
+// position. So the destination gets the whole of a generation, with its snapshot if it has one, and else the rows that are still owed.
+func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, place string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
+	move := &Move{URI: uri, Place: placeFor(uri, place), EveryRow: checked.isReplicaAt(uri)}
+	return c.seek(ctx, seek{checked: checked, move: move, snapshot: snapshot, rolling: rolling, census: census})
+}
+
+// MoveSinkWithRows is MoveSink with an exact snapshot of every key, for readers who follow the move with the copies that they have.
+func (c *Catalog) MoveSinkWithRows(ctx context.Context, checked *Subscription, uri, place string, census admission.Census) (*Subscription, error) {
+	move := &Move{URI: uri, Place: placeFor(uri, place), EveryRow: true}
+	return c.seek(ctx, seek{checked: checked, move: move, snapshot: true, census: census})
+}
+
+func (c *Catalog) seek(ctx context.Context, s seek) (*Subscription, error) {
+	s.list = s.checked.newList
+	if s.checked.head.Held != "" && s.checked.Failure != "" && s.snapshot { // Nothing but a later export could save its copy.
+		if err := c.mendAll(ctx, []*Subscription{s.checked}, mending{count: uncounted, asked: true}); err != nil {
+			return nil, err
+		}
+		ctx, s.checked = unconditional(ctx), c.Standing(s.checked).Subscription
+	}
+	return Retry(ctx, func() (_ *Subscription, err error) {
+		a := &acceptance{command: s}
+		if a.before, err = c.read(ctx, s.checked.Name); err != nil {
+			return nil, err
+		}
+		if s.move == nil {
+			return c.executeAt(ctx, a, "", nil)
+		}
+		sub, err := c.executeAt(ctx, a, s.move.Place, a.before.Ranges.Union(a.before.owedClears().clear))
+		return sub, c.unlessOvertaken(ctx, a.before, err)
+	})
+}
+
+// executeAt executes a change or a seek that takes some keys at a topic or a receiver, unless that is "".
+func (c *Catalog) executeAt(ctx context.Context, a *acceptance, place string, taken keys.Set) (_ *Subscription, err error) {
+	if err := c.askForPlace(ctx, &a.permit, a.before.Name, place, taken, false); err != nil {
 		return nil, err
 	}
-	if err := c.stage(ctx, a); err != nil {
+	if a.env.Safepoint, err = c.pd.Safepoint(ctx); err != nil {
 		return nil, err
 	}
-	return c.publishOrFind(ctx, a, func() (*Subscription, error) { return c.Find(ctx, spec) })
+	return c.execute(ctx, a)
+}
+
+// unlessOvertaken is for a command that goes on from the positions of before. The cluster's GC hold follows
+// acknowledgements, so it may have left those behind, which is a conflict and no loss of history.
+func (c *Catalog) unlessOvertaken(ctx context.Context, before Standing, err error) error {
+	if status.Code(err) == codes.OutOfRange {
+		if current, unread := c.read(ctx, before.Name); unread == nil && current.Progress.Slowest().TS > before.Progress.Slowest().TS {
+			return ErrConflict
+		}
+	}
+	return err
 }
 
 // Delete removes a subscription. It works however full etcd is.
 func (c *Catalog) Delete(ctx context.Context, name string) error {
-	for {
-		e, err := c.refreshEntry(ctx, name)
+	sub, err := Retry(ctx, func() (*Subscription, error) {
+		e, err := c.read(ctx, name)
 		if status.Code(err) == codes.DataLoss {
-			if deleted, err := c.deleteDamaged(ctx, name); deleted || err != nil {
-				return err
-			}
-			continue
+			return nil, c.deleteDamaged(ctx, name)
+		} else if err != nil {
+			return nil, err
 		}
-		if err != nil {
-			return err
-		}
-		sub := e.sub
 		now, err := c.Now(ctx)
-		if err != nil {
-			return err
-		}
-		if err := conditionOf(ctx).check(sub); err != nil {
-			return err
-		}
-		if sub.numberedInTickOf(now) { // a successor of that name would number its sessions alike
+		for err == nil && e.numberedInTickOf(now) { // a successor of that name would number its sessions alike
 			wait.Sleep(ctx, watchPoll)
-			continue
+			now, err = c.Now(ctx)
 		}
-		if deleted, err := c.bury(ctx, name, tombstoneOf(e), revisionIs(headKey(name), sub.revision), append(retireOps(sub, 0, now), clientv3.OpDelete(headKey(name)))); err != nil {
-			return err
-		} else if deleted {
-			_ = c.settle(ctx, name) // Or else the next heartbeat releases the claim.
-			c.tryRelease(ctx, sub.head.AcceptTs)
-			// The tombstone has them too, for a day.
-			_ = c.withLedger(ctx, func(l *ledger) error { return c.writeTakeovers(ctx, []*Subscription{sub}) })
-			return nil
+		if err := cmp.Or(err, conditionOf(ctx).check(e.Subscription)); err != nil {
+			return nil, err
 		}
+		ops := append(retireOps(e.Subscription, 0, now), clientv3.OpDelete(headKey(name)))
+		return e.Subscription, c.bury(ctx, name, tombstoneOf(e), revisionIs(headKey(name), e.revision), ops)
+	})
+	if err != nil || sub == nil {
+		return err
 	}
+	c.noteDelete(ctx, sub)
+	c.pd.TryRelease(ctx, sub.Epoch)
+	return nil
 }
 
 // OtherSessionError means that a part's consumer is not the one that a takeover named.
@@ -181,7 +246,7 @@ func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscrip
 
 // modify applies edit to a copy of name's current head, and stores it if it differs.
 func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
-	for {
+	return Retry(ctx, func() (*Subscription, error) {
 		sub, err := c.Refresh(ctx, name)
 		if err != nil {
 			return nil, err
@@ -193,13 +258,11 @@ func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscripti
 		if proto.Equal(head, sub.head) {
 			return sub, nil
 		}
-		if next, err := c.swapHead(ctx, sub, head, nil); next != nil || err != nil {
-			return next, err
-		}
-	}
+		return c.swapHead(ctx, sub, head, nil)
+	})
 }
 
-// swapHead replaces sub's head, and runs ops. It returns nil if sub is outdated or a further condition fails.
+// swapHead replaces sub's head, and runs ops. It returns ErrConflict if sub is outdated or a further condition fails.
 func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalogv1.Head, also []clientv3.Cmp, ops ...clientv3.Op) (*Subscription, error) {
 	if err := conditionOf(ctx).checkRevision(sub); err != nil {
 		return nil, err
@@ -207,13 +270,12 @@ func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalog
 	if err := c.budget.admitHead(ctx); err != nil {
 		return nil, err
 	}
-	key := headKey(sub.Name)
-	resp, err := c.commit(ctx, append(also, revisionIs(key, sub.revision)), append(putHeadOps(sub.Name, head), ops...)...)
-	if err != nil || !resp.Succeeded {
+	revision, err := c.etcd.Commit(ctx, append(also, revisionIs(headKey(sub.Name), sub.revision)), append(putHeadOps(sub.Name, head), ops...)...)
+	if err != nil {
 		return nil, err
 	}
-	next := newSubscription(sub.Name, head, sub.shape, resp.Header.Revision)
+	next := newSubscription(sub.Name, head, sub.shape, revision)
 	conditionOf(ctx).noteOwnWrite(next)
-	c.apply(update{revision: next.revision, name: sub.Name, sub: next})
+	c.apply(update{revision: revision, name: sub.Name, sub: next})
 	return c.cachedAs(next), nil
 }

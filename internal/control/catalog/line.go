@@ -92,8 +92,8 @@ func (s *Subscription) Ticket() admission.Ticket {
 
 // chargeForRestart follows a seek that begins e's snapshot again. Once it has read more than a whole one in vain, it goes to the back of the line.
 // If every seek lost the place, a line that outlasts the store's history would never move. If none did, a snapshot that does so alone would stop it.
-func (e entry) chargeForRestart(head *catalogv1.Head) {
-	census, progress := e.sub.Census, e.progress.Snapshot()
+func (e Standing) chargeForRestart(head *catalogv1.Head) {
+	census, progress := e.Census, e.Progress.Snapshot()
 	if len(progress.Unscanned) == 0 {
 		head.WastedShards = 0
 		return

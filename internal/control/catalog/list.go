@@ -47,15 +47,15 @@ func (c *Catalog) KeepList(ctx context.Context, sub *Subscription, list []byte) 
 }
 
 // listAfter returns the list for the generation that a seek begins. A move keeps the one that there is, and what its streams have checked.
-func (s seek) listAfter(e entry) ([]byte, error) {
-	rules, err := e.sub.Rules().View()
+func (s seek) listAfter(e Standing) ([]byte, error) {
+	rules, err := e.Rules().View()
 	switch {
-	case s.list != nil || len(e.sub.Tables) == 0 || err != nil || !rules.Answers(e.progress.Slowest().TS):
+	case s.list != nil || len(e.Tables) == 0 || err != nil || !rules.Answers(e.Progress.Slowest().TS):
 		return s.list, err
-	case s.move != nil && s.ts != e.progress.Slowest().TS && rules.Narrows() && e.sub.Failure != "":
-		return nil, refused("subscription %q has lost its history, so first seek it with a snapshot, which confirms its tables", e.sub.Name)
+	case s.move != nil && s.ts != e.Progress.Slowest().TS && rules.Narrows() && e.Failure != "":
+		return nil, refused("subscription %q has lost its history, so first seek it with a snapshot, which confirms its tables", e.Name)
 	}
-	return view.Settle(e.sub.head.AllowList, e.sub.CheckedTS(rules, e.progress))
+	return view.Settle(e.head.AllowList, e.CheckedTS(rules, e.Progress))
 }
 
 // needsFormat reports whether the last release would misread the rules.
@@ -63,13 +63,6 @@ func (r Rules) needsFormat() bool {
 	return r.Narrow() || len(r.NewTables) > 0 || r.StopsAtSwaps || slices.ContainsFunc(r.Tables, func(rule string) bool {
 		return strings.HasPrefix(strings.TrimSpace(rule), "-")
 	})
-}
-
-func (c *Catalog) requireFormatFor(ctx context.Context, rules Rules) error {
-	if !rules.needsFormat() {
-		return nil
-	}
-	return c.RequireFormat(ctx)
 }
 
 // NoteStop records why sub's rules let a stream of one part go no further than ts.

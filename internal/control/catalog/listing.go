@@ -20,32 +20,22 @@ func (l *ledger) hasLapsed(listing record) bool {
 	return l.isOld(listing) && (listing.Lease == 0 || l.expired[listing.Lease])
 }
 
-func (l *ledger) grantLease(ctx context.Context) (clientv3.LeaseID, error) {
-	return call(ctx, ledgerName, func(ctx context.Context) (clientv3.LeaseID, error) {
-		granted, err := l.etcd.Grant(ctx, int64(listedFor.Seconds()))
-		if err != nil {
-			return 0, err
-		}
-		return granted.ID, nil
-	})
-}
-
 func (l *ledger) hasExpired(ctx context.Context, id clientv3.LeaseID) (bool, error) {
 	return call(ctx, ledgerName, func(ctx context.Context) (bool, error) {
-		lease, err := l.etcd.TimeToLive(ctx, id)
+		lease, err := l.etcd.Client.TimeToLive(ctx, id)
 		return err == nil && lease.TTL < 0, err
 	})
 }
 
 func (l *ledger) renewLease(ctx context.Context) error {
 	renewed, err := call(ctx, ledgerName, func(ctx context.Context) (bool, error) {
-		if _, err := l.etcd.KeepAliveOnce(ctx, l.lease); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		if _, err := l.etcd.Client.KeepAliveOnce(ctx, l.lease); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 			return true, err
 		}
 		return false, nil
 	})
 	if !renewed {
-		l.lease, err = l.grantLease(ctx)
+		l.lease, err = l.etcd.Grant(ctx, listedFor)
 	}
 	return err
 }

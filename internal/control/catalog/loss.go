@@ -91,7 +91,7 @@ func (c *Catalog) surveySplits(ctx context.Context, subs []*Subscription) func(*
 		case err == nil:
 			return surveyed
 		// The store is away, or large. It began as one shard, so its other keys are taken to be like those that are followed.
-		case len(sub.Tables) > 0 && len(known) > 0 && c.hasDefinitions() && len(c.config.Definitions().Narrow(sub).Ranges.Subtract(known)) == 0:
+		case len(sub.Tables) > 0 && len(known) > 0 && c.definitions() != nil && len(c.definitions().Narrow(sub).Ranges.Subtract(known)) == 0:
 			return known.Union(sub.Ranges)
 		}
 		return known
@@ -99,33 +99,33 @@ func (c *Catalog) surveySplits(ctx context.Context, subs []*Subscription) func(*
 }
 
 // findRebuilt looks for the losses that no puller could notice, since the subscription was in no catalog.
-func (c *Catalog) findRebuilt(ctx context.Context, all []*imported) error {
+func (c *Catalog) findRebuilt(ctx context.Context, all []*restoring) error {
 	splits := c.splits()
 	if splits == nil {
 		return nil
 	}
-	rebuilt, err := splits.Unsplit(ctx, keys.NewSet(slices.Concat(each(all, func(in *imported) keys.Set { return in.split })...)...))
+	rebuilt, err := splits.Unsplit(ctx, keys.NewSet(slices.Concat(each(all, func(in *restoring) keys.Set { return in.split })...)...))
 	if err != nil {
 		return unavailable("%v", err)
 	}
-	return forEach(ctx, all, func(ctx context.Context, in *imported) error {
+	return forEach(ctx, all, func(ctx context.Context, in *restoring) error {
 		in.isRebuilt = slices.ContainsFunc(in.split, rebuilt.Overlaps) && c.mayHaveHad(ctx, in.exported, in.split.Intersect(rebuilt))
 		return nil
 	})
 }
 
 // mayHaveHad is false if the definitions show that e's tables have had none of some of its keys since its position.
-func (c *Catalog) mayHaveHad(ctx context.Context, e entry, set keys.Set) bool {
-	if len(e.sub.Tables) == 0 || !c.hasDefinitions() || set.Overlaps(schema.Keys) {
+func (c *Catalog) mayHaveHad(ctx context.Context, e Standing, set keys.Set) bool {
+	if len(e.Tables) == 0 || c.definitions() == nil || set.Overlaps(schema.Keys) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
 	defer cancel()
-	now, err := c.store.Now(ctx)
+	now, err := c.pd.Store.Now(ctx)
 	if err != nil {
 		return true
 	}
-	picked, err := c.config.Definitions().Picked(ctx, e.sub.Tables, min(e.progress.Slowest().TS, now), now)
+	picked, err := c.definitions().Picked(ctx, e.Tables, min(e.Progress.Slowest().TS, now), now)
 	return err != nil || slices.ContainsFunc(set, picked.Overlaps)
 }
 

@@ -21,7 +21,7 @@ type sighting struct {
 }
 
 func (c *Catalog) sight(ctx context.Context) (sighting, error) {
-	resp, err := c.commit(ctx, nil, clientv3.OpGet(metaKey), clientv3.OpGet(latestHeadKey), clientv3.OpGet(holdKey), clientv3.OpGet(beatKey))
+	resp, err := c.etcd.Txn(ctx, nil, clientv3.OpGet(metaKey), clientv3.OpGet(latestHeadKey), clientv3.OpGet(holdKey), clientv3.OpGet(beatKey))
 	if err != nil {
 		return sighting{}, err
 	}
@@ -92,7 +92,7 @@ func (c *Catalog) bind(ctx context.Context, notes earlierNotes) error {
 
 // renewMeta returns nil if another puller was first.
 func (c *Catalog) renewMeta(ctx context.Context, found sighting, isRestored bool) (_ *catalogv1.Meta, err error) {
-	next := proto.CloneOf(cmp.Or(found.meta, &catalogv1.Meta{ClusterId: c.store.ClusterID()}))
+	next := proto.CloneOf(cmp.Or(found.meta, &catalogv1.Meta{ClusterId: c.pd.Store.ClusterID()}))
 	next.FormatVersion, next.CatalogId = max(next.FormatVersion, releasedFormat), cmp.Or(next.CatalogId, c.ledger.now)
 	if next.FormatVersion < formatVersion && c.checkUpgraded(ctx) == nil {
 		next.FormatVersion = formatVersion
@@ -109,12 +109,12 @@ func (c *Catalog) renewMeta(ctx context.Context, found sighting, isRestored bool
 	} else if proto.Equal(next, found.meta) {
 		return next, nil
 	}
-	resp, err := c.commit(ctx, conditions(revisionIs(metaKey, found.metaRevision)), append(ops, putOp(metaKey, next))...)
+	resp, err := c.etcd.Txn(ctx, conditions(revisionIs(metaKey, found.metaRevision)), append(ops, putOp(metaKey, next))...)
 	if err == nil && resp.Succeeded {
 		return next, nil
 	}
 	if err == nil && isRestored {
-		c.tryRelease(ctx, next.RestoredTs) // Each try places a hold of its own.
+		c.pd.TryRelease(ctx, next.RestoredTs) // Each try places a hold of its own.
 	}
 	return nil, err
 }
@@ -127,9 +127,9 @@ func (c *Catalog) parseMeta(value []byte) (*catalogv1.Meta, error) {
 		return nil, damaged(metaKey)
 	case meta.FormatVersion > formatVersion:
 		return nil, refused("the catalog in etcd has format %d and this fairfeed reads format %d: upgrade this puller", meta.FormatVersion, formatVersion)
-	case meta.ClusterId != c.store.ClusterID():
+	case meta.ClusterId != c.pd.Store.ClusterID():
 		return nil, refused("the catalog in etcd belongs to cluster id %d, but this store has cluster id %d; check --pd and --etcd",
-			meta.ClusterId, c.store.ClusterID())
+			meta.ClusterId, c.pd.Store.ClusterID())
 	}
 	return meta, nil
 }
@@ -151,7 +151,7 @@ func (c *Catalog) recheckMeta(value []byte) error {
 // puller that was paused may not have heard of an upgrade. It also notices an etcd that has lost its history.
 func (c *Catalog) getCurrent(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	seen := c.Revision()
-	resp, err := c.commit(ctx, nil, clientv3.OpGet(key, opts...), clientv3.OpGet(metaKey))
+	resp, err := c.etcd.Txn(ctx, nil, clientv3.OpGet(key, opts...), clientv3.OpGet(metaKey))
 	if err != nil {
 		return nil, err
 	}

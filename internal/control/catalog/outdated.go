@@ -2,10 +2,10 @@ package catalog
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -16,30 +16,6 @@ import (
 // fillsASink reports whether a sink keeps a whole copy of the subscription's rows.
 func fillsASink(head *catalogv1.Head) bool { return head.Spec.Sink != "" && wantsRows(head) }
 
-// authorize lets a new head take its name's claim, and returns that. Unless force is set, another
-// catalog's is refused while that is running, and for good if it is of another subscription.
-func (c *Catalog) authorize(a *acceptance, force bool) (*catalogv1.Claim, error) {
-	claim := c.ledger.get(namesDir + a.name)
-	a.head.PriorStamp, a.head.RollbackTs, a.isAuthorized = claim.GetStamp(), c.ledger.rollbackTS(), true
-	const remedy = "--claim to take it from there, where it is then held"
-	switch puller := c.ledger.running(everyRevision, claim.GetCatalogId()); {
-	case force || !claim.isLive() || claim.CatalogId == c.ID():
-	case puller != "":
-		return nil, refused("the name %q belongs to another cluster of this store, whose puller %s runs or did within the last %s; give %s", a.name, puller, listedFor, remedy)
-	case claim.SubscriptionId != a.head.Id && !c.speaksFor(claim.CatalogId):
-		return nil, refused("the name %q belongs to another cluster of this store, which is stopped or has lost its etcd; choose another name, import its export, or give %s", a.name, remedy)
-	}
-	return claim.Claim, nil
-}
-
-// everFollowed covers the keys of which a claim's copy may have rows.
-func (l *ledger) everFollowed(claim *catalogv1.Claim) keys.Set {
-	if claim == nil || claim.RollbackTs != l.rollbackTS() {
-		return keys.Set{keys.Everything}
-	}
-	return keys.SetFromProto(claim.EverFollowed)
-}
-
 // hindsight is what an export's copy may have been given since.
 type hindsight struct {
 	isOutdated, hadRows bool
@@ -49,6 +25,8 @@ type hindsight struct {
 	restartFrom, replayStamp uint64
 	// cleared and followed cover those keys. delivered is only keys that the subscription had last.
 	cleared, followed, delivered keys.Set
+	// ended has the sessions that its consumers have had.
+	ended []*pullerv1.EndedSessions
 }
 
 func (h *hindsight) learn(claim *catalogv1.Claim, after uint64) {
@@ -66,45 +44,17 @@ func (h *hindsight) learn(claim *catalogv1.Claim, after uint64) {
 	}
 }
 
-// review gives each its hindsight, or its refusal.
-func (c *Catalog) review(ctx context.Context, all []*imported, force bool) error {
-	safepoint, err := c.safepoint(ctx)
-	if err != nil {
-		return err
-	}
-	replaced := map[string]bool{}
-	for _, in := range all {
-		replaced[in.name] = true
-	}
-	sinks := slices.DeleteFunc(c.All(), func(sub *Subscription) bool { return sub.place() == "" || replaced[sub.Name] })
-	return c.withLedger(ctx, func(*ledger) error {
-		for _, in := range all {
-			claim, err := c.authorize(&in.acceptance, force)
-			uncleared, _ := in.shape.editions.since(in.positions.oldestEdition())
-			in.refusal = cmp.Or(err, about(in.name, c.checkPlace(&in.acceptance, placeOf(in.head), in.shape.ranges.Union(uncleared), sinks, force)))
-			c.recall(in, claim)
-			in.rewind(safepoint)
-			in.recallLoss(claim)
-			in.endedInLedger = c.ledger.endedOf(in.name, in.head.Id)
-			if slowest := in.positions.Slowest().TS; in.mayFail && slowest < safepoint && !in.head.Lost {
-				in.head.Lost, in.head.Failure = true, historyGone(slowest, safepoint)+"; import a later export, or seek with a snapshot"
-			}
-		}
-		return nil
-	})
-}
-
-func (c *Catalog) recall(in *imported, claim *catalogv1.Claim) {
-	since, isSame := &in.since, claim.GetSubscriptionId() == in.head.Id
-	if !in.hasStamp || !isSame || claim.Stamp != in.stamp || claim.RollbackTs != c.ledger.rollbackTS() {
+// recall works out, from what the registry knows, what the copy may have been given since the export.
+func (in *imported) recall(known History, safepoint uint64) {
+	claim, since := known.Claim, &in.since
+	isSame := claim.GetSubscriptionId() == in.head.Id
+	if !in.hasStamp || !isSame || claim.Stamp != in.stamp || !known.IsTrusted {
 		since.learn(claim, in.stamp)
 	}
-	for _, other := range c.neighbours(in.name, placeOf(in.head)) {
-		if other.touchedAfter(in.epoch, in.shape.ranges) {
-			since.learn(other.Claim, in.epoch)
-		}
+	for _, rival := range known.Rivals {
+		since.learn(rival, in.exported.Epoch)
 	}
-	if since.followed = c.ledger.everFollowed(claim); claim.GetStamp() < in.stamp || in.isMend && !in.hasStamp {
+	if since.followed = known.EverFollowed; claim.GetStamp() < in.stamp || in.isMend && !in.hasStamp {
 		since.followed = keys.Set{keys.Everything}
 	}
 	if isSame && !claim.Outlined {
@@ -112,7 +62,13 @@ func (c *Catalog) recall(in *imported, claim *catalogv1.Claim) {
 	}
 	if in.deleted.Id == in.head.Id {
 		since.delivered = since.delivered.Union(keys.SetFromProto(in.deleted.Delivered))
-		in.head.KnowsLastAck = claim.GetCatalogId() == c.ID() && isSame && claim.RollbackTs == c.ledger.rollbackTS()
+		in.head.KnowsLastAck = known.IsOurs && isSame && known.IsTrusted
+	}
+	since.ended = known.Ended
+	in.rewind(safepoint)
+	in.recallLoss(claim)
+	if slowest := in.positions.Slowest().TS; in.mayFail && slowest < safepoint && !in.head.Lost {
+		in.head.Lost, in.head.Failure = true, historyGone(slowest, safepoint)+"; import a later export, or seek with a snapshot"
 	}
 }
 
@@ -232,6 +188,6 @@ func (c *Catalog) Strays(sub *Subscription, part int) keys.Share {
 }
 
 // hasStrays reports whether some part may have yet to delete its Strays.
-func (e entry) hasStrays() bool {
-	return e.sub.head.HasStrays && slices.ContainsFunc(e.progress, func(p PartProgress) bool { return !p.Acknowledged() })
+func (e Standing) hasStrays() bool {
+	return e.head.HasStrays && slices.ContainsFunc(e.Progress, func(p PartProgress) bool { return !p.Acknowledged() })
 }

@@ -36,30 +36,30 @@ func (s *shape) positionOwing(part int, at position.Position, edition uint64) Pa
 }
 
 // owedRows returns the keys whose rows a part would still be owed if its stream began again somewhere else.
-func (e entry) owedRows(part int) keys.Set {
-	ranges, acked, editions := e.sub.Parts[part].Ranges, e.progress[part], e.sub.shape.editions
+func (e Standing) owedRows(part int) keys.Set {
+	ranges, acked, editions := e.Parts[part].Ranges, e.Progress[part], e.shape.editions
 	// A clear of followed keys may or may not have been applied. Either way a scan makes them right.
 	cleared, _ := editions.since(acked.edition)
 	owed := editions.advance(acked.position(ranges), acked.edition).Unscanned.Union(cleared).Intersect(ranges)
-	if e.sub.Lost {
-		return owed.Union(ranges.Subtract(e.sub.ChangesOnlyKeys()))
+	if e.Lost {
+		return owed.Union(ranges.Subtract(e.ChangesOnlyKeys()))
 	}
 	return owed
 }
 
 // owedClears returns an edit, less its edition, with the removals and divisions that some part has yet to acknowledge.
-func (e entry) owedClears() (owed edit) {
-	for _, edit := range e.sub.shape.editions.after(e.progress.oldestEdition()) {
+func (e Standing) owedClears() (owed edit) {
+	for _, edit := range e.shape.editions.after(e.Progress.oldestEdition()) {
 		owed.clear, owed.divided, owed.reassigns = owed.clear.Union(edit.clear), owed.divided || edit.divided, owed.reassigns || edit.reassigns
 	}
-	owed.clear = owed.clear.Subtract(e.sub.Ranges)
+	owed.clear = owed.clear.Subtract(e.Ranges)
 	return owed
 }
 
 // clearedUnscanned returns the keys that some part has yet to clear, and whose rows no edit asks for. New parts
 // start from the oldest edition, so one of them may clear such keys although changes have been delivered since.
-func (e entry) clearedUnscanned() keys.Set {
-	editions, oldest := e.sub.shape.editions, e.progress.oldestEdition()
+func (e Standing) clearedUnscanned() keys.Set {
+	editions, oldest := e.shape.editions, e.Progress.oldestEdition()
 	cleared, _ := editions.since(oldest)
 	return cleared.Subtract(editions.advance(position.Position{TS: math.MaxUint64}, oldest).Unscanned)
 }
@@ -96,48 +96,48 @@ func (p Progress) owesSnapshot(head *catalogv1.Head) bool {
 
 // checkOwed fails if a seek, a change or an import would leave the copy owed less than before. A request waives the rows of the keys
 // that it removes, and a seek the changes that it passes. So a rule that is forgotten elsewhere costs a request, and no rows.
-func (a *acceptance) checkOwed(previous *Subscription) error {
-	before := a.exported
-	if a.replaces != nil {
-		before = entry{sub: previous, progress: a.replaces}
+func (d *Draft) checkOwed() error {
+	before := d.Source
+	if before.Subscription == nil {
+		before = d.Replaces
 	}
-	if before.sub == nil {
+	if before.Subscription == nil {
 		return nil
 	}
-	after := entry{sub: newSubscription(a.name, a.head, a.shape, 0), progress: a.positions}
-	_, rulesBefore := before.sub.shape.editions.splitTables(before.progress.oldestEdition())
-	_, rulesAfter := a.shape.editions.splitTables(after.progress.oldestEdition())
-	isSeek := after.sub.Generation != before.sub.Generation
+	after := Standing{Subscription: newSubscription(d.Name, d.Head, d.Shape, 0), Progress: d.Positions}
+	_, rulesBefore := before.shape.editions.splitTables(before.Progress.oldestEdition())
+	_, rulesAfter := d.Shape.editions.splitTables(after.Progress.oldestEdition())
+	isSeek := after.Generation != before.Generation
 	var dropped string
 	switch {
-	case len(before.allOwedRows().Union(a.alsoOwed).Intersect(after.sub.Ranges).Subtract(after.allOwedRows())) > 0:
+	case len(before.allOwedRows().Union(d.AlsoOwed).Intersect(after.Ranges).Subtract(after.allOwedRows())) > 0:
 		dropped = "rows"
-	case len(before.owedClears().clear.Subtract(after.sub.Ranges).Subtract(after.owedClears().clear)) > 0:
+	case len(before.owedClears().clear.Subtract(after.Ranges).Subtract(after.owedClears().clear)) > 0:
 		dropped = "a clear"
-	case !isSeek && len(rulesAfter) < len(rulesBefore) && len(a.alsoOwed) == 0: // A refill stands for them all.
+	case !isSeek && len(rulesAfter) < len(rulesBefore) && len(d.AlsoOwed) == 0: // A refill stands for them all.
 		dropped = "a change of rules"
-	case !isSeek && after.passesChangesOf(before):
+	case !isSeek && passesChanges(after, before):
 		dropped = "changes"
 	default:
 		return nil
 	}
-	return status.Errorf(codes.Internal, "that would drop %s which subscription %q still owes, so nothing was done; this is a bug in fairfeed", dropped, a.name)
+	return status.Errorf(codes.Internal, "that would drop %s which subscription %q still owes, so nothing was done; this is a bug in fairfeed", dropped, d.Name)
 }
 
-func (e entry) allOwedRows() (owed keys.Set) {
-	for part, share := range e.sub.Parts {
+func (e Standing) allOwedRows() (owed keys.Set) {
+	for part, share := range e.Parts {
 		owed = owed.Union(e.owedRows(part).Intersect(share.Territory.Bounds()))
 	}
 	return owed
 }
 
-// passesChangesOf reports whether some part is further on than one of earlier's that had its keys.
-func (e entry) passesChangesOf(earlier entry) bool {
-	if e.sub.Division == earlier.sub.Division {
-		return !slices.EqualFunc(e.progress, earlier.progress, func(now, then PartProgress) bool { return now.TS <= then.TS })
+// passesChanges reports whether some part is further on than one of earlier's that had its keys.
+func passesChanges(e, earlier Standing) bool {
+	if e.Division == earlier.Division {
+		return !slices.EqualFunc(e.Progress, earlier.Progress, func(now, then PartProgress) bool { return now.TS <= then.TS })
 	}
-	for part, share := range e.sub.Parts {
-		if slices.ContainsFunc(earlier.sub.partsMeeting(share.Ranges), func(source int) bool { return e.progress[part].TS > earlier.progress[source].TS }) {
+	for part, share := range e.Parts {
+		if slices.ContainsFunc(earlier.partsMeeting(share.Ranges), func(source int) bool { return e.Progress[part].TS > earlier.Progress[source].TS }) {
 			return true
 		}
 	}

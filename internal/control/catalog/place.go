@@ -75,8 +75,8 @@ func (c *Catalog) neighbours(name, place string) (all []neighbour) {
 				continue
 			}
 			n := neighbour{r, other, keys.SetFromProto(r.Keys)}
-			if e := c.entry(other); e.sub != nil && e.sub.stamp() == r.Stamp {
-				n.keys = e.sub.Ranges.Union(e.owedClears().clear)
+			if e := c.lookup(other); e.Subscription != nil && e.stamp() == r.Stamp {
+				n.keys = e.Ranges.Union(e.owedClears().clear)
 			}
 			all = append(all, n)
 		}
@@ -159,23 +159,23 @@ func (e *UnclearedError) GRPCStatus() *status.Status {
 }
 
 // askForPlace is checkPlace for a request.
-func (c *Catalog) askForPlace(ctx context.Context, a *acceptance, place string, wanted keys.Set, force bool) error {
+func (c *Catalog) askForPlace(ctx context.Context, p *permit, name, place string, wanted keys.Set, force bool) error {
 	if place == "" || len(wanted) == 0 {
 		return nil
 	}
 	if err := c.Confirm(ctx); err != nil {
 		return err
 	}
-	return c.withLedger(ctx, func(*ledger) error { return c.checkPlace(a, place, wanted, c.All(), force) })
+	return c.withLedger(ctx, func(*ledger) error { return c.checkPlace(p, name, place, wanted, c.All(), force) })
 }
 
 // checkPlace refuses keys that one of sinks, which are this catalog's, has at a place, or that a cluster which is running has, unless force is set.
-func (c *Catalog) checkPlace(a *acceptance, place string, wanted keys.Set, sinks []*Subscription, force bool) error {
-	if a.place, a.ledgerRevision = place, c.ledger.revision; place == "" {
+func (c *Catalog) checkPlace(p *permit, name, place string, wanted keys.Set, sinks []*Subscription, force bool) error {
+	if p.place, p.revision = place, c.ledger.revision; place == "" {
 		return nil
 	}
 	for _, other := range sinks {
-		if other.Name == a.name || !mayBeOne(other.place(), place) || c.judgementOf(other).verdict >= blocked {
+		if other.Name == name || !mayBeOne(other.place(), place) || c.judgementOf(other).verdict >= blocked {
 			continue
 		}
 		if shared := other.Ranges.Intersect(wanted); len(shared) > 0 {
@@ -185,7 +185,7 @@ func (c *Catalog) checkPlace(a *acceptance, place string, wanted keys.Set, sinks
 			return &UnclearedError{other.Name, place}
 		}
 	}
-	for _, other := range c.neighbours(a.name, place) {
+	for _, other := range c.neighbours(name, place) {
 		shared := other.keys.Intersect(wanted)
 		if force || other.Released || other.CatalogId == c.ID() || len(shared) == 0 {
 			continue

@@ -19,10 +19,10 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-const (
-	pageRecords  = 5000
-	rewatchDelay = 500 * time.Millisecond
-)
+const pageRecords = 5000
+
+// rewatch spaces out the full reads, which are the most that a puller ever asks of etcd.
+var rewatch = wait.Backoff{First: 500 * time.Millisecond, Max: 2 * time.Second}
 
 // Get returns the cached subscription, and asks etcd only if there is none.
 func (c *Catalog) Get(ctx context.Context, name string) (*Subscription, error) {
@@ -34,46 +34,46 @@ func (c *Catalog) Get(ctx context.Context, name string) (*Subscription, error) {
 
 // Refresh is a linearizable Get. It brings the cached positions up to date too.
 func (c *Catalog) Refresh(ctx context.Context, name string) (*Subscription, error) {
-	e, err := c.refreshEntry(ctx, name)
-	return e.sub, err
+	e, err := c.read(ctx, name)
+	return e.Subscription, err
 }
 
-// refreshIf is refreshEntry, and fails too if check does.
-func (c *Catalog) refreshIf(ctx context.Context, name string, check func(*Subscription) error) (entry, error) {
-	e, err := c.refreshEntry(ctx, name)
+// readIf is read, and fails too if check does.
+func (c *Catalog) readIf(ctx context.Context, name string, check func(*Subscription) error) (Standing, error) {
+	e, err := c.read(ctx, name)
 	if err == nil {
-		err = check(e.sub)
+		err = check(e.Subscription)
 	}
 	if err != nil {
-		return entry{}, err
+		return Standing{}, err
 	}
 	return e, nil
 }
 
-// refreshEntry is Refresh, with the positions that belong to the result.
-func (c *Catalog) refreshEntry(ctx context.Context, name string) (entry, error) {
+// read is Refresh, with the positions that belong to the result.
+func (c *Catalog) read(ctx context.Context, name string) (Standing, error) {
 	if err := checkName(name); err != nil {
-		return entry{}, err
+		return Standing{}, err
 	}
 	// Chunks go only with their head, so the same head without them twice is damage.
 	var orphan int64
 	for {
-		cached := c.entry(name)
+		cached := c.lookup(name)
 		resp, err := c.getCurrent(ctx, subscriptionPrefix(name), clientv3.WithPrefix())
 		if err == nil && cached.isAheadOf(resp.Kvs) {
 			err = c.stopForRestore()
 		} else if err == nil {
 			err = c.applyRead(ctx, name, resp)
 		}
-		switch e := c.entry(name); {
+		switch e := c.lookup(name); {
 		case errors.Is(err, errShapeGone) && orphan != resp.Kvs[0].ModRevision:
 			orphan = resp.Kvs[0].ModRevision
 		case errors.Is(err, errShapeGone):
-			return entry{}, damaged(headKey(name))
+			return Standing{}, damaged(headKey(name))
 		case err != nil:
-			return entry{}, err
-		case e.sub == nil || len(resp.Kvs) == 0:
-			return entry{}, notFound(name)
+			return Standing{}, err
+		case e.Subscription == nil || len(resp.Kvs) == 0:
+			return Standing{}, notFound(name)
 		default:
 			return e, nil
 		}
@@ -81,8 +81,8 @@ func (c *Catalog) refreshEntry(ctx context.Context, name string) (entry, error) 
 }
 
 // isAheadOf reports whether e has a write that the same subscription's records lack, although they were read later.
-func (e entry) isAheadOf(records []*mvccpb.KeyValue) bool {
-	if e.sub == nil || len(records) == 0 {
+func (e Standing) isAheadOf(records []*mvccpb.KeyValue) bool {
+	if e.Subscription == nil || len(records) == 0 {
 		return false
 	}
 	head := records[0].ModRevision
@@ -90,12 +90,12 @@ func (e entry) isAheadOf(records []*mvccpb.KeyValue) bool {
 	for _, kv := range records {
 		read[string(kv.Key)] = kv.ModRevision
 	}
-	for part, p := range e.progress {
-		if revision, found := read[partKey(e.sub.Name, part)]; revision < p.revision && (found || head == e.sub.revision) { // Only a later head deletes one.
+	for part, p := range e.Progress {
+		if revision, found := read[partKey(e.Name, part)]; revision < p.revision && (found || head == e.revision) { // Only a later head deletes one.
 			return true
 		}
 	}
-	return head < e.sub.revision
+	return head < e.revision
 }
 
 func (c *Catalog) applyRead(ctx context.Context, name string, resp *clientv3.GetResponse) error {
@@ -173,10 +173,8 @@ func (c *Catalog) follow(ctx context.Context) {
 		if err := c.watch(ctx); ctx.Err() == nil {
 			c.logger.Warn("the catalog's watch broke; reading it again", "error", err)
 		}
-		for wait.Sleep(ctx, rewatchDelay) {
-			if c.Sync(ctx) == nil {
-				break
-			}
+		for failures := 1; rewatch.Sleep(ctx, failures) && c.Sync(ctx) != nil; {
+			failures++
 		}
 	}
 }
@@ -185,7 +183,7 @@ func (c *Catalog) watch(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	// The one watch has meta too, so that news of a later format comes before any record in it.
-	for resp := range c.etcd.Watch(ctx, livePrefix, clientv3.WithRange(keys.Next(metaKey)), clientv3.WithRev(c.Revision()+1)) {
+	for resp := range c.etcd.Client.Watch(ctx, livePrefix, clientv3.WithRange(keys.Next(metaKey)), clientv3.WithRev(c.Revision()+1)) {
 		if err := resp.Err(); err != nil {
 			return err
 		}
@@ -226,14 +224,14 @@ func damaged(key string) error {
 	return status.Errorf(codes.DataLoss, "the catalog's record %q in etcd is damaged%s", key, remedy)
 }
 
-// deleteDamaged removes the records of a subscription that cannot be read. It reports false if they have changed meanwhile.
-func (c *Catalog) deleteDamaged(ctx context.Context, name string) (bool, error) {
+// deleteDamaged removes the records of a subscription that cannot be read.
+func (c *Catalog) deleteDamaged(ctx context.Context, name string) error {
 	found, err := c.getCurrent(ctx, subscriptionPrefix(name), clientv3.WithPrefix())
 	if err != nil {
-		return false, err
+		return err
 	}
 	if err := c.applyRead(ctx, name, found); status.Code(err) != codes.DataLoss && !errors.Is(err, errShapeGone) {
-		return false, err
+		return cmp.Or(err, ErrConflict)
 	}
 	ops := []clientv3.Op{clientv3.OpDelete(subscriptionPrefix(name), clientv3.WithPrefix())}
 	first, head := found.Kvs[0], &catalogv1.Head{}

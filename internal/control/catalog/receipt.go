@@ -47,13 +47,13 @@ func (s *Subscription) needsReceipts() bool {
 }
 
 // receiptAfter returns a part's receipt once session has acknowledged token.
-func (e entry) receiptAfter(part uint32, session uint64, token []byte) position.Receipt {
+func (e Standing) receiptAfter(part uint32, session uint64, token []byte) position.Receipt {
 	receipt, stamped := position.ReceiptOf(token)
 	// What a consumer takes while the sink is removed is due as well. A sink of an earlier release stamps nothing.
-	if !stamped && (e.sub.head.Spec.Sink != "" || !e.sub.needsReceipts()) {
+	if !stamped && (e.head.Spec.Sink != "" || !e.needsReceipts()) {
 		return position.Receipt{}
 	}
-	before := e.progress[part]
+	before := e.Progress[part]
 	if session == before.session && receipt.Before(before.receipt) {
 		return before.receipt
 	}
@@ -64,37 +64,37 @@ func (e entry) receiptAfter(part uint32, session uint64, token []byte) position.
 // Dues returns what the destination of sub's sink must hold, by part number. It may list parts that a change has ended.
 // It asks etcd, since a former owner may have acknowledged just before the caller took over.
 func (c *Catalog) Dues(ctx context.Context, sub *Subscription) ([]position.Due, error) {
-	e, err := c.refreshEntry(ctx, sub.Name)
+	e, err := c.read(ctx, sub.Name)
 	if err != nil {
 		return nil, err
 	}
-	if !e.sub.sameAcceptance(sub) {
+	if !e.sameAcceptance(sub) {
 		return nil, aborted("subscription %q has just changed", sub.Name)
 	}
 	dues := e.dues()
-	if err := c.addReservations(ctx, e.sub, dues); err != nil {
+	if err := c.addReservations(ctx, e.Subscription, dues); err != nil {
 		return nil, err
 	}
 	return dues, c.addCeilings(ctx, e, dues)
 }
 
-func (e entry) dues() []position.Due {
-	carried := e.sub.carried()
-	dues := make([]position.Due, max(len(carried.GetParts()), len(e.progress)))
+func (e Standing) dues() []position.Due {
+	carried := e.carried()
+	dues := make([]position.Due, max(len(carried.GetParts()), len(e.Progress)))
 	for part, wire := range carried.GetParts() {
 		dues[part] = position.Due{Receipt: position.ReceiptFromProto(wire), Generation: wire.GetGeneration()}
 	}
-	for part, acked := range e.progress {
+	for part, acked := range e.Progress {
 		switch {
 		case acked.receipt != position.Receipt{}:
 			dues[part] = position.Due{Receipt: acked.receipt}
-		case acked.Acknowledged() || carried == nil && e.sub.showsDelivery(acked):
-			dues[part] = position.Due{Receipt: position.Receipt{Base: position.Base{Epoch: acked.edition}, TS: acked.TS}, Generation: e.sub.Generation}
+		case acked.Acknowledged() || carried == nil && e.showsDelivery(acked):
+			dues[part] = position.Due{Receipt: position.Receipt{Base: position.Base{Epoch: acked.edition}, TS: acked.TS}, Generation: e.Generation}
 		}
 	}
 	// A part is let in only if the destination holds what the ended ones gave it, so its own receipt now stands for theirs.
-	if e.progress.hasReceipt() {
-		dues = dues[:len(e.progress)]
+	if e.Progress.hasReceipt() {
+		dues = dues[:len(e.Progress)]
 	}
 	numbers := e.markerNumbers()
 	dues = padded(dues, len(numbers))
@@ -106,11 +106,11 @@ func (e entry) dues() []position.Due {
 
 // markerNumbers returns the highest that each part number is known to have used. Unlike what is due, these hold
 // whatever becomes of the part or of its rows, since the place's readers have passed them.
-func (e entry) markerNumbers() (used []uint64) {
-	for part, receipt := range e.sub.head.SinkReceipts.GetParts() {
+func (e Standing) markerNumbers() (used []uint64) {
+	for part, receipt := range e.head.SinkReceipts.GetParts() {
 		used = raise(used, part, receipt.GetSequence())
 	}
-	for part, acked := range e.progress {
+	for part, acked := range e.Progress {
 		used = raise(used, part, acked.receipt.Sequence)
 	}
 	return used
@@ -137,11 +137,11 @@ func (s *Subscription) showsDelivery(acked PartProgress) bool {
 }
 
 // receipts returns e's dues as an acceptance at epoch stores them, or nil if it needs none.
-func (e entry) receipts(epoch uint64) *fairfeedv1.SinkReceipts {
-	receipts := &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: e.sub.MovedAt()}
-	if !e.sub.needsReceipts() && receipts.MovedAt == 0 {
+func (e Standing) receipts(epoch uint64) *fairfeedv1.SinkReceipts {
+	receipts := &fairfeedv1.SinkReceipts{Epoch: epoch, MovedAt: e.MovedAt()}
+	if !e.needsReceipts() && receipts.MovedAt == 0 {
 		return nil
-	} else if !e.sub.needsReceipts() {
+	} else if !e.needsReceipts() {
 		return receipts
 	}
 	for _, due := range e.dues() {
@@ -153,7 +153,7 @@ func (e entry) receipts(epoch uint64) *fairfeedv1.SinkReceipts {
 }
 
 // receiptsAfterSeek is receipts for a generation that begins at startTS, and so sends the later changes again.
-func (e entry) receiptsAfterSeek(epoch, startTS uint64, snapshot bool) *fairfeedv1.SinkReceipts {
+func (e Standing) receiptsAfterSeek(epoch, startTS uint64, snapshot bool) *fairfeedv1.SinkReceipts {
 	receipts := e.receipts(epoch)
 	if snapshot && receipts != nil {
 		receipts.Parts = onlySequences(receipts.Parts)
@@ -176,8 +176,8 @@ func onlySequences(parts []*fairfeedv1.SinkReceipt) (kept []*fairfeedv1.SinkRece
 }
 
 // exportedReceipts is nil while the positions say as much.
-func (e entry) exportedReceipts() *fairfeedv1.SinkReceipts {
-	if e.sub.carried() == nil && !e.progress.hasReceipt() {
+func (e Standing) exportedReceipts() *fairfeedv1.SinkReceipts {
+	if e.carried() == nil && !e.Progress.hasReceipt() {
 		return nil
 	}
 	return e.receipts(0)

@@ -132,7 +132,7 @@ func TestReleasedCatalogOpensWhole(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r released) {
 		w := r.open(t, r.etcd(t))
 		r.wantSameExport(t, must(w.Export(w.ctx)), false)
-		if meta := must(w.parseMeta(must(w.get(w.ctx, metaKey)).Kvs[0].Value)); w.ScanCap() != 4 || meta.FormatVersion != formatVersion {
+		if meta := must(w.parseMeta(must(w.etcd.Get(w.ctx, metaKey)).Kvs[0].Value)); w.ScanCap() != 4 || meta.FormatVersion != formatVersion {
 			t.Errorf("it has a scan cap of %d, and format %d", w.ScanCap(), meta.FormatVersion)
 		}
 		r.wantPositionsResume(w)
@@ -174,7 +174,7 @@ func TestReleasedHoldsBecomeOne(t *testing.T) {
 	var held []uint64
 	for _, sub := range w.All() {
 		held = append(held, w.Progress(sub).Slowest().TS)
-		must(w.holds.Place(w.ctx, sub.head.AcceptTs, held[len(held)-1], DefaultHoldTTL))
+		must(w.Catalog.pd.Holds.Place(w.ctx, sub.head.AcceptTs, held[len(held)-1], DefaultHoldTTL))
 	}
 	w.lead(newUpkeep(w.Catalog), time.Second)
 	w.wantHeld(slices.Min(held))

@@ -40,21 +40,21 @@ func (c *Catalog) ReserveMarkers(ctx context.Context, name string, part int, thr
 		return nil, err
 	}
 	for {
-		e, err := c.refreshIf(ctx, name, check)
+		e, err := c.readIf(ctx, name, check)
 		if err != nil {
 			return nil, err
 		}
-		key := e.sub.reservationsPrefix() + strconv.Itoa(part)
-		resp, err := c.commit(ctx, conditions(revisionIs(headKey(name), e.sub.revision)), clientv3.OpPut(key, sortable(through)))
+		key := e.reservationsPrefix() + strconv.Itoa(part)
+		resp, err := c.etcd.Txn(ctx, conditions(revisionIs(headKey(name), e.revision)), clientv3.OpPut(key, sortable(through)))
 		if err != nil {
 			return nil, err
 		}
 		if resp.Succeeded {
 			return func(ctx context.Context, used uint64) {
 					// If this fails, the next owner only fills those numbers.
-					_, _ = c.commit(ctx, conditions(revisionIs(key, resp.Header.Revision)), clientv3.OpPut(key, sortable(used)))
+					_, _ = c.etcd.Txn(ctx, conditions(revisionIs(key, resp.Header.Revision)), clientv3.OpPut(key, sortable(used)))
 				}, c.withLedger(ctx, func(l *ledger) error {
-					return cmp.Or(l.merge(ctx, map[string]*catalogv1.Claim{markersKey(e.sub.chainOf(part)): {Stamp: max(through, 1)}}), c.tellWitness(ctx))
+					return cmp.Or(l.merge(ctx, map[string]*catalogv1.Claim{markersKey(e.chainOf(part)): {Stamp: max(through, 1)}}), c.tellWitness(ctx))
 				})
 		}
 	}
@@ -66,7 +66,7 @@ func (c *Catalog) addReservations(ctx context.Context, sub *Subscription, dues [
 		return nil
 	}
 	prefix := sub.reservationsPrefix()
-	resp, err := c.get(ctx, prefix, clientv3.WithPrefix())
+	resp, err := c.etcd.Get(ctx, prefix, clientv3.WithPrefix())
 	if err != nil {
 		return err
 	}
@@ -82,15 +82,15 @@ func (c *Catalog) addReservations(ctx context.Context, sub *Subscription, dues [
 
 // addCeilings sets aside the numbers that the parts may have used before e was imported or restored.
 // A part that has acknowledged a marker since is past them.
-func (c *Catalog) addCeilings(ctx context.Context, e entry, dues []position.Due) error {
+func (c *Catalog) addCeilings(ctx context.Context, e Standing, dues []position.Due) error {
 	isUnsure := func(acked PartProgress) bool { return acked.receipt.Sequence == 0 }
-	if e.sub.ImportTS() == 0 || !e.sub.SinkKind().KeepsPositions || e.sub.SinkIdentity().GetPlace() == "" || !slices.ContainsFunc(e.progress, isUnsure) {
+	if e.ImportTS() == 0 || !e.SinkKind().KeepsPositions || e.SinkIdentity().GetPlace() == "" || !slices.ContainsFunc(e.Progress, isUnsure) {
 		return nil
 	}
 	return c.withLedger(ctx, func(l *ledger) error {
-		for part, acked := range e.progress {
-			if ceiling := l.get(markersKey(e.sub.chainOf(part))).GetStamp(); ceiling != 0 && isUnsure(acked) {
-				dues[part].Ceiling, dues[part].Forgotten = max(dues[part].Ceiling, ceiling), !e.sub.head.KnowsLastAck
+		for part, acked := range e.Progress {
+			if ceiling := l.get(markersKey(e.chainOf(part))).GetStamp(); ceiling != 0 && isUnsure(acked) {
+				dues[part].Ceiling, dues[part].Forgotten = max(dues[part].Ceiling, ceiling), !e.head.KnowsLastAck
 			}
 		}
 		return nil

@@ -30,10 +30,10 @@ func (c *Catalog) holdAllHistory(ctx context.Context) (now uint64, err error) {
 	if now, err = c.Now(ctx); err != nil {
 		return 0, err
 	}
-	ts, err := c.safepoint(ctx)
+	ts, err := c.pd.Safepoint(ctx)
 	for err == nil {
 		var lowest uint64
-		if lowest, err = c.holds.Place(ctx, now, ts, c.holds.TTL()); lowest <= ts {
+		if lowest, err = c.pd.Holds.Place(ctx, now, ts, c.pd.Holds.TTL()); lowest <= ts {
 			break
 		}
 		ts = lowest
@@ -89,36 +89,32 @@ type mending struct {
 
 // mendAll leaves out those that have a new stamp by now. One that cannot be mended does not stop the others.
 func (c *Catalog) mendAll(ctx context.Context, subs []*Subscription, how mending) error {
-	var all []*imported
+	var all []*restoring
 	for _, sub := range subs {
-		e := c.entry(sub.Name)
-		if e.sub == nil || e.sub.stamp() != sub.stamp() {
-			continue
+		if e := c.lookup(sub.Name); e.Subscription != nil && e.stamp() == sub.stamp() {
+			in, err := mendOf(e, how.asked, how.doubted)
+			if err != nil {
+				return err
+			}
+			all = append(all, &restoring{imported: in, acceptance: acceptance{before: e}})
 		}
-		in, err := parseExported(e.export())
-		if err != nil {
-			return about(sub.Name, err)
-		}
-		in.head.RestoredEpoch, in.isMend, in.mayFail, in.hasStamp = e.sub.stateEpoch(), true, how.asked, !how.doubted
-		in.previous, in.deleted, in.head.SettingUnixMs = e.sub, tombstoneOf(e), e.sub.head.SettingUnixMs
-		all = append(all, in)
 	}
 	if err := c.review(ctx, all, how.force); err != nil {
 		return err
 	}
-	hold, err := c.shareHold(ctx, all)
+	hold, err := c.shareHold(ctx, oldestPositions(all))
 	if err != nil {
 		return err
 	}
 	defer c.endSharedHold(ctx, hold, true)
-	err = forEach(ctx, all, func(ctx context.Context, in *imported) error {
-		if in.sharedHold = hold; in.refusal == nil {
-			in.refusal = c.restore(ctx, []*imported{in}, how.count)
+	err = forEach(ctx, all, func(ctx context.Context, r *restoring) error {
+		if r.acceptance.sharedHold = hold; r.refusal == nil {
+			r.refusal = c.restore(ctx, []*restoring{r}, how.count)
 		}
-		if code := status.Code(in.refusal); how.asked || ctx.Err() != nil || slices.Contains([]codes.Code{codes.OK, codes.Unavailable, codes.NotFound}, code) {
+		if code := status.Code(r.refusal); how.asked || ctx.Err() != nil || slices.Contains([]codes.Code{codes.OK, codes.Unavailable, codes.NotFound}, code) {
 			return nil
 		}
-		return c.hold(ctx, in.previous, "it cannot go on by itself after a restore: "+status.Convert(in.refusal).Message())
+		return c.hold(ctx, r.acceptance.before.Subscription, "it cannot go on by itself after a restore: "+status.Convert(r.refusal).Message())
 	})
 	err = cmp.Or(err, c.settle(ctx, namesOf(subs)...))
 	for _, in := range all {

@@ -199,7 +199,7 @@ func TestARunningPullerStopsWhenEtcdIsRestored(t *testing.T) {
 			for revision := int64(0); revision <= running.Revision(); { // as --bump-revision does
 				revision = must(etcd.Put(w.ctx, "/other", "")).Header.Revision
 			}
-			running.etcd = etcd
+			running.etcd.Client = etcd
 			ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
 			defer cancel()
 			wantError(t, running.Run(ctx), codes.FailedPrecondition, "restart the pullers")
@@ -214,7 +214,7 @@ func TestAPullerStopsAtABackupThatIsYoungerThanItsHeartbeat(t *testing.T) {
 	etcd := w.copyOf(w.etcd)
 	check(t, running.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))))
 	must(etcd.Put(w.ctx, "other", ""))
-	running.etcd = etcd
+	running.etcd.Client = etcd
 	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
 	defer cancel()
 	wantError(t, running.Ack(ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))), codes.Unavailable, "restart the pullers")
@@ -393,7 +393,7 @@ func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
 	}
 	etcd := w.backUpEtcd()
 	for _, sub := range w.All() {
-		w.tryRelease(w.ctx, sub.Epoch)
+		w.Catalog.pd.TryRelease(w.ctx, sub.Epoch)
 	}
 	w.fake.Collect(collected)
 

@@ -44,23 +44,25 @@ type Resumption struct {
 // Resume returns how a stream of sub begins at a position of some edition, which must be of sub's division. If from is nil
 // it begins at the cached acknowledgement, so call Refresh first. ApplyRules must follow.
 func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position, edition uint64) (Resumption, error) {
-	editions, share := sub.shape.editions, sub.Parts[part]
+	e := c.lookup(sub.Name)
+	if e.Subscription != nil && e.sameAcceptance(sub) {
+		return Standing{Subscription: sub, Progress: e.Progress}.Resume(part, from, edition)
+	} else if from == nil || from.Widened {
+		return Resumption{}, unavailable("subscription %q has just changed; try again", sub.Name)
+	}
+	return c.withProgress(sub).Resume(part, from, edition)
+}
+
+// Resume returns how a part's stream begins at a position of some edition, or at its acknowledged one if from is nil.
+func (e Standing) Resume(part uint32, from *position.Position, edition uint64) (Resumption, error) {
+	sub, editions, share, acked := e.Subscription, e.shape.editions, e.Parts[part], e.Progress[part]
 	if from != nil && !editions.knows(edition) {
 		return Resumption{}, aborted("subscription %q no longer knows the keys that the position stands for; seek with a snapshot", sub.Name)
-	}
-	var acked PartProgress
-	var slowestTS uint64
-	if from == nil || from.Widened {
-		e := c.entry(sub.Name)
-		if e.sub == nil || !e.sub.sameAcceptance(sub) {
-			return Resumption{}, unavailable("subscription %q has just changed; try again", sub.Name)
-		}
-		acked, slowestTS = e.progress[part], e.progress.Slowest().TS
 	}
 	if from == nil {
 		from, edition = new(acked.position(share.Ranges)), acked.edition
 		if part == 0 {
-			from.TS = sub.leadersStart(acked, slowestTS)
+			from.TS = sub.leadersStart(acked, e.Progress.Slowest().TS)
 		}
 	}
 	start := Resumption{From: *from, Edition: edition, At: editions.advance(*from, edition), MinPageTS: sub.Edition}
@@ -82,7 +84,7 @@ func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position
 	} else {
 		cleared, start.ClearTS = cleared.Union(stale), staleUntil
 	}
-	strays, ownStrays := c.consumersStrays(sub, part)
+	strays, ownStrays := e.consumersStrays(part)
 	start.Clear, start.ClearOwn = share.Territory.Intersect(cleared.Union(strays)), share.Territory.Intersect(ownStrays)
 	start.Reassigned = reassigned || sub.head.Spec.Sink == "" && len(owed) > 0 && sub.isAtStart(*from)
 	return start, nil

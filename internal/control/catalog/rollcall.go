@@ -47,7 +47,7 @@ type rollCall struct {
 
 // callRoll comes after each read of the ledger. Only a look may end it, since that checks the catalog against the answers.
 func (c *Catalog) callRoll(mayEnd bool) {
-	l, roll, catalogTerm := c.ledger, *c.roll.Load(), c.term.Load()
+	l, roll, catalogTerm := c.ledger, *c.roll.Load(), c.etcd.Term()
 	if elected := roll.catalogTerm != 0 && roll.catalogTerm != catalogTerm; elected || roll.ledgerTerm != l.term {
 		lapsed := tso.Sub(l.now, l.pulse.ts) >= listedFor
 		// What it has noted while it awaited a witness is no memory, should it restart.
@@ -91,7 +91,7 @@ func (c *Catalog) timeRollCall(ctx context.Context) (err error) {
 	switch roll := *c.roll.Load(); {
 	case !roll.isOpen || !roll.isLong:
 	case roll.lease == 0:
-		roll.lease, err = c.ledger.grantLease(ctx)
+		roll.lease, err = c.ledger.etcd.Grant(ctx, listedFor)
 		c.roll.Store(&roll)
 	default:
 		roll.hasRunOut, err = c.ledger.hasExpired(ctx, roll.lease)
@@ -126,7 +126,7 @@ func (l *ledger) isAsked() bool {
 // awaitRollCall comes before a takeover of sub, which has just been read from etcd. A new consumer believes that record, whatever its copy has had since.
 func (c *Catalog) awaitRollCall(ctx context.Context, sub *Subscription) error {
 	return c.lookUntil(ctx, func(roll *rollCall) bool {
-		return roll.catalogTerm == c.term.Load() && !roll.delays(sub) || c.judgementOf(sub).verdict >= needsEpoch
+		return roll.catalogTerm == c.etcd.Term() && !roll.delays(sub) || c.judgementOf(sub).verdict >= needsEpoch
 	})
 }
 

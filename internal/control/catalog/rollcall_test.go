@@ -188,7 +188,7 @@ func TestAMirrorTakesNothingFromAHistoryThatWasUndone(t *testing.T) {
 	for name, pd := range map[string]*clientv3.Client{"undone": w.pd, "kept": backup} {
 		w.start(catalogtest.Etcd(t), Config{Ledger: pd}).create(name, 1, span("a", "z"))
 	}
-	w.ledger.etcd, w.ledger.witness.count = backup, 0
+	w.ledger.etcd.Client, w.ledger.witness.count = backup, 0
 	check(t, w.withLedger(w.ctx, func(l *ledger) error {
 		if l.get(namesDir+"undone").isLive() || !l.get(namesDir+"kept").isLive() {
 			t.Errorf("the mirror has %v", l.dirs[namesDir])

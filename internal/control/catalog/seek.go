@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,139 +9,97 @@ import (
 	"google.golang.org/grpc/status"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-// seek is a request for a new generation.
+// seek is the command for a new generation.
 type seek struct {
+	// checked is the subscription as the caller saw it.
+	checked *Subscription
 	// ts is 0 for now.
 	ts                uint64
 	snapshot, rolling bool
 	census            admission.Census
-	// move, if set, gives the head another sink. The generation then begins at the acknowledged position, or now if only a snapshot can go on.
-	move func(*catalogv1.Head) error
-	// place is that sink's topic or receiver. everyRow has its snapshot include the keys that took only changes.
-	place    string
-	everyRow bool
-	// owed is acceptance.alsoOwed, once ts is known.
-	owed keys.Set
 	// list, unless nil, is what the rules have been resolved to for this seek.
 	list []byte
+	// move, if set, has the generation begin at the acknowledged position, or now if only a snapshot can go on.
+	move *Move
 }
 
-// Seek starts a new generation of sub at ts, or now if ts is 0. The census is
-// for the snapshot, or if none is wanted for the keys of OwedAt.
-func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapshot bool, census admission.Census) (*Subscription, error) {
-	return c.seek(ctx, sub, seek{ts: ts, snapshot: snapshot, census: census})
-}
-
-// SeekRolling is Seek with a rolling snapshot.
-func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64, census admission.Census) (*Subscription, error) {
-	return c.seek(ctx, sub, seek{ts: ts, snapshot: true, rolling: true, census: census})
+// Move gives a subscription's sink another destination.
+type Move struct {
+	// Place is the topic or the receiver that URI leads to.
+	URI, Place string
+	// EveryRow has its snapshot include the keys that took only changes.
+	EveryRow bool
 }
 
 // OwedAt returns the keys that a generation of sub which begins at ts, or now if ts is 0, scans although it asks for no snapshot.
 // It lacks those that only the definitions of tables show.
 func (c *Catalog) OwedAt(sub *Subscription, ts uint64) keys.Set {
-	owed := entry{sub: sub, progress: c.Progress(sub)}.allOwedRows()
+	owed := c.withProgress(sub).allOwedRows()
 	if ts != 0 {
 		owed = owed.Union(sub.shape.editions.rescannedAfter(ts).Intersect(sub.Ranges))
 	}
 	return owed
 }
 
-func (c *Catalog) seek(ctx context.Context, checked *Subscription, asked seek) (*Subscription, error) {
-	if checked.newList != nil {
-		if err := c.requireFormatFor(ctx, checked.Rules()); err != nil {
-			return nil, err
-		}
-		asked.list = checked.newList
-	}
-	request := asked
-	if checked.head.Held != "" && checked.Failure != "" && request.snapshot { // Nothing but a later export could save its copy.
-		if err := c.mendAll(ctx, []*Subscription{checked}, mending{count: uncounted, asked: true}); err != nil {
-			return nil, err
-		}
-		ctx, checked = unconditional(ctx), c.Standing(checked).Subscription
-	}
-	fits := func(e entry) error { return asked.fits(e, checked) }
-	e, err := c.refreshEntry(ctx, checked.Name)
-	if err == nil {
-		err = fits(e)
-	}
-	if err != nil {
+// Plan skips or repeats changes, and carries over every clear and backfill that is pending.
+func (s seek) Plan(ctx context.Context, before Standing, env Env) (_ *Draft, err error) {
+	if err := s.fits(before); err != nil {
 		return nil, err
 	}
-	staged := &catalogv1.Head{Id: e.sub.ID}
-	a := &acceptance{name: e.sub.Name, head: staged}
-	if err := c.askForPlace(ctx, a, request.place, e.sub.Ranges.Union(e.owedClears().clear), false); err != nil {
-		return nil, err
+	if slowest := before.Progress.Slowest().TS; s.move != nil && (!s.snapshot || slowest >= env.Safepoint && before.Failure == "") {
+		s.ts = slowest
 	}
-	safepoint, err := c.safepoint(ctx)
-	if err != nil {
-		return nil, err
+	if s.ts = cmp.Or(s.ts, env.Now); s.ts > env.Now {
+		return nil, inFuture(s.ts, env.Now)
 	}
-	if slowest := e.progress.Slowest().TS; request.move != nil && (!request.snapshot || slowest >= safepoint && e.sub.Failure == "") {
-		request.ts = slowest
-	}
-	sub := e.sub
-	division, outgrown := sub.shape.division, request.snapshot && request.census.Outgrown(sub.shape.division)
+	sub, unscanned := before.Subscription, s.unscannedKeys(before.Subscription)
+	division, outgrown := sub.shape.division, s.snapshot && s.census.Outgrown(sub.shape.division)
 	if outgrown {
-		division = request.census.Divide(sub.Ranges, len(division))
+		division = s.census.Divide(sub.Ranges, len(division))
 	}
-	shape := newShape(sub.Ranges, division, request.census)
-	a.shape, staged.StartTs = shape, request.ts
-	var heard uint64
-	a.prepare = func(now uint64) (err error) {
-		if request.ts = staged.StartTs; request.ts <= now && (!request.snapshot || len(request.unscannedKeys(sub)) > 0) {
-			if request.owed, err = c.owedByDefinitions(ctx, e, request, safepoint, now); err != nil {
-				return err
-			}
-			a.alsoOwed = request.owed
+	shape := newShape(sub.Ranges, division, s.census)
+	d := &Draft{Name: sub.Name, Shape: shape, Fits: s.fits, NeedsFormat: s.list != nil && sub.Rules().needsFormat()}
+	if !s.snapshot || len(unscanned) > 0 {
+		if d.AlsoOwed, err = s.owedByDefinitions(ctx, before, env); err != nil {
+			return nil, err
 		}
-		owedRows := e.allOwedRows()
-		shape.editions = sub.shape.editions.forReplay(request.ts, c.horizonAt(now, safepoint), owedRows)
-		request.owed = request.owed.Union(shape.editions.mergedRescans(owedRows))
-		shape.editions.changesOnly = shape.editions.changesOnly.Intersect(request.unscannedKeys(sub))
-		heard = shape.editions.current()
-		request.rolling = request.mustRoll(sub, shape.editions)
-		owed := e.owedClears()
-		owed.edition, owed.divided = now, owed.divided || outgrown
-		// The clear that goes with the rows waits for the rescan, so the one that begins a snapshot is apart from it.
-		if request.snapshot && request.move == nil && len(shape.editions.rescannedAfter(request.ts).Intersect(sub.Ranges)) > 0 {
-			owed.clear = owed.clear.Union(sub.Ranges)
-		}
-		if outgrown || sub.Division != 0 { // The new generation forgets the division.
-			shape.editions = shape.editions.remembering(sub.Ranges)
-		}
-		owed.reassigns = owed.reassigns || request.snapshot && shape.mayHoldOtherKeys(sub.head)
-		// Rolling pages are read after the last edition. Those that are carried over must be no older than they would have been.
-		carriesRows := !request.snapshot && request.rolling && request.positions(e, shape, heard).owesRows()
-		if len(owed.clear) > 0 || owed.divided || owed.reassigns || carriesRows {
-			shape.editions = shape.editions.with(owed)
-		}
-		return nil
 	}
-	if err = c.stage(ctx, a); status.Code(err) == codes.OutOfRange && request.move != nil && c.acknowledgedSince(ctx, e) {
-		return c.seek(ctx, checked, asked)
-	} else if err != nil {
-		return nil, err
+	owedRows := before.allOwedRows()
+	shape.editions = sub.shape.editions.forReplay(s.ts, env.horizon(), owedRows)
+	shape.editions.changesOnly = shape.editions.changesOnly.Intersect(unscanned)
+	alsoOwed, heard := d.AlsoOwed.Union(shape.editions.mergedRescans(owedRows)), shape.editions.current()
+	s.rolling = s.mustRoll(sub, shape.editions)
+	owed := before.owedClears()
+	owed.edition, owed.divided = env.Now, owed.divided || outgrown
+	// The clear that goes with the rows waits for the rescan, so the one that begins a snapshot is apart from it.
+	if s.snapshot && s.move == nil && len(shape.editions.rescannedAfter(s.ts).Intersect(sub.Ranges)) > 0 {
+		owed.clear = owed.clear.Union(sub.Ranges)
 	}
-	if sought, err := c.publishOver(ctx, a, e, fits, func(e entry) error {
-		a.positions = request.positions(e, shape, heard)
-		a.head = e.sub.reaccept(staged)
-		return request.complete(a.head, e, shape, a.positions)
-	}); sought != nil || err != nil {
-		return sought, err
+	if outgrown || sub.Division != 0 { // The new generation forgets the division.
+		shape.editions = shape.editions.remembering(sub.Ranges)
 	}
-	return c.seek(ctx, checked, asked)
+	owed.reassigns = owed.reassigns || s.snapshot && shape.mayHoldOtherKeys(sub.head)
+	// Rolling pages are read after the last edition. Those that are carried over must be no older than they would have been.
+	carriesRows := !s.snapshot && s.rolling && s.positions(before, shape, alsoOwed, heard).owesRows()
+	if len(owed.clear) > 0 || owed.divided || owed.reassigns || carriesRows {
+		shape.editions = shape.editions.with(owed)
+	}
+	d.Build = func(e Standing) error {
+		d.Head, d.Positions = reaccept(e.Subscription, env.Now), s.positions(e, shape, alsoOwed, heard)
+		return s.complete(d.Head, e, shape, d.Positions)
+	}
+	return d, d.Over(before)
 }
 
 // fits fails if the request does not fit what a subscription has become since it was checked.
-func (s seek) fits(e entry, checked *Subscription) error {
-	switch current := e.sub; {
+func (s seek) fits(e Standing) error {
+	switch current, checked := e.Subscription, s.checked; {
 	case current.ID != checked.ID:
 		return status.Errorf(codes.NotFound, "subscription %q was deleted during the seek", checked.Name)
 	case !current.isAsAsked(checked) && (s.move != nil || current.Generation == checked.Generation || !slices.Equal(current.Ranges, checked.Ranges)):
@@ -155,14 +114,9 @@ func (s seek) fits(e entry, checked *Subscription) error {
 	return nil
 }
 
-// wentBackFrom reports whether a restored consumer has acknowledged something older than any part of earlier had.
-func (e entry) wentBackFrom(earlier entry) bool {
-	return e.progress.oldestEdition() < earlier.progress.oldestEdition() || e.progress.Slowest().TS < earlier.progress.Slowest().TS
-}
-
 // unscannedKeys returns the keys that go on taking only changes. A move asks for no more rows than the last destination had.
 func (s seek) unscannedKeys(sub *Subscription) keys.Set {
-	if s.snapshot && (s.move == nil || s.everyRow) {
+	if s.snapshot && (s.move == nil || s.move.EveryRow) {
 		return nil
 	}
 	return sub.ChangesOnlyKeys()
@@ -181,22 +135,22 @@ func (s seek) mustRoll(sub *Subscription, kept editions) bool {
 }
 
 // positions returns where the parts of next begin, having heard of its editions up to heard.
-func (s seek) positions(e entry, next *shape, heard uint64) Progress {
+func (s seek) positions(e Standing, next *shape, alsoOwed keys.Set, heard uint64) Progress {
 	positions := make(Progress, len(next.parts))
-	unscanned := s.unscannedKeys(e.sub).Subtract(e.allOwedRows())
+	unscanned := s.unscannedKeys(e.Subscription).Subtract(e.allOwedRows())
 	for part, share := range next.parts {
 		owed := share.Ranges.Subtract(unscanned)
 		if !s.snapshot {
 			owed = e.owedRows(part)
 		}
-		owed = owed.Union(share.Ranges.Intersect(s.owed))
+		owed = owed.Union(share.Ranges.Intersect(alsoOwed))
 		positions[part] = next.positionOwing(part, position.Position{TS: s.ts, Unscanned: owed}, heard)
 	}
 	return positions
 }
 
 // complete makes a copy of e's head that of the new generation.
-func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Progress) error {
+func (s seek) complete(head *catalogv1.Head, e Standing, next *shape, positions Progress) error {
 	if list, err := s.listAfter(e); err != nil {
 		return err
 	} else if list != nil {
@@ -220,7 +174,11 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 		e.chargeForRestart(head)
 	}
 	if s.move != nil {
-		if err := s.move(head); err != nil {
+		leaveTopic(head)
+		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // This destination is the latest word.
+		head.SinkIdentity, head.SinkPlace, head.SinkLacks = nil, s.move.Place, ""
+		head.SinkReceipts = &fairfeedv1.SinkReceipts{Epoch: head.AcceptTs, MovedAt: head.AcceptTs}
+		if err := s.checked.setSink(head, s.move.URI); err != nil {
 			return err
 		}
 	}
@@ -230,7 +188,7 @@ func (s seek) complete(head *catalogv1.Head, e entry, next *shape, positions Pro
 	}
 	head.NoEmptyValues = s.snapshot && head.Spec.Sink != ""
 	head.HasStrays = e.hasStrays() || s.snapshot && next.rebuildLeavesStrays(head)
-	return checkCopyIsKnown(e.sub.Name, head)
+	return checkCopyIsKnown(e.Name, head)
 }
 
 // lastSnapshotTS returns when the last snapshot that head has had began, or 0. If ef3b092d has forgotten that, its creation stands in.

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -97,38 +96,23 @@ func laterIn(head, other *catalogv1.Head) []setting {
 // laterSettings has those that are the same too, or an earlier export could still replace them. But an export with no news changes nothing.
 func (in *imported) laterSettings(sub *Subscription) []setting {
 	hasNews := in.head.UpdateUnixMs > sub.head.UpdateUnixMs || len(laterIn(in.head, sub.head)) > 0
-	if !hasNews || in.epoch == 0 || in.head.ExportedEpoch != sub.stateEpoch() {
+	if !hasNews || in.exported.Epoch == 0 || in.head.ExportedEpoch != sub.stateEpoch() {
 		return nil
 	}
 	exported, present := settingTimes(in.head), settingTimes(sub.head)
 	return settingsThat(func(s setting) bool { return exported[s] > present[s] })
 }
 
-// keepLaterSettings is for an export that replaces sub only because it has another destination.
-func (in *imported) keepLaterSettings(sub *Subscription) {
-	if later := laterIn(sub.head, in.head); len(later) > 0 && slices.Contains(in.laterSettings(sub), sinkSetting) {
-		copySettings(in.head, sub.head, later)
-		noteUpdate(in.head)
+// updateSettings gives head, which is a copy of sub's, the export's later settings. It is for one that is left in place.
+func (in *imported) updateSettings(sub *Subscription, head *catalogv1.Head) {
+	later := in.laterSettings(sub)
+	if !in.hasDestinationOf(sub) {
+		later = slices.DeleteFunc(later, func(s setting) bool { return s == sinkSetting })
 	}
-}
-
-// importSettings is for one that is left in place. Its positions stay, since they are those that its copy has.
-func (c *Catalog) importSettings(ctx context.Context, in *imported) (err error) {
-	if len(in.laterSettings(in.result)) == 0 {
-		return nil
+	if len(later) == 0 {
+		return
 	}
-	in.result, err = c.modify(ctx, in.name, func(sub *Subscription, head *catalogv1.Head) error {
-		later := in.laterSettings(sub)
-		if !in.hasDestinationOf(sub) {
-			later = slices.DeleteFunc(later, func(s setting) bool { return s == sinkSetting })
-		}
-		if len(later) == 0 {
-			return nil
-		}
-		if copySettings(head, in.head, later); slices.Contains(later, sinkSetting) && head.Spec.Sink != "" {
-			sub.restartSink(head)
-		}
-		return nil
-	})
-	return err
+	if copySettings(head, in.head, later); slices.Contains(later, sinkSetting) && head.Spec.Sink != "" {
+		sub.restartSink(head)
+	}
 }

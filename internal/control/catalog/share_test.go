@@ -14,7 +14,7 @@ func TestASubscriptionThatKeepsTakingOverLeavesHalfOfTheBudget(t *testing.T) {
 	w := newWorld(t)
 	w.consume("greedy")
 	w.consume("modest")
-	w.entry("greedy").share.takeovers.charge(2 * shareBurstBytes)
+	w.shareOf("greedy").takeovers.charge(2 * shareBurstBytes)
 	must(w.TakeOver(w.ctx, "greedy", 0, nil)) // There is budget to spare.
 
 	w.budget.heads.charge(headBurstBytes * 3 / 4)

@@ -22,7 +22,7 @@ func (c *Catalog) FollowedByOthers(sub *Subscription) keys.Set {
 }
 
 func (c *Catalog) followedElsewhere(sub *Subscription) (followed keys.Set) {
-	if !(entry{sub: sub, progress: c.Progress(sub)}).hasStrays() || sub.place() == anyReceiver {
+	if !c.withProgress(sub).hasStrays() || sub.place() == anyReceiver {
 		return nil
 	}
 	for _, other := range c.neighbours(sub.Name, sub.place()) {
@@ -50,11 +50,11 @@ func (c *Catalog) followedAt(place, found string, butID uint64) (followed keys.S
 // sink's search for strays does not count: it has yet to begin, and will leave out what others follow by then.
 // Nor does a webhook's, since its receiver deletes only the rows that this subscription was the last to write.
 func (c *Catalog) Uncleared(sub *Subscription) keys.Set {
-	e := entry{sub: sub, progress: c.Progress(sub)}
+	e := c.withProgress(sub)
 	if e.hasStrays() && !sub.Paused && !isReceiver(sub.place()) {
 		return keys.Set{keys.Everything}.Subtract(sub.Ranges).Subtract(c.FollowedByOthers(sub))
 	}
-	cleared, _ := sub.shape.editions.since(e.progress.oldestEdition())
+	cleared, _ := sub.shape.editions.since(e.Progress.oldestEdition())
 	return cleared.Subtract(sub.Ranges)
 }
 

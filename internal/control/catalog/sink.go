@@ -8,7 +8,6 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
@@ -27,9 +26,9 @@ func (s *Subscription) PassedKeys() []*fairfeedv1.PassedKey { return s.head.Pass
 // SetSink gives a subscription another URI for the same destination, or removes its sink if uri
 // is empty. It fences every consumer and keeps the positions. The caller has checked uri.
 func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string) (*Subscription, error) {
-	a := &acceptance{name: checked.Name}
+	var asked permit
 	if receiver := receiverOf(uri); receiver != receiverOf(checked.head.Spec.Sink) {
-		if err := c.askForPlace(ctx, a, receiver, checked.Ranges, false); err != nil {
+		if err := c.askForPlace(ctx, &asked, checked.Name, receiver, checked.Ranges, false); err != nil {
 			return nil, err
 		}
 	}
@@ -38,32 +37,9 @@ func (c *Catalog) SetSink(ctx context.Context, checked *Subscription, uri string
 		if uri == "" && head.Spec.Sink == "" {
 			return nil
 		}
-		head.SinkPlace = cmp.Or(a.place, head.SinkPlace)
+		head.SinkPlace = cmp.Or(asked.place, head.SinkPlace)
 		return checked.setSink(head, uri)
 	})
-}
-
-// MoveSink gives a subscription another destination, and in the same write starts a new generation at the
-// acknowledged position. So the destination gets the whole of a generation, with its snapshot if it has one, and else the rows that are still owed.
-func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, place string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
-	return c.moveSink(ctx, checked, uri, seek{place: place, everyRow: checked.isReplicaAt(uri), snapshot: snapshot, rolling: rolling, census: census})
-}
-
-// MoveSinkWithRows is MoveSink with an exact snapshot of every key, for readers who follow the move with the copies that they have.
-func (c *Catalog) MoveSinkWithRows(ctx context.Context, checked *Subscription, uri, place string, census admission.Census) (*Subscription, error) {
-	return c.moveSink(ctx, checked, uri, seek{place: place, everyRow: true, snapshot: true, census: census})
-}
-
-func (c *Catalog) moveSink(ctx context.Context, checked *Subscription, uri string, request seek) (*Subscription, error) {
-	place := placeFor(uri, request.place)
-	request.place, request.move = place, func(head *catalogv1.Head) error {
-		leaveTopic(head)
-		head.SinkLacks = ""
-		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // This destination is the latest word.
-		head.SinkIdentity, head.SinkPlace, head.SinkReceipts = nil, place, &fairfeedv1.SinkReceipts{Epoch: head.AcceptTs, MovedAt: head.AcceptTs}
-		return checked.setSink(head, uri)
-	}
-	return c.seek(ctx, checked, request)
 }
 
 // WantsRowsAt reports whether a move of s's sink to uri needs a snapshot. A replica may have adopted its rows, and the next has none.

@@ -61,6 +61,13 @@ type Subscription struct {
 	newList []byte
 }
 
+// Standing is a subscription with the positions that belong to it: all the state that a command changes.
+type Standing struct {
+	*Subscription
+	// Progress is replaced, never modified, so it may be shared.
+	Progress Progress
+}
+
 // Part is one consumer's share of a subscription.
 type Part struct {
 	// Ranges is where the part has keys. Keep, unless nil, says which of them are its own.
@@ -91,6 +98,9 @@ func newSubscription(name string, head *catalogv1.Head, shape *shape, revision i
 // Outdated is closed when s is replaced (by a pause, rate, seek, change, takeover or
 // failure) or deleted. Acknowledgements do not close it.
 func (s *Subscription) Outdated() <-chan struct{} { return s.outdated }
+
+// markOutdated is called once, by the cache.
+func (s *Subscription) markOutdated() { close(s.outdated) }
 
 // Options returns the subscription's name and settings, without its keys.
 func (s *Subscription) Options() *fairfeedv1.SubscriptionSpec {

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // A delete leaves a tombstone under the subscription's name, for whatever is created or imported there next:
@@ -27,8 +26,8 @@ const (
 	maxTombstoneBytes = 64 << 10
 )
 
-func tombstoneOf(e entry) *catalogv1.Tombstone {
-	sub, uncleared := e.sub, e.owedClears().clear
+func tombstoneOf(e Standing) *catalogv1.Tombstone {
+	sub, uncleared := e.Subscription, e.owedClears().clear
 	tombstone := &catalogv1.Tombstone{Id: sub.ID, SinkPlace: sub.SinkIdentity().GetPlace(), MarkerNumbers: e.markerNumbers(), Ended: sub.ended()}
 	if keyBytes(uncleared) <= maxTombstoneBytes {
 		tombstone.Uncleared = uncleared.Proto()
@@ -39,15 +38,13 @@ func tombstoneOf(e entry) *catalogv1.Tombstone {
 	return tombstone
 }
 
-// bury runs ops, which delete a subscription, and leaves its tombstone. It reports false unless unchanged holds.
-func (c *Catalog) bury(ctx context.Context, name string, tombstone *catalogv1.Tombstone, unchanged clientv3.Cmp, ops []clientv3.Op) (bool, error) {
-	lease, err := call(ctx, "etcd", func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) {
-		return c.etcd.Grant(ctx, int64(tombstoneTTL.Seconds()))
-	})
+// bury runs ops, which delete a subscription, and leaves its tombstone, if unchanged holds.
+func (c *Catalog) bury(ctx context.Context, name string, tombstone *catalogv1.Tombstone, unchanged clientv3.Cmp, ops []clientv3.Op) error {
+	lease, err := c.etcd.Grant(ctx, tombstoneTTL)
 	if err != nil {
-		return false, err
+		return err
 	}
-	ops = append(ops, clientv3.OpPut(tombstoneKey(name), string(marshal(tombstone)), clientv3.WithLease(lease.ID)))
+	ops = append(ops, clientv3.OpPut(tombstoneKey(name), string(marshal(tombstone)), clientv3.WithLease(lease)))
 	return c.commitAndApply(ctx, update{name: name, absent: true}, conditions(unchanged), ops...)
 }
 
@@ -56,62 +53,25 @@ func leftKey(name string) string {
 	return fmt.Sprintf("%sname-%04x", leftPrefix, uint16(crc32.ChecksumIEEE([]byte(name))))
 }
 
-// succeed authorizes a create, and makes it owe its copy what earlier subscriptions of its name have left undone.
-func (c *Catalog) succeed(ctx context.Context, a *acceptance, spec Spec) error {
-	left, err := c.get(ctx, leftKey(a.name))
-	if err != nil {
-		return err
-	}
-	var former keys.Set
-	if err := c.withLedger(ctx, func(l *ledger) error {
-		claim, err := c.authorize(a, spec.Claim)
-		if claim != nil || l.rollbackTS() != 0 || len(left.Kvs) > 0 || c.meta.HasPredecessor {
-			former, a.head.HasPredecessor = l.everFollowed(claim), true
-		}
-		return err
-	}); err != nil {
-		return err
-	}
-	deleted, err := c.readTombstone(ctx, a)
-	if err != nil {
-		return err
-	}
-	shape, owed := a.shape, edit{}
-	if deleted.SinkPlace == spec.SinkPlace {
-		owed.clear = keys.SetFromProto(deleted.Uncleared).Subtract(c.followedAt(a.head.SinkPlace, spec.SinkPlace, 0))
-	}
-	shape.editions = shape.editions.remembering(former)
-	owed.reassigns = a.head.Snapshot && shape.mayHoldOtherKeys(a.head)
-	a.prepare = func(now uint64) error {
-		// By its edition, a consumer can tell that the name is not new.
-		if owed.edition = now; len(owed.clear) > 0 || len(former) > 0 && a.head.Snapshot && a.head.Spec.Sink == "" {
-			shape.editions = shape.editions.with(owed)
-		}
-		return nil
-	}
-	return c.askForPlace(ctx, a, placeOf(a.head), shape.ranges.Union(owed.clear), spec.Claim)
-}
-
 // Knows reports whether this catalog has a subscription, or remembers deleting it.
 func (c *Catalog) Knows(ctx context.Context, name string, id uint64) (bool, error) {
 	if sub := c.Cached(name); sub != nil && sub.ID == id {
 		return true, nil
 	}
-	tombstone, err := c.readTombstone(ctx, &acceptance{name: name, head: new(catalogv1.Head)})
+	tombstone, _, err := c.readTombstone(ctx, name)
 	return tombstone.Id == id, err
 }
 
-// readTombstone returns that of a new name, which is empty if there is none. It must be called before
-// stage gives a its timestamp, and publish then fails if the name has another tombstone.
-func (c *Catalog) readTombstone(ctx context.Context, a *acceptance) (*catalogv1.Tombstone, error) {
+// readTombstone returns that of a new name and its revision, or an empty one and 0. It must
+// come before a command is given its timestamp, which then conflicts if the name has another tombstone.
+func (c *Catalog) readTombstone(ctx context.Context, name string) (_ *catalogv1.Tombstone, revision int64, _ error) {
 	tombstone := new(catalogv1.Tombstone)
-	resp, err := c.getCurrent(ctx, tombstoneKey(a.name))
+	resp, err := c.getCurrent(ctx, tombstoneKey(name))
 	if err != nil || len(resp.Kvs) == 0 {
-		return tombstone, err
+		return tombstone, 0, err
 	}
-	a.tombstone, a.head.HasPredecessor = resp.Kvs[0].ModRevision, true
 	if proto.Unmarshal(resp.Kvs[0].Value, tombstone) != nil {
 		tombstone.Reset()
 	}
-	return tombstone, nil
+	return tombstone, resp.Kvs[0].ModRevision, nil
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -25,6 +24,9 @@ import (
 // Each format of an export only adds to the last.
 const exportVersion = version.ExportFormat
 
+// maxExportedHolds is far more than a cluster has at once.
+const maxExportedHolds = 100
+
 // maxTakeoverBytes has room for every record of Head.Ended, with the longest sessions.
 const maxTakeoverBytes = (maxEnded + 1) * (MaxParts + 8) * binary.MaxVarintLen64
 
@@ -34,9 +36,9 @@ func SortByName(subs []*Subscription) []*Subscription {
 	return subs
 }
 
-// export lists the ranges once, in the spec, or a large subscription could not be imported.
-func (e entry) export() *fairfeedv1.ExportedSubscription {
-	sub := e.sub
+// exportOf lists the ranges once, in the spec, or a large subscription could not be imported.
+func exportOf(e Standing) *fairfeedv1.ExportedSubscription {
+	sub := e.Subscription
 	out := &fairfeedv1.ExportedSubscription{
 		Spec: sub.Options(), Id: sub.ID, CreateTime: timestamppb.New(sub.CreateTime),
 		StartTs: sub.StartTS, Generation: sub.Generation, Paused: sub.Paused, Snapshot: sub.Snapshot, Rolling: sub.Rolling,
@@ -71,7 +73,7 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 		out.Loss = sub.Failure
 	}
 	for i, part := range sub.Parts {
-		acked, spans := e.progress[i], keys.Set{part.Ranges.Span()}
+		acked, spans := e.Progress[i], keys.Set{part.Ranges.Span()}
 		if out.Hashed {
 			spans = part.Territory.Ranges
 		}
@@ -83,14 +85,15 @@ func (e entry) export() *fairfeedv1.ExportedSubscription {
 	return out
 }
 
-// CountShards takes the census of a set of keys.
-type CountShards func(context.Context, keys.Set) (admission.Census, error)
-
-// imported is one subscription of an import.
+// imported is the command that restores one exported subscription. Its methods complete it until it is planned.
 type imported struct {
-	acceptance
-	// epoch is that of the export, or 0.
-	epoch uint64
+	// exported is as the export has it, and never changes. Its epoch is 0 if the export has none.
+	exported Standing
+	// These begin as copies of that.
+	head      *catalogv1.Head
+	shape     *shape
+	positions Progress
+
 	// deleted is the tombstone of its name, or stands for what it replaces.
 	deleted *catalogv1.Tombstone
 	// stamp is that of the export if it has one, and otherwise no later than it would have been.
@@ -99,158 +102,85 @@ type imported struct {
 	// isMend says that it is the catalog's own state. mayFail lets it in although its history is gone.
 	isMend, mayFail bool
 	since           hindsight
-	refusal         error
 	// split is its keys whose shards were past version 1 at the export. isRebuilt says that some no longer are.
 	split     keys.Set
 	isRebuilt bool
-	// result is set once the subscription is known to be in the catalog.
-	result *Subscription
-	// staged is set while the acceptance may and must be abandoned.
-	staged bool
 }
 
-// Import restores exported subscriptions with their ids, so that the positions of the exported
-// generation stay valid, but no session does. One that is already present is left as it is, unless it is held or the export is later.
-// Bad input or lost history changes nothing; after an outage, import again.
-func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count CountShards) ([]*Subscription, error) {
-	all, err := c.parseExport(export)
+// mendOf returns the import of a subscription over itself. With doubted, its stamp proves nothing.
+func mendOf(e Standing, mayFail, doubted bool) (*imported, error) {
+	in, err := parseExported(exportOf(e))
 	if err != nil {
-		return nil, err
+		return nil, about(e.Name, err)
 	}
-	for _, in := range all {
-		if err := c.requireFormatFor(ctx, rulesIn(in.head)); err != nil {
+	in.isMend, in.mayFail, in.hasStamp, in.deleted = true, mayFail, !doubted, tombstoneOf(e)
+	in.head.RestoredEpoch, in.head.SettingUnixMs = e.stateEpoch(), e.head.SettingUnixMs
+	return in, nil
+}
+
+// follow takes the tombstone of a name that is free, which is empty unless it was found.
+func (in *imported) follow(deleted *catalogv1.Tombstone, found bool) {
+	if in.deleted, in.head.HasPredecessor = deleted, found; deleted.Id == in.head.Id {
+		in.head.Ended = deleted.Ended
+	}
+}
+
+// replace takes an earlier state of the subscription, which the catalog has.
+func (in *imported) replace(e Standing) {
+	in.deleted = tombstoneOf(e)
+	// An export that replaces it only for having another destination keeps its later settings.
+	if later := laterIn(e.head, in.head); len(later) > 0 && slices.Contains(in.laterSettings(e.Subscription), sinkSetting) {
+		copySettings(in.head, e.head, later)
+		noteUpdate(in.head)
+	}
+}
+
+// Plan keeps the export's id and generation, so that its positions stay valid, and ends every session.
+func (in *imported) Plan(ctx context.Context, before Standing, env Env) (_ *Draft, err error) {
+	in = new(*in)
+	in.head, in.shape, in.positions = proto.CloneOf(in.head), new(*in.shape), slices.Clone(in.positions)
+	head, now := in.head, env.Now
+	if latest := max(in.stamp, head.ReplayedStamp, in.shape.editions.current()); latest > now {
+		return nil, inFuture(latest, now)
+	}
+	if in.needsRefill() || in.positions.owesRows() {
+		if in.shape.census, err = env.Count(ctx, in.shape.ranges); err != nil {
 			return nil, err
 		}
 	}
-	names := each(all, func(in *imported) string { return in.name })
-	if err := c.settle(ctx, names...); err != nil {
-		return nil, err
+	head.AcceptTs, head.ImportTs, head.SinkReceipts = now, now, in.receipts(head.SinkReceipts, now)
+	for part, session := range head.Sessions { // The export does not know what was numbered after it.
+		head.Sessions[part] = nextSession(session, now)
 	}
-	if err := forEach(ctx, all, func(ctx context.Context, in *imported) (err error) {
-		if in.result, err = c.findImported(ctx, in); err == nil && in.result == nil && in.previous == nil {
-			if in.deleted, err = c.readTombstone(ctx, &in.acceptance); in.deleted.Id == in.head.Id {
-				in.head.Ended = in.deleted.Ended
-			}
+	d := &Draft{Name: in.exported.Name, Shape: in.shape, Head: head, Positions: in.positions, Source: in.exported, Ended: in.since.ended}
+	if in.needsRefill() {
+		d.AlsoOwed = in.shape.ranges
+	}
+	if in.since.isOutdated {
+		in.makeGood(now)
+	}
+	d.Fits = func(e Standing) error { // Only takeovers may have come first.
+		if e.stamp() != before.stamp() || e.head.UpdateUnixMs != before.head.UpdateUnixMs {
+			return ErrConflict
 		}
-		return err
-	}); err != nil {
-		return nil, err
+		return nil
 	}
-	missing := slices.DeleteFunc(slices.Clone(all), func(in *imported) bool { return in.result != nil })
-	if err := c.findRebuilt(ctx, missing); err != nil {
-		return nil, err
+	d.Build = func(e Standing) error {
+		if e.Subscription != nil {
+			head.SinkVersion = e.head.SinkVersion + 1 // which starts a stopped sink again
+		}
+		return in.shape.checkEdits(in.positions)
 	}
-	err = c.review(ctx, missing, export.Claim)
-	for _, in := range missing {
-		err = cmp.Or(err, in.refusal)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := c.restore(ctx, missing, count); err != nil {
-		// A store that is down would hold this up for long, and then the holds expire anyway.
-		cleanup, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
-		defer cancel()
-		_ = forEach(cleanup, missing, func(ctx context.Context, in *imported) error {
-			if in.staged {
-				c.abandon(ctx, &in.acceptance)
-			}
-			return nil
-		})
-		return nil, err
-	}
-	if err := cmp.Or(forEach(ctx, all, c.importSettings), c.settle(ctx, names...), c.importClusterState(ctx, export)); err != nil {
-		return nil, err
-	}
-	return each(all, func(in *imported) *Subscription { return in.result }), nil
+	return d, d.Over(before)
 }
 
-// restore publishes nothing until the history of all is held.
-func (c *Catalog) restore(ctx context.Context, missing []*imported, count CountShards) error {
-	var loaded, replaced shapes
-	for _, in := range missing {
-		if loaded = append(loaded, in.shape); in.previous != nil {
-			replaced = append(replaced, in.previous.shape)
-		}
-	}
-	if err := c.checkRoom(loaded, replaced); err != nil {
-		return err
-	}
-	hold, err := c.shareHold(ctx, missing)
-	if err != nil {
-		return err
-	}
-	publishing := false
-	defer func() { c.endSharedHold(ctx, hold, publishing) }()
-	if err := forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
-		in.sharedHold = cmp.Or(in.sharedHold, hold)
-		if in.needsRefill() || in.positions.owesRows() {
-			if in.shape.census, err = count(ctx, in.shape.ranges); err != nil {
-				return err
-			}
-		}
-		err = c.stage(ctx, &in.acceptance)
-		in.staged = err == nil
-		return about(in.name, err)
-	}); err != nil {
-		return err
-	}
-	publishing = true
-	return forEach(ctx, missing, func(ctx context.Context, in *imported) (err error) {
-		in.staged = false
-		in.result, err = c.publishOrFind(ctx, &in.acceptance, func() (*Subscription, error) { return c.findImported(ctx, in) })
-		return err
-	})
-}
-
-// publishOrFind publishes a in place of a.previous, or under a new name if that is nil. If the name has changed
-// meanwhile, it returns what find does. Takeovers go on, so find may instead set a later revision to replace.
-func (c *Catalog) publishOrFind(ctx context.Context, a *acceptance, find func() (*Subscription, error)) (*Subscription, error) {
-	for {
-		previous := a.previous
-		if previous != nil {
-			a.head.SinkVersion = previous.head.SinkVersion + 1 // which starts a stopped sink again
-		}
-		if sub, err := c.publish(ctx, a, previous); sub != nil || err != nil {
-			return sub, err
-		}
-		sub, err := find()
-		if later := a.previous; sub == nil && err == nil && (previous == nil || later.revision == previous.revision || later.stamp() != previous.stamp()) {
-			err = unavailable("subscription %q was changed meanwhile; try again", a.name)
-		}
-		if sub != nil || err != nil {
-			c.abandon(ctx, a)
-			return sub, err
-		}
-	}
-}
-
-// findImported returns the subscription if the catalog has it, unless that is an earlier state, which in then replaces.
-func (c *Catalog) findImported(ctx context.Context, in *imported) (*Subscription, error) {
-	e, err := c.refreshEntry(ctx, in.name)
-	switch {
-	case status.Code(err) == codes.NotFound && !in.isMend:
-		return nil, nil
-	case err != nil:
-		return nil, err
-	case in.isMend && e.sub.stamp() != in.stamp: // Another puller was first.
-	case e.sub.ID != in.head.Id:
-		return nil, status.Errorf(codes.AlreadyExists,
-			"the name %q is in use by another subscription; delete that one to import this", in.name)
-	case in.isMend || c.judgementOf(e.sub).verdict >= needsEpoch || in.supersedes(e.sub):
-		in.previous, in.deleted = e.sub, tombstoneOf(e)
-		in.keepLaterSettings(e.sub)
-		return nil, nil
-	}
-	return e.sub, nil
-}
-
-func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
+// parseExport checks an export that is to be imported to the store with that cluster id.
+func parseExport(export *fairfeedv1.Export, clusterID uint64) ([]*imported, error) {
 	switch {
 	case export.GetFormatVersion() < 1 || export.GetFormatVersion() > exportVersion:
 		return nil, invalid("the export has format %d and this fairfeed reads formats 1 to %d", export.GetFormatVersion(), exportVersion)
-	case export.ClusterId != c.store.ClusterID():
-		return nil, refused("the export comes from cluster id %d, but this store has cluster id %d", export.ClusterId, c.store.ClusterID())
+	case export.ClusterId != clusterID:
+		return nil, refused("the export comes from cluster id %d, but this store has cluster id %d", export.ClusterId, clusterID)
 	case len(export.Subscriptions) > MaxSubscriptions:
 		return nil, overLimit("subscriptions", len(export.Subscriptions), MaxSubscriptions)
 	case export.GetScanCap() > MaxScanCap:
@@ -262,10 +192,10 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 	names, ids := map[string]bool{}, map[uint64]bool{}
 	for _, exported := range export.Subscriptions {
 		in, err := parseExported(exported)
-		if err == nil && (names[in.name] || ids[in.head.Id]) {
+		if err == nil && (names[in.exported.Name] || ids[in.head.Id]) {
 			err = invalid("its name or id appears twice")
 		}
-		if err == nil && export.FormatVersion >= 3 && in.epoch == 0 {
+		if err == nil && export.FormatVersion >= 3 && in.exported.Epoch == 0 {
 			err = invalid("it has no epoch, so the program that saved it has dropped fields; " +
 				"to import what is left, set format_version to 2, and then seek each subscription with a snapshot and move each Kafka sink to a new topic")
 		}
@@ -275,7 +205,7 @@ func (c *Catalog) parseExport(export *fairfeedv1.Export) ([]*imported, error) {
 		if export.FormatVersion <= lastFormatWithGuesses {
 			in.forgetExportedGuess(export.CatalogId)
 		}
-		names[in.name], ids[in.head.Id] = true, true
+		names[in.exported.Name], ids[in.head.Id] = true, true
 		all = append(all, in)
 	}
 	return all, nil
@@ -304,14 +234,14 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	if exported.CreateTime.IsValid() {
 		created = exported.CreateTime.AsTime()
 	}
-	in := &imported{acceptance: acceptance{name: spec.Name, head: &catalogv1.Head{
-		Id: exported.Id, Generation: exported.Generation, CreateUnixMs: created.UnixMilli(), Spec: spec.Options,
+	in := &imported{head: &catalogv1.Head{
+		Id: exported.Id, AcceptTs: exported.Epoch, Generation: exported.Generation, CreateUnixMs: created.UnixMilli(), Spec: spec.Options,
 		StartTs: exported.StartTs, Snapshot: exported.Snapshot, Rolling: exported.Rolling, Paused: exported.Paused,
 		ScanRowsPerSecond: spec.Options.ScanRowsPerSecond, Priority: spec.Options.Priority, Lost: exported.Loss != "", Failure: exported.Loss,
-	}}}
+	}}
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
-	in.head.SnapshotTs = exported.SnapshotTs
-	in.epoch, in.head.HadSnapshot, in.head.PassedKeys = exported.Epoch, exported.HadSnapshot, exported.PassedKeys
+	in.head.SnapshotTs, in.head.SinkReceipts = exported.SnapshotTs, exported.SinkReceipts
+	in.head.HadSnapshot, in.head.PassedKeys = exported.HadSnapshot, exported.PassedKeys
 	var takeovers catalogv1.Tombstone
 	if proto.Unmarshal(exported.Takeovers, &takeovers) != nil || len(exported.Takeovers) > maxTakeoverBytes {
 		return nil, invalid("its takeovers are damaged; remove that field")
@@ -335,13 +265,13 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	if in.shape, err = parseShape(exported, spec.Ranges); err != nil {
 		return nil, err
 	}
-	in.head.SkippedRows, in.head.SkipsChecked = new(exported.SkippedRows || in.epoch == 0), true // Formats 1 and 2 do not say.
+	in.head.SkippedRows, in.head.SkipsChecked = new(exported.SkippedRows || exported.Epoch == 0), true // Formats 1 and 2 do not say.
 	if in.head.UnseenRows, err = parseUnseen(exported, in.head); err != nil {
 		return nil, err
 	}
 	// An export of format 1 or 2 has no epoch, but none is earlier than these.
-	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(in.epoch, in.shape.editions.current(), in.head.StartTs))
-	in.stamp, in.hasStamp, in.head.SinkPlace = max(exported.Stamp, in.epoch, in.head.ExportedEpoch), exported.Stamp != 0, exported.SinkPlace
+	in.head.ExportedEpoch = cmp.Or(exported.RestoredEpoch, max(exported.Epoch, in.shape.editions.current(), in.head.StartTs))
+	in.stamp, in.hasStamp, in.head.SinkPlace = max(exported.Stamp, exported.Epoch, in.head.ExportedEpoch), exported.Stamp != 0, exported.SinkPlace
 	for i, part := range exported.Parts {
 		acked, err := parsePosition(part, exported, in.shape, i)
 		if err != nil {
@@ -352,26 +282,8 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*imported, error)
 	if in.split, err = parseKeys(exported.SplitKeys, nil); err != nil {
 		return nil, err
 	}
-	in.exported = entry{sub: newSubscription(in.name, proto.CloneOf(in.head), new(*in.shape), 0), progress: slices.Clone(in.positions)}
-	in.split = in.split.Intersect(in.exported.sub.keysAtStake())
-	in.prepare = func(now uint64) error {
-		// The export does not know what was numbered after it.
-		in.head.ImportTs = now
-		for part, session := range in.head.Sessions {
-			in.head.Sessions[part] = nextSession(session, now)
-		}
-		if latest := max(in.stamp, exported.ReplayedStamp, in.shape.editions.current()); latest > now {
-			return inFuture(latest, now)
-		}
-		in.head.SinkReceipts = in.receipts(exported.SinkReceipts, now)
-		if in.needsRefill() {
-			in.alsoOwed = in.shape.ranges
-		}
-		if in.since.isOutdated {
-			in.makeGood(now)
-		}
-		return in.shape.checkEdits(in.positions)
-	}
+	in.exported = Standing{Subscription: newSubscription(spec.Name, proto.CloneOf(in.head), new(*in.shape), 0), Progress: slices.Clone(in.positions)}
+	in.split = in.split.Intersect(in.exported.keysAtStake())
 	return in, nil
 }
 

@@ -10,20 +10,20 @@ import (
 // TakenUnscanned asks etcd for the keys that a part may be taking up with no scan, until it has acknowledged that.
 // No clear comes for them, so whatever rows its destination has of them stay. It fails if check does.
 func (c *Catalog) TakenUnscanned(ctx context.Context, name string, part int, check func(*Subscription) error) (keys.Set, error) {
-	e, err := c.refreshIf(ctx, name, check)
-	if err != nil || !e.sub.SkippedRows() {
+	e, err := c.readIf(ctx, name, check)
+	if err != nil || !e.SkippedRows() {
 		return nil, err
 	}
 	// A seek, an import and a change of parts may each have forgotten which keys were added.
-	taken, acked := e.sub.Parts[part].Ranges, e.progress[part]
+	taken, acked := e.Parts[part].Ranges, e.Progress[part]
 	if acked.Acknowledged() {
 		var added keys.Set
-		for _, edit := range e.sub.shape.editions.after(acked.edition) {
+		for _, edit := range e.shape.editions.after(acked.edition) {
 			added = added.Union(edit.unscannedAdds)
 		}
 		taken = taken.Intersect(added)
 	}
-	return taken.Subtract(e.sub.shape.editions.advance(acked.position(taken), acked.edition).Unscanned), nil
+	return taken.Subtract(e.shape.editions.advance(acked.position(taken), acked.edition).Unscanned), nil
 }
 
 // ChangesOnlyKeys returns the keys, followed or not, whose rows s has never asked for. No default sends those.
@@ -36,30 +36,30 @@ func (s *Subscription) ChangesOnlyKeys() keys.Set {
 }
 
 // checkScansNothingUnasked fails if new positions would owe the rows of keys that take only changes, as those must that may yet clear them.
-func (e entry) checkScansNothingUnasked() error {
-	unasked := e.clearedUnscanned().Intersect(e.sub.Ranges).Intersect(e.sub.ChangesOnlyKeys())
+func (e Standing) checkScansNothingUnasked() error {
+	unasked := e.clearedUnscanned().Intersect(e.Ranges).Intersect(e.ChangesOnlyKeys())
 	if len(unasked) == 0 {
 		return nil
 	}
 	return refused("subscription %q takes only the changes of the keys from %.80q, and this would send their existing rows, "+
-		"since a clear of them is not acknowledged; let every part acknowledge first, or add --snapshot", e.sub.Name, unasked[0].Start)
+		"since a clear of them is not acknowledged; let every part acknowledge first, or add --snapshot", e.Name, unasked[0].Start)
 }
 
 // unscannedKeys returns the keys that change does not scan if they are added or change parts.
-func (change Change) unscannedKeys(e entry, moved keys.Set) (keys.Set, error) {
+func (change Change) unscannedKeys(e Standing, moved keys.Set) (keys.Set, error) {
 	if change.Parts > 0 && !change.Snapshot {
 		if err := e.checkScansNothingUnasked(); err != nil {
 			return nil, err
 		}
 	}
-	switch unasked := e.sub.ChangesOnlyKeys(); {
-	case change.ChangesOnly, e.sub.SinkKind().EventsOnly && !change.Snapshot:
+	switch unasked := e.ChangesOnlyKeys(); {
+	case change.ChangesOnly, e.SinkKind().EventsOnly && !change.Snapshot:
 		return keys.Set{keys.Everything}, nil
 	case change.Snapshot:
 		return nil, nil
-	case e.sub.hasConsumers() && len(moved.Intersect(unasked)) > 0: // Either default would harm some consumers.
+	case e.hasConsumers() && len(moved.Intersect(unasked)) > 0: // Either default would harm some consumers.
 		return nil, refused("subscription %q began with no snapshot, so say how its keys change parts: "+
-			"add --changes-only to send no existing rows, or if each part keeps its own copy, --snapshot to scan them", e.sub.Name)
+			"add --changes-only to send no existing rows, or if each part keeps its own copy, --snapshot to scan them", e.Name)
 	default:
 		return unasked, nil
 	}
@@ -77,11 +77,11 @@ func (s *Subscription) SkippedRows() bool {
 }
 
 // leavesSkipped is SkippedRows after the seek.
-func (s seek) leavesSkipped(e entry) bool {
+func (s seek) leavesSkipped(e Standing) bool {
 	if s.snapshot {
-		return len(s.unscannedKeys(e.sub).Intersect(e.sub.Ranges)) > 0
+		return len(s.unscannedKeys(e.Subscription).Intersect(e.Ranges)) > 0
 	}
-	return e.sub.SkippedRows() || s.move != nil || s.ts > e.progress.Slowest().TS
+	return e.SkippedRows() || s.move != nil || s.ts > e.Progress.Slowest().TS
 }
 
 // hasUnscannedAdds also finds the keys that such a release added during a rolling upgrade, leaving the record as it was.

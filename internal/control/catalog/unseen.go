@@ -34,50 +34,50 @@ const (
 )
 
 // unseenRows works the state out for a head that an earlier release has written, and notices the end of a scan.
-func (e entry) unseenRows() fairfeedv1.UnseenRows {
-	head := e.sub.head
+func (e Standing) unseenRows() fairfeedv1.UnseenRows {
+	head := e.head
 	atStart := func(p PartProgress) bool { return p.TS == head.StartTs }
 	switch stored := head.UnseenRows; {
-	case stored == unseenScanning && !slices.ContainsFunc(e.progress, func(p PartProgress) bool { return atStart(p) && len(p.Owed) > 0 }):
+	case stored == unseenScanning && !slices.ContainsFunc(e.Progress, func(p PartProgress) bool { return atStart(p) && len(p.Owed) > 0 }):
 		return unseenNone
 	case stored != fairfeedv1.UnseenRows_UNSEEN_ROWS_UNSPECIFIED:
 		return stored
-	case head.Departure.GetSkipped() && slices.ContainsFunc(e.progress, func(p PartProgress) bool { return atStart(p) && !p.Acknowledged() }):
+	case head.Departure.GetSkipped() && slices.ContainsFunc(e.Progress, func(p PartProgress) bool { return atStart(p) && !p.Acknowledged() }):
 		return unseenSince(head.Departure, head)
 	}
-	return impliedUnseen(e.sub.SkippedRows(), e.sub.WantsRows())
+	return impliedUnseen(e.SkippedRows(), e.WantsRows())
 }
 
 // UnseenRemedy says what the operator can do if the readers of sub's sink may have unseen rows, and is otherwise empty.
 func (c *Catalog) UnseenRemedy(sub *Subscription) string {
-	e := entry{sub: sub, progress: c.Progress(sub)}
+	e := c.withProgress(sub)
 	if state := e.unseenRows(); !sub.SinkKind().NeedsEveryRow() || state == unseenNone || state == unseenScanning {
 		return ""
 	}
 	return e.unseenRemedy()
 }
 
-func (e entry) unseenRemedy() string {
-	ts := e.progress.Slowest().TS
+func (e Standing) unseenRemedy() string {
+	ts := e.Progress.Slowest().TS
 	switch state := e.unseenRows(); {
-	case state == unseenScanning && e.sub.Failure == "":
+	case state == unseenScanning && e.Failure == "":
 		return "wait until its snapshot is delivered, or " + orEvents
-	case state == unseenPending && e.sub.Failure == "" && e.scanFindsAll(ts):
-		return fmt.Sprintf("send every row once with `fairfeed subscription seek %s --to %d --snapshot`, or %s", e.sub.Name, ts, orEvents)
+	case state == unseenPending && e.Failure == "" && e.scanFindsAll(ts):
+		return fmt.Sprintf("send every row once with `fairfeed subscription seek %s --to %d --snapshot`, or %s", e.Name, ts, orEvents)
 	}
 	return "give the sink new topics with `update --sink URI --snapshot` and build the copies from those, or " + orEvents
 }
 
 // scanFindsAll reports whether an exact snapshot at ts, and the changes above it, have every row that e's readers hold.
-func (e entry) scanFindsAll(ts uint64) bool {
-	took, _ := e.sub.rulesSince(e.progress.oldestEdition())
-	rolls := len(e.sub.shape.editions.rescannedAfter(ts).Intersect(e.sub.Ranges)) > 0
-	return ts <= e.progress.Slowest().TS && !took && !rolls && len(e.owedClears().clear) == 0
+func (e Standing) scanFindsAll(ts uint64) bool {
+	took, _ := e.rulesSince(e.Progress.oldestEdition())
+	rolls := len(e.shape.editions.rescannedAfter(ts).Intersect(e.Ranges)) > 0
+	return ts <= e.Progress.Slowest().TS && !took && !rolls && len(e.owedClears().clear) == 0
 }
 
-func (e entry) errUnseen() error {
+func (e Standing) errUnseen() error {
 	return refused("the readers of subscription %q may have rows that its topics have not had, and after that request its sink "+
-		"could never delete them; first %s", e.sub.Name, e.unseenRemedy())
+		"could never delete them; first %s", e.Name, e.unseenRemedy())
 }
 
 func errNoScan(scan string) error {
@@ -99,21 +99,21 @@ func unseenAtCreate(head *catalogv1.Head) (fairfeedv1.UnseenRows, error) {
 }
 
 // unseenAfter takes the new generation's head.
-func (s seek) unseenAfter(e entry, head *catalogv1.Head) (fairfeedv1.UnseenRows, error) {
+func (s seek) unseenAfter(e Standing, head *catalogv1.Head) (fairfeedv1.UnseenRows, error) {
 	state, needed := e.unseenRows(), sinkKindOf(head).NeedsEveryRow()
-	whole := s.snapshot && len(s.unscannedKeys(e.sub).Intersect(e.sub.Ranges)) == 0
+	whole := s.snapshot && len(s.unscannedKeys(e.Subscription).Intersect(e.Ranges)) == 0
 	switch {
 	case s.move != nil && !whole && needed:
 		return 0, errNoScan("give --snapshot, in place of any --changes-only, to send the rows as of the position, as inserts")
 	case s.move != nil && !whole:
 		return unseenPending, nil
-	case s.move != nil && s.everyRow && !s.rolling:
+	case s.move != nil && s.move.EveryRow && !s.rolling:
 		return unseenScanning, nil
 	case s.move != nil, state == unseenNone:
 		return unseenNone, nil
 	case state != unseenGone && whole && !s.rolling && e.scanFindsAll(s.ts):
 		return unseenScanning, nil
-	case state != unseenScanning && !s.snapshot && s.ts <= e.progress.Slowest().TS: // A replay loses nothing.
+	case state != unseenScanning && !s.snapshot && s.ts <= e.Progress.Slowest().TS: // A replay loses nothing.
 		return state, nil
 	case needed:
 		return 0, e.errUnseen()
@@ -123,8 +123,8 @@ func (s seek) unseenAfter(e entry, head *catalogv1.Head) (fairfeedv1.UnseenRows,
 	return unseenPending, nil
 }
 
-func (change Change) unseenAfter(e entry, edit edit) (fairfeedv1.UnseenRows, error) {
-	state, needed := e.unseenRows(), e.sub.SinkKind().NeedsEveryRow()
+func (change Change) unseenAfter(e Standing, edit edit) (fairfeedv1.UnseenRows, error) {
+	state, needed := e.unseenRows(), e.SinkKind().NeedsEveryRow()
 	addsTables := change.ListAdds || len(filter.Accepted(change.AddTables)) > 0
 	addsUnscanned := len(edit.unscannedAdds) > 0 || addsTables && edit.brings != fairfeedv1.Edit_BRINGS_ALL
 	clears := len(edit.clear)+len(edit.rescan) > 0 && !change.ForSink
@@ -159,8 +159,8 @@ func impliedUnseen(skippedRows, hadSnapshot bool) fairfeedv1.UnseenRows {
 	return unseenNone
 }
 
-func (e entry) exportedUnseen() fairfeedv1.UnseenRows {
-	if state := e.unseenRows(); state != impliedUnseen(e.sub.SkippedRows(), e.sub.WantsRows()) {
+func (e Standing) exportedUnseen() fairfeedv1.UnseenRows {
+	if state := e.unseenRows(); state != impliedUnseen(e.SkippedRows(), e.WantsRows()) {
 		return state
 	}
 	return fairfeedv1.UnseenRows_UNSEEN_ROWS_UNSPECIFIED

@@ -67,16 +67,16 @@ func TestNoRequestPassesOverAnUnseenRow(t *testing.T) {
 			before := sub
 			sub = must(w.Refresh(w.ctx, "shop"))
 			history += fmt.Sprintf("%v; ", err)
-			e := w.entry("shop")
+			e := w.lookup("shop")
 			if heldAt == 0 {
 				if e.unseenRows() != unseenNone {
 					t.Fatalf("seed %d: it still asks after the scan: %s", seed, history)
 				}
 				break
 			}
-			if at := e.progress.Slowest().TS; sub.Epoch == before.Epoch {
+			if at := e.Progress.Slowest().TS; sub.Epoch == before.Epoch {
 				heldAt = max(heldAt, at) // The changes up to there have come, and the row may be one that none of them touched.
-			} else if at > heldAt || len(sub.Tables) > 1 || sub.Rolling && e.progress.owesRows() {
+			} else if at > heldAt || len(sub.Tables) > 1 || sub.Rolling && e.Progress.owesRows() {
 				t.Fatalf("seed %d: a request has passed over the row: %s", seed, history)
 			}
 			if e.unseenRows() == unseenNone {

@@ -22,7 +22,7 @@ const earlierNotesPrefix = "/seen-by-fairfeed/"
 type earlierNotes []*catalogv1.Testimony
 
 func (c *Catalog) readEarlierNotes(ctx context.Context, notes earlierNotes) (earlierNotes, error) {
-	resp, err := c.ledger.txn(ctx, nil, clientv3.OpGet(earlierNotesPrefix, clientv3.WithPrefix()))
+	resp, err := c.ledger.etcd.Txn(ctx, nil, clientv3.OpGet(earlierNotesPrefix, clientv3.WithPrefix()))
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (c *Catalog) adoptNotes(ctx context.Context, notes earlierNotes) error {
 			key := markersKey(ceiling.Chain)
 			ceilings[key] = &catalogv1.Claim{Stamp: max(ceiling.Number, ceilings[key].GetStamp(), 1)}
 		}
-		if note := seen.Served; note.GetClusterId() == c.store.ClusterID() && note.CatalogId != c.ID() && !slices.Contains(c.meta.FormerIds, note.CatalogId) {
+		if note := seen.Served; note.GetClusterId() == c.pd.Store.ClusterID() && note.CatalogId != c.ID() && !slices.Contains(c.meta.FormerIds, note.CatalogId) {
 			for id, used := range note.Epochs {
 				c.servedElsewhere[id] = max(c.servedElsewhere[id], used)
 			}

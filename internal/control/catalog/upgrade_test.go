@@ -7,11 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/control/admission"
-	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 )
 
 // etcdOf9638e84 returns one with the records of some of that release's files. Unless it is aged, their revisions are lower than its notes say.
@@ -100,7 +101,7 @@ func TestAnEpochThatAnEarlierPullerBeginsInARollingUpgradeIsStamped(t *testing.T
 	sub := w.consume("orders")
 	export, head := must(w.Export(w.ctx)), proto.CloneOf(sub.head)
 	head.AcceptTs = w.fake.Advance(time.Second)
-	must(w.commit(w.ctx, nil, putHeadOps("orders", head)...))
+	must(w.Catalog.etcd.Txn(w.ctx, nil, putHeadOps("orders", head)...))
 	w.wantGoesOn("orders", sub.Epoch, false)
 	lost := w.withNewEtcd()
 	must(lost.Import(w.ctx, export, noCensus))

@@ -44,7 +44,7 @@ type upkeep struct {
 }
 
 func newUpkeep(c *Catalog) *upkeep {
-	return &upkeep{Catalog: c, keeper: gchold.NewKeeper(c.holds, holdLedger{c})}
+	return &upkeep{Catalog: c, keeper: gchold.NewKeeper(c.pd.Holds, holdLedger{c})}
 }
 
 // RunUpkeep keeps the cluster's GC hold and every subscription's failure up to date while chosen reports
@@ -52,7 +52,7 @@ func newUpkeep(c *Catalog) *upkeep {
 func (c *Catalog) RunUpkeep(ctx context.Context, chosen func() bool) error {
 	u := newUpkeep(c)
 	failing := false
-	for wait.Sleep(ctx, min(roundInterval, max(c.holds.TTL()/8, roundInterval/10))) {
+	for wait.Sleep(ctx, min(roundInterval, max(c.pd.Holds.TTL()/8, roundInterval/10))) {
 		err := u.round(ctx, chosen())
 		if err != nil && !failing && ctx.Err() == nil {
 			c.logger.Warn("cannot maintain GC holds; retrying", "error", err)
@@ -74,7 +74,7 @@ func (u *upkeep) round(ctx context.Context, chosen bool) error {
 	if !chosen && !u.keeper.Leads() && !u.keeper.Neglected(now, u.unrenewedFor(now)) {
 		return nil
 	}
-	safepoint, err := u.safepoint(ctx)
+	safepoint, err := u.pd.Safepoint(ctx)
 	if err != nil {
 		return err
 	}
@@ -84,10 +84,10 @@ func (u *upkeep) round(ctx context.Context, chosen bool) error {
 }
 
 func (u *upkeep) updateFailures(ctx context.Context, safepoint uint64) error {
-	stale := slices.DeleteFunc(u.snapshot(), func(e entry) bool { return !e.hasStaleFailure(safepoint) })
+	stale := slices.DeleteFunc(u.snapshot(), func(e Standing) bool { return !e.hasStaleFailure(safepoint) })
 	// After a restore it may be about to be held, and the seek that a failure advises would be refused.
-	stale = slices.DeleteFunc(stale, func(e entry) bool { return u.awaitsMend(e.sub) })
-	return forEach(ctx, stale[:min(len(stale), roundCalls)], func(ctx context.Context, e entry) error { return unlessDeleted(u.updateFailure(ctx, e.sub.Name)) })
+	stale = slices.DeleteFunc(stale, func(e Standing) bool { return u.awaitsMend(e.Subscription) })
+	return forEach(ctx, stale[:min(len(stale), roundCalls)], func(ctx context.Context, e Standing) error { return unlessDeleted(u.updateFailure(ctx, e.Name)) })
 }
 
 func (c *Catalog) awaitsMend(sub *Subscription) bool {
@@ -107,7 +107,7 @@ func (u *upkeep) unrenewedFor(now uint64) time.Duration {
 func (u *upkeep) sweep(ctx context.Context, now uint64) error {
 	return errors.Join(
 		u.sweepMarkers(ctx, retiredPrefix, tso.Add(now, -retireGrace), func(key string, _ uint64) error {
-			_, err := u.commit(ctx, nil, clientv3.OpDelete(key))
+			_, err := u.etcd.Txn(ctx, nil, clientv3.OpDelete(key))
 			return err
 		}),
 		u.sweepMarkers(ctx, uploadsPrefix, tso.Add(now, -provisionalTTL), func(_ string, acceptTS uint64) error { return u.dropUpload(ctx, acceptTS) }))
@@ -125,7 +125,7 @@ func (u *upkeep) forgetReleased(ctx context.Context, now, safepoint uint64) erro
 		)
 		for dir, records := range l.dirs {
 			for name, r := range records {
-				if dir != catalogsDir && r.GetReleased() && tso.Add(r.ReleasedTs, u.holds.MaxAge()) < safepoint && !batch.isFull() {
+				if dir != catalogsDir && r.GetReleased() && tso.Add(r.ReleasedTs, u.pd.Holds.MaxAge()) < safepoint && !batch.isFull() {
 					if batch.add(r, clientv3.OpDelete(ledgerPrefix+r.key)); dir == namesDir {
 						marks[leftKey(name)] = clientv3.OpPut(leftKey(name), "")
 					}
@@ -136,7 +136,7 @@ func (u *upkeep) forgetReleased(ctx context.Context, now, safepoint uint64) erro
 			u.forgotAt = now
 			return nil
 		}
-		if _, err := u.commit(ctx, nil, slices.Collect(maps.Values(marks))...); err != nil {
+		if _, err := u.etcd.Txn(ctx, nil, slices.Collect(maps.Values(marks))...); err != nil {
 			return err
 		}
 		return l.commit(ctx, batch.when, batch.ops...)
@@ -145,7 +145,7 @@ func (u *upkeep) forgetReleased(ctx context.Context, now, safepoint uint64) erro
 
 // sweepMarkers releases the hold of each marker under prefix that is older than before, and then calls clean.
 func (u *upkeep) sweepMarkers(ctx context.Context, prefix string, before uint64, clean func(string, uint64) error) error {
-	resp, err := u.get(ctx, prefix, clientv3.WithRange(prefix+sortable(before)), clientv3.WithLimit(roundCalls))
+	resp, err := u.etcd.Get(ctx, prefix, clientv3.WithRange(prefix+sortable(before)), clientv3.WithLimit(roundCalls))
 	if err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (u *upkeep) sweepMarkers(ctx context.Context, prefix string, before uint64,
 		if err != nil {
 			return damaged(string(kv.Key))
 		}
-		if err := u.holds.Release(ctx, acceptTS); err != nil {
+		if err := u.pd.Holds.Release(ctx, acceptTS); err != nil {
 			return err
 		}
 		return clean(string(kv.Key), acceptTS)
@@ -181,37 +181,35 @@ func forEach[T any](ctx context.Context, items []T, do func(context.Context, T) 
 
 // updateFailure sets or clears name's failure, by whether its slowest position is usable now.
 func (c *Catalog) updateFailure(ctx context.Context, name string) error {
-	for {
-		e, err := c.refreshEntry(ctx, name)
+	next, err := Retry(ctx, func() (*Subscription, error) {
+		e, err := c.read(ctx, name)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		safepoint, err := c.safepoint(ctx)
+		safepoint, err := c.pd.Safepoint(ctx)
 		if err != nil || !e.hasStaleFailure(safepoint) {
-			return err
+			return nil, err
 		}
-		head := proto.CloneOf(e.sub.head)
+		head := proto.CloneOf(e.head)
 		head.Failure = ""
 		var unmoved []clientv3.Cmp
-		for part, progress := range e.progress {
+		for part, progress := range e.Progress {
 			if progress.TS < safepoint {
-				head.Failure = historyGone(e.progress.Slowest().TS, safepoint) + "; seek to go on"
+				head.Failure = historyGone(e.Progress.Slowest().TS, safepoint) + "; seek to go on"
 				unmoved = conditions(revisionIs(partKey(name, part), progress.revision))
 			}
 		}
-		next, err := c.swapHead(ctx, e.sub, head, unmoved)
-		if next != nil && next.Failure != "" {
-			c.logger.Warn("a subscription has failed", "subscription", name, "reason", next.Failure)
-		}
-		if next != nil || err != nil {
-			return err
-		}
+		return c.swapHead(ctx, e.Subscription, head, unmoved)
+	})
+	if next != nil && next.Failure != "" {
+		c.logger.Warn("a subscription has failed", "subscription", name, "reason", next.Failure)
 	}
+	return err
 }
 
 // hasStaleFailure reports whether e's failure, or lack of one, disagrees with safepoint.
-func (e entry) hasStaleFailure(safepoint uint64) bool {
-	return !e.sub.Lost && (e.progress.Slowest().TS < safepoint) != (e.sub.Failure != "")
+func (e Standing) hasStaleFailure(safepoint uint64) bool {
+	return !e.Lost && (e.Progress.Slowest().TS < safepoint) != (e.Failure != "")
 }
 
 func historyGone(ts, oldest uint64) string {

@@ -94,7 +94,7 @@ func (c *Catalog) readWitness(ctx context.Context) (all []*catalogv1.Testimony) 
 			c.logger.Warn("ignoring a damaged note in the data directory")
 			continue
 		}
-		if all = append(all, seen); seen.Ledger.GetClusterId() == c.store.ClusterID() {
+		if all = append(all, seen); seen.Ledger.GetClusterId() == c.pd.Store.ClusterID() {
 			if seen.Ledger.Count > w.count {
 				w.id, w.count = seen.Ledger.WitnessId, seen.Ledger.Count
 			}
@@ -116,7 +116,7 @@ func (c *Catalog) tellWitness(ctx context.Context) error {
 	if !w.news {
 		return nil
 	}
-	resp, err := c.ledger.txn(ctx, conditions(clientv3.Compare(clientv3.Version(w.key()), ">", w.count-1)), clientv3.OpPut(w.key(), ""), clientv3.OpGet(w.key()))
+	resp, err := c.ledger.etcd.Txn(ctx, conditions(clientv3.Compare(clientv3.Version(w.key()), ">", w.count-1)), clientv3.OpPut(w.key(), ""), clientv3.OpGet(w.key()))
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (c *Catalog) tellWitness(ctx context.Context) error {
 	for i, unsaved := range w.unsaved {
 		if unsaved && c.config.Witness != nil {
 			saving.Go(func() error {
-				note := &catalogv1.Sighting{ClusterId: c.store.ClusterID(), WitnessId: w.id, Count: w.count, Claims: w.seen[i]}
+				note := &catalogv1.Sighting{ClusterId: c.pd.Store.ClusterID(), WitnessId: w.id, Count: w.count, Claims: w.seen[i]}
 				err := c.config.Witness.PutNote(ctx, fmt.Sprintf("ledger-%02x", i), sealed(note))
 				w.unsaved[i] = err != nil
 				return err

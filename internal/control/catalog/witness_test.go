@@ -211,7 +211,7 @@ func TestNoFlippedBitOfANoteIsBelieved(t *testing.T) {
 	w := newWitnessedWorld(t)
 	w.consume("orders")
 	read := func(note []byte) witnessState {
-		c := &Catalog{config: Config{Witness: oneNote(note)}, store: w.fake, logger: w.logger, ledger: new(ledger)}
+		c := &Catalog{config: Config{Witness: oneNote(note)}, pd: w.Catalog.pd, logger: w.logger, ledger: new(ledger)}
 		c.readWitness(w.ctx)
 		return c.ledger.witness
 	}

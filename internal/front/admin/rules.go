@@ -108,7 +108,7 @@ func (s *Service) trail(ctx context.Context, rules []string, starts ...uint64) (
 
 // addNarrowing says where a subscription's rules have stopped it, and what they leave out under other names.
 func (s *Service) addNarrowing(out *fairfeedv1.Subscription, standing catalog.Standing) {
-	if reason := standing.Subscription.Stopped(standing.Progress); reason != "" && out.State < fairfeedv1.Subscription_PAUSED {
+	if reason := standing.Stopped(standing.Progress); reason != "" && out.State < fairfeedv1.Subscription_PAUSED {
 		out.State, out.StateReason = fairfeedv1.Subscription_FAILED, "its stream has stopped: "+reason
 	}
 	if standing.Subscription.Rules().WithholdRows() {
@@ -121,7 +121,7 @@ func (s *Service) addNarrowing(out *fairfeedv1.Subscription, standing catalog.St
 	addLacks(out, listed.Waiting, func(table view.Waiting) *fairfeedv1.Lack {
 		return &fairfeedv1.Lack{Database: table.Database, Table: table.Name, Reason: table.Reason, Remedy: table.Remedy}
 	})
-	if listed.Unknown != "" && standing.Subscription.Failure == "" {
+	if listed.Unknown != "" && standing.Failure == "" {
 		addLacks(out, []string{listed.Unknown}, func(why string) *fairfeedv1.Lack {
 			return &fairfeedv1.Lack{Reason: "some of its tables may be waiting to be named: " + why, Remedy: "look again in a few seconds"}
 		})

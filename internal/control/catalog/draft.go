@@ -1,0 +1,133 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// Command is a valid request for a subscription's next state.
+type Command interface {
+	// Plan returns the state that follows before, which is empty for a new name, or nil if that would be the same.
+	// It modifies neither before nor the command, and reads nothing but env.
+	Plan(ctx context.Context, before Standing, env Env) (*Draft, error)
+}
+
+// Env is all that a command knows of the world beside the state.
+type Env struct {
+	// Now is a fresh timestamp, which becomes the epoch.
+	Now uint64
+	// Safepoint is the store's, and MaxAge the age of the oldest position that a GC hold may stand for.
+	Safepoint uint64
+	MaxAge    time.Duration
+	Count     CountShards
+	// Definitions is nil in a process that reads none.
+	Definitions Definitions
+}
+
+// CountShards takes the census of a set of keys.
+type CountShards func(context.Context, keys.Set) (admission.Census, error)
+
+func (e Env) horizon() horizon {
+	return horizon{held: tso.Add(e.Now, -e.MaxAge), safepoint: e.Safepoint}
+}
+
+// Draft is a subscription's next state, which is not stored yet. The shape may be large, and is fixed. The head and
+// the positions are made again whenever an acknowledgement or a takeover comes first.
+type Draft struct {
+	Name  string
+	Shape *shape
+	Head  *catalogv1.Head
+	// Positions has every part's, unless it is a create.
+	Positions Progress
+	// Replaces is the state that it is to replace. That has no Progress if the positions do not follow from it.
+	Replaces Standing
+	// NeedsFormat says that the last release would misread it.
+	NeedsFormat bool
+
+	// Build sets Head and Positions for a state. Fits fails if a later state needs another plan.
+	Build, Fits func(Standing) error
+	// Source is set if the positions come from an export, and not from Replaces.
+	Source Standing
+	// AlsoOwed is the backfill that neither shows: a seek's for the DDLs and rules that it skips, or an import's refill.
+	AlsoOwed keys.Set
+	// Ended is what the ownership registry knows of the sessions that an import ends.
+	Ended []*pullerv1.EndedSessions
+}
+
+// Over builds the draft for a state, and checks the result.
+func (d *Draft) Over(before Standing) error {
+	if err := d.Build(before); err != nil {
+		return err
+	}
+	if d.Replaces = before; d.Source.Subscription != nil {
+		d.Replaces.Progress = nil
+	}
+	if noteEnded(d.Head, before.Subscription); knowsMore(d.Ended, d.Head.Ended) {
+		d.Head.Ended = d.Ended
+	}
+	latest := d.Head.StartTs
+	for _, p := range d.Positions {
+		latest = max(latest, p.TS)
+	}
+	if latest > d.Head.AcceptTs {
+		return inFuture(latest, d.Head.AcceptTs)
+	}
+	return d.checkOwed()
+}
+
+// Rebase builds the draft again for the present state. It returns ErrConflict if the command must be planned afresh:
+// another has come first, perhaps with a later timestamp, so that the epoch would fall. Or more is owed than was staged.
+func (d *Draft) Rebase(current Standing) error {
+	last := d.Replaces
+	if last.Subscription == nil || current.Subscription == nil {
+		return ErrConflict
+	}
+	if err := d.Fits(current); err != nil {
+		return err
+	}
+	if !current.sameAcceptance(last.Subscription) || current.Lost != last.Lost || last.Progress != nil && wentBack(current.Progress, last.Progress) {
+		return ErrConflict
+	}
+	return d.Over(current)
+}
+
+// wentBack reports whether a restored consumer has acknowledged something older than any part had earlier.
+func wentBack(now, earlier Progress) bool {
+	return now.oldestEdition() < earlier.oldestEdition() || now.Slowest().TS < earlier.Slowest().TS
+}
+
+// OldestTS returns the timestamp above which the draft needs history.
+func (d *Draft) OldestTS() uint64 {
+	if d.Positions == nil {
+		return d.Head.StartTs
+	}
+	return d.Positions.Slowest().TS
+}
+
+// reaccept returns a copy of sub's head for a new epoch.
+func reaccept(sub *Subscription, epoch uint64) *catalogv1.Head {
+	head := proto.CloneOf(sub.head)
+	head.AcceptTs, head.OpenUnixMs, head.EmptyChangeTs, head.PlacedTs = epoch, 0, 0, 0
+	return head
+}
+
+// History is what the ownership registry knows of a name.
+type History struct {
+	// Claim is its record, or nil. IsOurs says that this catalog made that, and IsTrusted that no rollback has followed.
+	Claim             *catalogv1.Claim
+	IsOurs, IsTrusted bool
+	// EverFollowed covers the keys of which its copy may have rows.
+	EverFollowed keys.Set
+	// Rivals has the records of the other sinks that have written or cleared its keys at its place since its epoch.
+	Rivals []*catalogv1.Claim
+	// Ended is as in a Draft.
+	Ended []*pullerv1.EndedSessions
+}
