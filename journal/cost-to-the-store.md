@@ -23,7 +23,7 @@ A puller that has said nothing, as one of an earlier release, counts as equally 
 | `slow-pullers-in-burst.yaml`, with the shares alone | 190 |
 | The same, with a second rate over periods of 100 ms | 0 |
 
-I first thought that a burst could not be told from one large transaction, and kept the three periods of a second. But a large transaction has one start timestamp, so the short periods leave out whatever began well before them. [A burst that slows all pullers](bugs/burst-fills-the-nodes-quota.md) is still open.
+I first thought that a burst could not be told from one large transaction, and kept the three periods of a second. But a large transaction has one start timestamp, so the short periods leave out whatever began well before them. [A burst that slows all pullers](bugs/burst-fills-the-nodes-quota.md) took two more fixes.
 
 The streams' lag is 40 s before and 45 s after, since the slow links carry a thirteenth of their changes either way.
 

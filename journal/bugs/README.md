@@ -25,7 +25,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
 - [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md) (partly fixed)
 - [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
-- [A sudden burst that slows every puller can fill a node's memory for feeds](burst-fills-the-nodes-quota.md) (partly fixed)
+- [A burst that begins behind a backlog can fill a node's memory for feeds](burst-behind-a-backlog.md)
 - [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
 - [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md) (partly fixed)
 - [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
@@ -126,6 +126,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Lag and the scan cap
 
 - [Behind a huge transaction, a shard's history was read again at once](history-read-again-behind-huge-transaction.md)
+- [A sudden burst that slowed every puller could fill a node's memory for feeds](burst-fills-the-nodes-quota.md)
 - [Once its processors were full, a cluster with many consumers never recovered](overloaded-cluster-never-recovers.md)
 - [A scan that a DDL brought was overdue at once](ddl-scan-is-overdue-at-once.md)
 - [Lag goes on rising after a short outage of placement](placement-outage-lag.md)

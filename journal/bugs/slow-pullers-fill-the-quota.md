@@ -8,6 +8,6 @@
 
 **Fix.** The pullers [divide 320 MiB](../cost-to-the-store.md#the-quota), and a new stream is judged by the last one's rate, or a part of that while it has fewer shards. At first more shards raised it in proportion, so a thousand quiet ones after one hot one could have had every new stream ended before it was measured.
 
-**Not covered.** A frozen puller cannot close its stream. [A burst that slows every puller](burst-fills-the-nodes-quota.md) can still fill the quota.
+**Not covered.** A frozen puller cannot close its stream. [A burst behind a backlog](burst-behind-a-backlog.md) can still fill the quota.
 
 **Tests.** `slots.TestSharesOfANodesMemoryFollowTheRatesAndAddUpToOne`, `feed.TestANewStreamIsJudgedByTheRateOfTheLast`, and `scenarios/store/slow-pullers.yaml`.

@@ -14,8 +14,8 @@ const (
 	maxBacklogBytes = 320 << 20
 	// No one puller may have more than maxOwnBacklogBytes of that, so that a second has room when it comes.
 	maxOwnBacklogBytes = 192 << 20
-	// A sudden period is cut short once it has taken slowPeriod to read, or the slowest pullers would learn their rate last.
-	suddenPeriod, shortestPeriod, slowPeriod = 100 * time.Millisecond, 10 * time.Millisecond, 300 * time.Millisecond
+	// A sudden period is so much of the stream or of this puller's time, whichever ends first. So the slowest learn their rate as soon as any.
+	suddenPeriod, shortestPeriod = 100 * time.Millisecond, time.Millisecond
 	// rowFramingBytes is about what a row takes in the node's queue beside its key and values.
 	rowFramingBytes = 32
 )
@@ -28,8 +28,8 @@ type backlog struct {
 	// steady measures all live rows. A slow puller takes many times three seconds to read its periods, so sudden has short ones.
 	// It leaves out the transactions that began over a period before its own, lest a large one fill all three.
 	steady, sudden meter
-	// reachedTS is how far the stream has come.
-	reachedTS uint64
+	// reachedTS is how far the stream has come, and startedTS the latest transaction of which it has brought a row.
+	reachedTS, startedTS uint64
 	// last outlasts the stream, since the head of the next one shows only the few shards that were registered first.
 	last steadyRate
 	// A catch-up overtakes the queue, so a shard's live rows can be queued long before the meters see any.
@@ -84,7 +84,7 @@ func (m *meter) rate() float64 { return slices.Min(m.rates[:]) }
 
 // count notes a live row.
 func (b *backlog) count(bytes int64, startTS uint64) {
-	b.steady.bytes += bytes
+	b.steady.bytes, b.startedTS = b.steady.bytes+bytes, max(b.startedTS, startTS)
 	if tso.Sub(b.sudden.sinceTS, startTS) < suddenPeriod {
 		b.sudden.bytes += bytes
 	}
@@ -104,7 +104,7 @@ func (b *backlog) reached(ts, now uint64, shards int) {
 		b.ahead, b.aheadRate = b.ahead[1:], b.aheadRate-b.ahead[0].bytesPerSecond
 	}
 	period := suddenPeriod
-	if tso.Sub(now, b.sudden.readTS) >= slowPeriod {
+	if tso.Sub(now, b.sudden.readTS) >= suddenPeriod {
 		period = shortestPeriod
 	}
 	b.sudden.reached(b.reachedTS, now, period)
@@ -121,10 +121,10 @@ func (b *backlog) rate(shards int) float64 {
 // limitBacklogLocked ends a stream that has reached only ts, if that is so far behind as to endanger the node's
 // other clients. The node then drops what it had queued, and its catch-ups bring that at this puller's own pace.
 func (n *node) limitBacklogLocked(ts uint64) {
-	n.backlog.reached(ts, n.feed.Now(), n.shards.count())
-	rate := n.backlog.rate(n.shards.count())
-	queued := queuedAtNode{bytes: rate * tso.Sub(n.feed.Now(), n.backlog.reachedTS).Seconds(), share: n.feed.slots.FeedShare(n.id, rate)}
-	if reasonToEnd(queued) == endBacklog {
+	now := n.feed.estimatedNow()
+	n.backlog.reached(ts, now, n.shards.count())
+	bytes := n.backlog.rate(n.shards.count()) * tso.Sub(now, n.backlog.reachedTS).Seconds()
+	if reasonToEnd(queuedAtNode{bytes, n.feed.slots.FeedShare(n.id)}) == endBacklog {
 		n.cancel(errBacklog)
 	}
 }

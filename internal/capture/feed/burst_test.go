@@ -38,7 +38,24 @@ func TestPullersThatReadLittleOfABurstLeaveTheNodeRoom(t *testing.T) {
 }
 
 func TestABurstOfAGigabyteASecondLeavesTheNodeRoom(t *testing.T) {
-	testtool.KnownIssue(t, "burst-fills-the-nodes-quota", overfill(200_000, 20))
+	if err := overfill(200_000, 20); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABurstBehindABacklogLeavesTheNodeRoom(t *testing.T) {
+	const beganTS, behindMS, usualBytesPerMS, burstBytesPerMS = 1 << 50, 20_000, 1000, 100_000
+	var b backlog
+	var err error
+	for ms := 0; err == nil && reasonToEnd(queuedAtNode{b.rate(1) * behindMS / 1000, 1}) == keep; ms++ {
+		ts := tso.Add(beganTS, time.Duration(ms)*time.Millisecond)
+		b.count(usualBytesPerMS, ts)
+		b.reached(ts, tso.Add(ts, behindMS*time.Millisecond), 1)
+		if ms*burstBytesPerMS > 512<<20 {
+			err = fmt.Errorf("the node is full %d ms into the burst", ms)
+		}
+	}
+	testtool.KnownIssue(t, "burst-behind-a-backlog", err)
 }
 
 func TestAShardCountsByItsCatchUpUntilTheStreamHasReachedItsLiveRows(t *testing.T) {

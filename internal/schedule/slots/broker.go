@@ -61,6 +61,8 @@ type Broker struct {
 	membersChanged wait.Signal
 	unanswered     atomic.Pointer[[]uint64]
 	others         atomic.Pointer[others]
+	// knownRates has the lower of the last two feed rates of each node.
+	knownRates atomic.Pointer[map[uint64]uint64]
 }
 
 // New returns a broker. It starts nothing before Run, and only registrations
@@ -78,6 +80,7 @@ func New(cfg Config) *Broker {
 	}
 	b.unanswered.Store(new([]uint64))
 	b.others.Store(new(others))
+	b.knownRates.Store(new(map[uint64]uint64))
 	b.lender.sparesThreads = cfg.ReadThreads != nil
 	b.borrower = newBorrower(cfg.Self, b.now)
 	b.SetCap(cfg.Cap)

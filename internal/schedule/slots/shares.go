@@ -31,18 +31,28 @@ type others struct {
 // evenShare is the part of a limit that pullers divide evenly, so that one with few changes can still be some seconds behind.
 const evenShare = 0.2
 
-// SetFeedRates says how many bytes a second each node produces for this puller's feed. The caller must not change the map.
+// SetFeedRates says how many bytes a second each node produces for this puller's feed. The caller must not change
+// the map, and must leave the others time to hear of it before the next call.
 func (b *Broker) SetFeedRates(rates map[uint64]uint64) {
 	b.borrower.mu.Lock()
 	defer b.borrower.mu.Unlock()
+	known := make(map[uint64]uint64, len(rates))
+	for node, rate := range rates {
+		known[node] = min(rate, b.borrower.feedRates[node])
+	}
+	b.knownRates.Store(&known)
 	b.borrower.feedRates = rates
 }
 
-// FeedShare returns this puller's share of what a node keeps for its feeds, given the rate of its own. All pullers' add up to 1.
-func (b *Broker) FeedShare(node uint64, bytesPerSecond float64) float64 {
-	o := b.others.Load()
+// FeedShare returns this puller's share of what a node keeps for its feeds. It goes by the rate that the others know already,
+// so the shares add up to at most 1 even when all rates jump at once.
+func (b *Broker) FeedShare(node uint64) float64 {
+	o, bytesPerSecond := b.others.Load(), float64((*b.knownRates.Load())[node])
 	total := float64(o.nodes[node].feedBytesPerSecond) + bytesPerSecond*float64(1+o.unheard)
-	return evenShare/float64(1+o.count) + (1-evenShare)*bytesPerSecond/max(total, 1)
+	if total == 0 {
+		return 1 / float64(1+o.count)
+	}
+	return evenShare/float64(1+o.count) + (1-evenShare)*bytesPerSecond/total
 }
 
 func (l *lender) others() *others {

@@ -16,10 +16,18 @@ func TestSharesOfANodesMemoryFollowTheRatesAndAddUpToOne(t *testing.T) {
 	const node = 1
 	pullers, rates := startCluster(t, 4, 6), []float64{7000, 2000, 1000, 0}
 	for i, p := range pullers {
-		p.SetFeedRates(map[uint64]uint64{node: uint64(rates[i]), node + 1: 1 << 30})
+		for range 2 {
+			p.SetFeedRates(map[uint64]uint64{node: uint64(rates[i]), node + 1: 1 << 30})
+		}
 	}
 	for i, want := range []float64{0.61, 0.21, 0.13, 0.05} {
-		await(t, "its share", func() bool { return math.Abs(pullers[i].FeedShare(node, rates[i])-want) < 1e-9 })
+		await(t, "its share", func() bool { return math.Abs(pullers[i].FeedShare(node)-want) < 1e-9 })
+	}
+	// A rate that jumps gains nothing until the others have had time to hear of it.
+	pullers[3].SetFeedRates(map[uint64]uint64{node: 1 << 30})
+	await(t, "the others to give way", func() bool { return pullers[0].FeedShare(node) < 0.06 })
+	if share := pullers[3].FeedShare(node); math.Abs(share-0.05) > 1e-9 {
+		t.Errorf("its share has risen to %v", share)
 	}
 }
 
@@ -27,7 +35,10 @@ func TestAPullerThatHasSaidNothingIsTakenToBeAsBusy(t *testing.T) {
 	t.Parallel()
 	p := startPuller(t, 6)
 	p.SetMembers([]string{p.addr, "127.0.0.1:1"})
-	await(t, "half of the node's memory", func() bool { return p.FeedShare(1, 1000) == 0.5 })
+	for range 2 {
+		p.SetFeedRates(map[uint64]uint64{1: 1000})
+	}
+	await(t, "half of the node's memory", func() bool { return p.FeedShare(1) == 0.5 })
 }
 
 func TestPullersTogetherKeepToOneRateOfWakes(t *testing.T) {
