@@ -36,7 +36,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Streams that hold up others
 
-- [A consumer on a slow link is ended again and again while quick ones keep memory short](slow-link-starves-beside-quick-readers.md) (partly fixed)
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
 
 ### Memory
@@ -149,6 +148,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Streams that hold up others
 
+- [A consumer on a slow link is ended again and again while quick ones keep memory short](slow-link-starves-beside-quick-readers.md)
 - [Streams that waited for a full puller kept each other out for ever](waiting-streams-keep-each-other-out.md)
 - [One subscription's expired position gave healthy streams `UNAVAILABLE`](expired-position-fails-other-streams.md)
 - [A slow peek never got past a large row while memory was short](slow-peek-never-passes-large-row.md)

@@ -6,11 +6,19 @@
 
 **Cause.** A consumer that comes back earns time, but at most 16 turns of the quickest stream that waits. That held even where the waiter would have fitted beside it.
 
-**Partial fix.** Such consumers go at their own pace in up to a third of what a room gives in turn, as long as every claim in line fits beside them. That is about 7 MB at 256 MiB. The oldest holders have it first. 100 runs of 100 pass.
+**First fix.** Such consumers go at their own pace in up to a third of what a room gives in turn, as long as every claim in line fits beside them. That is about 7 MB at 256 MiB. The oldest holders have it first. 100 runs of 100 pass.
 
 **Cost.** Quick readers can lack that third for up to 16 s at a time.
 
-**What is left.** If its row is larger than that third, or another's does not fit beside it, it is still ended for as long as quick readers wait.
-Sparing it there would hold them up for as long as it takes, which is [the opposite bug](earned-patience-starves-others.md). A rare long turn is left to try.
+**Second fix.** If its row was larger than that third, or another's did not fit beside it, it was still ended for as long as quick readers waited.
+It now gets a long turn, of up to 16 s for a write, and such turns take at most a ninth of a room's time. Only a consumer that has come back, and whose connection is in the midst of a write, gets one.
+One that has merely stopped reading does not, which would be [the opposite bug](earned-patience-starves-others.md).
 
-**Test.** `memory.TestAGoConsumerOnASlowLinkComesBackAndIsGivenTime`. The expected failure is `TestAGoConsumerOnASlowLinkGetsARowThatFillsTheRoomBesideQuickOnes`.
+**Its cost.** Quick readers of rows that are too large for the reserve wait for that turn. Ordinary messages pass it.
+
+| Not built | Why |
+|---|---|
+| Let its message overdraw the room while the heap has space | It starves again once the heap is full, which is when rooms are short |
+| Put its message on the disk | gRPC holds a plain consumer's message, so this would serve only legs |
+
+**Tests.** `memory.TestAGoConsumerOnASlowLinkComesBackAndIsGivenTime`, `TestAGoConsumerOnASlowLinkGetsARowThatFillsTheRoomBesideQuickOnes` and `TestLongTurnsLeaveQuickReadersMostOfTheTime`.

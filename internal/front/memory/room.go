@@ -35,6 +35,9 @@ type room struct {
 	line    []*claim
 	// turns counts the times that a call has become a holder.
 	turns uint64
+	// longTurn is the latest of those turns to have been made long. No other is before nextLongTurn.
+	longTurn     uint64
+	nextLongTurn time.Time
 }
 
 // account is a call's standing in its room, and is under that room's mutex.

@@ -15,6 +15,8 @@ const (
 	slowPatience = 16 * time.Second
 	// Such calls have that time beside quick ones too, in one part in asideDivisor of what a room gives in turn.
 	asideDivisor = 3
+	// One whose message is too large for that gets a long turn, which may take one part in longTurnParts of the time.
+	longTurnParts = 9
 	// A consumer's pace is remembered for seatMemory after its stream was ended.
 	seatMemory = 5 * time.Minute
 	// maxNameBytes keeps a request that will be refused from being remembered.
@@ -69,7 +71,7 @@ func (r *room) stalls() (stalls []stall) {
 	usual := max(time.Duration(float64(maxPatience)*float64(r.limit.Load())/float64(r.limit.Load()+needed)), minPatience)
 	aside := r.asideLocked()
 	for _, c := range slices.SortedFunc(maps.Keys(r.holders), func(a, b *call) int { return cmp.Compare(b.held(), a.held()) }) {
-		if needed > 0 && !c.sweeping.Load() && c.stalledLocked(usual, waiter) && (!aside[c] || c.stalledLocked(usual, c)) {
+		if needed > 0 && !c.sweeping.Load() && c.stalledLocked(usual, waiter) && (!aside[c] || c.stalledLocked(usual, c)) && !r.hasLongTurnLocked(c) {
 			// A leg sends its frames from a goroutine of their own, so it can end while one is blocked.
 			closes := c.queued > 0 || c.sending.Load() && (!c.isLeg() || c.ctx.Err() != nil)
 			needed, stalls = needed-c.held(), append(stalls, stall{c, max(c.turn, c.stalled, c.movedAt.age(), maxPatience), closes})
@@ -92,6 +94,22 @@ func (r *room) asideLocked() map[*call]bool {
 		}
 	}
 	return aside
+}
+
+// hasLongTurnLocked spares, now and then, a call that has come back and waits for its link. It could otherwise never send a
+// message that leaves no room for those of quick calls. Only such messages wait meanwhile, since the reserve serves the rest.
+func (r *room) hasLongTurnLocked(c *call) bool {
+	switch now := time.Now(); {
+	case c.stalled == 0 || !c.conn.writing.Load() || c.conn.movedAt.age() > slowPatience:
+		return false
+	case r.longTurn == c.heldSince:
+	case now.Before(r.nextLongTurn):
+		return false
+	default:
+		r.longTurn, r.nextLongTurn = c.heldSince, now
+	}
+	r.nextLongTurn = r.nextLongTurn.Add(longTurnParts * reviewInterval)
+	return true
 }
 
 func (g *Guard) end(s stall) {

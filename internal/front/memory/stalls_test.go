@@ -20,7 +20,6 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
@@ -158,7 +157,11 @@ func (s writingStream) SendMsg(any) error {
 // readLeg opens one leg of a Go consumer, on a link that takes r.takes for each of so many frames.
 func (r reader) readLeg(ctx context.Context, guard *Guard, frames int) error {
 	pipe, _ := net.Pipe()
-	conn := guard.enrol(slowConn{pipe, r.takes})
+	return r.readLegOver(ctx, guard, slowConn{pipe, r.takes}, frames)
+}
+
+func (r reader) readLegOver(ctx context.Context, guard *Guard, accepted net.Conn, frames int) error {
+	conn := guard.enrol(accepted)
 	defer conn.Close()
 	link := writingStream{&queueingStream{ctx: peer.NewContext(ctx, &peer.Peer{LocalAddr: conn.LocalAddr()})}, conn}
 	return guard.rationStream(nil, link, &grpc.StreamServerInfo{FullMethod: pullerv1.Puller_Read_FullMethodName}, func(_ any, stream grpc.ServerStream) (err error) {
@@ -212,7 +215,41 @@ func TestAGoConsumerOnASlowLinkComesBackAndIsGivenTime(t *testing.T) {
 }
 
 func TestAGoConsumerOnASlowLinkGetsARowThatFillsTheRoomBesideQuickOnes(t *testing.T) {
-	testtool.KnownIssue(t, "slow-link-starves-beside-quick-readers", readOnSlowLink(t, reader{name: "quick", rowBytes: heapBytes, takes: 50 * time.Millisecond}))
+	if err := readOnSlowLink(t, reader{name: "quick", rowBytes: heapBytes, takes: 50 * time.Millisecond}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLongTurnsLeaveQuickReadersMostOfTheTime(t *testing.T) {
+	withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
+		const length = 3 * time.Minute
+		ctx, cancel := context.WithTimeout(ctx, length)
+		defer cancel()
+		var (
+			reading sync.WaitGroup
+			rows    int
+		)
+		reading.Go(func() {
+			for ctx.Err() == nil {
+				pipe, far := net.Pipe() // unlike a slowConn's, its write ends when it is closed
+				reads := time.AfterFunc(10*time.Second, func() { _, _ = far.Read(make([]byte, writeStep)) })
+				if (reader{name: "slow", rowBytes: heapBytes}).readLegOver(ctx, guard, pipe, 1) == nil {
+					rows++
+				}
+				reads.Stop()
+			}
+		})
+		var longWaits time.Duration
+		for began := time.Now(); ctx.Err() == nil; began = time.Now() {
+			_ = reader{name: "quick", rowBytes: heapBytes, takes: 50 * time.Millisecond}.readLeg(ctx, guard, 1)
+			if took := time.Since(began); took > 3*maxPatience {
+				longWaits += took
+			}
+		}
+		if reading.Wait(); rows < 2 || longWaits > length/5 {
+			t.Errorf("the slow reader got %d rows, and the quick one had %v of long waits", rows, longWaits)
+		}
+	})
 }
 
 // blockedStream takes nothing until its caller goes away.
