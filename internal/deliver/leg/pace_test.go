@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,7 +11,12 @@ import (
 	"golang.org/x/time/rate"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 )
 
 func TestLegsOfFewChangesShareALimitThatSparesTheOthers(t *testing.T) {
@@ -65,5 +71,61 @@ func TestAPullerWithManyLegsAsksThemToProbeLess(t *testing.T) {
 		if s.legCount.Store(c.legs); s.probeRestMS() != c.wantMS {
 			t.Errorf("%+v: they rest for %d ms", c, s.probeRestMS())
 		}
+	}
+}
+
+type resolvedWatch struct{ watch }
+
+func (resolvedWatch) Mark() feed.Mark { return feed.Mark{TS: now()} }
+
+// The gate has nothing to spare, so each leg goes as fast as its own share allows.
+func TestOnACrowdedPullerThoseBehindAndThoseBelowALatePriorityGiveWay(t *testing.T) {
+	const length, tick = 10 * time.Second, 100 * time.Millisecond
+	type stream struct {
+		priority catalog.Priority
+		lag      time.Duration
+		live     bool
+		// speed is the seconds of changes that it should send in a second.
+		speed float64
+	}
+	const high, normal, low, cut = fairfeedv1.SubscriptionSpec_HIGH, fairfeedv1.SubscriptionSpec_NORMAL, fairfeedv1.SubscriptionSpec_LOW, liveShare / 8
+	for name, c := range map[string]struct {
+		crowding float64
+		streams  []stream
+	}{
+		"with room":       {1, []stream{{high, 4 * time.Second, true, 1}, {normal, time.Minute, false, liveShare}, {low, 0, true, 1}}},
+		"one is behind":   {8, []stream{{normal, time.Minute, false, cut}, {normal, time.Second, false, liveShare}, {normal, 0, true, 1}}},
+		"high is fresh":   {8, []stream{{high, 0, true, 1}, {normal, 0, true, 1}, {low, 0, true, 1}}},
+		"high is late":    {8, []stream{{high, 4 * time.Second, true, 1}, {normal, 0, true, cut}, {low, 0, true, cut}}},
+		"normal is late":  {8, []stream{{high, 0, true, 1}, {normal, 4 * time.Second, true, 1}, {low, 0, true, cut}}},
+		"high has a debt": {8, []stream{{high, time.Minute, false, liveShare}}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			_, service := startModel(t, 1, 1<<30, time.Second, 0)
+			service.config.Sends, service.config.Crowding = headroom.NewGate(1, 0), func() float64 { return c.crowding }
+			var legs sync.WaitGroup
+			for _, s := range c.streams {
+				sub := &catalog.Subscription{Parts: make([]catalog.Part, 1), Priority: s.priority}
+				request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Established: true}}
+				l := newLeg(service, sub, request, func(*pullerv1.ReadResponse) error { return nil })
+				l.watch, l.heartbeat = resolvedWatch{}, time.NewTicker(time.Hour)
+				legs.Go(func() {
+					p, began, sent := newPace(l, subscribed), time.Now(), time.Duration(0)
+					for ; time.Since(began) < length; sent += tick {
+						if s.live {
+							time.Sleep(time.Until(began.Add(sent + tick)))
+						}
+						l.sent.Store(&keys.Progress{TS: tso.Add(now(), -s.lag)})
+						if err := p.send(t.Context(), &pullerv1.ReadResponse{Changes: make([]byte, bytesPerFreeMessage)}, tick, s.live); err != nil {
+							t.Error(err)
+						}
+					}
+					if speed := sent.Seconds() / time.Since(began).Seconds(); math.Abs(speed-s.speed) > 0.1 {
+						t.Errorf("%s: %+v went at %.2f", name, s, speed)
+					}
+				})
+			}
+			legs.Wait()
+		})
 	}
 }

@@ -56,7 +56,9 @@ func (l *leg) changesTurn(ranges keys.Set) turn {
 		newcomer.lane.Owner = queue.BySize(queue.Page, debt).Owner
 		return newcomer
 	}
-	return turn{queue.BySize(queue.History, debt), ts}
+	lane := queue.BySize(queue.History, debt)
+	lane.Priority = l.sub.Load().Ticket().Priority
+	return turn{lane, ts}
 }
 
 // awaitTurn waits until the puller can spare bytes, or until latest if that is not nil. Due orders a subscription's own work.

@@ -63,10 +63,11 @@ type Shelf struct {
 	diskMu    sync.Mutex
 	slowUntil time.Time // under diskMu
 
-	mu      sync.Mutex
-	refills []*Refill
-	claims  map[Reader]*claim
-	closed  bool
+	mu         sync.Mutex
+	refills    []*Refill
+	gatherings []*Gathering
+	claims     map[Reader]*claim
+	closed     bool
 }
 
 // claim is what the shelf knows of a reader. It lasts while a leg uses it and for linger after that, or longer if it is a debtor's.
@@ -157,9 +158,16 @@ func (s *Shelf) Claim(reader Reader, order Order) *Refill {
 	return c.refill
 }
 
-func (s *Shelf) findOrStartLocked(reader Reader, order Order) *Refill {
+func (s *Shelf) servingLocked(order Order) *Refill {
 	if i := slices.IndexFunc(s.refills, func(r *Refill) bool { return r.claims > 0 && r.serves(order) }); i >= 0 {
 		return s.refills[i]
+	}
+	return nil
+}
+
+func (s *Shelf) findOrStartLocked(reader Reader, order Order) *Refill {
+	if r := s.servingLocked(order); r != nil {
+		return r
 	}
 	if s.closed || len(s.refills) >= maxRefills || !reader.Consumer && len(s.refills) >= maxRefills/2 {
 		return nil

@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,6 +62,30 @@ func TestOnlyTheLatestDebtorsOutlastTheirRefills(t *testing.T) {
 		time.Sleep(2 * linger)
 		if first, second, peek := shelf.Debt(debtor(0)).UpTo, shelf.Debt(debtor(1)).UpTo, shelf.Debt(Reader{}).UpTo; first != 0 || second != 7 || peek != 0 {
 			t.Errorf("the first owes up to %d, the second to %d and a peek to %d", first, second, peek)
+		}
+	})
+}
+
+func TestOnlyLikeOrdersOfConsumersAreGathered(t *testing.T) {
+	run(t, 1, plenty, func(f *fixture) {
+		consumer, began := Reader{Consumer: true}, time.Now()
+		all := f.Gather(consumer, order("a", "d", from+100), 10_000)
+		larger := order("a", "z", from)
+		larger.Lane.Owner++
+		for name, other := range map[string]Order{"other keys": order("f", "h", from), "a short debt": order("a", "d", to-100), "a larger one": larger} {
+			if f.Gather(consumer, other, 1) == all {
+				t.Errorf("it took an order with %s", name)
+			}
+		}
+		if f.Gather(Reader{}, order("a", "z", from), 1) != nil || f.Gather(consumer, order("c", "f", from), 1) != all {
+			t.Error("it took a peek, or left out a consumer")
+		}
+		<-all.Done
+		if want := order("a", "f", from); !slices.Equal(all.Ranges, want.Ranges) || all.From != from || time.Since(began) != time.Second {
+			t.Errorf("after %v it covers %v from %d", time.Since(began), all.Ranges, all.From)
+		}
+		if f.Claim(consumer, order("a", "f", from)); f.Gather(consumer, order("b", "c", from), 10_000) != nil {
+			t.Error("an order waits though a refill serves it")
 		}
 	})
 }

@@ -3,7 +3,8 @@
 // A registration's catch-up reads a shard's history once for all of its readers. So each key starts
 // at the oldest timestamp that any of them still needs: the progress that its stream has reported, or else
 // its acknowledged position. That catch-up waits at no gate, so it serves only those who would be owed the
-// link anyway. A newcomer that is behind, or a reader that is far behind the others, is left out and reads its own history.
+// link anyway. A newcomer that is behind is left out and reads its own history. So is a reader that is far behind most others, or
+// behind one that would have to wait for its catch-up.
 package start
 
 import (
@@ -22,7 +23,7 @@ import (
 
 const (
 	// A slice starts early enough for about three quarters of its readers, and for any
-	// within spread of those, but no more than maxAge ago.
+	// within spread of those, but no more than maxAge ago. The keys of its freshest readers start within spread of those.
 	spread, maxAge = 10 * time.Second, 3 * time.Minute
 	// A position that is older than staleAfter may be held back by a few shards alone. Its stream
 	// knows which, and is given gatherFor to say so.
@@ -150,16 +151,37 @@ func (s *Starter) plan(wanted keys.Set, heard []report) (starts keys.Timeline, a
 			continue
 		}
 		needs := slices.DeleteFunc(slices.Clone(all), func(n need) bool { return !n.ranges.Overlaps(span) })
-		floor, timelines := stragglersBelow(needs, now), []keys.Timeline{{{Range: span, TS: latest}}}
-		for _, n := range needs {
-			timeline := n.progress.Within(span).Only(n.ranges.Meeting(span))
-			timeline.Forget(floor)
-			timelines = append(timelines, timeline)
-			awaited = awaited || !n.heard && n.progress.TS > floor && n.stale(now)
+		floor := stragglersBelow(needs, now)
+		awaited = awaited || slices.ContainsFunc(needs, func(n need) bool { return !n.heard && n.progress.TS > floor && n.stale(now) })
+		meeting := func(set keys.Set, floor uint64) keys.Timeline {
+			timelines := []keys.Timeline{{{Range: span, TS: latest}}}
+			for _, n := range needs {
+				timeline := n.progress.Within(span).Only(n.ranges.Meeting(span))
+				timeline.Forget(floor)
+				timelines = append(timelines, timeline)
+			}
+			return earliest(timelines).Only(set)
 		}
-		starts = append(starts, earliest(timelines).Only(within)...)
+		fresh, freshTS := freshest(needs, span)
+		starts = append(starts, meeting(within, floor).Join(meeting(within.Intersect(fresh), max(floor, tso.Add(freshTS, -spread))))...)
 	}
 	return starts, awaited
+}
+
+// freshest returns how far the furthest established reader has come, and the keys in span of all that are about as far.
+func freshest(needs []need, span keys.Range) (_ keys.Set, ts uint64) {
+	for _, n := range needs {
+		if n.established {
+			ts = max(ts, n.progress.TS)
+		}
+	}
+	var ranges []keys.Range
+	for _, n := range needs {
+		if n.established && !n.stale(ts) {
+			ranges = append(ranges, n.ranges.Meeting(span)...)
+		}
+	}
+	return keys.NewSet(ranges...), ts
 }
 
 // needs lists the readers of the subscriptions that have keys near wanted.

@@ -93,7 +93,8 @@ func TestOnlyStragglersAreLeftOut(t *testing.T) {
 		"readers close together": {[]int{1, 2, 9}, 9},
 		"one of two has stalled": {[]int{1, 90}, 1},
 		"one of many has":        {[]int{1, 1, 2, 2, 3, 90}, 3},
-		"most have":              {[]int{1, 30, 45, 50, 54, 120}, 54},
+		"most have":              {[]int{1, 30, 45, 50, 54, 120}, 1},
+		"all have":               {[]int{45, 48, 50, 54, 120}, 54},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -106,6 +107,18 @@ func TestOnlyStragglersAreLeftOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyTheKeysOfFreshReadersLeaveOutThoseBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.subscribe(right, 2)
+		for _, seconds := range []int{30, 45, 50, 54, 120} {
+			w.subscribe(all, seconds)
+		}
+		w.Follow(t.Context(), keys.Set{all})
+		w.wantStarts(t, keys.Step{Range: left, TS: ago(54)}, keys.Step{Range: right, TS: ago(2)})
+	})
 }
 
 // Of two subscriptions that are created together, the one with the earlier start may reach the catalog last.

@@ -23,6 +23,8 @@ const (
 	floorParts, fade = 50, 6000
 	// A quantum is what the rate gives in quantumTime. That of reads has a higher minimum, since each page costs a slot.
 	quantumTime, minSendQuantum, minReadQuantum = 30 * time.Millisecond, 4 << 10, 32 << 10
+	// Where a share of the resource is measured to be idle, the rate grows as if it were so many times that far from the capacity.
+	idleDistance = 15
 	// scarceFor is how many steps a resource counts as scarce after it was full.
 	scarceFor = 150
 )
@@ -46,9 +48,12 @@ type controller struct {
 	live, bulk float64
 	totals     [window]float64
 
+	// idle is the share of the resource that is known to be free, if its use can be measured in other units than bytes.
+	idle float64
+
 	delay                       time.Duration
 	stepsSinceFull, queuedSteps int
-	// overloadedSteps counts those in which the queue stood with bulk work at its floor.
+	// overloadedSteps counts those in which the queue stood with bulk work at its floor, less twice the others. A lull does not end an overload.
 	overloadedSteps int
 }
 
@@ -85,7 +90,7 @@ func (c *controller) grow() {
 		c.share += creep * step.Seconds() * max(c.highest/c.spare(), 1)
 	}
 	c.rate = max(min(c.share*c.spare(), c.proven), c.floor())
-	c.share, c.overloadedSteps = min(c.share, max(c.rate/c.spare(), 1)), 0
+	c.share, c.overloadedSteps = min(c.share, max(c.rate/c.spare(), 1)), max(c.overloadedSteps-2, 0)
 }
 
 // backOff lowers the rate while a queue stands, and takes what passes meanwhile for the capacity.
@@ -99,7 +104,7 @@ func (c *controller) backOff() {
 	forDraining := c.peak() * drain * float64(c.delay-c.target) / float64(c.target)
 	c.rate = max(min(c.spare()*c.share, c.leftOf(c.peak()))-forDraining, c.floor())
 	if c.rate == c.floor() {
-		c.overloadedSteps++
+		c.overloadedSteps = min(c.overloadedSteps+1, 2*window)
 	}
 }
 
@@ -108,7 +113,7 @@ func (c *controller) distance() float64 {
 	if c.capacity == 0 {
 		return math.Log(openingRate / linkFloor)
 	}
-	return math.Abs(math.Log(c.share))
+	return max(math.Abs(math.Log(c.share)), idleDistance*c.idle)
 }
 
 func (c *controller) floor() float64 { return max(c.least, c.highest/floorParts) }

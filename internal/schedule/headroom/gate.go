@@ -132,10 +132,9 @@ func (g *Gate) MemoryShortage() (short bool, lasted time.Duration) {
 	return g.budget.MemoryShortage(time.Since(g.origin))
 }
 
-func (g *Gate) setRates(all, newcomers, pagesPerSecond float64, shortage string) {
+func (g *Gate) setRates(rates queue.Rates, shortage string) {
 	g.change(func() {
-		g.budget.SetRate(all, time.Since(g.origin))
-		g.budget.SetPageRates(newcomers, pagesPerSecond, time.Since(g.origin))
+		g.budget.SetRates(rates, time.Since(g.origin))
 		g.shortage = shortage
 	})
 }
@@ -147,10 +146,10 @@ func (g *Gate) Used() queue.Cost {
 	return g.budget.Used()
 }
 
-func (g *Gate) newcomersUsed() (requests, bytes int64) {
+func (g *Gate) granted() (requests, newcomersBytes int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.budget.PagesUsed()
+	return g.budget.Started()
 }
 
 // change applies an event to the budget, and grants what can then go.

@@ -1,13 +1,13 @@
 package headroom
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -21,7 +21,7 @@ const (
 	processorTarget = 5 * time.Millisecond
 	// Bulk work gets at least so many bytes a second of a link, and of each processor.
 	linkFloor, processorFloor = 64 << 10, 4 << 20
-	// For the processors a snapshot's page counts as at least leastPageBytes. A call to a node costs them more than that, however few rows it brings.
+	// For the processors a read counts as at least leastPageBytes. A call to a node costs them more than that, however few rows it brings.
 	leastPageBytes = 32 << 10
 	// An alarm holds for alarmFor, and is repeated after half of that.
 	alarmFor = 4 * step
@@ -53,6 +53,8 @@ type Governor struct {
 	config   Config
 	echoes   echoes
 	runQueue runQueue
+	// confirmed is when a handshake last met a queue.
+	confirmed atomic.Pointer[time.Time]
 	// Crowding says how much rarer than usual streams must make their small messages.
 	Crowding Crowding
 
@@ -77,6 +79,10 @@ type resource struct {
 	kind capacity.Kind
 	// use is a running mean of all that is used, live work included. limit is its highest since live work alone was last too much, or 0 if no capacity is known.
 	use, limit float64
+	// latest is a shorter mean than use.
+	latest float64
+	// exhausted says that live work alone has been too much, and that a queue has stood lately.
+	exhausted bool
 	// usualLive is a long mean of live work.
 	usualLive float64
 	// backlog rises with each step in which changes wait for the link, and falls with each other.
@@ -112,6 +118,7 @@ func (g *Governor) Run(ctx context.Context) {
 	for i := range g.echoes {
 		sensors.Go(func() { timeEchoes(ctx, g.config.Echo, &g.echoes[i]) })
 	}
+	sensors.Go(func() { g.confirmQueues(ctx, g.config.Sockets.handshake) })
 	for wait.Sleep(ctx, step) {
 		g.step(max(g.runQueue.delay(), g.config.Saturated()))
 	}
@@ -120,13 +127,16 @@ func (g *Governor) Run(ctx context.Context) {
 // step takes how long goroutines have waited for a processor since the last.
 func (g *Governor) step(runnable time.Duration) {
 	now := totals{at: time.Now(), readBytes: g.Reads.Used().Bytes, sentBytes: g.Sends.Used().Bytes, processorTime: processorTime()}
-	now.pagesRead, now.newcomersRead = g.Reads.newcomersUsed()
-	_, now.newcomersSent = g.Sends.newcomersUsed()
+	now.pagesRead, now.newcomersRead = g.Reads.granted()
+	_, now.newcomersSent = g.Sends.granted()
 	in, out, sending := g.config.Sockets.sense(now.at)
 	receiving := g.senseNodes(now.at)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.processors.stepsSinceFull < window { // a node's changes wait for the processors too
+		receiving.helped = ""
+	}
 	g.giveWayLocked(g.beyondLocked(receiving.helped), g.beyondLocked(sending.helped), now.at)
 	seconds := now.at.Sub(g.last.at).Seconds()
 	g.senseFeedsLocked(seconds)
@@ -141,22 +151,22 @@ func (g *Governor) step(runnable time.Duration) {
 	trip := g.echoes.least()
 	g.config.LinkQueue(trip.delay)
 	g.inbound.target, g.outbound.target = trip.target(), trip.target()
-	inQueue, outQueue := trip.delay, time.Duration(0)
+	inQueue, outQueue := g.linkQueue(trip), time.Duration(0)
 	if g.outbound.total() > g.inbound.total() {
 		inQueue, outQueue = outQueue, inQueue
 	}
 	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
 	g.processors.step(runnable, 0, max(read, sent, leastPageBytes*float64(now.pagesRead-g.last.pagesRead)/seconds))
-	g.Crowding.step(g.processors.controller)
-	if 2*runnable > trip.target() || !g.config.Sockets.useLink() { // a wait for the processors delays echoes too
-		inQueue, outQueue = 0, 0
-	}
 	g.inbound.step(inQueue, float64(in)/seconds-read, read)
 	g.outbound.step(outQueue, float64(out)/seconds-sent, sent)
+	g.Crowding.step(g.processors.controller, g.outbound.controller)
 	g.newcomers.step(now.at.Sub(g.alarmed) < alarmFor, float64(max(now.newcomersRead-g.last.newcomersRead, now.newcomersSent-g.last.newcomersSent))/seconds)
 	g.inbound.note(g.inbound.total(), receiving.backlog)
 	g.outbound.note(g.outbound.total(), sending.backlog)
 	g.processors.note((now.processorTime-g.last.processorTime).Seconds()/seconds, false)
+	if g.processors.limit > 0 {
+		g.processors.idle = safeShare - g.processors.latest/g.processors.limit
+	}
 	g.last = now
 	g.limitLocked(g.Reads, &g.inbound, minReadQuantum)
 	g.limitLocked(g.Sends, &g.outbound, minSendQuantum)
@@ -223,16 +233,19 @@ func (r *resource) note(use float64, backlog bool) {
 	}
 	r.usualLive += (r.live - r.usualLive) / (2 * window)
 	r.use += (use - r.use) / window
-	switch {
-	case r.capacity == 0:
-		r.limit = 0
-	case r.overCapacity() || r.use > r.limit:
+	r.latest += (use - r.latest) / 3
+	switch r.exhausted = r.overCapacity() || r.exhausted && r.scarce(); {
+	case r.overCapacity():
 		r.limit = r.use
+	case r.capacity == 0 && !r.scarce():
+		r.limit = 0
+	default:
+		r.limit = max(r.limit, r.latest)
 	}
 }
 
-// overCapacity reports whether live work alone does not fit. Storage nodes that are short
-// of CPU delay echoes just as a full link does, so a link is blamed only if changes pile up too.
+// overCapacity reports whether live work alone does not fit. Others' traffic can
+// keep a queue on a link that still carries all of the puller's, so a link is blamed only if changes pile up too.
 func (r *resource) overCapacity() bool {
 	return r.overloaded() && (r.kind == capacity.CPU || r.backlog >= window/2)
 }
@@ -255,11 +268,11 @@ func (g *Governor) limitLocked(gate *Gate, link *resource, minQuantum float64) {
 	case newcomers <= rate:
 		shortage = "its rate to recover from giving way to established subscriptions, which lately needed " + g.shortPath
 	}
-	pagesPerSecond := math.Inf(1)
+	rates := queue.Rates{Bytes: rate, PageBytes: newcomers, Tasks: math.Inf(1)}
 	if gate == g.Reads {
-		pagesPerSecond = g.processors.rate / leastPageBytes
+		rates.Tasks = g.processors.rate / leastPageBytes
 	}
-	gate.setRates(rate, newcomers, pagesPerSecond, shortage)
+	gate.setRates(rates, shortage)
 	room := newcomers
 	if tightest.scarce() {
 		room = min(room, rate)
@@ -281,7 +294,9 @@ func (g *Governor) Report() *fairfeedv1.Headroom {
 	inbound, outbound, processors := g.inbound.report(), g.outbound.report(), g.processors.report()
 	// Processor time follows bytes.
 	processors.LiveUse *= (inbound.LiveUse + outbound.LiveUse) / max(inbound.Use+outbound.Use, 1)
-	processors.Limit = cmp.Or(processors.Limit, float64(runtime.GOMAXPROCS(0)))
+	if !g.processors.exhausted { // a burst of goroutines queues on processors that are mostly idle
+		processors.Limit = float64(runtime.GOMAXPROCS(0))
+	}
 	memory := &fairfeedv1.Headroom_Resource{Name: string(capacity.Memory), Use: float64(g.Reads.Used().Memory), Limit: float64(g.config.Memory)}
 	_, memory.Scarce = g.Reads.Shortage()
 	return &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{inbound, outbound, processors, memory}}

@@ -73,7 +73,6 @@ func (g *Governor) Pressure() Pressure {
 	link, newcomers := &g.inbound, g.newcomers.rate()
 	p := Pressure{
 		Queued: max(link.queuedSteps, g.processors.queuedSteps) >= standingSteps, Late: g.feeds.late, ReadsBegan: time.Since(g.readsBegan) < justBegun,
-		// Storage nodes that are short of CPU delay echoes too, so changes must be late as well.
 		LinkFull:         link.overloadedSteps >= standingSteps && g.feeds.late,
 		ProcessorsFull:   g.processors.overloaded(),
 		BulkWaitsForLink: readsWait && link.scarce() && link.rate <= min(g.processors.rate, newcomers),

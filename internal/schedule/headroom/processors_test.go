@@ -2,6 +2,7 @@ package headroom
 
 import (
 	"context"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -9,11 +10,20 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/capacity"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 // Two cores have room for 2,000 pages a second beside live changes. The store would serve 10,000, whose bytes are far below any floor.
 func TestAScanOfTinyShardsIsHeldToWhatTheProcessorsCanSpare(t *testing.T) {
+	readTinyShards(t, queue.Page)
+}
+
+func TestTheHistoryOfQuietShardsIsHeldToWhatTheProcessorsCanSpare(t *testing.T) {
+	readTinyShards(t, queue.History)
+}
+
+func readTinyShards(t *testing.T, class queue.Class) {
 	const spare, readers, pageTime, pageBytes = 2000, 150, 15 * time.Millisecond, 400
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Config{Self: "a:1", Sockets: new(Sockets), Feeds: func(func(uint64, time.Duration, uint64)) {}, LinkQueue: func(time.Duration) {}})
@@ -27,7 +37,7 @@ func TestAScanOfTinyShardsIsHeldToWhatTheProcessorsCanSpare(t *testing.T) {
 		defer stop()
 		for range readers {
 			reading.Go(func() {
-				for ctx.Err() == nil && g.Reads.Wait(ctx, Request{Lane: queue.Lane{Class: queue.Page}, Cost: queue.Cost{Bytes: pageBytes}}) == nil {
+				for ctx.Err() == nil && g.Reads.Wait(ctx, Request{Lane: queue.Lane{Class: class}, Cost: queue.Cost{Bytes: pageBytes}}) == nil {
 					pages.Add(1)
 					time.Sleep(pageTime)
 				}
@@ -80,5 +90,43 @@ func TestStreamsSpeakLessOnlyWhileBulkWorkHasNoMoreToGive(t *testing.T) {
 	}
 	if factor := after(10*window, 0); factor != 1 {
 		t.Errorf("ten seconds after the queue has gone, they speak %.1f times less", factor)
+	}
+}
+
+// Under a quota, some steps fall between two stops of the process.
+func TestAnOverloadWithLullsIsStillSaid(t *testing.T) {
+	g := New(Config{})
+	for i := range 10 * window {
+		g.processors.step(time.Duration(min(i%6, 1))*10*processorTarget, 0, 0)
+		g.processors.note(0.4, false)
+		if cpu := capacity.CPU.In(g.Report()); i > 3*window && (!cpu.OverCapacity || cpu.Limit > 0.41) {
+			t.Fatalf("at step %d it reports %v", i, cpu)
+		}
+	}
+}
+
+func TestABurstOfGoroutinesIsNotTakenForTheProcessorsLimit(t *testing.T) {
+	g := New(Config{})
+	for i := range 3 * window {
+		g.processors.step(time.Duration(i/(3*window-3))*10*processorTarget, 0, 1e6)
+		g.processors.note(0.1, false)
+	}
+	if cpu := capacity.CPU.In(g.Report()); !g.processors.scarce() || cpu.Limit != float64(runtime.GOMAXPROCS(0)) {
+		t.Errorf("it reports %v", cpu)
+	}
+}
+
+// A takeover has filled the processors, and now leaves half of them.
+func TestBulkWorkTakesUpIdleProcessorsAtOnce(t *testing.T) {
+	c := newController(processorTarget, processorFloor)
+	for range 3 * window {
+		c.step(time.Second, 0, c.floor())
+	}
+	c.idle = safeShare - 0.5
+	for range window {
+		c.step(0, 0, c.rate)
+	}
+	if c.rate < 10*processorFloor {
+		t.Errorf("a second later it gets %.1f times its floor", c.rate/processorFloor)
 	}
 }

@@ -180,3 +180,26 @@ func TestTheRoundTripToADialledAddressIsKnownThoughNoProgramAnswers(t *testing.T
 		t.Error("it is unknown")
 	}
 }
+
+func TestSlowEchoesCountOnlyIfAHandshakeMeetsTheirQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = 40 * time.Millisecond
+		g := New(Config{})
+		var onLink, handshakes atomic.Int64
+		go g.confirmQueues(t.Context(), func(context.Context) time.Duration {
+			handshakes.Add(1)
+			return time.Duration(onLink.Load())
+		})
+		for _, c := range []struct {
+			echo, onLink time.Duration
+			handshakes   int64
+		}{{0, 0, 0}, {slow, 0, 26}, {slow, slow, 6}, {slow, 0, 26}} {
+			g.echoes[0].Store(&roundTrip{delay: c.echo})
+			onLink.Store(int64(c.onLink))
+			time.Sleep(5 * time.Second)
+			if got, made := g.linkQueue(g.echoes.least()), handshakes.Swap(0); got != c.onLink || made > c.handshakes {
+				t.Errorf("with %+v the link's queue is %v, after %d handshakes", c, got, made)
+			}
+		}
+	})
+}

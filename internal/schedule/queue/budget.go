@@ -33,15 +33,15 @@ type Budget[T Costly] struct {
 	savingFor int64
 	spent     int64
 	memory    memory[T]
-	// The class Page also has limits of its own, on its bytes and on its number of tasks.
-	pageBytes, pages meter
+	// The class Page also has a limit of its own on its bytes, and all classes have one on their number of tasks.
+	pageBytes, tasks meter
 	// served is the bytes that each class has had, divided by its weight. The class with the least goes next.
 	served [Classes]float64
 }
 
 // NewBudget returns an empty budget.
 func NewBudget[T Costly](bytesPerSecond float64, memory int64) *Budget[T] {
-	return &Budget[T]{bytesPerSecond: bytesPerSecond, pageBytes: unlimited, pages: unlimited, memory: newMemory[T](memory)}
+	return &Budget[T]{bytesPerSecond: bytesPerSecond, pageBytes: unlimited, tasks: unlimited, memory: newMemory[T](memory)}
 }
 
 // Add makes a task wait.
@@ -56,20 +56,17 @@ func (b *Budget[T]) Remove(t *Task[T]) {
 	b.Backlog.Remove(t)
 }
 
-// SetRate changes the rate, which must be above 0.
-func (b *Budget[T]) SetRate(bytesPerSecond float64, now time.Duration) {
+// Rates are a Budget's limits for each second, which must be above 0. What PageBytes denies the class Page goes to the others.
+type Rates struct{ Bytes, PageBytes, Tasks float64 }
+
+// SetRates applies from now on.
+func (b *Budget[T]) SetRates(r Rates, now time.Duration) {
 	b.accrue(now)
-	b.bytesPerSecond = bytesPerSecond
+	b.bytesPerSecond, b.pageBytes.perSecond, b.tasks.perSecond = r.Bytes, r.PageBytes, r.Tasks
 }
 
-// SetPageRates limits the class Page from now on. What that leaves goes to the other classes.
-func (b *Budget[T]) SetPageRates(bytesPerSecond, tasksPerSecond float64, now time.Duration) {
-	b.accrue(now)
-	b.pageBytes.perSecond, b.pages.perSecond = bytesPerSecond, tasksPerSecond
-}
-
-// PagesUsed returns how many tasks of the class Page have started, and the bytes that they asked for.
-func (b *Budget[T]) PagesUsed() (tasks, bytes int64) { return b.pages.used, b.pageBytes.used }
+// Started returns how many tasks have started, and the bytes that those of the class Page asked for.
+func (b *Budget[T]) Started() (tasks, pageBytes int64) { return b.tasks.used, b.pageBytes.used }
 
 // Used returns all the bytes spent so far, and the memory that is held now.
 func (b *Budget[T]) Used() Cost { return Cost{Bytes: b.spent, Memory: b.memory.used} }
@@ -100,18 +97,18 @@ func (b *Budget[T]) Next(now time.Duration) (_ *Task[T], wait time.Duration) {
 		if inTurn == nil {
 			b.savingFor = 0
 		}
-		if wait := b.pageWait(); b.Len(Page) > 0 && wait > 0 {
+		if wait := b.pageBytes.wait(); b.Len(Page) > 0 && wait > 0 {
 			return nil, wait
 		}
 		return nil, Forever
 	}
 	cost := t.Value.Cost()
-	if short := float64(cost.Bytes) - b.credit; short > 0 {
-		return nil, time.Duration(math.Ceil(short / b.bytesPerSecond * float64(time.Second)))
+	short := float64(cost.Bytes) - b.credit
+	if wait := max(time.Duration(math.Ceil(short/b.bytesPerSecond*float64(time.Second))), b.tasks.wait()); wait > 0 {
+		return nil, wait
 	}
-	if t.Class == Page {
+	if b.tasks.use(1); t.Class == Page {
 		b.pageBytes.use(cost.Bytes)
-		b.pages.use(1)
 	}
 	if t == inTurn {
 		b.useTurn(t)
@@ -140,7 +137,7 @@ func (b *Budget[T]) useTurn(t *Task[T]) {
 // then have had the least for its weight.
 func (b *Budget[T]) pick() (best *Task[T]) {
 	for class := range Classes {
-		if class == Page && b.pageWait() > 0 {
+		if class == Page && b.pageBytes.wait() > 0 {
 			continue
 		}
 		if t := b.inTurnOf(class); t != nil && (best == nil || b.servedWith(t) < b.servedWith(best)) {
@@ -150,18 +147,17 @@ func (b *Budget[T]) pick() (best *Task[T]) {
 	return best
 }
 
+// servedWith charges a task for the rate of which it takes more: that of bytes, or that of tasks.
 func (b *Budget[T]) servedWith(t *Task[T]) float64 {
-	return b.served[t.Class] + float64(t.Value.Cost().Bytes)/float64(t.Class.weight(false))
+	return b.served[t.Class] + max(float64(t.Value.Cost().Bytes), b.bytesPerSecond/b.tasks.perSecond)/float64(t.Class.weight(false))
 }
 
 func (b *Budget[T]) accrue(now time.Duration) {
 	b.credit += b.bytesPerSecond * (now - b.creditAt).Seconds()
 	b.pageBytes.accrue(now - b.creditAt)
-	b.pages.accrue(now - b.creditAt)
+	b.tasks.accrue(now - b.creditAt)
 	b.creditAt = now
 }
-
-func (b *Budget[T]) pageWait() time.Duration { return max(b.pageBytes.wait(), b.pages.wait()) }
 
 // meter holds something to a rate, which may be infinite. More may be used while nothing is owed at that rate.
 type meter struct {

@@ -151,7 +151,7 @@ func TestIdleTimeEarnsNoCredit(t *testing.T) {
 
 func TestWhatNewcomersMayNotUseGoesToRepairs(t *testing.T) {
 	budget := queue.NewBudget[*spender](mb, 0)
-	budget.SetPageRates(mb/100, math.Inf(1), 0)
+	budget.SetRates(queue.Rates{Bytes: mb, PageBytes: mb / 100, Tasks: math.Inf(1)}, 0)
 	newcomer, repair := newSpender(queue.Lane{Class: queue.Page}, 1, 1000, 0), newSpender(queue.Lane{Class: queue.History}, 1, 1000, 5*mb)
 	budget.Add(&newcomer.task)
 	budget.Add(&repair.task)

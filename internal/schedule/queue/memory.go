@@ -62,7 +62,7 @@ func (b *Budget[T]) passer() *Task[T] {
 	if t := b.inTurnOf(History); t != nil && b.memory.assured(t) {
 		return t
 	}
-	if t, ok := b.memory.needless.Min(); ok && (t.Class != Page || b.pageWait() == 0) {
+	if t, ok := b.memory.needless.Min(); ok && (t.Class != Page || b.pageBytes.wait() == 0) {
 		return t
 	}
 	return nil
