@@ -7,8 +7,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// Up to maxReusedLocks finished locks, of up to maxReusedLockBytes each, are reused.
-const maxReusedLocks, maxReusedLockBytes = 512, 4096
+// Up to maxReusedLocks finished locks are reused, if they take no more than maxReusedBytes together.
+const maxReusedLocks, maxReusedBytes = 512, 2 << 20
 
 // lock is a prewrite that awaits its commit. It is in its node's index and on its shard's list.
 type lock struct {
@@ -46,6 +46,8 @@ func (l *lock) complete(commit *tikv.Row) bool {
 type Locks struct {
 	open     lockIndex
 	finished []*lock
+	// finishedBytes is the room in their data.
+	finishedBytes int
 	// Transactions that began at or below shedTS may have locks that were shed and are still open.
 	shedTS uint64
 }
@@ -110,6 +112,7 @@ func (t *Locks) link(s *Shard, id lockID) *lock {
 	var l *lock
 	if last := len(t.finished) - 1; last >= 0 {
 		l, t.finished = t.finished[last], t.finished[:last]
+		t.finishedBytes -= cap(l.data)
 	} else {
 		l = new(lock)
 	}
@@ -143,8 +146,8 @@ func (t *Locks) remove(s *Shard, l *lock) {
 		l.next.previous = l.previous
 	}
 	l.previous, l.next = nil, nil
-	if len(t.finished) < maxReusedLocks && cap(l.data) <= maxReusedLockBytes {
-		t.finished = append(t.finished, l)
+	if len(t.finished) < maxReusedLocks && t.finishedBytes+cap(l.data) <= maxReusedBytes {
+		t.finished, t.finishedBytes = append(t.finished, l), t.finishedBytes+cap(l.data)
 	}
 	s.rowBytes -= l.bytes()
 }

@@ -86,10 +86,10 @@ func Open(ctx context.Context, conn net.Conn, call Call) (*Stream, error) {
 	s.life, s.end = context.WithCancelCause(ctx)
 	s.begin = sync.OnceValue(func() error { return s.write(s.beginLocked) })
 	context.AfterFunc(s.life, func() { _ = conn.Close() })
-	s.in.buffer, s.in.unacknowledged = bufio.NewReaderSize(keptAlive{s}, 2*frameBytes), 1
+	s.in.buffer.Conn, s.in.unacknowledged = keptAlive{s}, 1
 	s.out.buffer = bufio.NewWriter(conn)
 	s.out.connWindow, s.out.streamWindow, s.out.initialWindow = initialWindowBytes, initialWindowBytes, initialWindowBytes
-	s.framer = http2.NewFramer(s.out.buffer, s.in.buffer)
+	s.framer = http2.NewFramer(s.out.buffer, &s.in.buffer)
 	s.framer.SetReuseFrames()
 	s.framer.SetMaxReadFrameSize(frameBytes)
 	s.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)

@@ -1,11 +1,9 @@
 package unary
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"os"
 	"time"
@@ -15,7 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/fairfeed/fairfeed/internal/base/bufpool"
+	"github.com/fairfeed/fairfeed/internal/tikv/frames"
 	"github.com/fairfeed/fairfeed/internal/tikv/headers"
 )
 
@@ -26,9 +24,6 @@ const (
 	pingTicks, deadTicks = 10, 15
 )
 
-// The socket's buffer is large only in the midst of a reply that is larger, since there is one for each node.
-const smallBufferBytes, largeBufferBytes = 32 << 10, 256 << 10
-
 var errGoingAway = errors.New("it takes no more calls")
 
 // receiver reads a connection's frames, in one goroutine.
@@ -37,10 +32,7 @@ type receiver struct {
 	conn net.Conn
 	// framer reads all but plain DATA frames, which it would copy.
 	framer *http2.Framer
-	// unread is the end of what has been read into buffer.
-	buffer, unread []byte
-	// expected is what is left of the reply that last got bytes.
-	expected int
+	in     frames.Reader
 	// consumed is the part of the window that has not been given back.
 	consumed int
 	// behind says that the last read filled the buffer.
@@ -50,7 +42,8 @@ type receiver struct {
 
 func newReceiver(c *Conn, conn net.Conn) *receiver {
 	r := &receiver{Conn: c, conn: conn}
-	r.framer = http2.NewFramer(nil, r)
+	r.in.Conn = r
+	r.framer = http2.NewFramer(nil, &r.in)
 	r.framer.SetMaxReadFrameSize(windowBytes)
 	r.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
 	return r
@@ -72,14 +65,10 @@ func (r *receiver) awaitGreeting() error {
 }
 
 func (r *receiver) readFrame() error {
-	for len(r.unread) < frameHeaderBytes {
-		if err := r.fill(); err != nil {
-			return err
-		}
-	}
-	if h := r.unread; http2.FrameType(h[3]) == http2.FrameData && h[4] == 0 {
-		r.unread = h[frameHeaderBytes:]
-		return r.readData(binary.BigEndian.Uint32(h[5:])&math.MaxInt32, int(binary.BigEndian.Uint32(h)>>8))
+	if id, size, isData, err := r.in.BeginData(); err != nil {
+		return err
+	} else if isData {
+		return r.readData(id, size)
 	}
 	frame, err := r.framer.ReadFrame()
 	if err != nil {
@@ -112,14 +101,11 @@ func (r *receiver) find(id uint32) *call {
 // readData passes on a frame's bytes as they arrive.
 func (r *receiver) readData(id uint32, size int) error {
 	for k := r.find(id); size > 0; {
-		if len(r.unread) == 0 {
-			if err := r.fill(); err != nil {
-				return err
-			}
+		data, err := r.in.Next(size)
+		if err != nil {
+			return err
 		}
-		n := min(size, len(r.unread))
-		k = r.give(k, r.unread[:n])
-		r.unread, size, r.consumed = r.unread[n:], size-n, r.consumed+n
+		k, size, r.consumed = r.give(k, data), size-len(data), r.consumed+len(data)
 	}
 	return nil
 }
@@ -127,8 +113,8 @@ func (r *receiver) readData(id uint32, size int) error {
 // give returns k, or nil if that has finished.
 func (r *receiver) give(k *call, data []byte) *call {
 	var err error
-	if r.expected = 0; k != nil {
-		r.expected, err = k.take(data)
+	if r.in.Expected = 0; k != nil {
+		r.in.Expected, err = k.take(data)
 	}
 	if err != nil {
 		r.cancel(k, err)
@@ -209,41 +195,20 @@ func (r *receiver) settleLocked(f *http2.SettingsFrame) {
 	_ = r.mu.framer.WriteSettingsAck()
 }
 
-// Read is for the framer.
-func (r *receiver) Read(p []byte) (n int, err error) {
-	if len(r.unread) == 0 {
-		err = r.fill()
-	}
-	n = copy(p, r.unread)
-	r.unread = r.unread[n:]
-	return n, err
-}
-
-// fill adds to unread, which is shorter than a frame's header. It keeps the connection alive meanwhile.
-func (r *receiver) fill() error {
+// Read reads the socket, and keeps the connection alive meanwhile.
+func (r *receiver) Read(p []byte) (int, error) {
 	r.giveBack()
-	old, size := r.buffer, smallBufferBytes
-	if r.expected >= largeBufferBytes/2 || r.expected > smallBufferBytes && len(old) == largeBufferBytes {
-		size = largeBufferBytes
-	}
-	if len(old) != size {
-		r.buffer = bufpool.Get(size)[:size]
-	}
-	kept := copy(r.buffer, r.unread)
-	if len(old) != size {
-		bufpool.Put(old)
-	}
 	for {
-		n, err := r.conn.Read(r.buffer[kept:])
-		if r.unread = r.buffer[:kept+n]; n > 0 {
-			r.quietTicks, r.behind = 0, kept+n == size
-			return nil
+		n, err := r.conn.Read(p)
+		if n > 0 {
+			r.quietTicks, r.behind = 0, n == len(p)
+			return n, nil
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			err = r.tick(err)
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
 	}
 }
