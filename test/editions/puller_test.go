@@ -189,3 +189,5 @@ func (anySink) Check(_ context.Context, spec *fairfeedv1.SubscriptionSpec, _ uin
 func (anySink) Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus {
 	return slices.Repeat([]*fairfeedv1.SinkStatus{{}}, len(sub.Parts))
 }
+
+func (*placement) HotShards(context.Context, int) ([]tikv.HotShard, error) { return nil, nil }

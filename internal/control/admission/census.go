@@ -20,6 +20,8 @@ type Census struct {
 	Sections []Section
 	// Uncut is ranges in which no part may begin, since that would show one of their keys. It is not stored.
 	Uncut keys.Set
+	// Hot is the most written shards of the whole store, hottest first. It is not stored either.
+	Hot []HotShard
 }
 
 // Section is a run of shards, with the store's estimate of what they hold.

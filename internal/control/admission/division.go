@@ -73,7 +73,7 @@ type run struct {
 }
 
 // Divide spreads set, which c counts, evenly over parts. A small set goes by hash. A large one goes by
-// whole shards, so that each is read once, but for the ends of its ranges, where ascending ids arrive.
+// whole shards, so that each is read once, but for the ends of its ranges, where ascending ids arrive, and its hot shards.
 func (c Census) Divide(set keys.Set, parts int) Division {
 	if parts == 1 {
 		return Contiguous(nil)
@@ -92,7 +92,7 @@ func (c Census) Divide(set keys.Set, parts int) Division {
 	for {
 		division, excess := deal(runs, parts)
 		if excess == nil || spent+excess.shards*rereads > balanceMultiple*c.freeReads() {
-			return division.hashing(c.Uncut)
+			return division.sharingHot(c.Hot, set, (max(balanceMultiple*c.freeReads(), spent)-spent)/rereads).hashing(c.Uncut)
 		}
 		excess.hashed, spent = true, spent+excess.shards*rereads
 	}

@@ -87,3 +87,29 @@ func TestNoPartBeginsInAnUncutRange(t *testing.T) {
 		t.Errorf("of those ranges it hashes %v, and is outgrown: %v", hashed, census.Outgrown(division))
 	}
 }
+
+func TestAHotRangeIsSpreadAndEvenWritesCostNothing(t *testing.T) {
+	shard := func(i int, rate float64) HotShard { return HotShard{keys.Range{Start: key(i), End: key(i + 1)}, rate} }
+	set := keys.Set{{Start: key(0), End: key(100_000)}}
+	for _, parts := range []int{2, 4, 16} {
+		for _, width := range []int{1, 3, 16, 200} {
+			census := count(100_000, 10)
+			plain := census.Divide(set, parts)
+			census.Hot = []HotShard{shard(200_000, 1e9)} // which is not in the subscription
+			for i := range 400 {
+				census.Hot = append(census.Hot, shard(i*250, 1e3))
+			}
+			if even := census.Divide(set, parts); !slices.EqualFunc(even, plain, slices.Equal) {
+				t.Errorf("even writes in %d parts have it hash %v", parts, even.Hashed())
+			}
+			for i := range width {
+				census.Hot = slices.Insert(census.Hot, 1, shard(40_001+i, 1e7))
+			}
+			division := census.Divide(set, parts)
+			worst := spread(t, division, func(i int) string { return fmt.Sprint(key(40_001+i%width), "/", i) }, 40_000)
+			if worst > 0.15 || census.Outgrown(division) {
+				t.Errorf("the writes of %d shards in %d parts are off by %.0f%%", width, parts, worst*100)
+			}
+		}
+	}
+}

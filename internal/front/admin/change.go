@@ -50,7 +50,7 @@ func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscription
 	count := func(ctx context.Context, set keys.Set) (admission.Census, error) {
 		census, err := s.takeCensus(ctx, set)
 		if sub := s.cfg.Catalog.Cached(change.Name); err == nil && sub != nil && change.Parts > 1 {
-			census.Uncut, err = s.withheldKeys(ctx, sub.Rules())
+			err = s.prepareDivision(ctx, &census, sub.Rules())
 		}
 		return census, err
 	}

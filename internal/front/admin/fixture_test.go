@@ -147,3 +147,5 @@ func wantState(t *testing.T, sub *fairfeedv1.Subscription, state fairfeedv1.Subs
 		t.Errorf("the state is %s (%s), want %s (%s)", sub.State, sub.StateReason, state, reason)
 	}
 }
+
+func (*world) HotShards(context.Context, int) ([]tikv.HotShard, error) { return nil, nil }

@@ -29,6 +29,7 @@ const statusTimeout = time.Second
 
 // Store is what the service needs of the placement server.
 type Store interface {
+	HotShards(ctx context.Context, most int) ([]tikv.HotShard, error)
 	census.Store
 	ClusterID() uint64
 	Now(ctx context.Context) (uint64, error)

@@ -63,7 +63,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	}
 	if rules := catalog.RulesOf(spec.Options); err == nil && spec.Options.Parts > 1 {
 		rules.List = spec.List
-		census.Uncut, err = s.withheldKeys(ctx, rules)
+		err = s.prepareDivision(ctx, &census, rules)
 	}
 	if err == nil {
 		sub, err = afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.Create(ctx, spec, census) })
@@ -114,7 +114,7 @@ func (s *Service) SeekSubscription(ctx context.Context, req *fairfeedv1.SeekSubs
 		census, err = s.countOwed(ctx, sub, followed, req.Ts)
 	}
 	if err == nil && len(sub.Parts) > 1 {
-		census.Uncut, err = s.withheldKeys(ctx, sub.Rules())
+		err = s.prepareDivision(ctx, &census, sub.Rules())
 	}
 	if err == nil && req.Rolling {
 		sub, err = s.cfg.Catalog.SeekRolling(ctx, sub, req.Ts, census)
