@@ -130,7 +130,7 @@ type tables struct {
 
 // findTables holds one definition at a time, but for those that it keeps, since a store may have millions.
 func (p *proof) findTables() (*tables, error) {
-	databases, matches := schema.New(), p.Tables.Matcher()
+	databases, matches := schema.New(), p.Tables.Matches
 	err := p.scan(keys.Set{schema.DatabaseKeys}, p.from, func(c *change.Change) error {
 		databases.Load(c.Key, c.Value)
 		return nil

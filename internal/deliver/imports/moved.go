@@ -38,21 +38,14 @@ func (c *Config) moved(ctx context.Context, r *Record, now uint64) ([]int64, err
 	if !r.MayDefine() || len(r.Occupied) == 0 {
 		return nil, nil
 	}
-	each := func(take func(key, value []byte)) func([]byte) {
-		return func(encoded []byte) {
-			for c := range change.All(encoded) {
-				take(c.Key, c.Value)
-			}
-		}
-	}
-	definitions, first, last := keys.Set{schema.Keys}, make(schema.Homes), make(schema.Homes)
-	if err := c.History.Rows(ctx, definitions, now, each(last.Load)); err != nil {
+	last, err := c.homes(ctx, now)
+	if err != nil {
 		return nil, err
 	}
 	moves, marks := schema.NewMoves(last), r.marks()
-	err := c.History.Rows(ctx, definitions, r.From, each(first.Load))
+	first, err := c.homes(ctx, r.From)
 	if err == nil {
-		err = c.History.Versions(ctx, definitions, r.From, now, each(moves.Take))
+		err = c.History.Versions(ctx, keys.Set{schema.Keys}, r.From, now, each(moves.Take))
 	}
 	isGone := status.Code(err) == codes.OutOfRange
 	if err != nil && !isGone {
@@ -62,4 +55,12 @@ func (c *Config) moved(ctx context.Context, r *Record, now uint64) ([]int64, err
 		_, isDefined := last[id]
 		return !isDefined || !isGone && !moves.Has(id) && last.Mark(id) == first.Mark(id) && last.Mark(id) == marks[id]
 	}), nil
+}
+
+func each(take func(key, value []byte)) func(encoded []byte) {
+	return func(encoded []byte) {
+		for c := range change.All(encoded) {
+			take(c.Key, c.Value)
+		}
+	}
 }

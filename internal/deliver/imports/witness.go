@@ -105,14 +105,7 @@ func (c *Config) someRows(ctx context.Context, ts uint64, former map[int64]witne
 // homes reads the definitions as of ts.
 func (c *Config) homes(ctx context.Context, ts uint64) (schema.Homes, error) {
 	homes := make(schema.Homes)
-	for span := schema.Keys; ; {
-		key, value, err := c.FirstRow(ctx, span, ts, false)
-		if key == nil || err != nil {
-			return homes, err
-		}
-		homes.Load(key, value)
-		span.Start = keys.Next(string(key))
-	}
+	return homes, c.History.Rows(ctx, keys.Set{schema.Keys}, ts, each(homes.Load))
 }
 
 // proof finds the tables that a task has left alone, as far as this puller's witnesses show.

@@ -20,7 +20,7 @@ func (s *Service) ComparesBytes(ctx context.Context, ts uint64) (bool, error) {
 	}
 	var found []*schema.Definition
 	err := s.when(ctx, ts, ts, func(k *known) {
-		found = k.history.At(ts, func(database, table string) bool { return database == "mysql" && table == "tidb" })
+		found = k.history.At(ts, schema.Named("mysql", "tidb"))
 	})
 	for i := 0; i < len(found) && err == nil; i++ {
 		if found[i].Name == "tidb" { // A table whose name cannot be read is listed too.

@@ -18,7 +18,7 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	now := max(s.config.Now(), sub.Edition, ts)
 	e, err := s.excerpt(ctx, sub.Tables, former.Tables, ts, now)
 	if err == nil {
-		c.present, c.former.wanted = audienceOf(sub, e.wanted, sub.Ranges), e.former
+		c.present, c.former.wanted = audienceOf(sub, e.scope.Wanted, sub.Ranges), e.former.Wanted
 		c.present.view, err = s.Rules(ctx, sub, ts)
 	}
 	if former.KeysOnly = sub.KeysOnly; err == nil {
@@ -27,7 +27,7 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	if err != nil {
 		return catalog.Difference{}, err
 	}
-	commits := append([]schema.Commit{e.history.List(ts, schema.All)}, e.commits(now)...)
+	commits := append([]schema.Commit{e.history.List(ts, e.both())}, e.commits(ts, now)...)
 	c.isUnsure = !c.former.view.Answers(ts)
 	for _, commit := range commits {
 		c.present.view, c.former.view = c.present.view.At(commit.TS), c.former.view.At(commit.TS)

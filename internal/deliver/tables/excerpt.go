@@ -2,7 +2,8 @@ package tables
 
 import (
 	"context"
-	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -13,8 +14,8 @@ const packedShare = 2
 
 // excerpt is the history of some tables, for those who must go over it more than once. It never changes.
 type excerpt struct {
-	// wanted and former are what two lists of rules pick.
-	wanted, former schema.Wanted
+	// scope and former are what two lists of rules pick.
+	scope, former schema.Scope
 	// Its commits are packed if it took more than one step. packedBytes is their memory.
 	history     schema.History
 	packedBytes int64
@@ -31,9 +32,10 @@ type keptExcerpt struct {
 	used time.Time
 }
 
-func keyOf(rules []string) string { return fmt.Sprintf("%q", rules) }
+// keyOf joins them by a byte that no valid rule has.
+func keyOf(rules []string) string { return strings.Join(rules, "\xff") }
 
-// excerpt returns one from from until to or later. With no rules, it has every table.
+// excerpt returns one from from or earlier, until to or later. With no rules, it has every table.
 func (s *Service) excerpt(ctx context.Context, rules, former []string, from, to uint64) (*excerpt, error) {
 	key := excerptKey{keyOf(rules), keyOf(former), from}
 	e := s.longestExcerpt(key, nil)
@@ -49,10 +51,15 @@ func (s *Service) excerpt(ctx context.Context, rules, former []string, from, to 
 			return nil, err
 		}
 		if e == nil {
-			if e = k.beginExcerpt(rules, former); k.to == to {
-				e.history.Extend(k.between(from, to), to)
+			e = &excerpt{scope: schema.Everything, former: k.selection(former).scope, history: k.history.Until(k.to)}
+			if len(rules) > 0 {
+				e.scope = k.follower.selector(rules).scope()
+			}
+			if k.to == to {
 				return e, nil
 			}
+			// It may be kept after its follower has forgotten these tables, so it takes no others.
+			s.walk(func() { e.history = *schema.NewHistory(from, e.history.At(from, e.both())) })
 		}
 		s.walk(func() {
 			if e = s.longestExcerpt(key, e); e.history.To < k.to {
@@ -63,26 +70,10 @@ func (s *Service) excerpt(ctx context.Context, rules, former []string, from, to 
 	return e, nil
 }
 
-func (k *known) beginExcerpt(rules, former []string) *excerpt {
-	e, first := &excerpt{wanted: schema.All}, make(map[int64]*schema.Definition)
-	if len(rules) > 0 {
-		e.wanted = k.selection(rules).wanted
-	}
-	for _, change := range k.list(rules, k.from).Changes {
-		first[change.After.Id] = change.After
-	}
-	earlier := k.selection(former)
-	for _, table := range earlier.at(k.from) {
-		first[table.Id] = table
-	}
-	e.former, e.history = earlier.wanted, *schema.NewHistory(k.from, first)
-	return e
-}
-
 func (e *excerpt) extended(k *known) *excerpt {
-	next, commits := *e, []schema.Commit(nil)
+	next, commits, wanted := *e, []schema.Commit(nil), e.both().Wanted
 	for _, commit := range k.between(e.history.To, k.to) {
-		if packed, bytes := commit.Pack(e.has); len(packed.Changes) > 0 || packed.Whole {
+		if packed, bytes := commit.Pack(wanted); len(packed.Changes) > 0 || packed.Whole {
 			commits, next.packedBytes = append(commits, packed), next.packedBytes+bytes
 		}
 	}
@@ -91,14 +82,17 @@ func (e *excerpt) extended(k *known) *excerpt {
 	return &next
 }
 
-func (e *excerpt) has(database, table string) bool {
-	return e.wanted(database, table) || e.former(database, table)
+func (e *excerpt) both() schema.Scope {
+	either := func(database, table string) bool {
+		return e.scope.Wanted(database, table) || e.former.Wanted(database, table)
+	}
+	return schema.Scope{Wanted: either, Prefixes: slices.Concat(e.scope.Prefixes, e.former.Prefixes)}
 }
 
-// commits returns those up to ts, which may be packed.
-func (e *excerpt) commits(ts uint64) []schema.Commit {
-	history := e.history.Until(ts)
-	return history.After(0)
+// commits returns those above from and up to to, which may be packed.
+func (e *excerpt) commits(from, to uint64) []schema.Commit {
+	history := e.history.Until(to)
+	return history.After(from)
 }
 
 // longestExcerpt keeps and returns the longer of e, which may be nil, and the one that was kept.

@@ -103,14 +103,34 @@ func (m importing) apply(commit schema.Commit) {
 		}
 	}
 	for _, change := range commit.Changes {
-		if change.After.Importing() {
-			m[change.After.Id] = change.After
-		}
+		m.add(change.After)
 	}
+}
+
+func (m importing) add(table *schema.Definition) {
+	if table.Importing() {
+		m[table.Id] = table
+	}
+}
+
+// before returns a copy of m as it was before its last commits.
+func (m importing) before(commits []schema.Commit) importing {
+	m = maps.Clone(m)
+	for _, commit := range slices.Backward(commits) {
+		undone := schema.Commit{Changes: slices.Clone(commit.Changes)}
+		for i, change := range commit.Changes {
+			undone.Changes[i] = schema.Change{Before: change.After, After: change.Before}
+		}
+		m.apply(undone)
+	}
+	return m
 }
 
 // awaited says what a's watermarks wait for, if anything.
 func (m importing) awaited(a audience) string {
+	if len(m) == 0 {
+		return ""
+	}
 	for _, id := range slices.Sorted(maps.Keys(m)) {
 		switch d, what := m[id], m[id].Awaits(a.keys, a.raw); {
 		case what == "" || !a.wanted.Has(d):
@@ -186,7 +206,8 @@ func (s *Service) LastImportEnd(sub *catalog.Subscription, after uint64) uint64 
 }
 
 func (k *known) lastImportEnd(sub *catalog.Subscription, after uint64) uint64 {
-	for _, commit := range slices.Backward(k.history.After(after)) {
+	history, _ := k.concerning(sub, sub.Ranges)
+	for _, commit := range slices.Backward(history.After(after)) {
 		for _, change := range commit.Changes {
 			if held := change.Before; held.Importing() && (importing{held.Id: held}).awaited(k.audience(sub, sub.Ranges)) != "" {
 				return commit.TS

@@ -1,9 +1,13 @@
 package tables
 
 import (
+	"cmp"
+	"maps"
 	"sync"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -24,7 +28,7 @@ func (f *follower) knownLocked() *known {
 
 // selector keeps the selection of one list of rules. Only those who ask for the same rules wait for each other.
 type selector struct {
-	filter func() *filter.Filter
+	scope func() schema.Scope
 	// used is under Service.mu.
 	used time.Time
 
@@ -32,45 +36,65 @@ type selector struct {
 	last *selection
 }
 
+// rulesID stands for one list of rules in memory, which nobody changes. To spell out thousands for each call would cost far more.
+type rulesID struct {
+	first *string
+	count int
+}
+
+// selector takes at least one rule.
 func (f *follower) selector(rules []string) *selector {
-	key := keyOf(rules)
+	id := rulesID{&rules[0], len(rules)}
 	f.service.mu.Lock()
 	defer f.service.mu.Unlock()
-	if f.selectors[key] == nil {
-		f.selectors[key] = &selector{filter: sync.OnceValue(func() *filter.Filter {
-			if parsed, err := filter.Parse(rules); err == nil { // The catalog holds no others.
-				return parsed
-			}
-			return new(filter.Filter)
-		})}
+	if f.selectorsByID[id] == nil {
+		key := keyOf(rules)
+		if f.selectors[key] == nil {
+			f.selectors[key] = &selector{scope: sync.OnceValue(func() schema.Scope {
+				parsed, _ := filter.ParseSome(rules) // The catalog holds none that are wrong.
+				return schema.Picked(cmp.Or(parsed, new(filter.Filter)))
+			})}
+		}
+		f.selectorsByID[id] = f.selectors[key]
 	}
-	f.selectors[key].used = time.Now()
-	return f.selectors[key]
+	f.selectorsByID[id].used = time.Now()
+	return f.selectorsByID[id]
 }
+
+// dropSelectors drops those that have not been used since some time.
+func (f *follower) dropSelectors(since time.Time) {
+	maps.DeleteFunc(f.selectors, func(_ string, s *selector) bool { return !s.used.After(since) })
+	clear(f.selectorsByID)
+}
+
+// noRules picks only the tables whose names cannot be read.
+var noRules = []string{""}
 
 // selection returns one that covers the history.
 func (k *known) selection(rules []string) *selection {
+	if len(rules) == 0 {
+		rules = noRules
+	}
 	s := k.follower.selector(rules)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if from := k.history.From; s.last == nil || from < s.last.history.From || from > s.last.history.To {
-		k.follower.service.walk(func() { s.last = newSelection(&k.history, s.filter()) })
+		k.follower.service.walk(func() { s.last = newSelection(&k.history, s.scope()) })
 	}
 	s.last = s.last.following(&k.history)
 	return s.last
 }
 
-// list is History.List for the tables that rules pick, or for all if there are no rules.
-func (k *known) list(rules []string, ts uint64) (list schema.Commit) {
-	if len(rules) > 0 {
-		s := k.selection(rules)
-		return s.history.List(ts, s.wanted)
+// concerning returns the part of the history that concerns sub's tables, or else those among some of its keys.
+func (k *known) concerning(sub *catalog.Subscription, set keys.Set) (*schema.History, schema.Scope) {
+	if len(sub.Tables) == 0 {
+		return &k.history, schema.Scope{Wanted: schema.All, Keys: set}
 	}
-	k.follower.service.walk(func() { list = k.history.List(ts, schema.All) })
-	return list
+	s := k.selection(sub.Tables)
+	return new(s.history.Until(k.history.To)), s.scope
 }
 
-// walk runs a pass over all of the store's tables in its turn. Streams that open together would otherwise take every core from those that run.
+// walk runs a pass that may be over very many tables in its turn. Streams that open together would otherwise take every core from those that run.
 func (s *Service) walk(pass func()) {
 	s.walks <- struct{}{}
 	defer func() { <-s.walks }()

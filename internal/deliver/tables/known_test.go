@@ -14,7 +14,7 @@ import (
 // loadedFollower has no tables at timestamp 1.
 func loadedFollower() *follower {
 	s := New(Config{})
-	s.followers = []*follower{{service: s, history: schema.NewHistory(1, map[int64]*schema.Definition{}), loaded: true, selectors: map[string]*selector{}}}
+	s.followers = []*follower{{service: s, history: schema.NewHistory(1, nil), loaded: true, selectors: map[string]*selector{}, selectorsByID: map[rulesID]*selector{}}}
 	return s.followers[0]
 }
 
@@ -52,13 +52,13 @@ func TestASelectionAgreesWithItsHistoryHoweverOldThatIs(t *testing.T) {
 		k := moments[max(len(moments)-1-random.IntN(5), 0)]
 		s := k.selection(rules)
 		for at := k.history.From; at <= k.history.To; at++ {
-			want := k.history.At(at, s.wanted)
+			want := k.history.At(at, schema.Scope{Wanted: s.scope.Wanted, Prefixes: schema.Everything.Prefixes})
 			if got := s.at(at); !slices.Equal(got, want) || !slices.Equal(s.during(at, at, keys.Everything), keysOf(want)) {
 				t.Fatalf("at %d it has %v with the keys %v, want %v", at, got, s.during(at, at, keys.Everything), want)
 			}
 		}
-		if last := s.at(s.history.To); s.tables != len(last) || !slices.Equal(s.latest, keysOf(last)) {
-			t.Fatalf("it counts %d tables in %v, and has %v", s.tables, s.latest, last)
+		if last := s.at(s.history.To); s.tables != len(last) || !slices.Equal(s.latest(), keysOf(last)) {
+			t.Fatalf("it counts %d tables in %v, and has %v", s.tables, s.latest(), last)
 		}
 	}
 }

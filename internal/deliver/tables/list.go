@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -20,10 +19,6 @@ const (
 	// noteStopTimeout is how long a consumer's error waits for etcd.
 	noteStopTimeout   = 2 * time.Second
 	migrationInterval = 5 * time.Second
-	// restPerTable is about ten times what a table adds to a status.
-	restPerTable = 30 * time.Microsecond
-	// loadPatience is how long statuses wait for the first definitions.
-	loadPatience = 3 * time.Second
 )
 
 // Lists is the part of catalog.Catalog that keeps what rules were resolved to, and where they have stopped streams.
@@ -69,7 +64,7 @@ func (s *Service) extend(ctx context.Context, sub *catalog.Subscription, ts uint
 	}
 	var trail view.Trail
 	if rules.Answers(math.MaxUint64) {
-		trail, err = s.Trail(ctx, filter.EveryTable, ts, rules.SettledTS())
+		trail, err = s.Trail(ctx, filter.EveryTable, ts, rules.SettledTS(), rules)
 	} else {
 		trail, err = s.trailOfLineage(ctx, sub, rules, ts)
 	}
@@ -119,9 +114,9 @@ func (s *Service) CheckUpTo(ctx context.Context, sub *catalog.Subscription, rule
 	if from >= ts {
 		return nil
 	}
-	trail, err := s.Trail(ctx, filter.EveryTable, from, ts)
+	trail, err := s.Trail(ctx, filter.EveryTable, from, ts, rules)
 	if status.Code(err) == codes.OutOfRange {
-		trail, err = s.Trail(ctx, filter.EveryTable, ts, ts)
+		trail, err = s.Trail(ctx, filter.EveryTable, ts, ts, rules)
 	}
 	if err != nil {
 		return err
@@ -143,67 +138,4 @@ func (s *Service) NoteStop(ctx context.Context, sub *catalog.Subscription, reade
 	if err := s.config.Lists.NoteStop(ctx, sub, reader.Part, ts, reason); err != nil {
 		s.config.Logger.Warn("cannot record why a stream has stopped", "subscription", sub.Name, "reason", reason, "error", err)
 	}
-}
-
-// keptStatus holds while the subscription has that epoch and list, and its tables have had no DDL since ts.
-type keptStatus struct {
-	status    view.Status
-	epoch, ts uint64
-	listBytes int
-	// Until restsUntil, DDLs do not outdate it. Many tables and DDLs would otherwise keep a core busy with statuses.
-	used, restsUntil time.Time
-}
-
-// Status says which of sub's tables wait, as far as the puller has read the definitions.
-func (s *Service) Status(sub *catalog.Subscription) view.Status {
-	stored := sub.Rules()
-	if !stored.Narrow() || stored.KeysOnly && len(stored.Where) == 0 && len(filter.Withheld(stored.Tables)) == 0 {
-		return view.Status{}
-	}
-	k := s.awaitLoad()
-	if k == nil {
-		return view.Status{Unknown: "this puller has yet to read TiDB's definitions"}
-	}
-	selection := k.selection(sub.Tables)
-	s.mu.Lock()
-	kept := s.statuses[sub.ID]
-	s.mu.Unlock()
-	h, began := selection.history, time.Now()
-	hasDDLs := kept.ts < h.From || len(h.After(kept.ts)) > 0
-	if kept.epoch != sub.Epoch || kept.listBytes != len(stored.List) || hasDDLs && began.After(kept.restsUntil) {
-		rules, err := stored.View()
-		if err != nil { // Its streams say why.
-			return view.Status{}
-		} else if !rules.Answers(math.MaxUint64) {
-			return view.Status{Unknown: "its rules are an earlier release's, and have yet to be migrated"}
-		}
-		var tables []*fairfeedv1.Table
-		for _, definition := range selection.at(h.To) {
-			tables = append(tables, definition.Table)
-		}
-		kept = keptStatus{status: rules.At(h.To).Status(tables), epoch: sub.Epoch, ts: h.To, listBytes: len(stored.List)}
-		kept.restsUntil = began.Add(time.Duration(len(tables)) * restPerTable)
-	} else if !hasDDLs {
-		kept.ts = h.To
-	}
-	kept.used = began
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.statuses[sub.ID] = kept
-	return kept.status
-}
-
-// awaitLoad is furthest. It waits for a follower that is just starting, but all callers together wait only once.
-func (s *Service) awaitLoad() *known {
-	if k := s.furthest(); k != nil {
-		s.loadDeadline.Store(nil)
-		return k
-	}
-	s.loadDeadline.CompareAndSwap(nil, new(time.Now().Add(loadPatience)))
-	if deadline := s.loadDeadline.Load(); deadline != nil && time.Now().Before(*deadline) {
-		ctx, cancel := context.WithDeadline(s.life, *deadline)
-		defer cancel()
-		_, _ = s.step(ctx, s.config.Now(), 1) // furthest shows how it went.
-	}
-	return s.furthest()
 }

@@ -16,16 +16,16 @@ func (s *Service) Renamed(ctx context.Context, sub *catalog.Subscription, from, 
 		return nil, err
 	}
 	listed, err := s.Definitions(ctx, sub.Tables, ts)
-	names, first := schema.NewNames(listed), e.history.List(from, e.wanted)
-	for _, commit := range append([]schema.Commit{first}, e.commits(to)...) {
+	names, first := schema.NewNames(listed), e.history.List(from, e.scope)
+	for _, commit := range append([]schema.Commit{first}, e.commits(from, to)...) {
 		for _, change := range commit.Changes {
-			if e.wanted.Has(change.After) {
+			if e.scope.Wanted.Has(change.After) {
 				names.Compare(change.After.Unpacked().Table, commit.TS > ts)
 			}
 		}
 	}
 	if missedList {
-		names.CompareUnknown(e.history.At(from, e.wanted))
+		names.CompareUnknown(e.history.At(from, e.scope))
 	}
 	return row.Ranges(names.Misplaced()), err
 }

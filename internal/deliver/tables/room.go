@@ -112,7 +112,7 @@ func (f *follower) fit() error {
 	for past, room := s.pastLocked(); past > room; past, room = s.pastLocked() {
 		fullest := slices.MaxFunc(s.followers, func(a, b *follower) int { return cmp.Compare(a.weight.past, b.weight.past) })
 		fullest.forget(fullest.weight.former[len(fullest.weight.former)/4].ts)
-		clear(fullest.selectors) // Each has its share of the past.
+		fullest.dropSelectors(time.Now()) // Each has its share of the past.
 	}
 	return nil
 }

@@ -6,24 +6,24 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 const forever = math.MaxUint64
 
-// selection is the tables that one list of rules picks, over a history. It spares each leg a look at every table, and never changes.
+// selection is the tables that one list of rules picks, over a history. It never changes.
 type selection struct {
-	wanted schema.Wanted
-	// history has only what concerns those tables.
+	scope schema.Scope
+	// history has only the commits that concern those tables.
 	history schema.History
 	// terms ascend by id, and then by time.
 	terms []term
-	// latest is their keys at the end of history. tables counts them.
-	latest keys.Set
+	// latest returns their keys at the end of history. It is replaced only when those change. tables counts them.
+	latest func() keys.Set
 	tables int
 }
 
@@ -35,53 +35,71 @@ type term struct {
 }
 
 // newSelection returns one as of the start of a history.
-func newSelection(all *schema.History, rules *filter.Filter) *selection {
-	s, first := &selection{wanted: rules.Matches}, make(map[int64]*schema.Definition)
-	for _, table := range all.At(all.From, rules.Matcher()) {
-		first[table.Id] = table
+func newSelection(all *schema.History, scope schema.Scope) *selection {
+	s := &selection{scope: scope, history: all.Until(all.From)}
+	for _, table := range s.at(all.From) {
+		s.tables++
 		for _, id := range schema.PhysicalIDs(table.Table) {
 			s.terms = append(s.terms, term{id, row.Range(id), 0, forever})
 		}
 	}
 	slices.SortFunc(s.terms, func(a, b term) int { return cmp.Compare(a.id, b.id) })
-	s.history, s.tables, s.latest = *schema.NewHistory(all.From, first), len(first), s.during(all.From, all.From, keys.Everything)
+	s.renewLatest()
 	return s
+}
+
+func (s *selection) renewLatest() {
+	terms := s.terms // The function must not keep s, and its history, alive.
+	s.latest = sync.OnceValue(func() keys.Set { return keysDuring(terms, forever-1, forever-1) })
 }
 
 // following returns a selection that begins where a history does, which must be within s, and reaches at least as far.
 func (s *selection) following(all *schema.History) *selection {
+	if all.To <= s.history.To && all.From == s.history.From {
+		return s
+	}
 	var commits []schema.Commit
 	for _, commit := range all.After(s.history.To) {
-		own := schema.Commit{TS: commit.TS}
-		for _, change := range commit.Changes {
-			if s.wanted.Has(change.Before) || s.wanted.Has(change.After) {
-				own.Changes = append(own.Changes, change)
-			}
-		}
-		if len(own.Changes) > 0 {
-			commits = append(commits, own)
+		if commit.Whole || slices.ContainsFunc(commit.Changes, s.concerns) {
+			commits = append(commits, commit)
 		}
 	}
 	next := *s
-	next.history.Extend(commits, all.To)
-	if len(commits) == 0 && all.From == s.history.From {
-		return &next
+	if next.history.Extend(commits, all.To); all.From > s.history.From {
+		next.history = next.history.Since(all)
 	}
-	next.history.Forget(all.From)
-	next.terms = slices.DeleteFunc(slices.Clone(s.terms), func(t term) bool { return t.until <= all.From })
-	for _, commit := range commits {
-		next.apply(commit)
+	hasEnded := func(t term) bool { return t.until <= all.From }
+	moves := slices.ContainsFunc(commits, movesKeys)
+	if moves || all.From > s.history.From && slices.ContainsFunc(s.terms, hasEnded) {
+		next.terms = slices.DeleteFunc(append(make([]term, 0, len(s.terms)+len(commits)), s.terms...), hasEnded)
 	}
-	next.latest = next.during(next.history.To, next.history.To, keys.Everything)
+	if moves {
+		for _, commit := range commits {
+			next.apply(commit)
+		}
+		next.renewLatest()
+	}
 	return &next
 }
 
-func (s *selection) at(ts uint64) []*schema.Definition { return s.history.At(ts, s.wanted) }
+func (s *selection) concerns(change schema.Change) bool {
+	return s.scope.Wanted.Has(change.Before) || s.scope.Wanted.Has(change.After)
+}
+
+// movesKeys reports whether a commit may give some rules other keys, or another number of tables.
+func movesKeys(commit schema.Commit) bool {
+	return slices.ContainsFunc(commit.Changes, func(c schema.Change) bool {
+		return c.Before == nil || c.After == nil || c.Before.Name != c.After.Name || c.Before.Database != c.After.Database ||
+			!slices.Equal(schema.PhysicalIDs(c.Before.Table), schema.PhysicalIDs(c.After.Table))
+	})
+}
+
+func (s *selection) at(ts uint64) []*schema.Definition { return s.history.At(ts, s.scope) }
 
 func (s *selection) apply(commit schema.Commit) {
 	steps := make(map[int64]int)
 	count := func(table *schema.Definition, step int) {
-		if s.wanted.Has(table) {
+		if s.scope.Wanted.Has(table) {
 			s.tables += step
 			for _, id := range schema.PhysicalIDs(table.Table) {
 				steps[id] += step
@@ -103,13 +121,16 @@ func (s *selection) apply(commit schema.Commit) {
 }
 
 // during returns the keys near span that are picked at any time from from to to.
-func (s *selection) during(from, to uint64, span keys.Range) (set keys.Set) {
-	first := sort.Search(len(s.terms), func(i int) bool { return s.terms[i].keys.End > span.Start })
-	near := s.terms[first:]
-	near = near[:sort.Search(len(near), func(i int) bool { return near[i].keys.Start >= span.End })]
-	set = make(keys.Set, 0, len(near))
-	for _, t := range near {
-		if t.from <= to && t.until > from && (len(set) == 0 || set[len(set)-1] != t.keys) {
+func (s *selection) during(from, to uint64, span keys.Range) keys.Set {
+	near := s.terms[sort.Search(len(s.terms), func(i int) bool { return s.terms[i].keys.End > span.Start }):]
+	return keysDuring(near[:sort.Search(len(near), func(i int) bool { return near[i].keys.Start >= span.End })], from, to)
+}
+
+func keysDuring(terms []term, from, to uint64) keys.Set {
+	set := make(keys.Set, 0, len(terms))
+	for i, t := range terms {
+		isRepeat := i > 0 && terms[i-1].id == t.id && len(set) > 0 && set[len(set)-1] == t.keys
+		if t.from <= to && t.until > from && !isRepeat {
 			set = append(set, t.keys)
 		}
 	}

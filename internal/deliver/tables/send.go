@@ -40,7 +40,7 @@ type audience struct {
 }
 
 func (k *known) audience(sub *catalog.Subscription, set keys.Set) audience {
-	return audienceOf(sub, k.selection(sub.Tables).wanted, set)
+	return audienceOf(sub, k.selection(sub.Tables).scope.Wanted, set)
 }
 
 // audienceOf takes what sub's rules pick, if it has any.
@@ -93,11 +93,20 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		var commits []schema.Commit
 		var resolved uint64
 		var highestID int64
+		var importing importing
 		from := max(sent, first)
 		err := s.when(ctx, from, max(sent+1, first), func(k *known) {
-			w.audience, commits, resolved = k.audience(sub, sub.Parts[leg.Reader.Part].Ranges), k.history.After(from), k.history.To
+			set := sub.Parts[leg.Reader.Part].Ranges
+			history, scope := k.concerning(sub, set)
+			w.audience, commits, resolved = audienceOf(sub, scope.Wanted, set), history.After(from), history.To
+			if rules.Narrows() { // The rows of another table may enter its own later.
+				commits = k.history.After(from)
+			}
 			if w.importing == nil {
-				list, highestID = k.list(sub.Tables, from), k.highestID
+				importing = k.importing.before(commits)
+			}
+			if sent < first {
+				s.walk(func() { list, highestID = history.List(from, scope), k.highestID })
 			}
 		})
 		if cause := context.Cause(ctx); position.IsChanged(cause) {
@@ -107,8 +116,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 			return err
 		}
 		if w.view = rules; w.importing == nil {
-			w.importing = make(importing)
-			w.importing.apply(list)
+			w.importing = importing
 			if a := w.audience; leg.Selection.Unchanged {
 				ahead.Go(func() { s.sendUnchanged(ctx, a, send) })
 			}

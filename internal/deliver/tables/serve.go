@@ -49,27 +49,20 @@ func (s *Service) Keys(ctx context.Context, rules []string) (keys.Set, error) {
 	if _, err := filter.Parse(rules); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	set, _, loaded := s.latest(rules)
-	if loaded {
-		return set, nil
+	if k := s.furthest(); k != nil {
+		return k.selection(rules).latest(), nil
 	}
-	err := s.when(ctx, s.config.Now(), 1, func(k *known) { set = k.selection(rules).latest })
+	var set keys.Set
+	err := s.when(ctx, s.config.Now(), 1, func(k *known) { set = k.selection(rules).latest() })
 	return set, err
-}
-
-func (s *Service) latest(rules []string) (set keys.Set, tables int, known bool) {
-	k := s.furthest()
-	if k == nil {
-		return nil, 0, false
-	}
-	selection := k.selection(rules)
-	return selection.latest, selection.tables, true
 }
 
 // Count returns how many tables sub follows now, unless the puller has yet to read the definitions.
 func (s *Service) Count(sub *catalog.Subscription) (tables int, known bool) {
-	_, tables, known = s.latest(sub.Tables)
-	return tables, known
+	if k := s.furthest(); k != nil {
+		return k.selection(sub.Tables).tables, true
+	}
+	return 0, false
 }
 
 // Narrow returns sub with only the keys that its tables are known to have now. That serves for statuses and for planning.
@@ -77,7 +70,10 @@ func (s *Service) Narrow(sub *catalog.Subscription) *catalog.Subscription {
 	if len(sub.Tables) == 0 {
 		return sub
 	}
-	set, _, _ := s.latest(sub.Tables)
+	var set keys.Set
+	if k := s.furthest(); k != nil {
+		set = k.selection(sub.Tables).latest()
+	}
 	narrowed := *sub
 	narrowed.Ranges, narrowed.Parts = row.Selected(set, sub.Ranges), slices.Clone(sub.Parts)
 	for i, part := range sub.Parts {

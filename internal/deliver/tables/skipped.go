@@ -16,14 +16,14 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 	if err != nil {
 		return nil, err
 	}
-	a, commits := audienceOf(sub, e.wanted, sub.Ranges), e.commits(to)
+	a, commits := audienceOf(sub, e.scope.Wanted, sub.Ranges), e.commits(from, to)
 	if a.raw || len(commits) == 0 {
 		return a.prefixesClearedBy(commits), nil
 	}
 	if a.view, err = s.Rules(ctx, sub, from); err != nil {
 		return nil, err
 	}
-	first, last := e.history.At(from, a.wanted), e.history.At(to, a.wanted)
+	first, last := e.history.At(from, e.scope), e.history.At(to, e.scope)
 	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
 	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))
 	return a.scannedBy(commits...).Union(asOne).Union(a.undoneUpTo(sub.RewoundFrom(), commits)).Intersect(keysOf(last)), nil

@@ -17,7 +17,7 @@ import (
 // emptyTiDB has never had a table.
 type emptyTiDB struct{ Tables }
 
-func (emptyTiDB) Trail(_ context.Context, _ []string, from, to uint64) (view.Trail, error) {
+func (emptyTiDB) Trail(_ context.Context, _ []string, from, to uint64, _ ...*view.Rules) (view.Trail, error) {
 	return view.TrailOf(view.Step{TS: from}, view.Step{TS: to}), nil
 }
 

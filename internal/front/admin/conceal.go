@@ -21,7 +21,7 @@ func (s *Service) withheldKeys(ctx context.Context, rules catalog.Rules) (keys.S
 	if err != nil {
 		return nil, err
 	}
-	trail, err := s.trail(ctx, rules.Tables)
+	trail, err := s.trail(ctx, rules.Tables, nil)
 	if err != nil {
 		return nil, err
 	}

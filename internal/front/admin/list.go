@@ -27,7 +27,7 @@ func (s *Service) listForCreate(ctx context.Context, spec *catalog.Spec) (*fairf
 	if err != nil || !rules.Narrows() {
 		return nil, err
 	}
-	trail, err := s.trail(ctx, filter.EveryTable, spec.Options.StartTs)
+	trail, err := s.trail(ctx, filter.EveryTable, []uint64{spec.Options.StartTs}, rules)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 	if !former.Narrows() && !rules.Narrows() {
 		followed = filter.Union(sub.Tables, changed.Tables)
 	}
-	trail, err := s.trail(ctx, followed, acked.Slowest().TS, checked)
+	trail, err := s.trail(ctx, followed, []uint64{acked.Slowest().TS, checked}, former, rules)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ func (s *Service) listForSeek(
 	}
 	acked := s.cfg.Catalog.Progress(sub)
 	checked := sub.CheckedTS(rules, acked)
-	trail, err := s.trail(ctx, filter.EveryTable, acked.Slowest().TS, checked, req.Ts)
+	trail, err := s.trail(ctx, filter.EveryTable, []uint64{acked.Slowest().TS, checked, req.Ts}, rules)
 	if err != nil {
 		return nil, nil, err
 	}

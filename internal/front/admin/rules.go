@@ -62,7 +62,7 @@ func (s *Service) checkExclusions(ctx context.Context, rules, former []string, t
 	if _, err := filter.Parse(rules); err != nil {
 		return invalidIf(err)
 	}
-	trail, err := s.trail(ctx, filter.EveryTable, ts)
+	trail, err := s.trail(ctx, filter.Reversed(exclusions), []uint64{ts})
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func (s *Service) checkExclusions(ctx context.Context, rules, former []string, t
 }
 
 // trail leads up to now, from the earliest of starts whose history the store still has.
-func (s *Service) trail(ctx context.Context, rules []string, starts ...uint64) (view.Trail, error) {
+func (s *Service) trail(ctx context.Context, rules []string, starts []uint64, near ...*view.Rules) (view.Trail, error) {
 	now, err := s.cfg.Catalog.Now(ctx)
 	if err != nil {
 		return nil, err
@@ -99,11 +99,11 @@ func (s *Service) trail(ctx context.Context, rules []string, starts ...uint64) (
 		if from == 0 || from > now {
 			continue
 		}
-		if trail, err := s.cfg.Tables.Trail(ctx, rules, from, now); status.Code(err) != codes.OutOfRange {
+		if trail, err := s.cfg.Tables.Trail(ctx, rules, from, now, near...); status.Code(err) != codes.OutOfRange {
 			return trail, err
 		}
 	}
-	return s.cfg.Tables.Trail(ctx, rules, now, now)
+	return s.cfg.Tables.Trail(ctx, rules, now, now, near...)
 }
 
 // addNarrowing says where a subscription's rules have stopped it, and what they leave out under other names.

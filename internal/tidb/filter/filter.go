@@ -48,6 +48,8 @@ type verdict struct {
 type rule struct {
 	verdict
 	database, table *regexp.Regexp
+	// beginnings spare most tables those two.
+	beginnings [2]string
 }
 
 // Parse reads rules such as "shop.order*", "!shop.cards" and "-shop.orders_2020". It skips blank ones and comments.
@@ -116,6 +118,9 @@ func (f *Filter) add(text string, v verdict) error {
 	if r.database, err = regexp.Compile("(?is)" + database.expression); err == nil {
 		r.table, err = regexp.Compile("(?is)" + table.expression)
 	}
+	if err == nil {
+		r.beginnings = [2]string{beginning(database.plain, r.database), beginning(table.plain, r.table)}
+	}
 	f.patterns = append(f.patterns, r)
 	return err
 }
@@ -150,44 +155,26 @@ func (f *Filter) verdict(database, table string) verdict {
 		return verdict{}
 	}
 	plain := f.plain[names]
-	for _, r := range slices.Backward(f.patterns) {
-		if r.number < plain.number {
-			break
-		}
-		if matches(r.database, database) && matches(r.table, table) {
+	if len(f.patterns) == 0 {
+		return plain
+	}
+	names = [2]string{sortable(database), sortable(table)}
+	for i := len(f.patterns) - 1; i >= 0 && f.patterns[i].number > plain.number; i-- {
+		r := &f.patterns[i]
+		if begins(names[0], r.beginnings[0]) && begins(names[1], r.beginnings[1]) && matches(r.database, database) && matches(r.table, table) {
 			return r.verdict
 		}
 	}
 	return plain
 }
 
+func begins(name, beginning string) bool {
+	return strings.HasPrefix(name, strings.TrimSuffix(beginning, nameEnd))
+}
+
 // matches spares the commonest pattern, *, the regular expression.
 func matches(pattern *regexp.Regexp, name string) bool {
 	return pattern.String() == "(?is)^.*$" || pattern.MatchString(name)
-}
-
-// Matcher returns Matches for one goroutine's pass over many tables. It tries each pattern on a database only once.
-func (f *Filter) Matcher() func(database, table string) bool {
-	named, within := make(map[string]bool), make(map[string]*Filter)
-	for names := range f.plain {
-		named[names[0]] = true
-	}
-	return func(database, table string) bool {
-		own, tried := within[database]
-		if !tried {
-			var patterns []rule
-			for _, r := range f.patterns {
-				if r.database.MatchString(database) {
-					patterns = append(patterns, r)
-				}
-			}
-			if len(patterns) > 0 || named[Fold(database)] {
-				own = &Filter{plain: f.plain, patterns: patterns}
-			}
-			within[database] = own
-		}
-		return own != nil && own.Matches(database, table)
-	}
 }
 
 // Fold gives the form by which TiDB tells names apart.

@@ -37,11 +37,21 @@ func withholds(text string) bool {
 }
 
 // Withheld returns rules that accept the tables which these withhold.
-func Withheld(rules []string) (reversed []string) {
+func Withheld(rules []string) []string {
+	var own []string
 	for _, text := range rules {
 		if withholds(text) {
-			reversed = append(reversed, strings.TrimSpace(text)[1:])
+			own = append(own, text)
 		}
+	}
+	return Reversed(own)
+}
+
+// Reversed returns rules that accept the tables which some exclusions leave out.
+func Reversed(exclusions []string) (reversed []string) {
+	for _, text := range exclusions {
+		names, _ := cutSign(text)
+		reversed = append(reversed, names)
 	}
 	return reversed
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -11,14 +12,14 @@ import (
 // History has the tables as of every timestamp from From to To. A copy of it stays as it is while the original goes on.
 type History struct {
 	From, To uint64
-	// first is as of From, by id.
-	first   map[int64]*Definition
+	// first is as of From.
+	first   index
 	commits []Commit
 }
 
 // NewHistory keeps tables, which are as of ts.
-func NewHistory(ts uint64, tables map[int64]*Definition) *History {
-	return &History{From: ts, To: ts, first: tables}
+func NewHistory(ts uint64, tables []*Definition) *History {
+	return &History{From: ts, To: ts, first: newIndex(tables)}
 }
 
 // Extend takes all the commits that are above To, and at or below ts.
@@ -36,26 +37,33 @@ func (h *History) Until(ts uint64) History {
 	return History{h.From, ts, h.first, slices.Clip(h.commits[:len(h.commits)-len(h.After(ts))])}
 }
 
-// At returns the wanted tables as of ts, by id.
-func (h *History) At(ts uint64, wanted Wanted) []*Definition {
-	tables := make(map[int64]*Definition)
-	for id, table := range h.first {
-		if wanted.Has(table) {
-			tables[id] = table
-		}
-	}
-	h.replay(tables, ts, wanted)
-	list := make([]*Definition, 0, len(tables))
-	for _, id := range slices.Sorted(maps.Keys(tables)) {
-		list = append(list, tables[id])
-	}
-	return list
+// Since returns a history that begins where another does, which must be within h. It has no more commits than h.
+func (h *History) Since(other *History) History {
+	return History{other.From, h.To, other.first, slices.Clone(h.After(other.From))}
 }
 
-// List returns a commit that would create the wanted tables as they are at ts.
-func (h *History) List(ts uint64, wanted Wanted) Commit {
+// At returns a scope's tables as of ts, by id. It may have other wanted ones too, if a commit has changed them.
+func (h *History) At(ts uint64, scope Scope) []*Definition {
+	tables := h.first.find(scope)
+	for _, commit := range h.Until(ts).commits {
+		for _, change := range commit.Changes {
+			if change.Before != nil {
+				delete(tables, change.Before.Id)
+			}
+		}
+		for _, change := range commit.Changes {
+			if scope.Wanted.Has(change.After) {
+				tables[change.After.Id] = change.After
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(tables), func(a, b *Definition) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+// List returns a commit that would create the tables that At returns.
+func (h *History) List(ts uint64, scope Scope) Commit {
 	list := Commit{TS: ts, listing: true}
-	for _, table := range h.At(ts, wanted) {
+	for _, table := range h.At(ts, scope) {
 		list.Changes = append(list.Changes, Change{After: table})
 	}
 	return list
@@ -63,7 +71,7 @@ func (h *History) List(ts uint64, wanted Wanted) Commit {
 
 // UsedKeys returns the keys of those ids among set that a table has had at any time from ts on, or was about to.
 func (h *History) UsedKeys(set keys.Set, ts uint64) keys.Set {
-	tables := h.At(ts, All)
+	tables := h.At(ts, Scope{Wanted: All, Keys: set})
 	for _, commit := range h.After(ts) {
 		for _, change := range commit.Changes {
 			tables = append(tables, change.After)
@@ -80,29 +88,9 @@ func (h *History) UsedKeys(set keys.Set, ts uint64) keys.Set {
 	return keys.NewSet(used...)
 }
 
-// Forget raises From to ts, or to To if that is lower.
+// Forget raises From to ts, or to To if that is lower. It is for the original alone, and for no copy.
 func (h *History) Forget(ts uint64) {
-	if ts = min(ts, h.To); ts <= h.From {
-		return
-	}
-	if len(h.After(ts)) < len(h.commits) {
-		h.first = maps.Clone(h.first)
-		h.replay(h.first, ts, All)
-	}
-	h.commits, h.From = slices.Clone(h.After(ts)), ts
-}
-
-func (h *History) replay(tables map[int64]*Definition, ts uint64, wanted Wanted) {
-	for _, commit := range h.commits[:len(h.commits)-len(h.After(ts))] {
-		for _, change := range commit.Changes {
-			if change.Before != nil {
-				delete(tables, change.Before.Id)
-			}
-		}
-		for _, change := range commit.Changes {
-			if wanted.Has(change.After) {
-				tables[change.After.Id] = change.After
-			}
-		}
+	if ts = min(ts, h.To); ts > h.From {
+		h.first, h.commits, h.From = h.first.after(h.Until(ts).commits), slices.Clone(h.After(ts)), ts
 	}
 }

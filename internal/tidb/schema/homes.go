@@ -23,7 +23,7 @@ func (h Homes) Load(key, value []byte) {
 			h[-p.database] = home{p, d.name}
 		}
 	default:
-		if table := parseDefinition(value); table != nil {
+		if table := parseDefinition(cutShape(value, func([]byte) {})); table != nil {
 			for _, id := range PhysicalIDs(table.Table) {
 				h[id] = home{p, table.Name}
 			}

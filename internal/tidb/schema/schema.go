@@ -96,6 +96,8 @@ type Schema struct {
 	// highestID is the highest that TiDB is known to have given out.
 	highestID int64
 	imports   map[string]*Import
+	// shapes is set while all of the definitions are being read. The tables are then not yet shared, since their databases may come later.
+	shapes shapes
 }
 
 type database struct {
@@ -108,21 +110,25 @@ type database struct {
 
 // New returns a schema with no tables.
 func New() *Schema {
-	return &Schema{databases: make(map[int64]*database), defined: make(map[int64]bool), imports: make(map[string]*Import)}
+	return &Schema{databases: make(map[int64]*database), defined: make(map[int64]bool), imports: make(map[string]*Import), shapes: make(shapes)}
 }
 
-// Load takes one row of a snapshot of SnapshotKeys. They may come in any order.
-func (s *Schema) Load(key, value []byte) {
+// Load takes one row of a snapshot of SnapshotKeys. They may come in any order. It estimates the memory that the row adds.
+func (s *Schema) Load(key, value []byte) (addedBytes int64) {
 	if bytes.Equal(key, lastIDKey) {
 		s.lastID, _ = strconv.ParseInt(string(value), 10, 64) // Loaded allows for none.
 		s.highestID = s.lastID
 	} else if p, ok := parseKey(key); ok {
+		addedBytes = -s.weighAt(p)
 		s.write(p, change.Change{Key: key, Value: value})
+		addedBytes += s.weighAt(p)
 	}
+	return addedBytes
 }
 
-// Loaded ends the snapshot, and returns its tables by id.
-func (s *Schema) Loaded() map[int64]*Definition {
+// Loaded ends the snapshot, and returns its tables.
+func (s *Schema) Loaded() []*Definition {
+	s.shareAll()
 	tables := make(map[int64]*Definition)
 	for id := range s.databases {
 		s.markImports(place{database: id})
@@ -131,7 +137,20 @@ func (s *Schema) Loaded() map[int64]*Definition {
 	if s.lastID == 0 && len(s.databases) > 0 {
 		s.lastID = math.MaxInt64
 	}
-	return tables
+	return slices.Collect(maps.Values(tables))
+}
+
+// shareAll ends a reading of all the definitions, if there is one.
+func (s *Schema) shareAll() {
+	if s.shapes == nil {
+		return
+	}
+	for _, d := range s.databases {
+		for _, table := range d.tables {
+			d.own(table, nil)
+		}
+	}
+	s.shapes = nil
 }
 
 // HighestID returns the highest id that TiDB is known to have given out.
@@ -174,10 +193,12 @@ func (s *Schema) Apply(u Update) Commit {
 			s.collect(before, place{database: id})
 		}
 		clear(s.databases)
+		s.shapes = make(shapes)
 	}
 	for i, w := range u.Writes {
 		s.write(places[i], w)
 	}
+	s.shareAll()
 	s.LoadImports(u.Imports)
 	for _, p := range places {
 		s.markImports(p)
@@ -246,10 +267,10 @@ func (s *Schema) write(p place, w change.Change) {
 		d = &database{tables: make(map[int64]*Definition)}
 		s.databases[p.database] = d
 	}
-	if p.table == 0 {
-		d.define(p.database, w.Key, w.Value)
-	} else {
-		d.defineTable(p.table, w.Key, w.Value, w.StartTS)
+	if p.table != 0 {
+		d.defineTable(p.table, w, s.shapes)
+	} else if d.define(p.database, w.Key, w.Value); s.shapes == nil {
+		d.renameTables()
 	}
 	if !d.visible && len(d.tables) == 0 {
 		delete(s.databases, p.database)
@@ -266,8 +287,11 @@ func (d *database) define(id int64, key, value []byte) {
 		err = errors.New("it has another id, or no name")
 	}
 	d.visible, d.name, d.err = err != nil || stored.State == public, stored.Name.O, unreadable(key, stored.Name.O, err)
+}
+
+func (d *database) renameTables() {
 	for id, table := range d.tables {
-		if table.Database != d.name || d.err != nil {
+		if d.visible && (table.Database != d.name || d.err != nil) {
 			renamed := *table
 			renamed.Table = proto.CloneOf(table.Table)
 			d.tables[id] = d.own(&renamed, table.Table)
@@ -275,23 +299,25 @@ func (d *database) define(id int64, key, value []byte) {
 	}
 }
 
-func (d *database) defineTable(id int64, key, value []byte, startTS uint64) {
+func (d *database) defineTable(id int64, w change.Change, known shapes) {
 	var earlier *fairfeedv1.Table
 	if was := d.tables[id]; was != nil {
 		earlier = was.Table
 	}
-	if delete(d.tables, id); len(value) == 0 {
+	if delete(d.tables, id); len(w.Value) == 0 {
 		return
 	}
-	table := parseDefinition(value)
+	table := known.parse(w.Value)
 	if table == nil {
 		return
 	}
 	if table.Err == nil && table.Id != id {
 		table.Err, table.keysUnknown = errors.New("it has another id than its key"), true
 	}
-	table.Id, table.writeTS, table.Err = id, startTS, unreadable(key, table.Name, table.Err)
-	d.tables[id] = d.own(table, earlier)
+	table.Id, table.writeTS, table.Err = id, w.StartTS, unreadable(w.Key, table.Name, table.Err)
+	if d.tables[id] = table; known == nil {
+		d.own(table, earlier)
+	}
 }
 
 func (d *database) own(table *Definition, earlier *fairfeedv1.Table) *Definition {

@@ -84,7 +84,7 @@ func TestOnlyTablesWithRowsAreListed(t *testing.T) {
 	s.Load(nextGlobalID, []byte("16"))
 
 	var names []string
-	for _, table := range NewHistory(1, s.Loaded()).At(1, func(_, _ string) bool { return true }) {
+	for _, table := range NewHistory(1, s.Loaded()).At(1, Everything) {
 		names = append(names, fmt.Sprint(table.Database, ".", table.Name, PhysicalIDs(table.Table), table.Err != nil))
 	}
 	if want := []string{"shop.b[11] false", "shop.a[12] false", "shop.odd[15] true"}; !slices.Equal(names, want) {

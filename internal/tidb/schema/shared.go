@@ -3,6 +3,7 @@ package schema
 import (
 	"crypto/sha256"
 	"runtime"
+	"slices"
 	"sync"
 	"weak"
 
@@ -33,8 +34,11 @@ func Share(table, earlier *fairfeedv1.Table) *fairfeedv1.Table {
 	if found != nil {
 		return found
 	}
-	reuse(table.Columns, earlier.GetColumns())
-	reuse(table.GetPartitioning().GetPartitions(), earlier.GetPartitioning().GetPartitions())
+	if earlier != nil {
+		table.Columns = slices.Clone(table.Columns) // Tables of one shape have one list.
+		reuse(table.Columns, earlier.Columns)
+		reuse(table.GetPartitioning().GetPartitions(), earlier.GetPartitioning().GetPartitions())
+	}
 
 	shared.Lock()
 	defer shared.Unlock()

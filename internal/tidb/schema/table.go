@@ -44,21 +44,30 @@ func parseDefinition(text []byte) *Definition {
 	if table == nil {
 		return nil
 	}
-	d := &Definition{Table: table, Err: err}
+	keysUnknown := false
 	if err != nil {
 		var lenient struct {
 			storedTable
 			Columns json.RawMessage `json:"cols"`
 		}
 		stored = &lenient.storedTable
-		if err = json.Unmarshal(text, &lenient); err == nil && stored.ID != 0 && stored.State != public {
+		err := json.Unmarshal(text, &lenient)
+		if err == nil && stored.ID != 0 && stored.State != public {
 			return nil
 		} else if err == nil {
-			d.Partitioning, err = stored.Partition.proto(stored.ID)
+			table.Partitioning, err = stored.Partition.proto(stored.ID)
 		}
-		d.keysUnknown = err != nil || stored.ID == 0
+		keysUnknown = err != nil || stored.ID == 0
 	}
-	for _, index := range stored.Indexes {
+	d := stored.define(table)
+	d.Err, d.keysUnknown = err, keysUnknown
+	return d
+}
+
+// define adds what the API's table leaves out.
+func (t *storedTable) define(table *fairfeedv1.Table) *Definition {
+	d := &Definition{Table: table}
+	for _, index := range t.Indexes {
 		if index.State != public {
 			continue
 		}
@@ -66,20 +75,18 @@ func parseDefinition(text []byte) *Definition {
 			d.globalIndexIDs = append(d.globalIndexIDs, index.ID)
 		}
 	}
-	if d.mode, d.updateTS = stored.Mode, stored.UpdateTS; stored.Partition != nil {
-		for _, partition := range stored.Partition.Adding {
+	if d.mode, d.updateTS = t.Mode, t.UpdateTS; t.Partition != nil {
+		for _, partition := range t.Partition.Adding {
 			d.addingIDs = append(d.addingIDs, partition.ID)
 		}
 	}
 	return d
 }
 
-func (t *storedTable) parse(definition []byte) (*fairfeedv1.Table, error) {
-	err := json.Unmarshal(definition, t)
+// outline is parse without the columns, indexes and partitions.
+func (t *storedTable) outline() (*fairfeedv1.Table, error) {
 	table := &fairfeedv1.Table{Id: t.ID, Name: t.Name.O, Charset: t.Charset, Collation: t.Collate, Comment: t.Comment}
 	switch {
-	case err != nil:
-		return table, err
 	case t.ID == 0 || t.Name.O == "":
 		return table, errors.New("it has no id or no name")
 	case t.State != public || t.View != nil || t.Sequence != nil || t.TempTableType != 0:
@@ -88,6 +95,17 @@ func (t *storedTable) parse(definition []byte) (*fairfeedv1.Table, error) {
 		table.Handle = fairfeedv1.Table_INTEGER
 	case t.IsCommonHandle:
 		table.Handle = fairfeedv1.Table_COMMON
+	}
+	return table, nil
+}
+
+func (t *storedTable) parse(definition []byte) (*fairfeedv1.Table, error) {
+	if err := json.Unmarshal(definition, t); err != nil {
+		return &fairfeedv1.Table{Id: t.ID, Name: t.Name.O}, err
+	}
+	table, err := t.outline()
+	if table == nil || err != nil {
+		return table, err
 	}
 	slices.SortStableFunc(t.Columns, func(a, b storedColumn) int { return cmp.Compare(a.Offset, b.Offset) })
 	for i := range t.Columns {

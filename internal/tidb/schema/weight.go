@@ -30,7 +30,10 @@ func weighColumn(c *fairfeedv1.Column) int {
 func weighPartition(p *fairfeedv1.Partitioning_Partition) int { return partitionBytes + proto.Size(p) }
 
 func weighOwn[T comparable](items, others []T, weigh func(T) int) (bytes int) {
-	shared := make(map[T]bool, len(others))
+	var shared map[T]bool
+	if len(others) > 0 {
+		shared = make(map[T]bool, len(others))
+	}
 	for _, item := range others {
 		shared[item] = true
 	}
@@ -57,9 +60,7 @@ func (c Commit) Weigh() (added, removed int64) {
 	return added, removed
 }
 
-// WeighAt estimates the memory of the table whose definition has that key, if any.
-func (s *Schema) WeighAt(key []byte) int64 {
-	p, _ := parseKey(key)
+func (s *Schema) weighAt(p place) int64 {
 	if d := s.databases[p.database]; d != nil && d.tables[p.table] != nil {
 		return Weigh(d.tables[p.table].Table, nil)
 	}

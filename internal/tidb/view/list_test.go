@@ -233,9 +233,15 @@ func TestOnlyTheTableOfAnOnlineSchemaChangeIsNotMissed(t *testing.T) {
 		tables = append(tables, c.After)
 	}
 	for _, spec := range []string{"||!shop.cards", "||!shop.cards|shop.*"} {
-		status := must(resolve(specOf(spec), Command{}, step)).Status(tables)
+		status := must(resolve(specOf(spec), Command{}, step)).Status(tables, among(tables))
 		if len(status.Waiting) != 2 || !slices.Equal(status.Shadows, []string{"shop._t_new", "shop._cards_gho"}) {
 			t.Errorf("%s: %+v", spec, status)
 		}
+	}
+}
+
+func among(tables []*fairfeedv1.Table) func(database, table string) bool {
+	return func(database, table string) bool {
+		return slices.ContainsFunc(tables, func(t *fairfeedv1.Table) bool { return nameOf(t) == joinName(database, table) })
 	}
 }

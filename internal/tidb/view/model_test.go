@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -356,7 +357,11 @@ func (m *model) effects(step Step) (effects []*fairfeedv1.TableChange) {
 // looks at all that a snapshot would send. The copy must have that, and none of it may be secret.
 func (m *model) read(to uint64) error {
 	if !m.rules.Answers(m.position) {
-		list, err := m.rules.Extend(m.trail(m.position, m.rules.SettledTS()))
+		trail := m.trail(m.position, m.rules.SettledTS())
+		list, err := m.rules.Extend(trail)
+		if fromLess, _ := m.rules.Extend(near(trail, m.rules)); !slices.Equal(fromLess, list) {
+			m.failf("it extends the list differently with only the tables in reach")
+		}
 		m.store(m.spec, list, err)
 	}
 	stream, copied := NewStream(m.rules, false), make(map[int64]bool)
@@ -417,7 +422,8 @@ func (m *model) checkNoneIsMissed() {
 		}
 	}
 	sent, _ := NewStream(m.rules, false).Alter(m.now(), m.effects(m.trail(m.now(), m.now())[0]()))
-	status := m.rules.At(m.now()).Status(matched)
+	notable := slices.DeleteFunc(slices.Clone(matched), func(t *fairfeedv1.Table) bool { return !m.rules.At(m.now()).IsNotable(t) })
+	status := m.rules.At(m.now()).Status(notable, among(matched))
 	if m.counts["tables that waited"] += len(status.Waiting); len(sent)+len(status.Waiting)+len(status.Shadows) != len(matched) {
 		m.failf("of %d tables, %d are sent, and the status has %v", len(matched), len(sent), status)
 	}
@@ -461,6 +467,9 @@ func (m *model) command(given Spec, from uint64) error {
 		}
 	}
 	resolved, err := rules.Resolve(m.trail(start, m.now()), command)
+	if fromLess, other := rules.Resolve(near(m.trail(start, m.now()), rules, cmp.Or(m.rules, rules)), command); fmt.Sprint(fromLess, other) != fmt.Sprint(resolved, err) {
+		m.failf("with only the tables in reach, %q gives %v (%v), and not %v (%v)", given.Tables, fromLess, other, resolved, err)
+	}
 	m.log = append(m.log, fmt.Sprintf("   from %d to %d, command %q %q %q %q: %q %q %v",
 		m.position, from, given.Tables, given.Columns, given.Where, given.NewTables, resolved.NewlySent, resolved.NewlyWaiting, err))
 	if err != nil {
@@ -477,6 +486,30 @@ func (m *model) command(given Spec, from uint64) error {
 	m.publish(resolved)
 	m.markSince(func(v *modelValue) uint64 { return v.movedTS })
 	return nil
+}
+
+// near returns a trail that begins with no more tables than Reach asks for.
+func near(trail Trail, all ...*Rules) Trail {
+	var prefixes []string
+	var ids []int64
+	for _, rules := range all {
+		named, listed := rules.Reach()
+		prefixes, ids = append(prefixes, named...), append(ids, listed...)
+	}
+	for step := range trail[1:].Steps() {
+		for _, c := range step.Changes {
+			ids = append(ids, c.Before.GetId())
+		}
+	}
+	first := trail[0]()
+	first.Changes = slices.DeleteFunc(slices.Clone(first.Changes), func(c *fairfeedv1.TableChange) bool {
+		keys := filter.Keys(c.After.Database, c.After.Name)
+		begins := func(prefix string) bool {
+			return strings.HasPrefix(keys[0], prefix) || strings.HasPrefix(keys[1], prefix)
+		}
+		return !slices.Contains(ids, c.After.Id) && !slices.ContainsFunc(prefixes, begins)
+	})
+	return append(TrailOf(first), trail[1:]...)
 }
 
 // checkOnlyNamedAreSent fails if a change of tables alone prints one that it does not match, since printing excuses a table.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -27,19 +26,18 @@ type Status struct {
 	Skipped map[string]uint64
 }
 
-// Status takes the tables that the rules for tables match now.
-func (r *Rules) Status(tables []*fairfeedv1.Table) Status {
+// IsNotable reports whether Status says anything of a table that the rules for tables match.
+func (r *Rules) IsNotable(table *fairfeedv1.Table) bool {
+	v := r.of(table)
+	return !v.sent || len(v.inherited()) > 0
+}
+
+// Status takes at least the notable ones among the tables that the rules for tables match now. isMatched finds any of those.
+func (r *Rules) Status(tables []*fairfeedv1.Table, isMatched func(database, table string) bool) Status {
 	status := Status{Skipped: make(map[string]uint64)}
-	present := sync.OnceValue(func() map[tableName]bool {
-		names := make(map[tableName]bool, len(tables))
-		for _, table := range tables {
-			names[nameOf(table)] = true
-		}
-		return names
-	})
 	// A user's own table may have a tool's name. Of the tables outside the rules, only the rules tell.
 	mayExist := func(name tableName) bool {
-		return present()[name] || !r.tables().Matches(splitName(name)) && r.tables().Mentions(splitName(name))
+		return isMatched(splitName(name)) || !r.tables().Matches(splitName(name)) && r.tables().Mentions(splitName(name))
 	}
 	for _, table := range tables {
 		switch v := r.of(table); {

@@ -2,8 +2,11 @@ package view
 
 import (
 	"iter"
+	"maps"
+	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
 // Step is what one commit does to the store's tables, followed or not. A table that comes has Snapshot set unless
@@ -34,4 +37,22 @@ func (t Trail) Steps() iter.Seq[Step] {
 			}
 		}
 	}
+}
+
+// Reach returns where to find the tables that a trail must begin with for r: those that the rules may allow or exclude,
+// and those that the list has. Of the others, it needs only the ones that its steps change.
+func (r *Rules) Reach() (prefixes []string, ids []int64) {
+	if len(r.spec.Lineage) > 0 {
+		return []string{filter.EveryKey}, nil
+	}
+	prefixes = slices.Concat(r.tables().Prefixes(), r.withheld().Prefixes(), r.newOutsiders().Prefixes(), []string{filter.UnderscoredKey})
+	for _, rule := range r.all {
+		if rule.takesAllRows() && !rule.coversAll() {
+			prefixes = append(prefixes, filter.Prefix(rule.database, rule.table))
+		}
+	}
+	for name := range r.list.byName {
+		prefixes = append(prefixes, filter.Keys(splitName(name))[0])
+	}
+	return prefixes, slices.AppendSeq(slices.Collect(maps.Keys(r.list.byID)), maps.Keys(r.list.past))
 }
