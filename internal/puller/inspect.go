@@ -36,7 +36,7 @@ func (i inspector) Load(_ context.Context, request *peerv1.LoadRequest) (*peerv1
 		}
 	}
 	if !request.WithoutReaders {
-		countReaders(samples, p.tables.All())
+		countReaders(samples, p.outlined())
 	}
 	return &peerv1.LoadResponse{Samples: samples}, nil
 }

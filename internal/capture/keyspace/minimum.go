@@ -1,6 +1,10 @@
 package keyspace
 
-import "github.com/fairfeed/fairfeed/internal/model/keys"
+import (
+	"iter"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
 
 // Minimum finds the lowest resolved timestamp of a fixed set of keys, many times
 // a second. It remembers where in the table they are, so that it compares no keys.
@@ -33,7 +37,8 @@ type slotRun struct{ from, to uint16 }
 // Compute is LowestResolved. Every call must pass the same table and set.
 func (m *Minimum[E]) Compute(t *Table[E], set keys.Set) uint64 {
 	if m.shape != t.shape {
-		m.locate(t, set)
+		m.shape = t.shape
+		m.locate(t.overlapping(set))
 	}
 	m.floor.reset()
 	for _, p := range m.parts {
@@ -76,9 +81,9 @@ func (p *partialLeaf[E]) runsIn(c *leaf[E]) []slotRun {
 	return p.runs
 }
 
-func (m *Minimum[E]) locate(t *Table[E], set keys.Set) {
-	m.shape, m.parts = t.shape, m.parts[:0]
-	for c, ranges := range t.overlapping(set) {
+func (m *Minimum[E]) locate(leaves iter.Seq2[*leaf[E], keys.Set]) {
+	m.parts = m.parts[:0]
+	for c, ranges := range leaves {
 		part := leafPart[E]{leaf: c}
 		if ranges != nil {
 			part.partial = &partialLeaf[E]{ranges: ranges}

@@ -37,6 +37,7 @@ type leaf[E any] struct {
 	entries []E
 	span    keys.Range
 	summary Summary
+	cover   cover
 	// changes counts since the last load sample, which gave changesPerSecond.
 	changes          int
 	changesPerSecond float64
@@ -140,7 +141,10 @@ func runs[E Entry[E]](c *leaf[E], set keys.Set) iter.Seq2[int, int] {
 			yield(0, len(c.entries))
 		}
 		for next, rest := 0, set; len(rest) > 0 && next < len(c.entries); {
-			from, to := slots(c, rest[0])
+			from, to := next, next+1
+			if span := c.entries[next].Span(); rest[0].Start >= span.End || rest[0].End > span.End { // Usually a table has the next shard.
+				from, to = slots(c, rest[0])
+			}
 			if !yield(max(from, next), to) {
 				return
 			}

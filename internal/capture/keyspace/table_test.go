@@ -51,6 +51,11 @@ func TestTableAgreesWithAList(t *testing.T) {
 		table := New(&entry{keys: keys.Everything})
 		list := auditTable(t, &table)
 		mostLeaves := 0
+		// It has keys in every entry until that is cut down to a single odd key.
+		var comb keys.Set
+		for n := 0; n < keyCount; n += 2 {
+			comb = append(comb, span(key(n), key(n+1)))
+		}
 		// A watch keeps its minimum's plan from one shape of the table to the next.
 		watched, kept := keys.Set{span("0100", "0105"), span("0110", "1500"), span("2000", "2900")}, new(Minimum[*entry])
 		clocks := make([]Clock, 150)
@@ -97,6 +102,9 @@ func TestTableAgreesWithAList(t *testing.T) {
 			}
 			if step%4 == 0 {
 				compareQueries(t, &table, list, keys.NewSet(ranges...))
+			} else if step%8 == 1 {
+				compareQueries(t, &table, list, comb)
+				compareQueries(t, &table, list, comb.Subtract(keys.NewSet(ranges...)))
 			}
 			if got, want := kept.Compute(&table, watched), table.LowestResolved(watched); got != want {
 				t.Fatalf("seed %d, step %d: the kept minimum is %d, want %d", seed, step, got, want)

@@ -23,7 +23,9 @@ const (
 	syncInterval = time.Second
 	// pausePerByte spaces the writes of a large record.
 	pausePerByte = time.Millisecond
-	callTimeout  = 5 * time.Second
+	// pausePerRange keeps the exchanges of a record of very many tables to a few hundredths of a core.
+	pausePerRange = 5 * time.Microsecond
+	callTimeout   = 5 * time.Second
 )
 
 // Feed is the puller's side of the record.
@@ -83,7 +85,7 @@ func (r *Record) Unsplit(ctx context.Context, set keys.Set) (keys.Set, error) {
 func (r *Record) Run(ctx context.Context) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		written, _ := r.Sync(ctx, nil) // What fails is tried again, and others report an outage of etcd.
-		pause = syncInterval + time.Duration(min(written, pageBytes))*pausePerByte
+		pause = syncInterval + time.Duration(min(written, pageBytes))*pausePerByte + time.Duration(len(r.Known()))*pausePerRange
 	}
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncInterval)
 	defer cancel()

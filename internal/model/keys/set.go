@@ -167,7 +167,14 @@ func (s Set) Intersect(other Set) Set {
 // Subtract returns the keys of s that are not in other.
 func (s Set) Subtract(other Set) Set {
 	var rest Set
+	if len(other) < len(s)/2 {
+		rest = make(Set, 0, len(s))
+	}
 	for _, r := range s {
+		if len(other) > 0 && other[0] == r { // This spares a million ranges a search each.
+			other = other[1:]
+			continue
+		}
 		other = other.From(r.Start)
 		for _, hole := range other {
 			if hole.Start >= r.End {
@@ -181,6 +188,9 @@ func (s Set) Subtract(other Set) Set {
 		if !r.Empty() {
 			rest = append(rest, r)
 		}
+	}
+	if len(rest) <= cap(rest)/2 {
+		return append(Set(nil), rest...) // lets the rest go
 	}
 	return rest
 }
