@@ -15,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // maxCountedLeaders bounds the shards that one Inspect visits. The forecasts of further snapshots go by their censuses.
@@ -123,7 +124,7 @@ func reportEach(ctx context.Context, names []string, report func(name string) *p
 
 // resolvedSlices tells the coordinator whether this puller is ready to own each of them.
 func (p *Puller) resolvedSlices(listed []*fairfeedv1.Slice) (resolved []*peerv1.Resolved) {
-	subscribed := p.subscribed.Load()
+	knowsTables, subscribed := p.allSubscribed.Load() != nil, p.subscribed.Load()
 	if subscribed == nil {
 		return nil
 	}
@@ -131,6 +132,9 @@ func (p *Puller) resolvedSlices(listed []*fairfeedv1.Slice) (resolved []*peerv1.
 		reach := &peerv1.Resolved{Slice: slice.Range, Ts: p.feed.Now()}
 		if within := subscribed.Clip(keys.FromProto(slice.Range)); len(within) > 0 {
 			reach.Ts, reach.CaughtUpTs, reach.Shards = p.feed.Resolved(within), p.feed.CaughtUp(within), p.feed.Count(within)
+		}
+		if !knowsTables && !schema.TableKeys.Intersect(keys.FromProto(slice.Range)).Empty() {
+			reach.Ts, reach.CaughtUpTs = 0, 0
 		}
 		resolved = append(resolved, reach)
 	}

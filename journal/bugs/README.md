@@ -70,6 +70,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Following the store
 
+- [A table's shard that was lost while no puller ran went unnoticed](restart-forgets-split-tables.md)
 - [A silent rollback held a watermark without end](silent-rollback-holds-watermark.md)
 - [A quiet node seemed lost, and its slow pages never ended](quiet-node-seems-lost.md)
 - [A reader that paused for seconds lost its feed](paused-reader-loses-its-feed.md)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/control"
 )
@@ -37,6 +38,27 @@ func TestAShardThatIsLostBetweenADeleteAndAnImportFailsTheSubscription(t *testin
 	im.operate(t, "busy", "seek --to now --snapshot --force")
 	f.start()
 	f.getsKeys()
+}
+
+// A puller that starts knows no table's keys at first, and must not take them for keys that nobody follows.
+func TestATablesShardThatIsLostWhileNoPullerRunsFailsItsSubscription(t *testing.T) {
+	im, ctx := startTiDB(t), t.Context()
+	var ids []int64 // They are many, so that the loss is likely to spare the definitions.
+	for id := int64(100); id < 150; id++ {
+		im.create(id, fmt.Sprint("order", id))
+		ids = append(ids, id)
+	}
+	check(t, im.control.SplitTables(ctx, ids...))
+	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.order*"}}).passes(im.now()).stop()
+	im.await("the record of splits", func() bool {
+		split := keys.SetFromProto(must(exportOf(ctx, im.api, "orders")).Subscriptions[0].SplitKeys)
+		return !slices.ContainsFunc(ids, func(id int64) bool { return !split.Contains(rowsOf(id)) })
+	})
+	im.loseUnseen(1, ids...)
+	im.await("its failure", func() bool {
+		sub, _ := im.api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: "orders"})
+		return sub.GetState() == fairfeedv1.Subscription_FAILED && strings.Contains(sub.StateReason, "lost")
+	})
 }
 
 // loseUnseen has an unsafe recovery replace some of the tables' shards at a time, until that of one of ids is among them.

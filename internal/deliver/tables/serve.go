@@ -82,6 +82,9 @@ func (s *Service) Narrow(sub *catalog.Subscription) *catalog.Subscription {
 	return &narrowed
 }
 
+// Loaded reports whether the puller has read the definitions. Until then Narrow finds no table.
+func (s *Service) Loaded() bool { return s.furthest() != nil }
+
 // All returns every subscription, narrowed. If any follows tables, one more stands for the definitions, for which they all wait.
 func (s *Service) All() []*catalog.Subscription {
 	subs := slices.Clone(s.config.Catalog.All())
