@@ -18,8 +18,12 @@ func Keys(database, table string) [2]string {
 	return [2]string{byDatabase + database + table, byTable + table + database}
 }
 
-// EveryKey is a prefix of one key of every table, and UnderscoredKey of every table whose name begins with "_".
-const EveryKey, UnderscoredKey = byDatabase, byTable + "_"
+const (
+	// EveryKey is a prefix of one key of every table.
+	EveryKey = byDatabase
+	// UnderscoredKey is that for every table whose name begins with "_".
+	UnderscoredKey = byTable + "_"
+)
 
 // sortable is the same for names that Fold takes for one, and for an ASCII letter and all that a pattern takes for it.
 func sortable(name string) string {

@@ -38,7 +38,9 @@ func TestAPrefixMissesNoTableOfItsRule(t *testing.T) {
 				want = f.patterns[0].database.MatchString(d) && f.patterns[0].table.MatchString(n)
 			}
 			keys := Keys(d, n)
-			finds := func(prefix string) bool { return strings.HasPrefix(keys[0], prefix) || strings.HasPrefix(keys[1], prefix) }
+			finds := func(prefix string) bool {
+				return strings.HasPrefix(keys[0], prefix) || strings.HasPrefix(keys[1], prefix)
+			}
 			if f.Matches(d, n) != want || want && !finds(f.Prefixes()[0]) || database.Matches(d) && table.Matches(n) && !finds(Prefix(database, table)) {
 				t.Fatalf("%q, with the prefixes %q, is wrong about %q.%q", text, f.Prefixes(), d, n)
 			}
