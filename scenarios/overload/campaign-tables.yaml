@@ -15,7 +15,7 @@ store:
   resolved_interval_ms: 1000
   scan_slots_per_node: 4
   initial_setup_ms: 30
-  history_retention_s: 10
+  history_retention_s: 60 # faults can delay the creation of audit, whose start must outlast that
   failover_s: 2
   catchup_waits_for_backlog: true
   scan_mib_s_per_node: 42

@@ -155,7 +155,7 @@ func (g *generation) newPart(keys record.Ranges, share record.Share, snapshot bo
 
 // enterEdition finds the edition that a stream has opened in. None that was confirmed before it began may be later.
 func (s *stream) enterEdition(e *record.Event) {
-	s.edition = nil
+	s.edition, s.openedIn = nil, e.Edition
 	for _, candidate := range s.g.editions {
 		switch {
 		case s.edition != nil:

@@ -49,7 +49,15 @@ func TestChangesOfKeys(t *testing.T) {
 		p.third.Events[0].Edition, p.third.Events[0].TS = edition, 33
 		drop(p.third, 3)
 	}
+	// scansAgain has a first try make edition 36, and the third stream open once more and bring a row.
+	scansAgain := func(p *play, edition uint64, row record.Row) {
+		p.g.Edits[0].Retried, p.third.Events[0].Edition = true, 36
+		p.third.Events = append(p.third.Events, record.Event{Kind: record.Opened, TS: 50, Edition: edition, Snapshot: true}, rows(row), finished(10), watermark(51))
+	}
 	checkVariations(t, newEditedPlay, []variation{
+		{"both tries of a call rescan", "", func(p *play) { scansAgain(p, 37, snapshotRow("bob", 51, p.Final["bob"])) }},
+		{"one try rescans twice", verify.Snapshot, func(p *play) { scansAgain(p, 36, snapshotRow("bob", 51, p.Final["bob"])) }},
+		{"the second try scans what the first has added", verify.Snapshot, func(p *play) { scansAgain(p, 37, snapshotRow("zed", 51, "z")) }},
 		{"changes only", "", func(p *play) { p.g.Edits[0].ChangesOnly = true; drop(p.third, 3) }},
 		{"a stream goes back for the changes of added keys", verify.Resume, func(p *play) { addedAt(p, 33, true) }},
 		{"a stream goes back, though added keys are scanned", verify.Resume, func(p *play) { addedAt(p, 33, false) }},

@@ -40,6 +40,7 @@ type checkpoint struct {
 	covered, certain big.Int
 	// edition is its stream's, and whole that of the last watermark that led up to it, if known.
 	edition, whole *edition
+	wholeIn        uint64
 	// applied is how much had been done to its part's forgetful copy.
 	applied int
 	typed   *applied

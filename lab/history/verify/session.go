@@ -19,7 +19,7 @@ func (s *stream) checkResume(e *record.Event) {
 		s.fail(Fenced, "a session reconnected after another had taken over, although etcd could be asked")
 	}
 	if s.place != nil {
-		s.whole = s.place.whole
+		s.whole, s.wholeIn = s.place.whole, s.place.wholeIn
 		s.scanned.certain.Set(&s.place.certain)
 		s.scanned.settled.Set(&s.place.covered)
 		if lowest, highest := s.vouched(e); e.TS < lowest || e.TS > highest {

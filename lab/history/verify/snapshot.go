@@ -36,6 +36,11 @@ func (s *stream) lacksSnapshotRow(key string) bool {
 // replaced reports whether a change of the key is settled, which in a rolling snapshot stands for its row.
 func (s *stream) replaced(key string) bool { return s.g.truth.at(key, s.settled).ts > s.g.StartTS }
 
+// isRescannedByLaterTry reports whether a rescan of the key took effect again, after the copy was whole, because its first try got no answer.
+func (s *stream) isRescannedByLaterTry(key string) bool {
+	return s.whole.edit.Retried && s.whole.edit.Rescan.Contain(key) && s.wholeIn < min(s.whole.ts, s.openedIn)
+}
+
 func (s *stream) snapshotRow(row record.Row) {
 	s.g.result.Counts.SnapshotRows++
 	if s.edition.rolling {
@@ -44,7 +49,7 @@ func (s *stream) snapshotRow(row record.Row) {
 	if !s.scanning || !s.edition.snapshot {
 		s.fail(Snapshot, "a snapshot row of %q came outside a snapshot", row.Key)
 	}
-	if s.whole != nil && s.edition.keys[row.Key].scanned <= s.whole.ts {
+	if s.whole != nil && s.edition.keys[row.Key].scanned <= s.whole.ts && !s.isRescannedByLaterTry(row.Key) {
 		s.fail(Snapshot, "%q was scanned again, although the consumer's copy of it was whole", row.Key)
 	}
 	want := record.Row{Key: row.Key, TS: s.g.StartTS, Op: record.Snapshot}

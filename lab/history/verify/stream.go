@@ -42,6 +42,8 @@ type stream struct {
 	balances map[string]int
 	// whole is the edition of the last watermark, which showed its snapshot to be complete.
 	whole *edition
+	// openedIn is the edition that the stream named, and wholeIn that for whole. Each try of a repeated change may make one.
+	openedIn, wholeIn uint64
 	// compared says that there has been a watermark since Opened.
 	compared bool
 	// typed is set if it follows TiDB's tables.
@@ -207,11 +209,12 @@ func (s *stream) checkpoint(e *record.Event) {
 		s.checkCopies(e)
 		s.checkWatermark(e)
 		s.checkBank(e.Watermark)
-		s.whole, s.compared = s.edition, true
+		s.whole, s.wholeIn, s.compared = s.edition, s.openedIn, true
 	}
 	s.place = s.g.checkpoint(record.Place{Stream: s.index, Event: s.current})
 	s.place.covered.Set(&s.scanned.settled)
 	s.place.certain.Set(&s.scanned.certain)
+	s.place.wholeIn = s.wholeIn
 	s.place.edition, s.place.whole, s.place.applied = s.edition, s.whole, len(s.g.copies.forgetful[s.Part].undo)
 }
 
