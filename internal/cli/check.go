@@ -20,7 +20,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/check"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
-	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
@@ -89,7 +89,7 @@ func (o *checkOptions) validate() (err error) {
 	case config.Patience < time.Second:
 		return usagef("--timeout must be at least 1s")
 	}
-	if o.config.Keys, err = catalog.ParseKeys(o.keys); err != nil {
+	if o.config.Keys, err = command.ParseKeys(o.keys); err != nil {
 		return usagef("%s", status.Convert(err).Message())
 	}
 	if len(o.tables) > 0 {

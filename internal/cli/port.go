@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/fairfeed/fairfeed/internal/base/logging"
-	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/front/security"
 	"github.com/fairfeed/fairfeed/internal/front/server"
 )
@@ -56,7 +56,7 @@ func (o *portOptions) serve(cmd *cobra.Command, start starter) (err error) {
 
 func (o *portOptions) keepServing(ctx context.Context, start starter) error {
 	for {
-		if err := o.serveOnce(ctx, start); !errors.Is(err, catalog.ErrReopen) {
+		if err := o.serveOnce(ctx, start); !errors.Is(err, ownership.ErrReopen) {
 			return err
 		}
 		o.server.Logger.Warn("another puller has shown that etcd was restored; starting again")

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/front/memory"
 	"github.com/fairfeed/fairfeed/internal/front/security"
 	"github.com/fairfeed/fairfeed/internal/front/server"
@@ -36,7 +36,7 @@ func TestAPullerStartsAgainOnlyToReopenItsCatalog(t *testing.T) {
 	}
 	o := portOptions{server: server.Config{Listen: "127.0.0.1:0", Guard: guard, Logger: slog.New(slog.DiscardHandler)}}
 	other := errors.New("another failure")
-	ends := []error{catalog.ErrReopen, other}
+	ends := []error{ownership.ErrReopen, other}
 	err = o.keepServing(t.Context(), func(context.Context, string) (server.Puller, error) {
 		p := failingPuller{ends[0]}
 		ends = ends[1:]

@@ -10,6 +10,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
@@ -75,7 +76,7 @@ func (p *Puller) checkCatalogFits() error {
 
 // checkStreamsFit refuses a subscription to so many physical ids if the pullers must merge its parts, and could not even with no others.
 func (p *Puller) checkStreamsFit(spec *fairfeedv1.SubscriptionSpec, ids int) error {
-	rules := catalog.RulesOf(spec)
+	rules := subscription.RulesOf(spec)
 	if len(spec.Tables) == 0 || !rules.Narrow() && (spec.Sink == "" || p.config.Sinks.Off) {
 		return nil
 	}

@@ -96,7 +96,7 @@ func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (sink.
 	if err != nil {
 		return sink.Turn{}, err
 	}
-	dues, err := c.Dues(ctx, sub)
+	dues, err := c.SinkState.Dues(ctx, sub)
 	if err != nil {
 		return sink.Turn{}, err
 	}
@@ -112,7 +112,7 @@ func (c sinkCatalog) Bind(ctx context.Context, s sink.Sink, found destination.Id
 		Place: found.Place, Shape: found.Shape, Partitions: uint32(found.Partitions), Mark: found.Mark,
 		KeySchemaName: found.SchemaName, SpacedKeys: found.Spaced,
 	}
-	sub, err := c.BindSink(ctx, s.Name, stored, stillHas(s))
+	sub, err := c.SinkState.BindSink(ctx, s.Name, stored, stillHas(s))
 	if err != nil {
 		return destination.Identity{}, err
 	}
@@ -124,7 +124,7 @@ func (c sinkCatalog) Strays(s sink.Sink, part int, session uint64) (client.Keys,
 	if err := stillOwns(sub, s, part, session); err != nil {
 		return client.Keys{}, err
 	}
-	return c.Catalog.Strays(sub, part), nil
+	return c.SinkState.Strays(sub, part), nil
 }
 
 func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.Scope, error) {
@@ -134,7 +134,7 @@ func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.S
 	}
 	return destination.Scope{
 		Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Epoch: sub.Epoch,
-		UnseenRemedy: c.UnseenRemedy(sub),
+		UnseenRemedy: c.Catalog.Standing(sub).UnseenRemedy(),
 	}, nil
 }
 
@@ -148,7 +148,7 @@ func (c sinkCatalog) Rescan(ctx context.Context, s sink.Sink, part int, session 
 }
 
 func (c sinkCatalog) NoteAllSeen(ctx context.Context, s sink.Sink, part int, session uint64) error {
-	return c.Catalog.NoteAllSeen(ctx, s.Name, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
+	return c.SinkState.NoteAllSeen(ctx, s.Name, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
 }
 
 func (c sinkCatalog) Delivers(ctx context.Context, name string, id uint64) (bool, error) {
@@ -179,11 +179,11 @@ func (c sinkCatalog) Followed(ctx context.Context, s sink.Sink) (own, others key
 	if err != nil {
 		return nil, nil, err
 	}
-	return sub.Ranges, c.FollowedByOthers(sub), stillHas(s)(sub)
+	return sub.Ranges, c.SinkState.FollowedByOthers(sub), stillHas(s)(sub)
 }
 
 func (c sinkCatalog) TakenUnscanned(ctx context.Context, s sink.Sink, part int) (keys.Set, error) {
-	return c.Catalog.TakenUnscanned(ctx, s.Name, part, stillHas(s))
+	return c.SinkState.TakenUnscanned(ctx, s.Name, part, stillHas(s))
 }
 
 func (c sinkCatalog) HasNoEmptyValues(ctx context.Context, s sink.Sink) (bool, error) {
@@ -195,14 +195,14 @@ func (c sinkCatalog) HasNoEmptyValues(ctx context.Context, s sink.Sink) (bool, e
 }
 
 func (c sinkCatalog) NoteEmptyValue(ctx context.Context, s sink.Sink) error {
-	return c.Catalog.NoteEmptyValue(ctx, s.Name, stillHas(s))
+	return c.SinkState.NoteEmptyValue(ctx, s.Name, stillHas(s))
 }
 
 func (c sinkCatalog) NoteLacks(ctx context.Context, s sink.Sink, part int, session uint64, lacks string) error {
 	if sub := c.Cached(s.Name); sub != nil && sub.SinkLacks() == lacks {
 		return nil
 	}
-	return c.NoteSinkLacks(ctx, s.Name, lacks, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
+	return c.SinkState.NoteSinkLacks(ctx, s.Name, lacks, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
 }
 
 func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session uint64) error {
@@ -214,7 +214,7 @@ func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session
 }
 
 func (c sinkCatalog) Reserve(ctx context.Context, s sink.Sink, part int, session, through uint64) (func(context.Context, uint64), error) {
-	return c.ReserveMarkers(ctx, s.Name, part, through, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
+	return c.SinkState.ReserveMarkers(ctx, s.Name, part, through, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
 }
 
 var errOtherOwner = status.Error(codes.Aborted, "the part has another owner")
@@ -262,7 +262,7 @@ func (c sinkCatalog) Subject(ctx context.Context, name string) (sink.Sink, verif
 	}
 	subject.Acknowledged = func(ctx context.Context) ([]verify.Acknowledgement, error) {
 		progress := c.Progress(sub) // The dues must be no older.
-		dues, err := c.Dues(ctx, sub)
+		dues, err := c.SinkState.Dues(ctx, sub)
 		all := make([]verify.Acknowledgement, len(sub.Parts))
 		for part := range min(len(all), len(progress), len(dues)) {
 			all[part] = verify.Acknowledgement{TS: progress[part].TS, Due: dues[part]}

@@ -23,17 +23,17 @@ var mutates = flag.Bool("mutants", false, "switch off each rule of ownership in 
 var mutants = []struct{ rule, function, statement string }{
 	{"another cluster's name needs a claim", "authorize", "force = true"},
 	{"another cluster's keys need a claim", "checkPlace", "force = true"},
-	{"only the owner serves", "checkServed", "return nil"},
+	{"only the owner serves", "CheckServed", "return nil"},
 	{"a new owner waits for the former", "mayStillServe", "return nil"},
-	{"a backward acknowledgement gets a stamp", "restamp", "if next.AcceptTs == previous.head.AcceptTs { return nil }"},
-	{"only equal stamps prove a record current", "recall", "in.stamp = claim.GetStamp()"},
+	{"a backward acknowledgement gets a stamp", "Restamp", "if next.AcceptTs == previous.Head.AcceptTs { return nil }"},
+	{"only equal stamps prove a record current", "Recall", "in.Stamp = known.Claim.GetStamp()"},
 	{"changes are replayed from where later stamps began", "rewind", "return"},
 	{"a restored catalog is another", "isBehind", "return false"},
-	{"the data directory shows that the ledger went back", "readWitness", "c.config.Witness = nil"},
+	{"the data directory shows that the ledger went back", "readLocalCopy", "o.config.Notebook = nil"},
 	{"a puller lets its peers look before it believes the ledger", "delays", "return false"},
 	{"no stamp proves anything after that", "rollbackTS", "return 0"},
 	{"each key at a place has one writer", "judgePlace", `return nil, pending, ""`},
-	{"any two URLs may lead to one receiver", "receiverOf", `return ""`},
+	{"any two URLs may lead to one receiver", "ReceiverOf", `return ""`},
 	{"another sink's writes outdate a record", "touchedAfter", "return false"},
 	{"a first snapshot clears", "unbegun", "return nil"},
 }
@@ -63,7 +63,7 @@ func TestTheModelFailsWithoutAnyOneRule(t *testing.T) {
 // mutate returns a file for go's -overlay. It fails unless the catalog has exactly one function of that name.
 func mutate(t *testing.T, function, statement string) string {
 	dir, replaced := t.TempDir(), map[string]string{}
-	for _, path := range must(filepath.Glob(must(filepath.Abs("../../internal/control/catalog/*.go")))) {
+	for _, path := range must(filepath.Glob(must(filepath.Abs("../../internal/control/catalog/*/*.go")))) {
 		source := must(os.ReadFile(path))
 		if strings.HasSuffix(path, "_test.go") || !strings.Contains(string(source), function) {
 			continue

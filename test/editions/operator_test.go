@@ -11,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -47,7 +48,7 @@ func (w *world) create(usedCopies bool) {
 	} else {
 		spec.Copy = []fairfeedv1.SubscriptionSpec_Copy{fairfeedv1.SubscriptionSpec_OWN, fairfeedv1.SubscriptionSpec_SHARED}[len(ranges)%2]
 	}
-	w.created = must(catalog.ParseSpec(spec))
+	w.created = must(subscription.ParseSpec(spec))
 	w.logf("create %v with %v", ranges, w.created.Options)
 	sub := must(w.catalog.Create(w.ctx, w.created, must(w.census(w.ctx, ranges))))
 	w.promise(ranges, sub.StartTS)
@@ -158,7 +159,7 @@ func (w *world) changeOften() {
 	for _, c := range w.consumers[:len(w.subscription().Parts)] {
 		c.backup, c.backupResumes = c.saved, true
 	}
-	for count := 1; count <= catalog.MaxEdits+10; count++ {
+	for count := 1; count <= subscription.MaxEdits+10; count++ {
 		one := key(w.random.IntN(keyCount))
 		if set := (keys.Set{{Start: one.String(), End: (one + 1).String()}}); !w.followed.Contains(one.String()) {
 			w.change(catalog.Change{Add: set})

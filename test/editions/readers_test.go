@@ -161,11 +161,11 @@ func (d *deployment) connectSink(r *reader) error {
 	}
 	session := sub.Parts[r.part].Session
 	if uri, _ := sub.Sink(); sub.SinkIdentity() == nil {
-		if _, err = c.BindSink(d.ctx, r.name, &fairfeedv1.SinkIdentity{Place: identityOf(uri)}, runs); err != nil {
+		if _, err = c.SinkState.BindSink(d.ctx, r.name, &fairfeedv1.SinkIdentity{Place: identityOf(uri)}, runs); err != nil {
 			return err
 		}
 	}
-	return d.open(r, &fairfeedv1.SubscribeRequest{Session: session}, c.Strays(c.Cached(r.name), int(r.part)))
+	return d.open(r, &fairfeedv1.SubscribeRequest{Session: session}, c.SinkState.Strays(c.Cached(r.name), int(r.part)))
 }
 
 func (d *deployment) open(r *reader, request *fairfeedv1.SubscribeRequest, strays keys.Share) error {

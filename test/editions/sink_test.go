@@ -25,7 +25,7 @@ func (w *world) startSink(c *consumer) {
 	case sub.ImportUndid(c.saved.position):
 		w.fail("part %d stops, as if its destination lacked rows", c.part)
 	}
-	c.strays = w.catalog.Strays(sub, int(c.part))
+	c.strays = w.catalog.SinkState.Strays(sub, int(c.part))
 	w.begin(c, must(w.open(c, request)), 0)
 }
 

@@ -10,6 +10,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 // Create, change, seek and import all reach etcd by one path:
@@ -21,20 +27,20 @@ import (
 // provisionalTTL is when the GC hold and the chunks of a puller that died in mid-acceptance are swept.
 const provisionalTTL = 10 * time.Minute
 
-var errTooSlow = unavailable("storing the subscription took more than %s; try again", provisionalTTL)
+var errTooSlow = fail.Unavailable("storing the subscription took more than %s; try again", provisionalTTL)
 
 // acceptance is a command on its way into the catalog.
 type acceptance struct {
-	command Command
+	command command.Command
 	// before is the state that it applies to, which is empty for a new name.
 	before Standing
 	// env has no timestamp until plan.
-	env    Env
-	permit permit
+	env    command.Env
+	permit ownership.Permit
 	// tombstone is the revision of the name's tombstone, if the name is new and has one.
 	tombstone int64
 
-	draft *Draft
+	draft *command.Draft
 	// hold is its own until the cluster's covers it, so nothing that is done to another hold, however late, can lose
 	// its history. If sharedHold is set, that stands in, and hold only marks the chunks.
 	hold       provisionalHold
@@ -56,7 +62,7 @@ func (c *Catalog) execute(ctx context.Context, a *acceptance) (*Subscription, er
 }
 
 func (c *Catalog) plan(ctx context.Context, a *acceptance) (err error) {
-	if err := cmp.Or(c.awaitOriginal(ctx), c.budget.admitHead(ctx)); err != nil {
+	if err := cmp.Or(c.owner.AwaitOriginal(ctx), c.budget.admitHead(ctx)); err != nil {
 		return err
 	}
 	if a.env.Now, err = c.Now(ctx); err != nil {
@@ -68,8 +74,8 @@ func (c *Catalog) plan(ctx context.Context, a *acceptance) (err error) {
 		return err
 	case a.before.Subscription == nil:
 		return c.checkRoom(shapes{a.draft.Shape}, nil)
-	case !slices.Equal(a.draft.Shape.ranges, a.before.Ranges):
-		return c.checkRoom(shapes{a.draft.Shape}, shapes{a.before.shape})
+	case !slices.Equal(a.draft.Shape.Ranges, a.before.Ranges):
+		return c.checkRoom(shapes{a.draft.Shape}, shapes{a.before.Shape})
 	}
 	return nil
 }
@@ -77,7 +83,7 @@ func (c *Catalog) plan(ctx context.Context, a *acceptance) (err error) {
 // stage leaves nothing to abandon after an error.
 func (c *Catalog) stage(ctx context.Context, a *acceptance) (err error) {
 	if a.draft.NeedsFormat {
-		if err := c.RequireFormat(ctx); err != nil {
+		if err := c.owner.RequireFormat(ctx); err != nil {
 			return err
 		}
 	}
@@ -102,7 +108,7 @@ func (c *Catalog) stage(ctx context.Context, a *acceptance) (err error) {
 }
 
 func (c *Catalog) upload(ctx context.Context, a *acceptance) (err error) {
-	compressed := a.draft.Shape.encode()
+	compressed := a.draft.Shape.Encode()
 	if len(compressed) <= inlineShapeBytes {
 		a.shape = compressed
 		return nil
@@ -111,11 +117,11 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) (err error) {
 		return err
 	}
 	c.shareOf(a.draft.Name).seeks.charge(len(compressed))
-	for chunk := range slices.Chunk(compressed, chunkBytes) {
-		marked, err := c.etcd.Commit(ctx, conditions(a.hold.isUnswept()),
-			clientv3.OpPut(uploadKey(a.hold.id), ""), clientv3.OpPut(chunkKey(a.hold.id, int(a.chunks)), string(chunk)))
+	for chunk := range slices.Chunk(compressed, subscription.ChunkBytes) {
+		marked, err := c.etcd.Commit(ctx, backend.Conditions(a.hold.isUnswept()),
+			clientv3.OpPut(backend.UploadKey(a.hold.id), ""), clientv3.OpPut(backend.ChunkKey(a.hold.id, int(a.chunks)), string(chunk)))
 		if err != nil {
-			return cmp.Or(unlessConflict(err), errTooSlow)
+			return cmp.Or(fail.UnlessConflict(err), errTooSlow)
 		}
 		a.hold.marked, a.chunks = marked, a.chunks+1
 	}
@@ -126,19 +132,19 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) (err error) {
 // each the draft is rebased. If etcd does not answer, the draft may have been published, and is left to the sweep.
 func (c *Catalog) publish(ctx context.Context, a *acceptance) (*Subscription, error) {
 	var refusal, unanswered error
-	sub, err := Retry(ctx, func() (*Subscription, error) {
-		if refusal = cmp.Or(conditionOf(ctx).check(a.draft.Replaces.Subscription), c.stamp(ctx, a.draft, a.permit)); refusal != nil {
+	sub, err := backend.Retry(ctx, func() (*Subscription, error) {
+		if refusal = cmp.Or(conditionOf(ctx).check(a.draft.Replaces.Subscription), c.owner.Stamp(ctx, a.draft, a.permit)); refusal != nil {
 			return nil, nil
 		}
 		sub, err := c.swapState(ctx, a)
-		if !errors.Is(err, ErrConflict) {
+		if !errors.Is(err, fail.ErrConflict) {
 			unanswered = err
 			return sub, err
 		}
 		if refusal = c.rebase(ctx, a.draft); refusal != nil {
 			return nil, nil
 		}
-		return nil, ErrConflict
+		return nil, fail.ErrConflict
 	})
 	if sub == nil && unanswered == nil {
 		c.abandon(ctx, &a.hold)
@@ -146,52 +152,52 @@ func (c *Catalog) publish(ctx context.Context, a *acceptance) (*Subscription, er
 	return sub, cmp.Or(refusal, err)
 }
 
-func (c *Catalog) rebase(ctx context.Context, d *Draft) error {
+func (c *Catalog) rebase(ctx context.Context, d *command.Draft) error {
 	last := d.Replaces
 	current, err := c.read(ctx, d.Name)
-	if err := unlessDeleted(err); err != nil {
+	if err := fail.UnlessDeleted(err); err != nil {
 		return err
 	}
-	if err = d.Rebase(current); err == nil && current.revision == last.revision && slices.EqualFunc(d.Replaces.Progress, last.Progress, sameRevision) {
+	if err = d.Rebase(current); err == nil && current.Revision() == last.Revision() && slices.EqualFunc(d.Replaces.Progress, last.Progress, sameRevision) {
 		return errTooSlow // Only the sweep can have failed the write.
 	}
 	return err
 }
 
-func sameRevision(a, b PartProgress) bool { return a.revision == b.revision }
+func sameRevision(a, b PartProgress) bool { return a.Revision == b.Revision }
 
 // swapState is the one write by which a command takes effect.
 func (c *Catalog) swapState(ctx context.Context, a *acceptance) (*Subscription, error) {
 	d, previous := a.draft, a.draft.Replaces.Subscription
 	name, acceptTS := d.Name, d.Head.AcceptTs
 	d.Head.Shape, d.Head.ShapeChunks = a.shape, a.chunks
-	ops := append(putHeadOps(name, d.Head), clientv3.OpDelete(uploadKey(acceptTS)))
-	when := conditions(a.hold.isUnswept())
+	ops := append(backend.PutHeadOps(name, d.Head), clientv3.OpDelete(backend.UploadKey(acceptTS)))
+	when := backend.Conditions(a.hold.isUnswept())
 	if a.sharedHold != nil {
 		when = append(when, a.sharedHold.isUnswept())
 	}
 	if previous == nil {
-		when = append(when, revisionIs(headKey(name), 0), revisionIs(tombstoneKey(name), a.tombstone))
+		when = append(when, backend.RevisionIs(backend.HeadKey(name), 0), backend.RevisionIs(backend.TombstoneKey(name), a.tombstone))
 	} else {
-		when = append(when, revisionIs(headKey(name), previous.revision))
+		when = append(when, backend.RevisionIs(backend.HeadKey(name), previous.Revision()))
 		ops = append(ops, retireOps(previous, len(d.Positions), acceptTS)...)
 	}
 	for part, replaced := range d.Replaces.Progress {
-		when = append(when, revisionIs(partKey(name, part), replaced.revision))
+		when = append(when, backend.RevisionIs(backend.PartKey(name, part), replaced.Revision))
 	}
 	updates := []update{{name: name}}
 	for part, progress := range d.Positions {
-		progress.advanceTS = acceptTS
-		stored := progress.encode(acceptTS, d.Shape.parts[part])
-		stored.Owed = d.Shape.publishable(part, progress.Owed).Proto()
-		ops = append(ops, putOp(partKey(name, part), stored))
+		progress.AdvanceTS = acceptTS
+		stored := progress.Encode(acceptTS, d.Shape.Parts[part])
+		stored.Owed = d.Shape.Publishable(part, progress.Owed).Proto()
+		ops = append(ops, backend.PutOp(backend.PartKey(name, part), stored))
 		updates = append(updates, update{name: name, part: part, progress: stored})
 	}
 	revision, err := c.etcd.Commit(ctx, when, ops...)
 	if err != nil {
 		return nil, err
 	}
-	sub := newSubscription(name, d.Head, d.Shape, revision)
+	sub := subscription.New(name, d.Head, d.Shape, revision)
 	updates[0].sub = sub
 	for i := range updates {
 		updates[i].revision = revision
@@ -199,7 +205,7 @@ func (c *Catalog) swapState(ctx context.Context, a *acceptance) (*Subscription, 
 	conditionOf(ctx).noteOwnWrite(sub)
 	c.apply(updates...)
 	if d.Head.ImportTs != acceptTS { // An import settles all its names together.
-		_ = c.settle(ctx, name) // Or else whoever is to serve it does.
+		_ = c.owner.Settle(ctx, name) // Or else whoever is to serve it does.
 	}
 	if previous != nil {
 		c.pd.TryRelease(ctx, previous.Epoch)
@@ -209,16 +215,16 @@ func (c *Catalog) swapState(ctx context.Context, a *acceptance) (*Subscription, 
 
 // retireOps deletes sub's chunks and all but its first positions, and records that its hold must go.
 func retireOps(sub *Subscription, positionsKept int, now uint64) []clientv3.Op {
-	ops := []clientv3.Op{clientv3.OpDelete(chunksPrefix(sub.Epoch), clientv3.WithPrefix()), retireHoldOp(sub.Epoch, now)}
+	ops := []clientv3.Op{clientv3.OpDelete(backend.ChunksPrefix(sub.Epoch), clientv3.WithPrefix()), backend.RetireHoldOp(sub.Epoch, now)}
 	for part := positionsKept; part < len(sub.Parts); part++ {
-		ops = append(ops, clientv3.OpDelete(partKey(sub.Name, part)))
+		ops = append(ops, clientv3.OpDelete(backend.PartKey(sub.Name, part)))
 	}
 	return ops
 }
 
 // cachedAs returns the cache's own value for sub's revision, if it still has one.
 func (c *Catalog) cachedAs(sub *Subscription) *Subscription {
-	if cached := c.Cached(sub.Name); cached != nil && cached.revision == sub.revision {
+	if cached := c.Cached(sub.Name); cached != nil && cached.Revision() == sub.Revision() {
 		return cached
 	}
 	return sub

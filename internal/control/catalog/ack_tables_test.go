@@ -15,7 +15,7 @@ func TestATakeoverInADDLsScanOutdatesOnlyExportsFromAfterThatDDL(t *testing.T) {
 		reader, at, err := position.Decode(token(sub, 0, must(w.Now(w.ctx))))
 		check(t, err)
 		check(t, w.Ack(w.ctx, "shop", must(position.Encode(reader, at.Owing(table, since)))))
-		return must(w.Refresh(w.ctx, "shop")).head.Stamp
+		return must(w.Refresh(w.ctx, "shop")).Head.Stamp
 	}
 	before := takeOverOwing(nil, 0)
 	table, ddlTS := keys.Set{span("t\x80\x01", "t\x80\x02")}, must(w.Now(w.ctx))

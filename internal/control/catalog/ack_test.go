@@ -2,17 +2,17 @@ package catalog
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -111,19 +111,19 @@ func TestConcurrentAcksKeepTheHighest(t *testing.T) {
 
 func TestQueuedWritesShareOneTransaction(t *testing.T) {
 	w := newWorld(t)
-	sub := w.create("orders", MaxParts, span("a", "z"))
+	sub := w.create("orders", subscription.MaxParts, span("a", "z"))
 	c := w.openOn(w.etcd)
 	var queued []*queuedWrite
 	for part, progress := range c.Progress(sub) {
-		progress.revision = int64(part % 2) // Every other condition fails.
+		progress.Revision = int64(part % 2) // Every other condition fails.
 		c.writes.put(progressWrite(sub, part, progress))
 		progress.TS++
 		queued = append(queued, c.writes.put(progressWrite(sub, part, progress)))
 	}
 	before := w.writeCount()
 	check(t, c.commitBatch(w.ctx, c.writes.takeBatch()))
-	if w.writeCount() != before+1 || w.count(partsPrefix("orders")) != MaxParts/2 {
-		t.Fatalf("%d writes took %d revisions", w.count(partsPrefix("orders")), w.writeCount()-before)
+	if w.writeCount() != before+1 || w.count(backend.PartsPrefix("orders")) != subscription.MaxParts/2 {
+		t.Fatalf("%d writes took %d revisions", w.count(backend.PartsPrefix("orders")), w.writeCount()-before)
 	}
 	for part, progress := range w.deaf().Progress(sub) {
 		if want := part%2 == 0; !closed(queued[part].done) || queued[part].stored != want || (progress.TS > sub.StartTS) != want {
@@ -140,53 +140,8 @@ func TestManyUnscannedRangesAreStoredExactlyInLittleSpace(t *testing.T) {
 	unscanned := slices.Concat(ranges[100:2000], ranges[3000:])
 	check(t, w.Ack(w.ctx, "wide", token(sub, 0, sub.StartTS, unscanned...)))
 	wantPosition(t, w.deaf().Acked(sub, 0), sub.StartTS, unscanned...)
-	if size := len(must(w.etcd.Get(w.ctx, partKey("wide", 0))).Kvs[0].Value); size > 200 {
+	if size := len(must(w.etcd.Get(w.ctx, backend.PartKey("wide", 0))).Kvs[0].Value); size > 200 {
 		t.Errorf("the position takes %d bytes", size)
-	}
-}
-
-// However ragged a scan is, its stored position is small, only moves forward,
-// and never claims an unscanned key.
-func TestRaggedScanStaysWithinBudget(t *testing.T) {
-	shard := func(i int) keys.Range { return span(fmt.Sprintf("k%08d", i), fmt.Sprintf("k%08d", i+1)) }
-	const shards = 5000
-	part := keys.Set{span(shard(0).Start, shard(shards).Start)}
-	whole := newShape(part, admission.Contiguous(nil), admission.Census{}).parts[0]
-	for seed := range uint64(3) {
-		stored, truth := PartProgress{Owed: part}, part
-		for order := range slices.Chunk(rand.New(rand.NewPCG(seed, 0)).Perm(shards), 250) {
-			var done []keys.Range
-			for _, i := range order {
-				done = append(done, shard(i))
-			}
-			truth = truth.Subtract(keys.NewSet(done...))
-			next, _ := stored.accept(position.Position{Unscanned: truth}, new(pullerv1.Reader), whole, admission.Census{})
-			if lost, again := truth.Subtract(next.Owed), next.Owed.Subtract(stored.Owed); len(lost)+len(again) > 0 {
-				t.Fatalf("seed %d: %v is lost and %v is owed again", seed, lost, again)
-			}
-			if size := proto.Size(next.encode(1, whole)); size > owedBytes+100 {
-				t.Fatalf("seed %d: the position takes %d bytes", seed, size)
-			}
-			stored = next
-		}
-		if len(stored.Owed) > 0 {
-			t.Errorf("seed %d: a finished scan owes %v", seed, stored.Owed)
-		}
-	}
-}
-
-// Keys that are added among old ones give a part a span for each.
-func TestAPositionIsSmallHoweverManySpansItsPartHas(t *testing.T) {
-	ranges := scattered(20_000)
-	division := make(admission.Division, 2)
-	for i, r := range ranges {
-		division[i%2] = append(division[i%2], r)
-	}
-	part := newShape(ranges, division, admission.Census{}).parts[0]
-	acked := PartProgress{Owed: part.owedSpans(ranges[5000:], keys.Set{keys.Everything}, admission.Census{})}
-	stored := acked.encode(1, part)
-	if size := proto.Size(stored); size > owedBytes || !slices.Equal(decodeProgress(stored, part, 1).Owed, acked.Owed) {
-		t.Errorf("the position takes %d bytes, or is read back as another", size)
 	}
 }
 
@@ -229,7 +184,7 @@ func TestATakeoverIsNamedWhateverHasFollowedIt(t *testing.T) {
 func TestATakeoverIsNamedThoughNobodyHasSubscribedSince(t *testing.T) {
 	for name, follow := range map[string]func(*world){
 		"many seeks": func(w *world) {
-			for range maxEnded + 1 {
+			for range subscription.MaxEnded + 1 {
 				must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{}))
 			}
 		},
@@ -254,14 +209,14 @@ func TestATakeoverIsNamedAfterManySeeksAndOnlyInItsPart(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 2, span("a", "z"))
 	displaced, away := must(w.TakeOver(w.ctx, "orders", 0, nil)), must(w.TakeOver(w.ctx, "orders", 1, nil))
-	for seeks := range 3 * maxEnded {
+	for seeks := range 3 * subscription.MaxEnded {
 		last := must(w.TakeOver(w.ctx, "orders", 0, nil))
 		sub := must(w.Seek(w.ctx, last, 0, false, admission.Census{}))
 		wantError(t, w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS)), codes.Aborted, "taken over")
 		wantError(t, w.Ack(w.ctx, "orders", token(away, 1, away.StartTS)), codes.Aborted, "subscribe again")
 		wantError(t, w.Ack(w.ctx, "orders", token(last, 0, last.StartTS)), codes.Aborted, "subscribe again")
-		if len(sub.head.Ended) > maxEnded+1 {
-			t.Fatalf("after %d seeks it has %d records", seeks+1, len(sub.head.Ended))
+		if len(sub.Head.Ended) > subscription.MaxEnded+1 {
+			t.Fatalf("after %d seeks it has %d records", seeks+1, len(sub.Head.Ended))
 		}
 	}
 }
@@ -276,7 +231,7 @@ func TestATakeoverIsNamedAfterAnEarlierExportIsImported(t *testing.T) {
 			w.fake.Advance(time.Second)
 			check(t, w.Delete(w.ctx, "orders"))
 			if losesEtcd {
-				must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
+				must(w.etcd.Delete(w.ctx, backend.TombstoneKey("orders")))
 			}
 			must(w.Import(w.ctx, export, noCensus))
 			wantError(t, w.Ack(w.ctx, "orders", token(successor, 0, successor.StartTS)), codes.Aborted, "subscribe again")

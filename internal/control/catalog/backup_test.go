@@ -13,6 +13,9 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -61,7 +64,7 @@ func TestAnImportWhoseHoldWasSweptPublishesNothing(t *testing.T) {
 	w.consume("a")
 	w.consume("b")
 	other := w.withNewEtcd()
-	sweep := sync.OnceFunc(func() { must(other.etcd.Delete(w.ctx, uploadsPrefix, clientv3.WithPrefix())) })
+	sweep := sync.OnceFunc(func() { must(other.etcd.Delete(w.ctx, backend.UploadsPrefix, clientv3.WithPrefix())) })
 	_, err := other.Import(w.ctx, must(w.Export(w.ctx)), func(context.Context, keys.Set) (admission.Census, error) {
 		sweep() // Only the shared hold has a marker yet.
 		return admission.Census{}, nil
@@ -111,7 +114,7 @@ func TestAPlainImportEndsTheHoldOfAClusterThatIsGone(t *testing.T) {
 	export := must(old.Export(old.ctx))
 	stop()
 	running.Wait()
-	must(old.etcd.Delete(old.ctx, rootPrefix, clientv3.WithPrefix()))
+	must(old.etcd.Delete(old.ctx, backend.RootPrefix, clientv3.WithPrefix()))
 
 	w := old.withNewEtcd()
 	must(w.Import(w.ctx, export, noCensus))
@@ -185,7 +188,7 @@ func TestKeysAddedAmongOthersCanBeExportedAndImported(t *testing.T) {
 	must(w.createDivided(w.ctx, spec("stored", 2, all...), alternate, admission.Census{}))
 	w.createContiguous(spec("changed", 2, halves[0]...), admission.Census{})
 	changed := must(w.Change(w.ctx, Change{Name: "changed", Add: halves[1]}, noCensus))
-	if size := keyBytes(slices.Concat(changed.shape.division...)); size > maxDivisionBytes {
+	if size := subscription.KeyBytes(slices.Concat(changed.Shape.Division...)); size > command.MaxDivisionBytes {
 		t.Errorf("the division takes %d bytes", size)
 	}
 	must(w.withNewEtcd().Import(w.ctx, must(w.Export(w.ctx)), noCensus))
@@ -193,7 +196,7 @@ func TestKeysAddedAmongOthersCanBeExportedAndImported(t *testing.T) {
 
 func TestADamagedSubscriptionCanBeDeletedAndImported(t *testing.T) {
 	for _, damage := range []clientv3.Op{
-		clientv3.OpPut(headKey("bad"), "\xff\xff"), clientv3.OpPut(partKey("bad", 0), "\xff\xff"), clientv3.OpDelete(shapesPrefix, clientv3.WithPrefix()),
+		clientv3.OpPut(backend.HeadKey("bad"), "\xff\xff"), clientv3.OpPut(backend.PartKey("bad", 0), "\xff\xff"), clientv3.OpDelete(backend.ShapesPrefix, clientv3.WithPrefix()),
 	} {
 		w := newWorld(t)
 		w.create("good", 1, span("a", "b"))
@@ -215,8 +218,8 @@ func TestADamagedSubscriptionCanBeDeletedAndImported(t *testing.T) {
 
 func TestADamagedHoldOrTombstoneStopsNothing(t *testing.T) {
 	w := newWorld(t)
-	must(w.etcd.Put(w.ctx, holdKey, "\xff\xff"))
-	must(w.etcd.Put(w.ctx, tombstoneKey("orders"), "\xff\xff"))
+	must(w.etcd.Put(w.ctx, backend.HoldKey, "\xff\xff"))
+	must(w.etcd.Put(w.ctx, backend.TombstoneKey("orders"), "\xff\xff"))
 	sub := w.consume("orders")
 	acked := w.fake.Advance(time.Minute)
 	check(t, w.Ack(w.ctx, "orders", token(sub, 0, acked)))

@@ -12,18 +12,19 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
 )
 
 const (
-	// etcd allows 128 operations, a nested transaction's included.
-	batchWrites = 120
 	// batchBytes keeps the wait for the budget after one batch short.
 	batchBytes = 32 << 10
 	// delayPerByte sends a large position back in the queue, so that each part gets a like share of the budget's bytes.
 	delayPerByte = time.Millisecond
 )
 
-var errStopping = unavailable("this puller is stopping")
+var errStopping = fail.Unavailable("this puller is stopping")
 
 // write is a conditional put of a position. It may share an etcd transaction with others.
 type write struct {
@@ -35,10 +36,10 @@ type write struct {
 
 // progressWrite stores next, unless sub or the position that next was made from has changed.
 func progressWrite(sub *Subscription, part int, next PartProgress) *write {
-	key := partKey(sub.Name, part)
+	key := backend.PartKey(sub.Name, part)
 	return &write{
-		when: conditions(revisionIs(headKey(sub.Name), sub.revision), revisionIs(key, next.revision)),
-		key:  key, update: update{name: sub.Name, part: part, progress: next.encode(sub.head.AcceptTs, sub.Parts[part])},
+		when: backend.Conditions(backend.RevisionIs(backend.HeadKey(sub.Name), sub.Revision()), backend.RevisionIs(key, next.Revision)),
+		key:  key, update: update{name: sub.Name, part: part, progress: next.Encode(sub.Head.AcceptTs, sub.Parts[part])},
 	}
 }
 
@@ -89,7 +90,7 @@ func (q *writeQueue) put(w *write) *queuedWrite {
 func (q *writeQueue) takeBatch() (batch []*queuedWrite) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for size := 0; len(q.order) > 0 && len(batch) < batchWrites && size < batchBytes; q.order = q.order[1:] {
+	for size := 0; len(q.order) > 0 && len(batch) < backend.BatchWrites && size < batchBytes; q.order = q.order[1:] {
 		t := q.order[0]
 		delete(q.byKey, t.write.key)
 		batch, size = append(batch, t), size+t.write.cost()
@@ -119,7 +120,7 @@ func (c *Catalog) groupCommit(ctx context.Context, w *write) error {
 		if t.stored && t.write == w {
 			return nil
 		}
-		return cmp.Or(t.err, ErrConflict)
+		return cmp.Or(t.err, fail.ErrConflict)
 	case <-ctx.Done():
 		return status.Error(status.FromContextError(ctx.Err()).Code(),
 			"the position is not durable yet: it is waiting for etcd, or for the cluster's write budget")
@@ -145,8 +146,8 @@ func (c *Catalog) commitBatch(ctx context.Context, batch []*queuedWrite) error {
 	if len(batch) == 0 {
 		return nil
 	}
-	resp, err := c.etcd.Txn(ctx, nil, each(batch, func(t *queuedWrite) clientv3.Op {
-		return clientv3.OpTxn(t.write.when, []clientv3.Op{putOp(t.write.key, t.write.update.progress)}, nil)
+	resp, err := c.etcd.Txn(ctx, nil, convert.Each(batch, func(t *queuedWrite) clientv3.Op {
+		return clientv3.OpTxn(t.write.when, []clientv3.Op{backend.PutOp(t.write.key, t.write.update.progress)}, nil)
 	})...)
 	if err != nil && ctx.Err() != nil {
 		err = errStopping

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 // BenchmarkSmall shows whether any cost grows faster than the catalog.
@@ -20,7 +22,7 @@ func BenchmarkSmall(b *testing.B) {
 		for i := range indexes {
 			indexes[i] = i
 		}
-		check(b, forEach(w.ctx, indexes, func(_ context.Context, i int) error {
+		check(b, backend.ForEach(w.ctx, indexes, func(_ context.Context, i int) error {
 			subs[i] = w.consume(fmt.Sprint("s", i))
 			return nil
 		}))
@@ -63,7 +65,7 @@ func benchmarkAcks(b *testing.B, w *world, subs []*Subscription, consumers int) 
 }
 
 func BenchmarkManyRanges(b *testing.B) {
-	for _, size := range []int{100_000, MaxRanges} {
+	for _, size := range []int{100_000, subscription.MaxRanges} {
 		w := newWorld(b)
 		request := spec("wide", 1, scattered(size)...)
 		b.Run(fmt.Sprint("create+delete/", size), func(b *testing.B) {

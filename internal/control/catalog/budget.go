@@ -6,11 +6,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 // etcd keeps every write for up to two hours, and a full etcd stops the store's timestamps.
@@ -23,7 +27,7 @@ const (
 	headBurstBytes     = 64 << 20
 
 	// recordOverhead is what a record costs etcd beside its name and value.
-	recordOverhead = len(subscriptionsPrefix) + 100
+	recordOverhead = len(backend.SubscriptionsPrefix) + 100
 
 	// The catalog leaves a quarter of etcd's quota to others. It slows down so
 	// that what is left below that would always last for roomHorizon.
@@ -62,7 +66,7 @@ func (b *writeBudget) setRoom(room int64) {
 // checkRoom refuses a write of that size if etcd is nearly full.
 func (b *writeBudget) checkRoom(size int) error {
 	if b.room.Load() < int64(size+minRoomBytes) {
-		return exhausted("etcd would be over %d%% of its quota, and fairfeed leaves the rest to the store: compact etcd, or raise the quota", usableQuotaPercent)
+		return fail.Exhausted("etcd would be over %d%% of its quota, and fairfeed leaves the rest to the store: compact etcd, or raise the quota", usableQuotaPercent)
 	}
 	return nil
 }
@@ -99,7 +103,7 @@ func (b *writeBudget) admitHead(ctx context.Context) error {
 	}
 	delay := b.heads.timeToEarn(b.heads.debt())
 	if delay > time.Second {
-		return unavailable("takeovers and changes have used up the cluster's budget for writes to etcd; try again in %s", delay.Round(time.Second))
+		return fail.Unavailable("takeovers and changes have used up the cluster's budget for writes to etcd; try again in %s", delay.Round(time.Second))
 	}
 	wait.Sleep(ctx, delay)
 	return status.FromContextError(ctx.Err()).Err()
@@ -162,9 +166,9 @@ func newShare() *share {
 func (c *Catalog) admitTakeover(sub *Subscription) error {
 	share := c.shareOf(sub.Name)
 	if share.takeovers.debt() == 0 {
-		share.takeovers.charge(writeCost(sub.Name, sub.head))
+		share.takeovers.charge(writeCost(sub.Name, sub.Head))
 	} else if c.budget.heads.isLow() {
-		return unavailable("the consumers of %q have taken over so often that the rest of the budget for writes to etcd is kept for others; try again", sub.Name)
+		return fail.Unavailable("the consumers of %q have taken over so often that the rest of the budget for writes to etcd is kept for others; try again", sub.Name)
 	}
 	return nil
 }
@@ -173,7 +177,7 @@ func (c *Catalog) admitTakeover(sub *Subscription) error {
 func (c *Catalog) AdmitConsumerSeek(sub *Subscription) error {
 	share := c.shareOf(sub.Name)
 	if debt := share.seeks.debt(); debt > 0 {
-		return exhausted("subscription %q has had too many seeks for a consumer's token; try again in %s, or with an administrator's",
+		return fail.Exhausted("subscription %q has had too many seeks for a consumer's token; try again in %s, or with an administrator's",
 			sub.Name, share.seeks.timeToEarn(debt).Truncate(time.Second)+time.Second)
 	}
 	share.seeks.charge(seekBytes)
@@ -187,4 +191,44 @@ func (c *cache) shareOf(name string) *share {
 		return e.share
 	}
 	return newShare()
+}
+
+type shapes []*subscription.Shape
+
+// PeakBytes returns about how much of a process's heap the subscriptions take while it loads them.
+func (c *Catalog) PeakBytes() int64 {
+	var held, loading int64
+	for _, sub := range c.All() {
+		held, loading = held+sub.Shape.HeldBytes(), max(loading, sub.Shape.LoadingBytes())
+	}
+	return held + loading
+}
+
+// checkRoom refuses shapes for which the catalog or some puller has no room. Every puller loads them, whichever takes the request.
+// A shape that replaces a larger one is let in, since that is how room is made. Concurrent creates may overshoot slightly.
+func (c *Catalog) checkRoom(added, removed shapes) error {
+	var growth, loading int64
+	keyBytes := 0
+	for _, s := range added {
+		growth, loading, keyBytes = growth+s.HeldBytes(), max(loading, s.LoadingBytes()), keyBytes+s.KeyBytes
+	}
+	for _, s := range removed {
+		growth, keyBytes = growth-s.HeldBytes(), keyBytes-s.KeyBytes
+	}
+	c.mu.RLock()
+	count, keyBytes, need := len(c.entries)+len(added)-len(removed), c.keyBytes+keyBytes, c.heldBytes+growth+loading
+	c.mu.RUnlock()
+	switch {
+	case count > subscription.MaxSubscriptions:
+		return fail.OverLimit("subscriptions", count, subscription.MaxSubscriptions)
+	case keyBytes > subscription.MaxCatalogBytes:
+		return fail.OverLimit("bytes of range keys in all subscriptions", keyBytes, subscription.MaxCatalogBytes)
+	case c.config.Smallest == nil:
+		return nil
+	}
+	if puller, room := c.config.Smallest(); growth > 0 && need > room {
+		return fail.Exhausted("the subscriptions would need about %s in every puller, and the --memory-limit of %s leaves them %s; raise it, or use fewer ranges",
+			humanize.IBytes(uint64(need)), puller, humanize.IBytes(uint64(room)))
+	}
+	return nil
 }

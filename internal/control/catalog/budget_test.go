@@ -15,6 +15,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 // spend has every puller write as fast as its budget lets it for d, and returns what each wrote.
@@ -117,12 +118,12 @@ func TestAckOverBudgetIsNotReportedUntilItIsStored(t *testing.T) {
 }
 
 func TestSmallPositionsGoBeforeLargeOnes(t *testing.T) {
-	sub := newWorld(t).create("orders", MaxParts, span("a", "z"))
+	sub := newWorld(t).create("orders", subscription.MaxParts, span("a", "z"))
 	queue := newWriteQueue()
-	for part := range MaxParts - 1 {
+	for part := range subscription.MaxParts - 1 {
 		queue.put(progressWrite(sub, part, PartProgress{Owed: scattered(150)}))
 	}
-	small := queue.put(progressWrite(sub, MaxParts-1, PartProgress{}))
+	small := queue.put(progressWrite(sub, subscription.MaxParts-1, PartProgress{}))
 	if batch := queue.takeBatch(); batch[0] != small || len(batch) > 10 {
 		t.Errorf("the first batch has %d writes, and begins with part %d", len(batch), batch[0].write.update.part)
 	}
@@ -141,7 +142,7 @@ func TestNearlyFullEtcdIsLeftToTheStore(t *testing.T) {
 	wantError(t, w.Ack(w.ctx, "orders", token(sub, 0, w.fake.Advance(time.Second))), codes.ResourceExhausted, "quota")
 	_, err := w.TakeOver(w.ctx, "orders", 0, nil)
 	wantError(t, err, codes.ResourceExhausted, "quota")
-	_, err = w.ReserveMarkers(w.ctx, "orders", 0, 16, anyOwner)
+	_, err = w.SinkState.ReserveMarkers(w.ctx, "orders", 0, 16, anyOwner)
 	wantError(t, err, codes.ResourceExhausted, "quota")
 	if w.beat(); w.revision() != before {
 		t.Error("etcd was written to")

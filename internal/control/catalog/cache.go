@@ -6,6 +6,9 @@ import (
 	"sync"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 // cache mirrors live/. The watch, linearizable reads and this puller's own
@@ -18,9 +21,7 @@ type cache struct {
 	latestHead int64
 	// lostHead is the highest of any that may have gone with its subscription, seen or not.
 	lostHead int64
-	// formerCatalog, unless 0, was listed as running at this address when this one was opened. It never changes.
-	formerCatalog uint64
-	entries       map[string]*entry
+	entries  map[string]*entry
 	// deleted holds the revisions, above complete, at which names were seen to be absent.
 	deleted map[string]int64
 
@@ -34,7 +35,7 @@ type cache struct {
 	// budget is charged for every puller's writes, as the cache learns of them.
 	budget *writeBudget
 
-	// keyBytes sums over entries, so that admitting one subscription does not visit them all.
+	// KeyBytes sums over entries, so that admitting one subscription does not visit them all.
 	keyBytes, parts int
 	heldBytes       int64
 }
@@ -71,7 +72,7 @@ func newCache() *cache {
 
 // All returns every cached subscription, in no order.
 func (c *cache) All() []*Subscription {
-	return each(c.snapshot(), func(e Standing) *Subscription { return e.Subscription })
+	return convert.Each(c.snapshot(), func(e Standing) *Subscription { return e.Subscription })
 }
 
 // ScanCap returns the cluster's scan cap, or 0 if it is unset.
@@ -99,10 +100,10 @@ func (c *cache) Changed() <-chan struct{} {
 // Progress returns the cached positions of sub's parts: their starting ones if
 // sub's generation is over. The caller must not modify the result.
 func (c *cache) Progress(sub *Subscription) Progress {
-	if e := c.lookup(sub.Name); e.Subscription != nil && e.sameAcceptance(sub) {
+	if e := c.lookup(sub.Name); e.Subscription != nil && e.SameAcceptance(sub) {
 		return e.Progress
 	}
-	return startOf(sub)
+	return subscription.StartOf(sub)
 }
 
 // withProgress pairs sub with what Progress returns.
@@ -182,7 +183,7 @@ func (c *cache) advanceLocked(revision int64, updates []update) (headBytes, posi
 		switch {
 		case u.sub != nil:
 			if c.putLocked(u.sub, stale) {
-				headBytes += writeCost(u.name, u.sub.head) + writeCost("", nil)
+				headBytes += writeCost(u.name, u.sub.Head) + writeCost("", nil)
 			}
 		case stale:
 		case u.absent:
@@ -190,7 +191,7 @@ func (c *cache) advanceLocked(revision int64, updates []update) (headBytes, posi
 		case u.progress != nil:
 			switch {
 			case !c.ackLocked(u):
-			case c.entries[u.name].revision == u.revision: // It was admitted with that head.
+			case c.entries[u.name].Revision() == u.revision: // It was admitted with that head.
 				headBytes += writeCost(u.name, u.progress)
 			default:
 				positionBytes += writeCost(u.name, u.progress)
@@ -213,20 +214,20 @@ func (c *cache) advanceLocked(revision int64, updates []update) (headBytes, posi
 func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 	e := c.entries[sub.Name]
 	if stale && e == nil {
-		c.lostHead = max(c.lostHead, sub.revision)
+		c.lostHead = max(c.lostHead, sub.Revision())
 	}
-	if stale || e != nil && e.revision >= sub.revision {
-		sub.markOutdated()
+	if stale || e != nil && e.Revision() >= sub.Revision() {
+		sub.MarkOutdated()
 		return false
 	}
 	if e == nil || e.ID != sub.ID || e.Edition != sub.Edition {
 		c.notifyLocked()
 	}
-	next := &entry{Standing: Standing{Subscription: sub, Progress: startOf(sub)}}
+	next := &entry{Standing: Standing{Subscription: sub, Progress: subscription.StartOf(sub)}}
 	if e != nil {
 		c.removeLocked(e)
-		sub.inheritTakeovers(e.Subscription)
-		if e.sameAcceptance(sub) {
+		sub.InheritTakeovers(e.Subscription)
+		if e.SameAcceptance(sub) {
 			next.Progress = e.Progress
 		}
 	}
@@ -236,21 +237,21 @@ func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 		next.share = newShare()
 	}
 	c.entries[sub.Name] = next
-	c.latestHead = max(c.latestHead, sub.revision)
-	c.keyBytes += sub.shape.keyBytes
-	c.heldBytes += sub.shape.heldBytes()
+	c.latestHead = max(c.latestHead, sub.Revision())
+	c.keyBytes += sub.Shape.KeyBytes
+	c.heldBytes += sub.Shape.HeldBytes()
 	c.parts += len(sub.Parts)
 	return true
 }
 
 func (c *cache) deleteLocked(name string, revision int64) {
 	e := c.entries[name]
-	if e != nil && e.revision > revision {
+	if e != nil && e.Revision() > revision {
 		return
 	}
 	c.deleted[name] = revision
 	if e != nil {
-		c.lostHead = max(c.lostHead, e.revision)
+		c.lostHead = max(c.lostHead, e.Revision())
 		c.removeLocked(e)
 		c.notifyLocked()
 	}
@@ -258,20 +259,20 @@ func (c *cache) deleteLocked(name string, revision int64) {
 
 func (c *cache) removeLocked(e *entry) {
 	delete(c.entries, e.Name)
-	c.keyBytes -= e.shape.keyBytes
-	c.heldBytes -= e.shape.heldBytes()
+	c.keyBytes -= e.Shape.KeyBytes
+	c.heldBytes -= e.Shape.HeldBytes()
 	c.parts -= len(e.Parts)
-	e.markOutdated()
+	e.MarkOutdated()
 }
 
 func (c *cache) ackLocked(u update) (news bool) {
 	e := c.entries[u.name]
-	if e == nil || e.head.AcceptTs != u.progress.AcceptTs ||
-		u.part < 0 || u.part >= len(e.Progress) || e.Progress[u.part].revision >= u.revision {
+	if e == nil || e.Head.AcceptTs != u.progress.AcceptTs ||
+		u.part < 0 || u.part >= len(e.Progress) || e.Progress[u.part].Revision >= u.revision {
 		return false
 	}
 	e.Progress = slices.Clone(e.Progress)
-	e.Progress[u.part] = decodeProgress(u.progress, e.Parts[u.part], u.revision)
+	e.Progress[u.part] = subscription.DecodeProgress(u.progress, e.Parts[u.part], u.revision)
 	return true
 }
 
@@ -285,11 +286,33 @@ func (c *cache) Standing(sub *Subscription) Standing {
 	if latest, exists := c.Latest(sub); exists {
 		return latest
 	}
-	return Standing{Subscription: sub, Progress: startOf(sub)}
+	return Standing{Subscription: sub, Progress: subscription.StartOf(sub)}
 }
 
 // Latest is Standing, but reports false if sub has been deleted.
 func (c *cache) Latest(sub *Subscription) (_ Standing, exists bool) {
 	e := c.lookup(sub.Name)
 	return e, e.Subscription != nil && e.ID == sub.ID
+}
+
+// LatestHead returns the highest Revision of any subscription.
+func (c *cache) LatestHead() int64 {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.latestHead
+}
+
+// FencesAfter returns the sessions of the subscriptions that were written after revision. It reports false if one of those may have been deleted.
+func (c *cache) FencesAfter(revision int64) (fences []*pullerv1.Fence, whole bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if whole = c.lostHead <= revision; !whole || c.latestHead <= revision {
+		return nil, whole
+	}
+	for _, e := range c.entries {
+		if e.Revision() > revision {
+			fences = append(fences, e.Fence())
+		}
+	}
+	return fences, true
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 func TestWatchSignalsWhatChanged(t *testing.T) {
@@ -64,7 +66,7 @@ func TestCacheSurvivesCompaction(t *testing.T) {
 func TestOneDamagedRecordStopsNothingElse(t *testing.T) {
 	w := newWorld(t)
 	w.create("good", 1, span("a", "b"))
-	must(w.etcd.Put(w.ctx, headKey("bad"), "\xff\xff"))
+	must(w.etcd.Put(w.ctx, backend.HeadKey("bad"), "\xff\xff"))
 	c := w.deaf()
 	if len(c.All()) != 1 {
 		t.Errorf("the catalog has %d subscriptions", len(c.All()))
@@ -91,7 +93,7 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 	census := admission.Census{Shards: 2, ByNode: map[uint64]uint64{1: 2}, Marks: []admission.Mark{{Key: "a"}, {Key: "m", Before: 1}}}
 	var history []*clientv3.GetResponse
 	record := func() {
-		history = append(history, must(w.etcd.Get(w.ctx, subscriptionPrefix("orders"), clientv3.WithPrefix())))
+		history = append(history, must(w.etcd.Get(w.ctx, backend.SubscriptionPrefix("orders"), clientv3.WithPrefix())))
 	}
 	for life := range 3 {
 		if life > 0 {
@@ -113,7 +115,7 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 	}
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		c := &Catalog{cache: newCache()}
+		c := &Catalog{owner: w.owner, cache: newCache()}
 		var seen []int64
 		for watched := 0; watched < len(history); {
 			if random.IntN(3) > 0 {
@@ -127,10 +129,10 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 				watched++
 			}
 			if e := c.lookup("orders"); e.Subscription != nil {
-				seen = append(seen, max(e.revision, e.Progress[0].revision))
+				seen = append(seen, max(e.Revision(), e.Progress[0].Revision))
 			}
 		}
-		if !slices.IsSorted(seen) || c.Cached("orders").revision != w.Cached("orders").revision {
+		if !slices.IsSorted(seen) || c.Cached("orders").Revision() != w.Cached("orders").Revision() {
 			t.Fatalf("seed %d: the cache went through revisions %v", seed, seen)
 		}
 		if len(c.deleted) > 0 {
@@ -141,9 +143,9 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 
 func TestCatalogLimits(t *testing.T) {
 	c := &Catalog{cache: newCache()}
-	for i := range MaxSubscriptions {
+	for i := range subscription.MaxSubscriptions {
 		c.entries[fmt.Sprint(i)] = nil
 	}
 	wantError(t, c.checkRoom(shapes{{}}, nil), codes.ResourceExhausted, "100001 subscriptions is over the limit of 100000")
-	wantError(t, c.checkRoom(shapes{{keyBytes: MaxCatalogBytes + 1}}, shapes{{}}), codes.ResourceExhausted, "in all subscriptions")
+	wantError(t, c.checkRoom(shapes{{KeyBytes: subscription.MaxCatalogBytes + 1}}, shapes{{}}), codes.ResourceExhausted, "in all subscriptions")
 }

@@ -1,9 +1,14 @@
-// Package catalog keeps what cannot be recomputed: subscriptions and their
-// acknowledged positions. They live in etcd, every puller caches them, and one
-// puller keeps the GC hold for them all. A ledger in PD's etcd says which of a store's catalogs owns each (claim.go).
+// Package catalog keeps what cannot be recomputed: subscriptions and their acknowledged positions. They live in etcd,
+// every puller caches them, and one puller keeps the GC hold for them all.
 //
-// Every write is conditional on the revisions that it was computed from, so a
-// stale cache costs a retry and never a wrong answer. Errors carry gRPC codes.
+// Every write is conditional on the revisions that it was computed from, so a stale cache costs a retry and never a
+// wrong answer. Errors carry gRPC codes. This package reads, caches and commits. Its folders decide:
+//
+//	subscription    the state, and what follows from it for a stream
+//	command         create, change and seek, as functions from one state to the next
+//	exports         the format of exports, and import as such a function
+//	ownership       which of a store's catalogs may serve each subscription
+//	sinkstate       what sinks keep beside their positions
 package catalog
 
 import (
@@ -13,33 +18,54 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
-	"github.com/fairfeed/fairfeed/internal/control/gchold"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/sinkstate"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
+
+// The types in which callers deal with a catalog.
+//
+//nolint:revive // Each is documented where it is declared.
+type (
+	Subscription   = subscription.Subscription
+	Standing       = subscription.Standing
+	Part           = subscription.Part
+	Progress       = subscription.Progress
+	PartProgress   = subscription.PartProgress
+	Spec           = subscription.Spec
+	Rules          = subscription.Rules
+	Priority       = subscription.Priority
+	Resumption     = subscription.Resumption
+	Definitions    = subscription.Definitions
+	Difference     = subscription.Difference
+	Change         = command.Change
+	CountShards    = command.CountShards
+	UnclearedError = ownership.UnclearedError
+	Store          = backend.Store
+)
+
+// Placement names the placement server in errors.
+const Placement = backend.Placement
+
+// Unreachable is the gRPC error for a call to server that failed with err.
+func Unreachable(ctx context.Context, server string, err error) error {
+	return backend.Unreachable(ctx, server, err)
+}
+
+// Stepped is for a model, whose histories must repeat. Under the result a catalog does one thing at a time, and waits for no
+// clock. Run then only stores acknowledgements, and leaves Sync, Heartbeat and Err to its caller.
+func Stepped(ctx context.Context) context.Context { return backend.Stepped(ctx) }
 
 // DefaultHoldTTL is how long history is held for a position that does not advance.
 const DefaultHoldTTL = 24 * time.Hour
-
-// callTimeout bounds one call to etcd or the placement server, whose clients
-// would otherwise wait for a connection for ever.
-const callTimeout = 5 * time.Second
-
-// Store is what the catalog needs of the placement server.
-type Store interface {
-	ClusterID() uint64
-	// Now returns a timestamp that nobody else gets.
-	Now(ctx context.Context) (uint64, error)
-	// Safepoint returns the timestamp below which history may be gone.
-	Safepoint(ctx context.Context) (uint64, error)
-	// RaiseSafepoint has this process take ts for the safepoint while the server's is lower.
-	RaiseSafepoint(ts uint64)
-	gchold.Store
-}
 
 // Config configures a Catalog.
 type Config struct {
@@ -52,7 +78,7 @@ type Config struct {
 	// Ledger is PD's etcd, or nil if Etcd is.
 	Ledger *clientv3.Client
 	// Witness, if set, lets a restore of PD's etcd be noticed afterwards.
-	Witness Witness
+	Witness ownership.Notebook
 	// Self is the address under which this process is listed as running, or "" if it serves nothing.
 	Self string
 	// LeaseTerm is how long a consumer may go on after it was fenced.
@@ -76,32 +102,20 @@ type Config struct {
 // ScanCap and a Get that hits) work while etcd is unreachable.
 type Catalog struct {
 	*cache
-	config  Config
+	config Config
+	// SinkState is what sinks keep beside their positions.
+	SinkState *sinkstate.State
+
+	owner   *ownership.Owner
 	line    snapshotLine
-	etcd    *boundedEtcd
-	pd      *PD
+	etcd    *backend.Etcd
+	pd      *backend.PD
 	logger  *slog.Logger
 	writes  *writeQueue
 	returns returns
 	health  etcdHealth
-	// meta is as it was when the catalog was opened.
-	meta        *catalogv1.Meta
-	ledger      *ledger
-	judged      judgements
-	ledgerGrace time.Duration
-	servesUntil atomic.Pointer[time.Time]
-	roll        atomic.Pointer[rollCall]
-	lookedAt    atomic.Int64
-	// raised says that etcd is known to have formatVersion.
-	raised atomic.Bool
-	// servedElsewhere is set only while a catalog of an earlier release is first opened.
-	servedElsewhere map[uint64]uint64
 	// compactor is nil unless Config.CompactEtcd is set.
 	compactor *compactor
-
-	// readable ends, with the reason, once a later release has moved the catalog to a format that this one cannot read, or etcd was restored.
-	readable   context.Context
-	unreadable context.CancelCauseFunc
 }
 
 // Open loads the catalog, creating it if need be. It refuses one that has a
@@ -110,37 +124,54 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 	if cfg.HoldTTL < 0 {
 		return nil, fmt.Errorf("the GC hold's lifetime is %s and must be positive", cfg.HoldTTL)
 	}
+	logger := cmp.Or(cfg.Logger, slog.Default())
 	c := &Catalog{
-		config:      cfg,
-		cache:       newCache(),
-		etcd:        &boundedEtcd{Client: cfg.Etcd, Name: "etcd"},
-		pd:          NewPD(cfg.Store, cmp.Or(cfg.HoldTTL, DefaultHoldTTL), cmp.Or(cfg.Logger, slog.Default())),
-		logger:      cmp.Or(cfg.Logger, slog.Default()),
-		writes:      newWriteQueue(),
-		returns:     returns{at: map[returnedPart]uint64{}},
-		ledger:      &ledger{etcd: &boundedEtcd{Client: cmp.Or(cfg.Ledger, cfg.Etcd), Name: ledgerName}, turn: make(chan struct{}, 1), raiseSafepoint: cfg.Store.RaiseSafepoint},
-		judged:      judgements{byName: map[string]judgement{}, wanted: map[string]bool{}},
-		ledgerGrace: min(cmp.Or(cfg.LedgerGrace, defaultLedgerGrace), defaultLedgerGrace),
+		config:  cfg,
+		cache:   newCache(),
+		etcd:    &backend.Etcd{Client: cfg.Etcd, Name: "etcd"},
+		pd:      backend.NewPD(cfg.Store, cmp.Or(cfg.HoldTTL, DefaultHoldTTL), logger),
+		logger:  logger,
+		writes:  newWriteQueue(),
+		returns: returns{at: map[returnedPart]uint64{}},
 	}
-	c.readable, c.unreadable = context.WithCancelCause(context.Background())
 	if cfg.CompactEtcd {
-		c.compactor = &compactor{etcd: cfg.Etcd, logger: c.logger, keep: keptHistory}
+		c.compactor = &compactor{etcd: cfg.Etcd, logger: logger, keep: keptHistory}
 	}
-	c.roll.Store(new(rollCall))
-	notes := c.readWitness(ctx)
-	err := c.withLedger(ctx, func(*ledger) error { return c.bind(ctx, notes) })
-	if err == nil {
-		err = c.Sync(ctx)
-	}
-	if err == nil {
-		err = c.Heartbeat(ctx)
-	}
-	if err != nil {
-		c.ledger.dropWatch()
+	c.owner = ownership.New(records{c}, c.etcd, c.pd, ownership.Config{
+		Registry: cmp.Or(cfg.Ledger, cfg.Etcd), Notebook: cfg.Witness, Self: cfg.Self, LeaseTerm: cfg.LeaseTerm,
+		Grace: cfg.LedgerGrace, OlderPullers: cfg.OlderPullers, Logger: logger,
+	})
+	c.SinkState = sinkstate.New(records{c}, c.etcd, c.owner)
+	if err := c.owner.Open(ctx); err != nil {
 		return nil, err
 	}
-	c.servedElsewhere = nil
 	return c, nil
+}
+
+// records gives the catalog's own packages what its callers must not have.
+type records struct{ *Catalog }
+
+func (r records) Lookup(name string) Standing { return r.lookup(name) }
+func (r records) CheckRoom() error            { return r.budget.checkRoom(0) }
+
+func (r records) Read(ctx context.Context, name string, check func(*Subscription) error) (Standing, error) {
+	return r.readIf(ctx, name, check)
+}
+
+func (r records) Modify(ctx context.Context, name string, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
+	return r.modify(ctx, name, edit)
+}
+
+func (r records) Suspend(ctx context.Context, sub *Subscription, reason string) error {
+	return r.suspend(ctx, sub, reason)
+}
+
+func (r records) Mend(ctx context.Context, subs []*Subscription) error {
+	return r.mendAll(ctx, subs, mending{count: uncounted})
+}
+
+func (r records) EndHolds(ctx context.Context, holds []uint64) error {
+	return r.handToKeeper(ctx, holds)
 }
 
 // Run keeps the cache fresh and commits acknowledgements. It outlasts every
@@ -149,32 +180,70 @@ func (c *Catalog) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var group sync.WaitGroup
-	if !isStepped(ctx) {
-		defer context.AfterFunc(c.readable, cancel)()
-		for _, task := range []func(context.Context){c.follow, c.probeEtcd, c.keepBeating, c.storeReturns} {
+	if !backend.IsStepped(ctx) {
+		defer context.AfterFunc(c.owner.Usable(), cancel)()
+		for _, task := range []func(context.Context){c.follow, c.probeEtcd, c.owner.Run, c.storeReturns} {
 			group.Go(func() { task(ctx) })
 		}
 	}
 	c.commitWrites(ctx)
 	group.Wait()
-	c.unlist(ctx)
+	c.owner.Unlist(ctx)
 	return c.Err()
 }
 
 // Err says why this process can no longer use the catalog, or returns nil.
-func (c *Catalog) Err() error { return context.Cause(c.readable) }
+func (c *Catalog) Err() error { return context.Cause(c.owner.Usable()) }
 
 // SetScanCap stores the cluster's scan cap, if the conditions hold; 0 unsets it.
 func (c *Catalog) SetScanCap(ctx context.Context, scanCap uint32, when ...clientv3.Cmp) error {
-	if scanCap > MaxScanCap {
-		return invalid("a scan cap of %d is over the limit of %d", scanCap, MaxScanCap)
+	if scanCap > subscription.MaxScanCap {
+		return fail.Invalid("a scan cap of %d is over the limit of %d", scanCap, subscription.MaxScanCap)
 	}
 	settings := &catalogv1.Settings{ScanCap: scanCap}
-	return unlessConflict(c.commitAndApply(ctx, update{settings: settings}, when, putOp(settingsKey, settings)))
+	return fail.UnlessConflict(c.commitAndApply(ctx, update{settings: settings}, when, backend.PutOp(backend.SettingsKey, settings)))
 }
 
 // Now returns a fresh timestamp from the placement server.
 func (c *Catalog) Now(ctx context.Context) (uint64, error) { return c.pd.Now(ctx) }
 
 // ID tells this catalog from every other of its store.
-func (c *Catalog) ID() uint64 { return c.meta.CatalogId }
+func (c *Catalog) ID() uint64 { return c.owner.ID() }
+
+// Heartbeat settles every name, gives the restored subscriptions their new epochs, and beats. Run calls it by itself.
+func (c *Catalog) Heartbeat(ctx context.Context) error { return c.owner.Heartbeat(ctx) }
+
+// CheckLedger fails if this process has been without the ledger for so long that another cluster may serve in its place.
+func (c *Catalog) CheckLedger() error { return c.owner.CheckListed() }
+
+// Withheld says why sub is not served, or returns "". If it is held, that lasts until somebody acts.
+func (c *Catalog) Withheld(sub *Subscription) (reason string, isHeld bool) {
+	return c.owner.Withheld(sub)
+}
+
+// FollowsAnother reports whether this process took the place of one that ran with another catalog, whose leases this etcd may lack.
+func (c *Catalog) FollowsAnother() bool { return c.owner.FollowsAnother() }
+
+// RequireFormat must precede a write that the last release would misread.
+func (c *Catalog) RequireFormat(ctx context.Context) error { return c.owner.RequireFormat(ctx) }
+
+// OtherHolders describes the other clusters that may hold history.
+func (c *Catalog) OtherHolders(ctx context.Context, safepoint uint64) ([]string, error) {
+	return c.owner.OtherHolders(ctx, safepoint)
+}
+
+// definitions returns nil in a process that reads none.
+func (c *Catalog) definitions() Definitions {
+	if c.config.Definitions == nil {
+		return nil
+	}
+	return c.config.Definitions()
+}
+
+// commitAndApply commits the write that u describes.
+func (c *Catalog) commitAndApply(ctx context.Context, u update, when []clientv3.Cmp, ops ...clientv3.Op) (err error) {
+	if u.revision, err = c.etcd.Commit(ctx, when, ops...); err == nil {
+		c.apply(u)
+	}
+	return err
+}

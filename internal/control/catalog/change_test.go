@@ -13,6 +13,9 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -94,7 +97,7 @@ func TestBadChangeChangesNothing(t *testing.T) {
 		"follows none":      {Rescan: wire("0", "9")},
 	} {
 		request.Name = "orders"
-		change, err := ParseChange(request)
+		change, err := command.ParseChange(request)
 		if err == nil {
 			_, err = w.Change(w.ctx, change, noCensus)
 		}
@@ -103,8 +106,8 @@ func TestBadChangeChangesNothing(t *testing.T) {
 	if w.writeCount() != before {
 		t.Error("etcd was written to")
 	}
-	want := proto.CloneOf(w.Cached("orders").head)
-	got := w.change(Change{Name: "orders", Add: keys.Set{span("b", "c")}, Remove: keys.Set{span("0", "9")}}).head
+	want := proto.CloneOf(w.Cached("orders").Head)
+	got := w.change(Change{Name: "orders", Add: keys.Set{span("b", "c")}, Remove: keys.Set{span("0", "9")}}).Head
 	if want.EmptyChangeTs = got.EmptyChangeTs; !proto.Equal(got, want) || w.writeCount() != before+1 {
 		t.Errorf("a change with nothing to do has stored more than its time: %v", got)
 	}
@@ -152,7 +155,7 @@ func TestEditsAreForgottenOnlyOnceAcknowledged(t *testing.T) {
 	w := newWorld(t)
 	sub := w.consume("orders")
 	rescan := Change{Name: "orders", Rescan: keys.Set{span("a", "b")}}
-	for range MaxEdits {
+	for range subscription.MaxEdits {
 		sub = w.change(rescan)
 	}
 	_, err := w.Change(w.ctx, rescan, noCensus)
@@ -217,8 +220,8 @@ func TestARescanThatIsStillOwedIsClearedAfterItsEditIsForgotten(t *testing.T) {
 
 	sub := w.change(Change{Name: "orders", Add: keys.Set{span("0", "9")}})
 	start := must(w.Resume(sub, 0, nil, 0))
-	if sub.shape.editions.base != rescanned.Edition || !slices.Equal(start.Clear.Ranges, keys.Set{span("0", "9"), span("a", "c")}) || start.ClearTS != rescanned.Edition {
-		t.Errorf("with the editions %+v it resumes with %+v", sub.shape.editions, start)
+	if sub.Shape.Editions.Base != rescanned.Edition || !slices.Equal(start.Clear.Ranges, keys.Set{span("0", "9"), span("a", "c")}) || start.ClearTS != rescanned.Edition {
+		t.Errorf("with the editions %+v it resumes with %+v", sub.Shape.Editions, start)
 	}
 }
 
@@ -259,7 +262,7 @@ func TestRepeatedCreateSucceedsOnlyWhileAllItsKeysAreFollowed(t *testing.T) {
 func TestRepeatedCreateSucceedsUntilTablesAreRemoved(t *testing.T) {
 	w := newWorld(t)
 	of := func(rules ...string) Spec {
-		return must(ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: rules}))
+		return must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: rules}))
 	}
 	first := of("shop.*", "!shop.tmp")
 	must(w.Create(w.ctx, first, admission.Census{}))
@@ -292,7 +295,7 @@ func TestASlowCreateCannotLowerTheEpoch(t *testing.T) {
 	check(t, w.stage(w.ctx, slow))
 	w.consume("orders")
 	check(t, w.Delete(w.ctx, "orders"))
-	if _, err := w.publish(w.ctx, slow); !errors.Is(err, ErrConflict) {
+	if _, err := w.publish(w.ctx, slow); !errors.Is(err, fail.ErrConflict) {
 		t.Errorf("an earlier epoch was to follow a later one, and got %v", err)
 	}
 }

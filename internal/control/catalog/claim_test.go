@@ -17,6 +17,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -138,7 +139,7 @@ func TestANameOfAnotherClusterIsTakenOnlyOnRequest(t *testing.T) {
 func TestANewOwnerWaitsUntilTheFormerHasStopped(t *testing.T) {
 	for how, stop := range map[string]func(first *world){
 		"it says so":                     (*world).beat,
-		"it is silent":                   func(first *world) { first.fake.Advance(listedFor) },
+		"it is silent":                   func(first *world) { first.fake.Advance(ownership.ListedFor) },
 		"another puller has its address": func(first *world) { first.start(catalogtest.Etcd(first.t), Config{Self: "first"}) },
 		"it stops": func(first *world) {
 			ctx, cancel := context.WithCancel(first.ctx)
@@ -317,7 +318,7 @@ func TestAClaimIsForgottenOnceNoPositionFromBeforeItsDeleteIsUsable(t *testing.T
 	k, later := newUpkeep(w.Catalog), w.fake.Advance(w.Catalog.pd.Holds.MaxAge()+time.Minute)
 	for _, want := range []int64{4, 2} {
 		w.lead(k, provisionalTTL)
-		left := must(w.pd.Get(w.ctx, ledgerPrefix+namesDir, clientv3.WithRange(ledgerPrefix+pullersDir), clientv3.WithCountOnly()))
+		left := must(w.pd.Get(w.ctx, ownership.Prefix+ownership.NamesDir, clientv3.WithRange(ownership.Prefix+ownership.PullersDir), clientv3.WithCountOnly()))
 		if left.Count != want {
 			t.Errorf("the ledger has %d claims, want %d", left.Count, want)
 		}

@@ -12,6 +12,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -22,7 +23,7 @@ func (w *world) restartPD(safepoint uint64) *world {
 	w.fake = catalogtest.NewStoreAt(w.fake.Advance(0))
 	w.fake.Collect(safepoint)
 	restarted := (&world{t: w.t, ctx: w.ctx, fake: w.fake, pd: pd}).start(pd, Config{Self: "peer", Witness: w.config.Witness})
-	restarted.fake.Advance(listedFor)
+	restarted.fake.Advance(ownership.ListedFor)
 	restarted.beat()
 	return restarted
 }
@@ -40,10 +41,10 @@ func TestACollectionWhileNoPullerRanOutlastsARestoreOfPD(t *testing.T) {
 			w.fake.SetHeedless(isHeedless)
 			w.lead(keeper, upTo(time.Hour))
 			w.beat()
-			w.unlist(w.ctx)
+			w.owner.Unlist(w.ctx)
 
-			now := w.fake.Advance(upTo([]time.Duration{shortestGCLifetime, DefaultHoldTTL, 3 * DefaultHoldTTL}[seed%3]))
-			collected, held := tso.Add(now, -shortestGCLifetime), w.fake.Held()
+			now := w.fake.Advance(upTo([]time.Duration{ownership.ShortestGCLifetime, DefaultHoldTTL, 3 * DefaultHoldTTL}[seed%3]))
+			collected, held := tso.Add(now, -ownership.ShortestGCLifetime), w.fake.Held()
 			isKept := len(held) > 0 && !isHeedless
 			if isKept {
 				collected = min(collected, held[0])
@@ -51,7 +52,7 @@ func TestACollectionWhileNoPullerRanOutlastsARestoreOfPD(t *testing.T) {
 			w.fake.Advance(time.Second)
 			w = w.restartPD(forgotten)
 			w.lead(newUpkeep(w.Catalog), 0)
-			if safepoint := must(w.safepoint(w.ctx)); safepoint < collected || tso.Sub(safepoint, collected) > 2*listedFor {
+			if safepoint := must(w.safepoint(w.ctx)); safepoint < collected || tso.Sub(safepoint, collected) > 2*ownership.ListedFor {
 				t.Fatalf("the safepoint is %s after what was collected", tso.Sub(safepoint, collected))
 			}
 			if failure := w.Cached("orders").Failure; isKept && failure != "" || sub.StartTS < collected && failure == "" {
@@ -66,14 +67,14 @@ func TestACollectionWhileNoPullerRanOutlastsARestoreOfPD(t *testing.T) {
 func TestAnAssumedSafepointOutlastsItsProcessAndBlamesNoCollector(t *testing.T) {
 	w := newListedWorld(t, catalogtest.Etcd(t))
 	forgotten := must(w.safepoint(w.ctx))
-	w.unlist(w.ctx)
+	w.owner.Unlist(w.ctx)
 	w = w.restartPD(forgotten)
 	assumed := must(w.safepoint(w.ctx))
 	w.lead(newUpkeep(w.Catalog), 0)
 	if lifetime := w.CollectorLifetime(); assumed <= forgotten || lifetime != 0 {
 		t.Fatalf("the safepoint rose by %s, and the collector is said to ignore holds after %s", tso.Sub(assumed, forgotten), lifetime)
 	}
-	w.unlist(w.ctx)
+	w.owner.Unlist(w.ctx)
 
 	w.fake = catalogtest.NewStoreAt(w.fake.Advance(time.Hour))
 	w.fake.Collect(forgotten)
@@ -89,7 +90,7 @@ func TestAPositionThatOnlyItsOwnHoldKeepsOutlastsARestartOfPD(t *testing.T) {
 	w.lead(newUpkeep(w.Catalog), time.Minute)
 	must(w.Seek(w.ctx, sub, safepoint, false, admission.Census{}))
 	w.beat()
-	w.unlist(w.ctx)
+	w.owner.Unlist(w.ctx)
 	w.fake.Advance(time.Hour)
 	if w = w.restartPD(safepoint); must(w.safepoint(w.ctx)) != safepoint {
 		t.Error("the safepoint has passed a position that is held")
@@ -133,12 +134,12 @@ func TestAHoldsLastMoveOutlastsARestoreOfPD(t *testing.T) {
 				if held := w.fake.Held(); len(held) > 0 && held[0] != collected {
 					t.Fatalf("the hold is %s before where it should have moved", tso.Sub(collected, held[0]))
 				}
-				w.unlist(w.ctx)
+				w.owner.Unlist(w.ctx)
 
 				w.fake = catalogtest.NewStoreAt(w.fake.Advance(time.Hour))
 				w.fake.Collect(forgotten)
 				w = w.restorePD(backup, w.config.Witness)
-				w.fake.Advance(listedFor)
+				w.fake.Advance(ownership.ListedFor)
 				w.beat()
 				if safepoint := must(w.safepoint(w.ctx)); safepoint < collected {
 					t.Errorf("the safepoint is %s before what may have been collected", tso.Sub(collected, safepoint))
@@ -157,7 +158,7 @@ func TestAHoldThatWasLoweredOutlastsARestartOfPD(t *testing.T) {
 	must(w.Seek(w.ctx, sub, safepoint, false, admission.Census{}))
 	w.lead(keeper, time.Second)
 	w.wantHeld(safepoint)
-	w.unlist(w.ctx)
+	w.owner.Unlist(w.ctx)
 	w.fake.Advance(time.Hour)
 	if w = w.restartPD(safepoint); must(w.safepoint(w.ctx)) != safepoint {
 		t.Error("the safepoint has passed a position that is held")

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
 )
 
 func TestSeparateEtcdIsCompactedOnlyOnceItIsHalfFull(t *testing.T) {
@@ -26,7 +27,7 @@ func TestSeparateEtcdIsCompactedOnlyOnceItIsHalfFull(t *testing.T) {
 	w.compactor.keep = 0
 	w.compactor.step(w.ctx, w.revision(), false)
 	w.compactor.step(w.ctx, w.revision(), false)
-	must(w.etcd.Get(w.ctx, metaKey, clientv3.WithRev(first)))
+	must(w.etcd.Get(w.ctx, backend.MetaKey, clientv3.WithRev(first)))
 
 	catalogtest.Background(t, w.Run)
 	patient, cancel := context.WithTimeout(w.ctx, time.Minute)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -21,7 +22,7 @@ func TestASeekKeepsTheClearOfAPendingRepairAmongWithheldRows(t *testing.T) {
 		"at once":            func(shopWorld) {},
 		"after another seek": func(w shopWorld) { must(w.seekToNow()) },
 		"after many more repairs": func(w shopWorld) {
-			for handle := range byte(MaxEdits / 2) {
+			for handle := range byte(subscription.MaxEdits / 2) {
 				rescanRow(w, 9, handle)
 			}
 		},

@@ -34,18 +34,15 @@ func conditionOf(ctx context.Context) *condition {
 // check is for a write that is conditional on the revision of replaced, which may be nil.
 func (c *condition) check(replaced *Subscription) error {
 	err := c.checkRevision(replaced)
-	if err == nil && c.epoch != nil && replaced != nil && replaced.namedEpoch() != *c.epoch {
-		return position.IfEpoch.Failed(*c.epoch, replaced.namedEpoch())
+	if err == nil && c.epoch != nil && replaced != nil && replaced.NamedEpoch() != *c.epoch {
+		return position.IfEpoch.Failed(*c.epoch, replaced.NamedEpoch())
 	}
 	return err
 }
 
-// namedEpoch is what a request must name. Unlike the epoch, it also moves at a change that finds nothing to do.
-func (s *Subscription) namedEpoch() uint64 { return max(s.Epoch, s.head.EmptyChangeTs) }
-
 // noteEmptyChange voids the requests that such a change has overtaken, and disturbs no stream.
 func (c *Catalog) noteEmptyChange(ctx context.Context, sub *Subscription) (_ *Subscription, err error) {
-	head := proto.CloneOf(sub.head)
+	head := proto.CloneOf(sub.Head)
 	head.EmptyChangeTs, err = c.Now(ctx)
 	if err := cmp.Or(conditionOf(ctx).check(sub), err); err != nil {
 		return nil, err
@@ -53,12 +50,9 @@ func (c *Catalog) noteEmptyChange(ctx context.Context, sub *Subscription) (_ *Su
 	return c.swapHead(ctx, sub, head, nil)
 }
 
-// settingsRevision moves whenever a setting does, and differs from that of any other subscription of s's name.
-func (s *Subscription) settingsRevision() uint64 { return cmp.Or(uint64(s.head.UpdateUnixMs), s.ID) }
-
 func (c *condition) checkRevision(replaced *Subscription) error {
-	if c.revision != nil && replaced != nil && replaced.settingsRevision() != *c.revision {
-		return position.IfRevision.Failed(*c.revision, replaced.settingsRevision())
+	if c.revision != nil && replaced != nil && replaced.SettingsRevision() != *c.revision {
+		return position.IfRevision.Failed(*c.revision, replaced.SettingsRevision())
 	}
 	return nil
 }
@@ -66,7 +60,7 @@ func (c *condition) checkRevision(replaced *Subscription) error {
 // noteOwnWrite lets the request that has written sub go on from there.
 func (c *condition) noteOwnWrite(sub *Subscription) {
 	if c.revision != nil {
-		c.revision = new(sub.settingsRevision())
+		c.revision = new(sub.SettingsRevision())
 	}
 }
 

@@ -24,7 +24,9 @@ func TestARequestThatWasOvertakenChangesNothing(t *testing.T) {
 			_, err := w.Change(ctx, Change{Name: "orders", Parts: 2}, noCensus)
 			return err
 		},
-		"delete": func(ctx context.Context, w *world, _ *Subscription) error { return w.Delete(ctx, "orders") },
+		"delete": func(ctx context.Context, w *world, _ *Subscription) error {
+			return w.Delete(ctx, "orders")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -44,7 +46,7 @@ func TestARequestThatWasOvertakenChangesNothing(t *testing.T) {
 
 func TestAnUpdateThatWasOvertakenChangesNothing(t *testing.T) {
 	w := newWorld(t)
-	revision := w.create("orders", 1, span("a", "b")).settingsRevision()
+	revision := w.create("orders", 1, span("a", "b")).SettingsRevision()
 	late, repeat := must(w.If(w.ctx, "orders", nil, &revision)), must(w.If(w.ctx, "orders", nil, &revision))
 	must(w.Update(repeat, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(true)}))
 	must(w.Update(repeat, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: new(uint64(5))}))
@@ -56,7 +58,7 @@ func TestAnUpdateThatWasOvertakenChangesNothing(t *testing.T) {
 
 func TestAnUpdateThatChangesNothingStillOvertakes(t *testing.T) {
 	w := newWorld(t)
-	late := must(w.If(w.ctx, "orders", nil, new(w.create("orders", 1, span("a", "b")).settingsRevision())))
+	late := must(w.If(w.ctx, "orders", nil, new(w.create("orders", 1, span("a", "b")).SettingsRevision())))
 	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(false)}))
 
 	_, err := w.Update(late, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(true)})

@@ -8,6 +8,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -15,7 +16,7 @@ import (
 func (w *world) wantStray(want fairfeedv1.SubscriptionSpec_Copy) {
 	w.t.Helper()
 	const key = "y"
-	sub, got := w.Cached("orders"), copyUnsaid
+	sub, got := w.Cached("orders"), subscription.CopyUnsaid
 	for part := range sub.Parts {
 		if start := must(w.Resume(sub, uint32(part), nil, 0)); start.Clear.Contains([]byte(key)) {
 			got = fairfeedv1.SubscriptionSpec_OWN
@@ -46,7 +47,7 @@ func TestACopyThatPartsShareLosesTheKeysThatAreNotFollowed(t *testing.T) {
 			must(w.Seek(w.ctx, must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Copy: kind})), 0, true, admission.Census{}))
 			w.wantStray(kind)
 			w.settle("orders")
-			w.wantStray(copyUnsaid)
+			w.wantStray(subscription.CopyUnsaid)
 		})
 		t.Run("etcd is lost/"+kind.String(), func(t *testing.T) {
 			w := newWorld(t)

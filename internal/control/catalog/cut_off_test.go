@@ -14,6 +14,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 )
 
 func TestAProcessThatHasLostTheLedgerStartsNoSink(t *testing.T) {
@@ -39,7 +40,7 @@ func TestAHeldSubscriptionKeepsItsHistoryWhileItsClusterIsStopped(t *testing.T) 
 	w.importFrom(old)
 	old = old.start(old.etcd, Config{Self: "old"})
 	old.wantWithheld("orders", "another cluster")
-	old.unlist(w.ctx)
+	old.owner.Unlist(w.ctx)
 
 	acked := w.fake.Advance(time.Minute)
 	check(t, w.Ack(w.ctx, "orders", token(must(w.TakeOver(w.ctx, "orders", 0, nil)), 0, acked)))
@@ -52,7 +53,7 @@ func TestAHeldSubscriptionKeepsItsHistoryWhileItsClusterIsStopped(t *testing.T) 
 
 	check(t, old.Delete(w.ctx, "orders"))
 	old.beat()
-	old.unlist(w.ctx)
+	old.owner.Unlist(w.ctx)
 	w.beat()
 	w.leadInformed(k, 10*time.Second)
 	if slices.Contains(w.fake.Held(), start) {
@@ -66,10 +67,10 @@ func TestAStepOfPDsClockEndsNoRollCall(t *testing.T) {
 	peer.consume("orders")
 	elect()
 	w := peer.start(pd, Config{Self: "empty"})
-	w.fake.Step(2 * listedFor)
+	w.fake.Step(2 * ownership.ListedFor)
 	w.beat()
 	w.wantTakeoverWaits("until puller peer has confirmed")
-	w.fake.Advance(listedFor)
+	w.fake.Advance(ownership.ListedFor)
 	w.wantGoesOn("orders", 0, false)
 }
 
@@ -80,12 +81,12 @@ func TestARestoreOfPDBringsNoCollectedHistoryBack(t *testing.T) {
 	w.fake.Collect(w.fake.Advance(time.Hour))
 	must(w.safepoint(w.ctx)) // as its keeper does
 	w.beat()
-	w.unlist(w.ctx)
+	w.owner.Unlist(w.ctx)
 
 	w.fake = catalogtest.NewStoreAt(w.fake.Advance(time.Minute))
 	w.fake.Collect(safepoint)
 	restored := w.restorePD(backup, w.config.Witness)
-	restored.fake.Advance(listedFor)
+	restored.fake.Advance(ownership.ListedFor)
 	restored.wantWithheld("orders", "is gone")
 	_, err := restored.Seek(w.ctx, restored.claim("orders"), sub.StartTS, false, admission.Census{})
 	wantError(t, err, codes.OutOfRange, "is gone")

@@ -10,9 +10,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/exports"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -61,7 +65,7 @@ func newShopWorld(t *testing.T, start fairfeedv1.SubscriptionSpec_Start, sink st
 	w := shopWorld{&world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}, new(fakeDefinitions)}
 	w.world = w.start(w.pd, Config{Definitions: func() Definitions { return w.definitions }})
 	catalogtest.Background(t, w.Run)
-	must(w.Create(w.ctx, must(ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "shop", Tables: []string{"shop.*"}, Start: start, Sink: sink})), admission.Census{}))
+	must(w.Create(w.ctx, must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "shop", Tables: []string{"shop.*"}, Start: start, Sink: sink})), admission.Census{}))
 	w.settle("shop")
 	return w
 }
@@ -126,7 +130,7 @@ func TestNewRulesBringTheRowsThatWereAskedForAlsoAcrossASeek(t *testing.T) {
 func TestAProcessWithNoDefinitionsSaysThatItCannotApplyRules(t *testing.T) {
 	w := newShopWorld(t, fairfeedv1.SubscriptionSpec_NOW, "")
 	sub, sinksOnly := w.changeShop(Change{Where: paidOnly}), w.start(w.etcd, Config{Definitions: func() Definitions { return nil }})
-	if _, err := sinksOnly.ApplyRules(w.ctx, sub, 0, must(w.Resume(sub, 0, nil, 0))); !errors.Is(err, ErrNoDefinitions) {
+	if _, err := sinksOnly.ApplyRules(w.ctx, sub, 0, must(w.Resume(sub, 0, nil, 0))); !errors.Is(err, subscription.ErrNoDefinitions) {
 		t.Errorf("the error is %v", err)
 	}
 }
@@ -166,7 +170,9 @@ func TestAChangeDuringADDLsScanAsksForNoOtherRows(t *testing.T) {
 }
 
 func TestAnImportMakesUpForWhatOtherRulesDidToACopyOfChanges(t *testing.T) {
-	wantReplay := func(t *testing.T, w shopWorld, sub *Subscription) { wantPosition(t, w.Acked(sub, 0), sub.StartTS) }
+	wantReplay := func(t *testing.T, w shopWorld, sub *Subscription) {
+		wantPosition(t, w.Acked(sub, 0), sub.StartTS)
+	}
 	t.Run("a table was removed", func(t *testing.T) {
 		w := newShopWorld(t, fairfeedv1.SubscriptionSpec_NOW, "")
 		export := must(w.Export(w.ctx))
@@ -209,7 +215,7 @@ func TestEveryReplicaKeepsItsReceiptAcrossASeek(t *testing.T) {
 		sub := w.Cached("shop")
 		receipt := position.Receipt{Base: position.Base{Epoch: sub.Epoch, Session: sub.Parts[0].Session, Serial: 1}, TS: w.fake.Advance(time.Second)}
 		check(t, w.Ack(w.ctx, "shop", must(position.Stamp(token(sub, 0, receipt.TS), receipt))))
-		if dues := must(w.Dues(w.ctx, must(w.seekToNow()))); dues[0].Receipt != receipt {
+		if dues := must(w.SinkState.Dues(w.ctx, must(w.seekToNow()))); dues[0].Receipt != receipt {
 			t.Errorf("%s is due %+v", uri, dues)
 		}
 	}
@@ -230,11 +236,12 @@ func TestNoStateIsPublishedThatOwesLess(t *testing.T) {
 	sub := w.change(Change{Name: "orders", Rescan: keys.Set{span("b", "c")}, Remove: keys.Set{span("x", "z")}})
 	acked := w.Progress(sub)
 	for dropped, next := range map[string]PartProgress{
-		"rows":    {TS: sub.Edition, edition: sub.Edition},
-		"a clear": {TS: acked[0].TS, edition: sub.Edition},
+		"rows":    {TS: sub.Edition, Edition: sub.Edition},
+		"a clear": {TS: acked[0].TS, Edition: sub.Edition},
 		"changes": {TS: acked[0].TS + 1},
 	} {
-		d := &Draft{Name: "orders", Head: reaccept(sub, w.fake.Advance(time.Second)), Shape: sub.shape, Positions: Progress{next}}
+		d := &command.Draft{Name: "orders", Head: &catalogv1.Head{Id: sub.ID, Generation: sub.Generation, AcceptTs: w.fake.Advance(time.Second), Spec: sub.Options(), Sessions: []uint64{0}},
+			Shape: sub.Shape, Positions: Progress{next}}
 		d.Build = func(Standing) error { return nil }
 		err := d.Over(w.Standing(sub))
 		wantError(t, err, codes.Internal, "would drop "+dropped)
@@ -253,17 +260,18 @@ func TestAnImportThatWouldDropADebtIsNotPublished(t *testing.T) {
 		outdated bool
 		next     PartProgress
 	}{
-		{"rows", false, PartProgress{TS: sub.Edition, edition: sub.Edition}},
-		{"a clear", false, PartProgress{TS: acked.TS, edition: sub.Edition}},
+		{"rows", false, PartProgress{TS: sub.Edition, Edition: sub.Edition}},
+		{"a clear", false, PartProgress{TS: acked.TS, Edition: sub.Edition}},
 		{"changes", false, PartProgress{TS: acked.TS + 1}},
 		{"rows", true, acked},
 	} {
-		r := &restoring{imported: must(parseExport(export, w.fake.ID))[0]}
+		r := &restoring{Import: must(exports.Parse(export, w.fake.ID))[0]}
 		check(t, w.findImported(w.ctx, r))
-		check(t, w.review(w.ctx, []*restoring{r}, false))
-		r.since.isOutdated = c.outdated
-		d := must(r.Plan(w.ctx, Standing{}, Env{Now: w.fake.Advance(time.Second), Count: noCensus}))
-		d.Positions, d.Shape.editions = Progress{c.next}, r.shape.editions
+		if c.outdated {
+			r.Recall(command.History{}, 0) // The ledger has no record of it.
+		}
+		d := must(r.Plan(w.ctx, Standing{}, command.Env{Now: w.fake.Advance(time.Second), Count: noCensus}))
+		d.Positions, d.Shape.Editions = Progress{c.next}, r.Exported.Shape.Editions
 		err := d.Over(Standing{})
 		wantError(t, err, codes.Internal, "would drop "+c.dropped)
 	}

@@ -18,11 +18,13 @@ func TestASinkKnowsOfNoEmptyValuesOnlyIfItHasSeenAll(t *testing.T) {
 	}
 	expect("a consumer", false)
 	for name, step := range map[string]func(){
-		"an empty value":      func() { check(t, w.NoteEmptyValue(w.ctx, "orders", func(*Subscription) error { return nil })) },
+		"an empty value": func() {
+			check(t, w.SinkState.NoteEmptyValue(w.ctx, "orders", func(*Subscription) error { return nil }))
+		},
 		"a replay":            func() { must(w.Seek(w.ctx, sub, sub.StartTS, false, none)) },
-		"a time with no sink": func() { must(w.SetSink(w.ctx, must(w.SetSink(w.ctx, sub, "")), topicURI)) },
+		"a time with no sink": func() { must(w.SinkState.SetSink(w.ctx, must(w.SinkState.SetSink(w.ctx, sub, "")), topicURI)) },
 	} {
-		must(w.SetSink(w.ctx, must(w.MoveSink(w.ctx, sub, topicURI, "", true, true, none)), topicURI))
+		must(w.SinkState.SetSink(w.ctx, must(w.MoveSink(w.ctx, sub, topicURI, "", true, true, none)), topicURI))
 		expect("a snapshot", true)
 		step()
 		expect(name, false)

@@ -3,25 +3,27 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
-var wantError = catalogtest.WantError
+var wantError, scattered = catalogtest.WantError, catalogtest.Scattered
 
 func must[T any](value T, err error) T { return catalogtest.Must(value, err) }
 
@@ -62,7 +64,7 @@ func (w *world) safepoint(ctx context.Context) (uint64, error) { return w.Catalo
 
 // planCreate takes a create as far as its draft.
 func (w *world) planCreate(request Spec) *acceptance {
-	a := must(w.prepareCreate(w.ctx, Creation{Spec: request, Division: admission.Contiguous(nil)}))
+	a := must(w.prepareCreate(w.ctx, command.Creation{Spec: request, Division: admission.Contiguous(nil)}))
 	check(w.t, w.plan(w.ctx, a))
 	return a
 }
@@ -105,12 +107,22 @@ func (w *world) consume(name string) *Subscription {
 	return must(w.TakeOver(w.ctx, name, 0, nil))
 }
 
-func (w *world) revision() int64 { return must(w.etcd.Get(w.ctx, metaKey)).Header.Revision }
+func (w *world) storedMeta() *catalogv1.Meta {
+	meta := new(catalogv1.Meta)
+	check(w.t, proto.Unmarshal(must(w.etcd.Get(w.ctx, backend.MetaKey)).Kvs[0].Value, meta))
+	return meta
+}
+
+func (w *world) storedHold() *catalogv1.Hold {
+	return backend.DecodeHold(backend.FirstKV(must(w.etcd.Txn(w.ctx).Then(clientv3.OpGet(backend.HoldKey)).Commit()), 0).Value)
+}
+
+func (w *world) revision() int64 { return must(w.etcd.Get(w.ctx, backend.MetaKey)).Header.Revision }
 
 // writeCount is the revision less the heartbeats, which come at any time.
 func (w *world) writeCount() int64 {
-	resp := must(w.Catalog.etcd.Txn(w.ctx, nil, clientv3.OpGet(beatKey)))
-	return resp.Header.Revision - firstKV(resp, 0).Version
+	resp := must(w.Catalog.etcd.Txn(w.ctx, nil, clientv3.OpGet(backend.BeatKey)))
+	return resp.Header.Revision - backend.FirstKV(resp, 0).Version
 }
 
 func (w *world) count(prefix string) int64 {
@@ -127,17 +139,7 @@ func (w *world) wantHeld(want ...uint64) {
 func span(start, end string) keys.Range { return keys.Range{Start: start, End: end} }
 
 func spec(name string, parts uint32, ranges ...keys.Range) Spec {
-	return must(ParseSpec(&fairfeedv1.SubscriptionSpec{Name: name, Parts: parts, Ranges: keys.Set(ranges).Proto()}))
-}
-
-// scattered returns n ranges whose keys compress badly.
-func scattered(n int) keys.Set {
-	random := rand.New(rand.NewPCG(1, 2))
-	set := make(keys.Set, n)
-	for i := range set {
-		set[i] = span(fmt.Sprintf("k%08d/0%016x", i, random.Uint64()), fmt.Sprintf("k%08d/1%016x", i, random.Uint64()))
-	}
-	return set
+	return must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: name, Parts: parts, Ranges: keys.Set(ranges).Proto()}))
 }
 
 func reader(sub *Subscription, part uint32) *pullerv1.Reader {
@@ -176,7 +178,7 @@ func noCensus(context.Context, keys.Set) (admission.Census, error) { return admi
 // Fail marks sub as failed, as the keeper would, unless its generation is over.
 func (c *Catalog) Fail(ctx context.Context, sub *Subscription, reason string) error {
 	_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
-		if current.sameAcceptance(sub) && head.Failure == "" {
+		if current.SameAcceptance(sub) && head.Failure == "" {
 			head.Failure = reason
 		}
 		return nil
@@ -186,22 +188,22 @@ func (c *Catalog) Fail(ctx context.Context, sub *Subscription, reason string) er
 
 // Acked returns the cached position of one part.
 func (c *Catalog) Acked(sub *Subscription, part uint32) position.Position {
-	return c.Progress(sub)[part].position(sub.Parts[part].Ranges)
+	return c.Progress(sub)[part].Position(sub.Parts[part].Ranges)
 }
 
 // ReadAcked is a linearizable Acked. It fails if sub was deleted or sought.
 func (c *Catalog) ReadAcked(ctx context.Context, sub *Subscription, part uint32) (position.Position, error) {
-	if err := sub.checkPart(part); err != nil {
+	if err := sub.CheckPart(part); err != nil {
 		return position.Position{}, err
 	}
 	e, err := c.read(ctx, sub.Name)
 	if err != nil {
 		return position.Position{}, err
 	}
-	if err := e.checkReader(&pullerv1.Reader{SubscriptionId: sub.ID, Generation: sub.Generation, Division: e.Division}); err != nil {
+	if err := e.CheckReader(&pullerv1.Reader{SubscriptionId: sub.ID, Generation: sub.Generation, Division: e.Division}); err != nil {
 		return position.Position{}, err
 	}
-	return e.Progress[part].position(sub.Parts[part].Ranges), nil
+	return e.Progress[part].Position(sub.Parts[part].Ranges), nil
 }
 
 func (c *Catalog) Export(ctx context.Context) (*fairfeedv1.Export, error) {

@@ -14,8 +14,10 @@ func TestAReplayToBeforeAnOldRescanRepeatsIt(t *testing.T) { replayToBeforeAResc
 
 func replayToBeforeARescan(t *testing.T, age time.Duration) {
 	for name, forget := range map[string]func(*world){
-		"a seek":   func(w *world) { must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{})) },
-		"a change": func(w *world) { w.change(Change{Name: "orders", Remove: keys.Set{w.Cached("orders").Ranges[1]}}) },
+		"a seek": func(w *world) { must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{})) },
+		"a change": func(w *world) {
+			w.change(Change{Name: "orders", Remove: keys.Set{w.Cached("orders").Ranges[1]}})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -32,23 +34,10 @@ func replayToBeforeARescan(t *testing.T, age time.Duration) {
 
 			w.fake.Collect(w.Progress(w.settle("orders"))[0].TS)
 			forget(w)
-			if kept := w.Cached("orders").shape.editions.rescannedAfter(0); len(kept) > 0 && age > w.Catalog.pd.Holds.TTL() {
+			if kept := w.Cached("orders").Shape.Editions.RescannedAfter(0); len(kept) > 0 && age > w.Catalog.pd.Holds.TTL() {
 				t.Errorf("no seek can go behind the rescan of %v, and it is still kept", kept)
 			}
 		})
-	}
-}
-
-func TestARescanThatIsTooLargeToKeepIsKeptInOutline(t *testing.T) {
-	huge := keys.Set{span("c", "d"), span("e", "f"+string(make([]byte, MaxRangeBytes/4))), span("g", "h")}
-	rescanned := editions{}.with(edit{edition: 100, scan: huge, rescan: huge})
-	e := Standing{Subscription: &Subscription{shape: &shape{editions: rescanned}}, Progress: Progress{{TS: 200, edition: 100}}}
-	kept := e.forgetOldEdits(horizon{held: 50, safepoint: 50})
-	if kept.keyBytes() > maxFormerBytes || !kept.knows(100) || kept.knows(0) {
-		t.Errorf("it keeps %d bytes, from edition %d on", kept.keyBytes(), kept.base)
-	}
-	if missed := huge.Subtract(kept.forReplay(60, horizon{}, nil).rescannedAfter(60)); len(missed) > 0 {
-		t.Errorf("a replay leaves %d ranges unscanned", len(missed))
 	}
 }
 

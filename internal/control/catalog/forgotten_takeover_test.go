@@ -4,11 +4,12 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 )
 
 // No heartbeat follows the takeover, and only the puller's data directory outlasts PD.
@@ -18,9 +19,9 @@ func TestATakeoverIsRecordedBeforeItIsGranted(t *testing.T) {
 	w.beat()
 	backup := w.backUpEtcd()
 	successor := must(w.TakeOver(Stepped(w.ctx), "orders", 0, nil))
-	w.fake.Advance(2 * listedFor)
+	w.fake.Advance(2 * ownership.ListedFor)
 	w = w.restorePD(backup, w.config.Witness)
-	w.fake.Advance(listedFor)
+	w.fake.Advance(ownership.ListedFor)
 	w.beat()
 	wantError(t, w.Ack(w.ctx, "orders", token(displaced, 0, displaced.StartTS)), codes.Aborted, "taken over")
 	wantError(t, w.Ack(w.ctx, "orders", token(successor, 0, successor.StartTS)), codes.Aborted, "subscribe again")
@@ -29,16 +30,16 @@ func TestATakeoverIsRecordedBeforeItIsGranted(t *testing.T) {
 func TestNobodyIsToldToDisplaceTheConsumerThatFollowedAnImport(t *testing.T) {
 	for _, then := range []string{"nothing", "a seek"} {
 		t.Run(then, func(t *testing.T) {
-			w := newWorld(t)
+			w := newStillWorld(t)
 			displaced := w.consume("orders")
 			export := must(w.Export(w.ctx))
 			must(w.TakeOver(w.ctx, "orders", 0, nil))
 			w.fake.Advance(time.Second)
 			check(t, w.Delete(w.ctx, "orders"))
-			must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
-			check(t, w.withLedger(w.ctx, func(l *ledger) error { // as if the ledger had been away at the takeover
-				return l.commit(w.ctx, nil, clientv3.OpDelete(ledgerPrefix+takeoversDir+"orders"))
-			}))
+			must(w.etcd.Delete(w.ctx, backend.TombstoneKey("orders")))
+			must(w.pd.Delete(w.ctx, ownership.Prefix+ownership.TakeoversDir+"orders")) // as if the ledger had been away at the takeover
+			w = w.start(w.etcd, Config{})
+			catalogtest.Background(t, w.Run)
 			must(w.Import(w.ctx, export, noCensus))
 			returned := must(w.TakeOver(w.ctx, "orders", 0, nil))
 			if then == "a seek" {

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"maps"
 	"math"
 	"os"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +21,8 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -32,7 +36,7 @@ type goldenClock struct {
 }
 
 func (c goldenClock) Now(ctx context.Context) (uint64, error) {
-	if c.w.Catalog == nil || len(c.w.ledger.turn) > 0 {
+	if c.w.Catalog == nil || bytes.Contains(debug.Stack(), []byte(").withRegistry")) {
 		return c.ledgers.Now(ctx)
 	}
 	return c.Store.Now(ctx)
@@ -62,10 +66,10 @@ func TestStoredFormat(t *testing.T) {
 	var golden map[string][]byte
 	check(t, json.Unmarshal(must(os.ReadFile(goldenFile)), &golden))
 	var written []string
-	for _, kv := range must(w.etcd.Get(w.ctx, rootPrefix, clientv3.WithPrefix())).Kvs {
+	for _, kv := range must(w.etcd.Get(w.ctx, backend.RootPrefix, clientv3.WithPrefix())).Kvs {
 		written = append(written, string(kv.Key))
 	}
-	addedSince := []string{beatKey, latestHeadKey, partKey("wide", 0)}
+	addedSince := []string{backend.BeatKey, backend.LatestHeadKey, backend.PartKey("wide", 0)}
 	if want := slices.Sorted(slices.Values(slices.AppendSeq(addedSince, maps.Keys(golden)))); !slices.Equal(written, want) {
 		t.Errorf("the keys are %q, want %q", written, want)
 	}
@@ -84,7 +88,7 @@ func TestStoredFormat(t *testing.T) {
 	want.Subscriptions[0].SkippedRows = true // or whether rows were skipped
 	want.Subscriptions[1].UnseenRows = 0     // or that a seek had skipped only changes
 	want.Subscriptions[1].SnapshotTs = 0     // or when its snapshot had begun
-	want.CatalogId = old.meta.CatalogId
+	want.CatalogId = old.owner.Meta().CatalogId
 	got := must(old.Export(w.ctx))
 	want.Subscriptions[0].Takeovers = got.Subscriptions[0].Takeovers // which has that session too
 	if !proto.Equal(got, want) {
@@ -105,7 +109,7 @@ func TestPullerThatCannotReadTheCatalogStopsAndSaysWhy(t *testing.T) {
 	w := newStillWorld(t)
 	w.consume("orders")
 	paused, watching := w.openOn(w.etcd), w.openOn(w.etcd)
-	must(w.etcd.Put(w.ctx, metaKey, string(marshal(&catalogv1.Meta{FormatVersion: formatVersion + 1, ClusterId: w.fake.ID}))))
+	must(w.etcd.Put(w.ctx, backend.MetaKey, string(convert.Bytes(&catalogv1.Meta{FormatVersion: backend.FormatVersion + 1, ClusterId: w.fake.ID}))))
 	before := w.revision()
 
 	wantError(t, watching.Run(w.ctx), codes.FailedPrecondition, "upgrade this puller")
@@ -115,7 +119,7 @@ func TestPullerThatCannotReadTheCatalogStopsAndSaysWhy(t *testing.T) {
 	for _, err := range []error{exportErr, takeOverErr, createErr, paused.Confirm(w.ctx)} {
 		wantError(t, err, codes.Unavailable, "upgrade this puller")
 	}
-	if paused.readable.Err() == nil || w.revision() != before {
+	if paused.owner.Usable().Err() == nil || w.revision() != before {
 		t.Error("the paused puller goes on, or has written to the catalog")
 	}
 }

@@ -18,14 +18,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 )
 
-const (
-	// silentAfter allows for an election, and for one probe that a lost member swallows.
-	silentAfter = 2 * callTimeout
-
-	emptiedMessage = "etcd has lost the subscriptions: restore it, or restart the pullers and import an export"
-)
+// silentAfter allows for an election, and for one probe that a lost member swallows.
+const silentAfter = 2 * backend.Timeout
 
 // etcdHealth is what this puller has lately seen of etcd.
 type etcdHealth struct {
@@ -34,8 +32,6 @@ type etcdHealth struct {
 	emptied atomic.Bool
 	// alarmed says that etcd refuses writes until somebody disarms an alarm, even if its cause is gone.
 	alarmed atomic.Bool
-	// ledgerSilent says that the last look at the ledger failed.
-	ledgerSilent atomic.Bool
 }
 
 // EtcdError says why this puller can store no position, or returns "".
@@ -44,9 +40,9 @@ func (c *Catalog) EtcdError() string {
 	case c.health.silent.Load():
 		return "etcd does not answer"
 	case c.health.emptied.Load():
-		return emptiedMessage
-	case c.health.ledgerSilent.Load() && c.CheckLedger() != nil:
-		return ledgerName + " does not answer"
+		return ownership.EmptiedMessage
+	case c.owner.IsCutOff():
+		return ownership.RegistryName + " does not answer"
 	case c.budget.checkRoom(0) != nil:
 		return "etcd is nearly full"
 	case c.health.alarmed.Load():
@@ -71,13 +67,13 @@ func (c *Catalog) probeEtcd(ctx context.Context) {
 		readAt    time.Time
 	)
 	for answered, ok := time.Now(), true; ok; ok = wait.Sleep(ctx, quotaInterval) {
-		found, err := c.etcd.Get(ctx, metaKey, clientv3.WithCountOnly())
+		found, err := c.etcd.Get(ctx, backend.MetaKey, clientv3.WithCountOnly())
 		if c.health.silent.Store(err != nil && time.Since(answered) > silentAfter); err != nil {
 			continue
 		}
 		answered = time.Now()
 		c.health.emptied.Store(found.Count == 0)
-		state, err := call(ctx, "etcd", func(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
+		state, err := backend.Call(ctx, "etcd", func(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
 			return etcdserverpb.NewMaintenanceClient(c.etcd.Client.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
 		})
 		if err != nil {
@@ -102,7 +98,7 @@ func (c *Catalog) probeEtcd(ctx context.Context) {
 // publishedQuota reads the quota from etcd's metrics, or returns 0. Before
 // version 3.6, which is newer than the one in PD 8.5, only they have it.
 func (c *Catalog) publishedQuota(ctx context.Context) int64 {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, backend.Timeout)
 	defer cancel()
 	scheme := "http://"
 	if c.config.EtcdTLS != nil {
@@ -158,7 +154,7 @@ func (c *compactor) step(ctx context.Context, revision int64, halfFull bool) {
 		return
 	}
 	if halfFull && c.marked > 0 {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		ctx, cancel := context.WithTimeout(ctx, backend.Timeout)
 		defer cancel()
 		if _, err := c.etcd.Compact(ctx, c.marked); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
 			c.logger.Warn("cannot compact etcd, which is over half full", "error", err)

@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -13,6 +11,9 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
 	"github.com/fairfeed/fairfeed/internal/control/gchold"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -26,33 +27,6 @@ func (c *Catalog) Hold(sub *Subscription, now uint64) (until time.Time, kept boo
 	return tso.Time(expiry), expiry > now && sub.Failure == ""
 }
 
-// OtherHolders describes who may hold history beside this catalog. Holds cannot be read back, so
-// a stopped cluster's counts until the safepoint has passed it, or for this cluster's --hold-ttl.
-func (c *Catalog) OtherHolders(ctx context.Context, safepoint uint64) (holders []string, _ error) {
-	err := c.withLedger(ctx, func(l *ledger) error {
-		for _, other := range l.dirs[catalogsDir] {
-			if !other.isLive() || other.CatalogId == c.ID() {
-				continue
-			}
-			holder, renewed := "a cluster that is not running", other.Stamp
-			if puller := l.running(everyRevision, other.CatalogId); puller != "" {
-				holder, renewed = "the cluster of "+puller, l.now
-			} else if slices.Contains(c.meta.FormerIds, other.CatalogId) {
-				holder, renewed = "this cluster as it was before etcd was restored", c.meta.RestoredTs
-			}
-			if names := c.holdersIn(other); len(names) > 0 && safepoint <= renewed && tso.Sub(l.now, renewed) < c.pd.Holds.TTL() {
-				if holder += ", for " + slices.Min(names); len(names) > 1 {
-					holder += fmt.Sprintf(" and %d more", len(names)-1)
-				}
-				holders = append(holders, holder)
-			}
-		}
-		return nil
-	})
-	slices.Sort(holders)
-	return holders, err
-}
-
 // CollectorLifetime returns for about how long the store keeps history if its collector ignores holds, or else 0.
 func (c *Catalog) CollectorLifetime() time.Duration {
 	return gchold.CollectorLifetime(holdLedger{c}.Placed())
@@ -63,22 +37,19 @@ func (c *Catalog) LongestHold() time.Duration { return c.pd.Holds.Longest(holdLe
 
 // needOf returns the history that e needs. A subscription whose data the store has lost needs none.
 func needOf(e Standing) gchold.Need {
-	need := gchold.Need{AcceptTS: e.head.AcceptTs, PlacedTS: e.placedTS()}
+	need := gchold.Need{AcceptTS: e.Head.AcceptTs, PlacedTS: e.PlacedTS()}
 	if !e.Lost {
 		for _, p := range e.Progress {
-			need.Positions = append(need.Positions, gchold.Position{TS: p.TS, AdvanceTS: p.advanceTS})
+			need.Positions = append(need.Positions, gchold.Position{TS: p.TS, AdvanceTS: p.AdvanceTS})
 		}
 	}
 	return need
 }
 
-// placedTS leaves out changes, or a run of them would hold history for ever.
-func (s *Subscription) placedTS() uint64 { return cmp.Or(s.head.PlacedTs, s.head.AcceptTs) }
-
 // holdLedger is the catalog as a gchold.Ledger.
 type holdLedger struct{ catalog *Catalog }
 
-func (l holdLedger) Needs() []gchold.Need { return each(l.catalog.snapshot(), needOf) }
+func (l holdLedger) Needs() []gchold.Need { return convert.Each(l.catalog.snapshot(), needOf) }
 
 func (l holdLedger) Placed() *catalogv1.Hold {
 	placed, _ := l.catalog.placedHold()
@@ -86,25 +57,29 @@ func (l holdLedger) Placed() *catalogv1.Hold {
 }
 
 func (l holdLedger) Record(ctx context.Context, previous, next *catalogv1.Hold, now uint64) (bool, error) {
-	unchanged := clientv3.Compare(clientv3.Value(holdKey), "=", string(marshal(previous)))
+	unchanged := clientv3.Compare(clientv3.Value(backend.HoldKey), "=", string(convert.Bytes(previous)))
 	if previous.TermTs == 0 {
 		cached, revision := l.catalog.placedHold() // There is no record, or a damaged one.
 		if cached.TermTs != 0 {
 			return false, nil
 		}
-		unchanged = revisionIs(holdKey, revision)
+		unchanged = backend.RevisionIs(backend.HoldKey, revision)
 	}
-	ops := []clientv3.Op{putOp(holdKey, next)}
+	ops := []clientv3.Op{backend.PutOp(backend.HoldKey, next)}
 	for _, term := range previous.EarlierTerms {
-		if !slices.Contains(next.EarlierTerms, term) && len(ops) <= batchWrites {
-			ops = append(ops, retireHoldOp(term, now))
+		if !slices.Contains(next.EarlierTerms, term) && len(ops) <= backend.BatchWrites {
+			ops = append(ops, backend.RetireHoldOp(term, now))
 		}
 	}
-	err := l.catalog.commitAndApply(ctx, update{hold: next}, conditions(unchanged), ops...)
+	err := l.catalog.commitAndApply(ctx, update{hold: next}, backend.Conditions(unchanged), ops...)
 	if lifetime := gchold.CollectorLifetime(next); err == nil && lifetime > 0 && gchold.CollectorLifetime(previous) == 0 {
 		l.catalog.logger.Warn("the store's garbage collector ignores GC holds, so a consumer that is away for longer than its lifetime will fail", "lifetime", lifetime)
 	}
-	return err == nil, unlessConflict(err)
+	return err == nil, fail.UnlessConflict(err)
+}
+
+func (l holdLedger) Announce(ctx context.Context, hold *catalogv1.Hold, isPlaced bool) error {
+	return l.catalog.owner.Announce(ctx, hold, isPlaced)
 }
 
 func (l holdLedger) CatchUp(ctx context.Context) error {
@@ -150,12 +125,12 @@ type returnedPart struct {
 // NoteReturn renews the hold for a consumer that is back at the store's time now, and needs
 // time to catch up. It writes in the background, and only if the position has stood still.
 func (c *Catalog) NoteReturn(sub *Subscription, part uint32, now uint64) {
-	if tso.Sub(now, c.Progress(sub)[part].advanceTS) <= c.pd.Holds.RenewEvery() {
+	if tso.Sub(now, c.Progress(sub)[part].AdvanceTS) <= c.pd.Holds.RenewEvery() {
 		return
 	}
 	c.returns.mu.Lock()
 	defer c.returns.mu.Unlock()
-	c.returns.at[returnedPart{sub.Name, sub.head.AcceptTs, int(part)}] = now
+	c.returns.at[returnedPart{sub.Name, sub.Head.AcceptTs, int(part)}] = now
 }
 
 // storeReturns offers each return until it is stored. Any takeover or acknowledgement can make one offer fail.
@@ -171,7 +146,7 @@ func (c *Catalog) storeReturns(ctx context.Context) {
 // offerReturn reports whether the return still had to be stored.
 func (c *Catalog) offerReturn(returned returnedPart, at uint64) bool {
 	e := c.lookup(returned.name)
-	if e.Subscription == nil || e.head.AcceptTs != returned.acceptTS || e.Progress[returned.part].advanceTS >= at {
+	if e.Subscription == nil || e.Head.AcceptTs != returned.acceptTS || e.Progress[returned.part].AdvanceTS >= at {
 		return false
 	}
 	write := progressWrite(e.Subscription, returned.part, e.Progress[returned.part])

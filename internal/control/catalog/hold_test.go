@@ -11,6 +11,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
 	"github.com/fairfeed/fairfeed/internal/control/gchold"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -85,7 +86,7 @@ func TestReturningConsumerGetsTimeToCatchUpButNotForEver(t *testing.T) {
 	for _, want := range []time.Duration{24 * time.Hour, 2 * time.Hour} {
 		now := w.fake.Advance(23 * time.Hour)
 		w.NoteReturn(sub, 0, now)
-		eventually(func() bool { return w.Progress(sub)[0].advanceTS == now })
+		eventually(func() bool { return w.Progress(sub)[0].AdvanceTS == now })
 		w.lead(k, 0)
 		w.wantHeld(sub.StartTS)
 		w.wantPromise(sub, want)
@@ -222,7 +223,7 @@ func TestFormerLeaderNeitherDropsNorLeaksAHold(t *testing.T) {
 			check(t, former.round(w.ctx, false))
 		} else {
 			w.lead(current, time.Second)
-			if left := w.count(retiredPrefix); left != 0 {
+			if left := w.count(backend.RetiredPrefix); left != 0 {
 				t.Errorf("%d retired holds are still recorded", left)
 			}
 		}
@@ -300,14 +301,14 @@ func TestInterruptedCreateIsSweptAndCannotFinish(t *testing.T) {
 	check(t, w.stage(w.ctx, a))
 	k := newUpkeep(w.Catalog)
 	w.lead(k, provisionalTTL/2)
-	if w.count(shapesPrefix) != 1 {
+	if w.count(backend.ShapesPrefix) != 1 {
 		t.Fatal("an upload under way was swept")
 	}
 	w.lead(k, provisionalTTL)
 	w.wantHeld()
 	_, err := w.publish(w.ctx, a)
 	wantError(t, err, codes.Unavailable, "try again")
-	if records := w.count(rootPrefix); records != 3 {
+	if records := w.count(backend.RootPrefix); records != 3 {
 		t.Errorf("etcd has %d records, want the meta, the beat and the hold's alone", records)
 	}
 }
@@ -348,7 +349,7 @@ func TestEveryReturnRenewsTheHoldThoughOtherPartsAreTakenOverMeanwhile(t *testin
 	check(t, behind.commitBatch(w.ctx, behind.writes.takeBatch()))
 
 	catalogtest.Background(t, behind.Run)
-	for deadline := time.Now().Add(time.Minute); w.Progress(first)[0].advanceTS != now; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); w.Progress(first)[0].AdvanceTS != now; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the return was never stored")
 		}
@@ -361,7 +362,7 @@ func TestReturnIsPromisedInTheNextRound(t *testing.T) {
 	w.lead(k, time.Hour)
 	now := w.fake.Advance(time.Second)
 	w.NoteReturn(sub, 0, now)
-	eventually(func() bool { return w.Progress(sub)[0].advanceTS == now })
+	eventually(func() bool { return w.Progress(sub)[0].AdvanceTS == now })
 	w.lead(k, 0)
 	w.wantPromise(sub, DefaultHoldTTL)
 }

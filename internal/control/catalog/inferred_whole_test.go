@@ -7,21 +7,24 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/exports"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // storeAsWhole stores sub as if 9d9df55 had made it, and 9638e84 had then recorded it as whole.
 func (w *world) storeAsWhole(sub *Subscription) *Subscription {
-	head := proto.CloneOf(sub.head)
+	head := proto.CloneOf(sub.Head)
 	head.SkippedRows, head.NoEmptyValues, head.SkipsChecked = new(false), false, false
-	must(w.etcd.Put(w.ctx, headKey(sub.Name), string(marshal(head))))
+	must(w.etcd.Put(w.ctx, backend.HeadKey(sub.Name), string(convert.Bytes(head))))
 	return must(w.Refresh(w.ctx, sub.Name))
 }
 
 func TestACopyThatAReleaseWronglyRecordedAsWholeIsNot(t *testing.T) {
 	w := newWorld(t)
 	w.createTable()
-	w.meta.FormerIds = []uint64{w.Cached("s").ID + 1}
+	w.owner.Meta().FormerIds = []uint64{w.Cached("s").ID + 1}
 	w.fake.Advance(time.Second)
 	sub := w.storeAsWhole(must(w.Seek(w.ctx, w.Cached("s"), 0, false, admission.Census{})))
 	if !sub.SkippedRows() || !must(w.Export(w.ctx)).Subscriptions[0].SkippedRows {
@@ -54,7 +57,7 @@ func TestAGuessThatWasExportedIsNotTrusted(t *testing.T) {
 		"moved before":           {steps{move}, 4, false},
 		"reloaded, then moved":   {steps{reload, move}, 4, false},
 		"moved, then reloaded":   {steps{move, reload}, 4, true},
-		"moved by this release":  {steps{move}, exportVersion, true},
+		"moved by this release":  {steps{move}, exports.Version, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

@@ -5,6 +5,8 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 func TestWhatAnEarlierReleaseWouldMisreadIsStoredInAFormatThatItRefuses(t *testing.T) {
@@ -14,10 +16,10 @@ func TestWhatAnEarlierReleaseWouldMisreadIsStoredInAFormatThatItRefuses(t *testi
 	} {
 		pd := etcdOf9638e84(t, true, "etcd.json")
 		// As it starts, release 9638e84 adds a field that this one does not know.
-		must(pd.Put(t.Context(), metaKey, string(must(pd.Get(t.Context(), metaKey)).Kvs[0].Value)+"\x18\x0c"))
+		must(pd.Put(t.Context(), backend.MetaKey, string(must(pd.Get(t.Context(), backend.MetaKey)).Kvs[0].Value)+"\x18\x0c"))
 		w := storeOf9638e84(t, pd).start(pd, Config{})
-		format := func() uint32 { return must(w.parseMeta(must(w.etcd.Get(w.ctx, metaKey)).Kvs[0].Value)).FormatVersion }
-		if must(w.Create(w.ctx, must(ParseSpec(newer)), admission.Census{})); format() < 3 {
+		format := func() uint32 { return w.storedMeta().FormatVersion }
+		if must(w.Create(w.ctx, must(subscription.ParseSpec(newer)), admission.Census{})); format() < 3 {
 			t.Errorf("%s is stored in format %d", newer.Name, format())
 		}
 		if restarted := w.start(pd, Config{}); format() < 3 || restarted.Cached(newer.Name).KeysOnly != newer.KeysOnly {

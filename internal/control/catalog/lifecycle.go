@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
@@ -16,14 +14,19 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Find returns the subscription that spec has already created, or nil if the
 // name is free. It fails with ALREADY_EXISTS if the name has other settings.
 func (c *Catalog) Find(ctx context.Context, spec Spec) (*Subscription, error) {
-	e, err := c.readIf(ctx, spec.Name, spec.conflict)
-	return e.Subscription, unlessDeleted(err)
+	e, err := c.readIf(ctx, spec.Name, spec.Conflict)
+	return e.Subscription, fail.UnlessDeleted(err)
 }
 
 // Create adds a subscription whose parts are divided by census, under a verified GC
@@ -33,15 +36,15 @@ func (c *Catalog) Create(ctx context.Context, spec Spec, census admission.Census
 }
 
 func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admission.Division, census admission.Census) (*Subscription, error) {
-	return Retry(ctx, func() (*Subscription, error) {
-		a, err := c.prepareCreate(ctx, Creation{Spec: spec, Division: division, Census: census})
+	return backend.Retry(ctx, func() (*Subscription, error) {
+		a, err := c.prepareCreate(ctx, command.Creation{Spec: spec, Division: division, Census: census})
 		if err != nil {
 			return nil, err
 		}
 		sub, err := c.execute(ctx, a)
-		if errors.Is(err, ErrConflict) {
+		if errors.Is(err, fail.ErrConflict) {
 			if sub, err = c.Find(ctx, spec); sub == nil && err == nil {
-				err = ErrConflict
+				err = fail.ErrConflict
 			}
 		}
 		return sub, err
@@ -49,10 +52,10 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 }
 
 // prepareCreate asks for the name and the sink's keys, and finds what earlier subscriptions of the name have left.
-func (c *Catalog) prepareCreate(ctx context.Context, create Creation) (a *acceptance, err error) {
+func (c *Catalog) prepareCreate(ctx context.Context, create command.Creation) (a *acceptance, err error) {
 	a = new(acceptance)
-	spec, place := create.Spec, placeFor(create.Spec.Options.Sink, create.Spec.SinkPlace)
-	if a.permit, err = c.askForName(ctx, &create); err != nil {
+	spec, place := create.Spec, subscription.PlaceFor(create.Spec.Options.Sink, create.Spec.SinkPlace)
+	if a.permit, err = c.owner.AskForName(ctx, &create); err != nil {
 		return nil, err
 	}
 	var deleted *catalogv1.Tombstone
@@ -60,23 +63,23 @@ func (c *Catalog) prepareCreate(ctx context.Context, create Creation) (a *accept
 		return nil, err
 	}
 	if create.HasPredecessor = create.HasPredecessor || a.tombstone != 0; deleted.SinkPlace == spec.SinkPlace {
-		create.Uncleared = keys.SetFromProto(deleted.Uncleared).Subtract(c.followedAt(place, spec.SinkPlace, 0))
+		create.Uncleared = keys.SetFromProto(deleted.Uncleared).Subtract(c.owner.FollowedAt(place, spec.SinkPlace, 0))
 	}
 	a.command = create
-	return a, c.askForPlace(ctx, &a.permit, spec.Name, place, spec.Ranges.Union(create.Uncleared), spec.Claim)
+	return a, c.owner.AskForPlace(ctx, &a.permit, spec.Name, place, spec.Ranges.Union(create.Uncleared), spec.Claim)
 }
 
 // Change changes a subscription in place. Keys that it already has, or already lacks, are no error.
 func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) (*Subscription, error) {
-	return Retry(ctx, func() (_ *Subscription, err error) {
-		a := &acceptance{command: change, env: Env{Count: count}}
+	return backend.Retry(ctx, func() (_ *Subscription, err error) {
+		a := &acceptance{command: change, env: command.Env{Count: count}}
 		if a.before, err = c.read(ctx, change.Name); err != nil {
 			return nil, err
 		}
-		if _, err := c.require(ctx, a.before.Subscription, awaitsOwner, blocked); err != nil {
+		if err := c.owner.CheckOwned(ctx, a.before.Subscription, ownership.Blocked); err != nil {
 			return nil, err
 		}
-		sub, err := c.executeAt(ctx, a, a.before.place(), change.Add.Subtract(a.before.Ranges))
+		sub, err := c.executeAt(ctx, a, a.before.Place(), change.Add.Subtract(a.before.Ranges))
 		if sub == nil && err == nil {
 			return c.noteEmptyChange(ctx, a.before.Subscription)
 		}
@@ -87,51 +90,51 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 // Seek starts a new generation of sub at ts, or now if ts is 0. The census is
 // for the snapshot, or if none is wanted for the keys of OwedAt.
 func (c *Catalog) Seek(ctx context.Context, sub *Subscription, ts uint64, snapshot bool, census admission.Census) (*Subscription, error) {
-	return c.seek(ctx, seek{checked: sub, ts: ts, snapshot: snapshot, census: census})
+	return c.seek(ctx, command.Seek{Checked: sub, Ts: ts, Snapshot: snapshot, Census: census})
 }
 
 // SeekRolling is Seek with a rolling snapshot.
 func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64, census admission.Census) (*Subscription, error) {
-	return c.seek(ctx, seek{checked: sub, ts: ts, snapshot: true, rolling: true, census: census})
+	return c.seek(ctx, command.Seek{Checked: sub, Ts: ts, Snapshot: true, Rolling: true, Census: census})
 }
 
 // MoveSink gives a subscription another destination, and in the same write starts a new generation at the acknowledged
 // position. So the destination gets the whole of a generation, with its snapshot if it has one, and else the rows that are still owed.
 func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, place string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
-	move := &Move{URI: uri, Place: placeFor(uri, place), EveryRow: checked.isReplicaAt(uri)}
-	return c.seek(ctx, seek{checked: checked, move: move, snapshot: snapshot, rolling: rolling, census: census})
+	move := &command.Move{URI: uri, Place: subscription.PlaceFor(uri, place), EveryRow: checked.IsReplicaAt(uri)}
+	return c.seek(ctx, command.Seek{Checked: checked, Move: move, Snapshot: snapshot, Rolling: rolling, Census: census})
 }
 
 // MoveSinkWithRows is MoveSink with an exact snapshot of every key, for readers who follow the move with the copies that they have.
 func (c *Catalog) MoveSinkWithRows(ctx context.Context, checked *Subscription, uri, place string, census admission.Census) (*Subscription, error) {
-	move := &Move{URI: uri, Place: placeFor(uri, place), EveryRow: true}
-	return c.seek(ctx, seek{checked: checked, move: move, snapshot: true, census: census})
+	move := &command.Move{URI: uri, Place: subscription.PlaceFor(uri, place), EveryRow: true}
+	return c.seek(ctx, command.Seek{Checked: checked, Move: move, Snapshot: true, Census: census})
 }
 
-func (c *Catalog) seek(ctx context.Context, s seek) (*Subscription, error) {
-	s.list = s.checked.newList
-	if s.checked.head.Held != "" && s.checked.Failure != "" && s.snapshot { // Nothing but a later export could save its copy.
-		if err := c.mendAll(ctx, []*Subscription{s.checked}, mending{count: uncounted, asked: true}); err != nil {
+func (c *Catalog) seek(ctx context.Context, s command.Seek) (*Subscription, error) {
+	s.List = s.Checked.NewList
+	if s.Checked.Head.Held != "" && s.Checked.Failure != "" && s.Snapshot { // Nothing but a later export could save its copy.
+		if err := c.mendAll(ctx, []*Subscription{s.Checked}, mending{count: uncounted, asked: true}); err != nil {
 			return nil, err
 		}
-		ctx, s.checked = unconditional(ctx), c.Standing(s.checked).Subscription
+		ctx, s.Checked = unconditional(ctx), c.Standing(s.Checked).Subscription
 	}
-	return Retry(ctx, func() (_ *Subscription, err error) {
+	return backend.Retry(ctx, func() (_ *Subscription, err error) {
 		a := &acceptance{command: s}
-		if a.before, err = c.read(ctx, s.checked.Name); err != nil {
+		if a.before, err = c.read(ctx, s.Checked.Name); err != nil {
 			return nil, err
 		}
-		if s.move == nil {
+		if s.Move == nil {
 			return c.executeAt(ctx, a, "", nil)
 		}
-		sub, err := c.executeAt(ctx, a, s.move.Place, a.before.Ranges.Union(a.before.owedClears().clear))
+		sub, err := c.executeAt(ctx, a, s.Move.Place, a.before.Ranges.Union(a.before.OwedClears().Clear))
 		return sub, c.unlessOvertaken(ctx, a.before, err)
 	})
 }
 
 // executeAt executes a change or a seek that takes some keys at a topic or a receiver, unless that is "".
 func (c *Catalog) executeAt(ctx context.Context, a *acceptance, place string, taken keys.Set) (_ *Subscription, err error) {
-	if err := c.askForPlace(ctx, &a.permit, a.before.Name, place, taken, false); err != nil {
+	if err := c.owner.AskForPlace(ctx, &a.permit, a.before.Name, place, taken, false); err != nil {
 		return nil, err
 	}
 	if a.env.Safepoint, err = c.pd.Safepoint(ctx); err != nil {
@@ -145,7 +148,7 @@ func (c *Catalog) executeAt(ctx context.Context, a *acceptance, place string, ta
 func (c *Catalog) unlessOvertaken(ctx context.Context, before Standing, err error) error {
 	if status.Code(err) == codes.OutOfRange {
 		if current, unread := c.read(ctx, before.Name); unread == nil && current.Progress.Slowest().TS > before.Progress.Slowest().TS {
-			return ErrConflict
+			return fail.ErrConflict
 		}
 	}
 	return err
@@ -153,7 +156,7 @@ func (c *Catalog) unlessOvertaken(ctx context.Context, before Standing, err erro
 
 // Delete removes a subscription. It works however full etcd is.
 func (c *Catalog) Delete(ctx context.Context, name string) error {
-	sub, err := Retry(ctx, func() (*Subscription, error) {
+	sub, err := backend.Retry(ctx, func() (*Subscription, error) {
 		e, err := c.read(ctx, name)
 		if status.Code(err) == codes.DataLoss {
 			return nil, c.deleteDamaged(ctx, name)
@@ -161,59 +164,22 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			return nil, err
 		}
 		now, err := c.Now(ctx)
-		for err == nil && e.numberedInTickOf(now) { // a successor of that name would number its sessions alike
+		for err == nil && e.NumberedInTickOf(now) { // a successor of that name would number its sessions alike
 			wait.Sleep(ctx, watchPoll)
 			now, err = c.Now(ctx)
 		}
 		if err := cmp.Or(err, conditionOf(ctx).check(e.Subscription)); err != nil {
 			return nil, err
 		}
-		ops := append(retireOps(e.Subscription, 0, now), clientv3.OpDelete(headKey(name)))
-		return e.Subscription, c.bury(ctx, name, tombstoneOf(e), revisionIs(headKey(name), e.revision), ops)
+		ops := append(retireOps(e.Subscription, 0, now), clientv3.OpDelete(backend.HeadKey(name)))
+		return e.Subscription, c.bury(ctx, name, subscription.TombstoneOf(e), backend.RevisionIs(backend.HeadKey(name), e.Revision()), ops)
 	})
 	if err != nil || sub == nil {
 		return err
 	}
-	c.noteDelete(ctx, sub)
+	c.owner.NoteDelete(ctx, sub)
 	c.pd.TryRelease(ctx, sub.Epoch)
 	return nil
-}
-
-// OtherSessionError means that a part's consumer is not the one that a takeover named.
-type OtherSessionError struct{ Current uint64 }
-
-func (e *OtherSessionError) Error() string {
-	return fmt.Sprintf("the current session is %d", e.Current)
-}
-
-// TakeOver fences a part's consumer, which must be session unless that is nil. The
-// result holds the caller's own new session, even if yet another has taken over since.
-func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, session *uint64) (*Subscription, error) {
-	sub, err := c.TakeOverSink(ctx, name, part, func(sub *Subscription) error {
-		if session != nil && *session != sub.Parts[part].Session {
-			return &OtherSessionError{Current: sub.Parts[part].Session}
-		}
-		return sub.AdmitConsumer()
-	})
-	if err == nil && sub.Parts[part].Session > nextSession(0, sub.ID) {
-		c.recordTakeover(ctx, sub)
-	}
-	return sub, err
-}
-
-// TakeOverSink is TakeOver for a process that runs the sink. It changes nothing if check, which sees the current subscription, fails.
-func (c *Catalog) TakeOverSink(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
-	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
-		if err := sub.checkPart(part); err != nil {
-			return err
-		}
-		if err := cmp.Or(c.awaitRollCall(ctx, sub), c.checkServed(ctx, sub), c.CheckLedger(), check(sub)); err != nil {
-			return err
-		}
-		head.Sessions[part] = nextSession(head.Sessions[part], sub.ID)
-		head.OpenUnixMs = cmp.Or(head.OpenUnixMs, time.Now().UnixMilli())
-		return c.admitTakeover(sub)
-	})
 }
 
 // Update sets whichever of the pause, the scan rate, the priority and the copy a request has. CheckPriority must have passed it. Open streams go on.
@@ -221,20 +187,20 @@ func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscrip
 	var resumedTS uint64
 	sub, err := c.modify(ctx, request.GetName(), func(sub *Subscription, head *catalogv1.Head) (err error) {
 		if resumedTS = 0; request.Paused != nil && !*request.Paused {
-			if _, err = c.require(ctx, sub, awaitsOwner, needsEpoch); err == nil {
+			if err = c.owner.CheckOwned(ctx, sub, ownership.NeedsEpoch); err == nil {
 				resumedTS, err = c.Now(ctx)
 			}
 			if err != nil {
 				return err
 			}
 		}
-		if request.Copy != copyUnsaid && head.Spec.Sink != "" {
-			return errSinksCopy
+		if request.Copy != subscription.CopyUnsaid && head.Spec.Sink != "" {
+			return subscription.ErrSinksCopy
 		}
 		head.Paused, head.ScanRowsPerSecond = *cmp.Or(request.Paused, &head.Paused), *cmp.Or(request.ScanRowsPerSecond, &head.ScanRowsPerSecond)
 		head.Priority, head.Spec.Copy = *cmp.Or(request.Priority, &head.Priority), cmp.Or(request.Copy, head.Spec.Copy)
-		noteUpdate(head, settingsIn(request)...) // One that changes nothing must still void those that it has overtaken.
-		return checkCopy(request.Copy)
+		subscription.NoteUpdate(head, subscription.SettingsIn(request)...) // One that changes nothing must still void those that it has overtaken.
+		return subscription.CheckCopy(request.Copy)
 	})
 	if err == nil && resumedTS != 0 {
 		for part := range sub.Parts {
@@ -246,16 +212,16 @@ func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscrip
 
 // modify applies edit to a copy of name's current head, and stores it if it differs.
 func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
-	return Retry(ctx, func() (*Subscription, error) {
+	return backend.Retry(ctx, func() (*Subscription, error) {
 		sub, err := c.Refresh(ctx, name)
 		if err != nil {
 			return nil, err
 		}
-		head := proto.CloneOf(sub.head)
+		head := proto.CloneOf(sub.Head)
 		if err := edit(sub, head); err != nil {
 			return nil, err
 		}
-		if proto.Equal(head, sub.head) {
+		if proto.Equal(head, sub.Head) {
 			return sub, nil
 		}
 		return c.swapHead(ctx, sub, head, nil)
@@ -270,12 +236,22 @@ func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalog
 	if err := c.budget.admitHead(ctx); err != nil {
 		return nil, err
 	}
-	revision, err := c.etcd.Commit(ctx, append(also, revisionIs(headKey(sub.Name), sub.revision)), append(putHeadOps(sub.Name, head), ops...)...)
+	revision, err := c.etcd.Commit(ctx, append(also, backend.RevisionIs(backend.HeadKey(sub.Name), sub.Revision())), append(backend.PutHeadOps(sub.Name, head), ops...)...)
 	if err != nil {
 		return nil, err
 	}
-	next := newSubscription(sub.Name, head, sub.shape, revision)
+	next := subscription.New(sub.Name, head, sub.Shape, revision)
 	conditionOf(ctx).noteOwnWrite(next)
 	c.apply(update{revision: revision, name: sub.Name, sub: next})
 	return c.cachedAs(next), nil
+}
+
+// OwedAt returns the keys that a generation of sub which begins at ts, or now if ts is 0, scans although it asks for no snapshot.
+// It lacks those that only the definitions of tables show.
+func (c *Catalog) OwedAt(sub *Subscription, ts uint64) keys.Set {
+	owed := c.withProgress(sub).AllOwedRows()
+	if ts != 0 {
+		owed = owed.Union(sub.Shape.Editions.RescannedAfter(ts).Intersect(sub.Ranges))
+	}
+	return owed
 }

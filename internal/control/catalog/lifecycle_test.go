@@ -13,6 +13,8 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -23,7 +25,7 @@ func TestOpenRefusesAnotherStoreOrFormat(t *testing.T) {
 	_, err := Open(w.ctx, Config{Etcd: w.etcd, Store: other})
 	wantError(t, err, codes.FailedPrecondition, "belongs to cluster id 7, but this store has cluster id 8")
 
-	must(w.etcd.Do(w.ctx, putOp(metaKey, &catalogv1.Meta{FormatVersion: 5, ClusterId: 7})))
+	must(w.etcd.Do(w.ctx, backend.PutOp(backend.MetaKey, &catalogv1.Meta{FormatVersion: 5, ClusterId: 7})))
 	_, err = Open(w.ctx, Config{Etcd: w.etcd, Store: w.fake})
 	wantError(t, err, codes.FailedPrecondition, "has format 5")
 }
@@ -42,7 +44,7 @@ func TestRacingCreatesMakeOneSubscription(t *testing.T) {
 		t.Error("the creates returned different subscriptions")
 	}
 	w.wantHeld(subs[0].StartTS)
-	if chunks, uploads := w.count(shapesPrefix), w.count(uploadsPrefix); chunks != 1 || uploads != 0 {
+	if chunks, uploads := w.count(backend.ShapesPrefix), w.count(backend.UploadsPrefix); chunks != 1 || uploads != 0 {
 		t.Errorf("etcd has %d chunks and %d uploads, want 1 and 0", chunks, uploads)
 	}
 }
@@ -64,7 +66,7 @@ func TestANewSubscriptionReusesNoSessionOfADeletedOne(t *testing.T) {
 
 func TestRacingTakeoversGetSessionsOfTheirOwn(t *testing.T) {
 	w := newWorld(t)
-	before := nextSession(0, w.create("orders", 1, span("a", "z")).ID) - 1
+	before := subscription.NextSession(0, w.create("orders", 1, span("a", "z")).ID) - 1
 	sessions := make([]uint64, 6)
 	var group sync.WaitGroup
 	for i := range sessions {
@@ -83,20 +85,20 @@ func TestRangesLargerThanOneRequest(t *testing.T) {
 	w := newWorld(t)
 	ranges := scattered(100_000)
 	w.create("wide", 3, ranges...)
-	if chunks := w.count(shapesPrefix); chunks < 2 {
+	if chunks := w.count(backend.ShapesPrefix); chunks < 2 {
 		t.Fatalf("the ranges took %d chunks", chunks)
 	}
-	if size := len(must(w.etcd.Get(w.ctx, headKey("wide"))).Kvs[0].Value); size > 200 {
+	if size := len(must(w.etcd.Get(w.ctx, backend.HeadKey("wide"))).Kvs[0].Value); size > 200 {
 		t.Errorf("the head has %d bytes", size)
 	}
 	if got := must(w.deaf().Get(w.ctx, "wide")); !slices.Equal(got.Ranges, ranges) || len(got.Parts) != 3 {
 		t.Errorf("another puller reads %d ranges in %d parts", len(got.Ranges), len(got.Parts))
 	}
-	if size, once := proto.Size(must(w.Export(w.ctx))), keyBytes(ranges)+9*len(ranges); size > once {
+	if size, once := proto.Size(must(w.Export(w.ctx))), subscription.KeyBytes(ranges)+9*len(ranges); size > once {
 		t.Errorf("the export has %d bytes, and the ranges alone at most %d", size, once)
 	}
 	check(t, w.Delete(w.ctx, "wide"))
-	if left := w.count(shapesPrefix) + w.count(subscriptionsPrefix); left != 0 {
+	if left := w.count(backend.ShapesPrefix) + w.count(backend.SubscriptionsPrefix); left != 0 {
 		t.Errorf("the delete left %d records", left)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/exports"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -32,8 +34,8 @@ func TestAResumeRenewsTheHoldOfOneThatIsNotPaused(t *testing.T) {
 
 func TestManyPartsWithTheLongestKeysAreChangedAndImportedAtNoCostToAcknowledgements(t *testing.T) {
 	w, long := newWorld(t), keys.Prefix([]byte(strings.Repeat("z", 16<<10)))
-	w.create("long", MaxParts-1, long)
-	w.change(Change{Name: "long", Parts: MaxParts})
+	w.create("long", subscription.MaxParts-1, long)
+	w.change(Change{Name: "long", Parts: subscription.MaxParts})
 	if debt := w.budget.positions.debt(); debt > 0 {
 		t.Errorf("acknowledgements must wait out %.0f bytes", debt)
 	}
@@ -41,5 +43,5 @@ func TestManyPartsWithTheLongestKeysAreChangedAndImportedAtNoCostToAcknowledgeme
 	if owed := other.Acked(other.importFrom(w)[0], 1).Unscanned; !slices.Equal(owed, keys.Set{long}) {
 		t.Errorf("it owes %.40v", owed)
 	}
-	must(parseExported(must(other.Export(w.ctx)).Subscriptions[0]))
+	must(exports.Parse(must(other.Export(w.ctx)), w.fake.ID))
 }

@@ -1,15 +1,10 @@
 package catalog
 
 import (
-	"slices"
 	"sync"
 	"time"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/position"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // lineReuse is how long the line is reused for each hundred subscriptions. Drawing it up
@@ -79,55 +74,4 @@ func (c *Catalog) TicketLeft(sub *Subscription) admission.Ticket {
 		ticket.Owed, ticket.Census = unscanned.Intersect(sub.Ranges), &sub.Census
 	}
 	return ticket
-}
-
-// Ticket returns the place of s's snapshot among the others, for the scheduler and for forecasts alike.
-// Among its like, the oldest subscription goes first, but see chargeForRestart.
-func (s *Subscription) Ticket() admission.Ticket {
-	return admission.Ticket{
-		Name: s.Name, ID: max(s.ID, s.head.GetRequeuedTs()), Priority: ScanPriority(s.Priority), Rolling: s.Rolling,
-		Shards: s.Census.Shards, Nodes: len(s.Census.ByNode),
-	}
-}
-
-// chargeForRestart follows a seek that begins e's snapshot again. Once it has read more than a whole one in vain, it goes to the back of the line.
-// If every seek lost the place, a line that outlasts the store's history would never move. If none did, a snapshot that does so alone would stop it.
-func (e Standing) chargeForRestart(head *catalogv1.Head) {
-	census, progress := e.Census, e.Progress.Snapshot()
-	if len(progress.Unscanned) == 0 {
-		head.WastedShards = 0
-		return
-	}
-	finished := census.Shards - min(census.Count(progress.Unscanned), census.Shards)
-	head.WastedShards += max(finished, min(progress.Rows, 1))
-	if head.WastedShards > census.Shards {
-		head.RequeuedTs, head.WastedShards = head.AcceptTs, 0
-	}
-}
-
-// Snapshot sums the parts' progress in the snapshot. It leaves the timestamp out.
-func (p Progress) Snapshot() position.Position {
-	var sum position.Position
-	var owed []keys.Range
-	for _, part := range p {
-		owed, sum.Rows, sum.Bytes = append(owed, part.Owed...), sum.Rows+part.Rows, sum.Bytes+part.Bytes
-	}
-	sum.Unscanned = keys.NewSet(owed...)
-	return sum
-}
-
-// ScanBegan returns when the oldest of the parts' scans was accepted, or brought by a DDL, and how long it waited for its first consumer.
-func (s *Subscription) ScanBegan(progress Progress) (_ time.Time, firstWait time.Duration) {
-	var owing []uint64
-	for _, part := range progress {
-		if len(part.Owed) > 0 {
-			owing = append(owing, part.ScanBeganTS)
-		}
-	}
-	if len(owing) > 0 {
-		if began := tso.Time(slices.Min(owing)); began.After(s.StartTime) {
-			return began, 0
-		}
-	}
-	return s.StartTime, s.FirstConsumerWait()
 }

@@ -4,8 +4,14 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -25,25 +31,17 @@ func (c *Catalog) splits() Splits {
 	return c.config.Splits()
 }
 
-// keysAtStake returns those whose loss takes rows from s's copy. A table that has lost its definition looks dropped.
-func (s *Subscription) keysAtStake() keys.Set {
-	if len(s.Tables) == 0 {
-		return s.Ranges
-	}
-	return s.Ranges.Union(keys.Set{schema.Keys})
-}
-
 // FailLost fails the subscriptions that follow keys whose data the store has lost, and ends their
 // streams with reason. Only a seek clears that. It spares those created or sought after noticedTS, so it may be repeated.
 func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint64, reason string) error {
 	affected := func(sub *Subscription) bool {
-		beganLater := sub.placedTS() > noticedTS && sub.placedTS() != sub.ImportTS()
-		return !sub.Lost && !beganLater && sub.keysAtStake().Overlaps(lost)
+		beganLater := sub.PlacedTS() > noticedTS && sub.PlacedTS() != sub.ImportTS()
+		return !sub.Lost && !beganLater && sub.KeysAtStake().Overlaps(lost)
 	}
 	if err := c.Sync(ctx); err != nil {
 		return err
 	}
-	return forEach(ctx, c.All(), func(ctx context.Context, sub *Subscription) error {
+	return backend.ForEach(ctx, c.All(), func(ctx context.Context, sub *Subscription) error {
 		if !affected(sub) {
 			return nil
 		}
@@ -56,17 +54,17 @@ func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint6
 				reason = strings.ReplaceAll(reason, lost.String(), row.Widen(lost).String())
 			}
 			head.Lost, head.Failure = true, strings.ToValidUTF8(reason, "?")+"; seek with a snapshot to go on"
-			if c.judgementOf(current).verdict >= needsEpoch {
+			if c.owner.VerdictOf(current) >= ownership.NeedsEpoch {
 				return nil
 			}
-			err := c.restamp(ctx, head, current, 0)
+			err := c.owner.Restamp(ctx, head, current, 0)
 			head.LossStamp = head.Stamp
 			return err
 		})
 		if err != nil {
-			return unlessDeleted(err)
+			return fail.UnlessDeleted(err)
 		}
-		return c.settle(ctx, sub.Name)
+		return c.owner.Settle(ctx, sub.Name)
 	})
 }
 
@@ -80,9 +78,9 @@ func (c *Catalog) surveySplits(ctx context.Context, subs []*Subscription) func(*
 	var others keys.Set
 	known := splits.Known()
 	if i := slices.IndexFunc(subs, func(sub *Subscription) bool { return len(sub.Tables) > 0 }); i >= 0 {
-		others = subs[i].keysAtStake().Subtract(known) // They all have the same.
+		others = subs[i].KeysAtStake().Subtract(known) // They all have the same.
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookInterval)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	unsplit, err := splits.Unsplit(ctx, others)
 	surveyed := known.Union(others.Subtract(unsplit))
@@ -104,12 +102,12 @@ func (c *Catalog) findRebuilt(ctx context.Context, all []*restoring) error {
 	if splits == nil {
 		return nil
 	}
-	rebuilt, err := splits.Unsplit(ctx, keys.NewSet(slices.Concat(each(all, func(in *restoring) keys.Set { return in.split })...)...))
+	rebuilt, err := splits.Unsplit(ctx, keys.NewSet(slices.Concat(convert.Each(all, func(in *restoring) keys.Set { return in.Split })...)...))
 	if err != nil {
-		return unavailable("%v", err)
+		return fail.Unavailable("%v", err)
 	}
-	return forEach(ctx, all, func(ctx context.Context, in *restoring) error {
-		in.isRebuilt = slices.ContainsFunc(in.split, rebuilt.Overlaps) && c.mayHaveHad(ctx, in.exported, in.split.Intersect(rebuilt))
+	return backend.ForEach(ctx, all, func(ctx context.Context, in *restoring) error {
+		in.IsRebuilt = slices.ContainsFunc(in.Split, rebuilt.Overlaps) && c.mayHaveHad(ctx, in.Exported, in.Split.Intersect(rebuilt))
 		return nil
 	})
 }
@@ -119,7 +117,7 @@ func (c *Catalog) mayHaveHad(ctx context.Context, e Standing, set keys.Set) bool
 	if len(e.Tables) == 0 || c.definitions() == nil || set.Overlaps(schema.Keys) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, definitionsPatience)
+	ctx, cancel := context.WithTimeout(ctx, subscription.DefinitionsPatience)
 	defer cancel()
 	now, err := c.pd.Store.Now(ctx)
 	if err != nil {
@@ -127,19 +125,4 @@ func (c *Catalog) mayHaveHad(ctx context.Context, e Standing, set keys.Set) bool
 	}
 	picked, err := c.definitions().Picked(ctx, e.Tables, min(e.Progress.Slowest().TS, now), now)
 	return err != nil || slices.ContainsFunc(set, picked.Overlaps)
-}
-
-// recallLoss fails a state from before the store lost some of its data, unless somebody has answered that loss and it sends all its rows again.
-// Until then a copy may have the only rows that are left.
-func (in *imported) recallLoss(claim *catalogv1.Claim) {
-	var when string
-	switch isKnown := claim.GetLossStamp() > in.stamp; {
-	case in.head.Lost || isKnown && !claim.Lost && in.needsRefill() || !isKnown && !in.isRebuilt:
-		return
-	case isKnown:
-		when = "at " + describeTS(claim.LossStamp)
-	default:
-		when = "since the export"
-	}
-	in.head.Lost, in.head.Failure = true, "the store was found to have lost some of its data "+when+"; seek with a snapshot to go on"
 }

@@ -9,6 +9,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -131,7 +132,7 @@ func TestAnImportNoticesTheLostShardOfATableThatIsNewerThanItsExport(t *testing.
 		t.Run(name, func(t *testing.T) {
 			w, store := newWorld(t), &c.atExport
 			w = w.start(w.etcd, Config{Splits: func() Splits { return store }, Definitions: func() Definitions { return &fakeDefinitions{err: c.definitionsErr} }})
-			must(w.Create(w.ctx, must(ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.*"}})), admission.Census{}))
+			must(w.Create(w.ctx, must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.*"}})), admission.Census{}))
 			export := must(w.Export(w.ctx))
 			store = &splitStore{unsplit: c.unsplit}
 			if failed := w.reimport(export).Lost; failed != c.fails {

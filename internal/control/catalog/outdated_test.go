@@ -59,7 +59,7 @@ func TestKeysAddedWhileASinkHasStraysAreClearedByThePartThatHadThem(t *testing.T
 	sub := must(w.createDivided(w.ctx, request, admission.Contiguous([]string{"c"}), admission.Census{}))
 	sub = must(w.SeekRolling(w.ctx, sub, 0, admission.Census{}))
 	added := keys.Set{span("x", "z")}
-	if strays := w.Strays(sub, 1); len(added.Subtract(strays.Ranges)) > 0 {
+	if strays := w.SinkState.Strays(sub, 1); len(added.Subtract(strays.Ranges)) > 0 {
 		t.Fatalf("the strays of part 1 are %v", strays)
 	}
 	sub = w.change(Change{Name: "orders", Add: added})

@@ -12,6 +12,9 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/exports"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -47,7 +50,9 @@ func (w *world) wantDuties(name string, scanned, cleared keys.Set) Resumption {
 
 func TestANewGenerationWithNoSnapshotOwesWhatTheLastDid(t *testing.T) {
 	for name, begin := range map[string]func(*world, *Subscription){
-		"a seek back":    func(w *world, sub *Subscription) { must(w.Seek(w.ctx, sub, sub.StartTS-1, false, admission.Census{})) },
+		"a seek back": func(w *world, sub *Subscription) {
+			must(w.Seek(w.ctx, sub, sub.StartTS-1, false, admission.Census{}))
+		},
 		"a seek forward": func(w *world, sub *Subscription) { must(w.Seek(w.ctx, sub, 0, false, admission.Census{})) },
 		"a move": func(w *world, sub *Subscription) {
 			must(w.MoveSink(w.ctx, sub, topicURI+"2", "", false, false, admission.Census{}))
@@ -193,11 +198,11 @@ func TestAChangeOfPartsRepeatsTheClearsThatSomePartOwes(t *testing.T) {
 func TestASinkThatComesBackAfterASnapshotDeletesItsStrays(t *testing.T) {
 	w := newWorld(t)
 	w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
-	sub := must(w.BindSink(w.ctx, "orders", &fairfeedv1.SinkIdentity{Place: "table"}, func(*Subscription) error { return nil }))
-	must(w.SetSink(w.ctx, sub, ""))
+	sub := must(w.SinkState.BindSink(w.ctx, "orders", &fairfeedv1.SinkIdentity{Place: "table"}, func(*Subscription) error { return nil }))
+	must(w.SinkState.SetSink(w.ctx, sub, ""))
 	w.change(Change{Name: "orders", Remove: keys.Set{span("x", "z")}})
-	sub = must(w.SetSink(w.ctx, must(w.SeekRolling(w.ctx, w.settle("orders"), 0, admission.Census{})), topicURI))
-	if strays := w.Strays(sub, 0); !strays.Contains([]byte("y")) {
+	sub = must(w.SinkState.SetSink(w.ctx, must(w.SeekRolling(w.ctx, w.settle("orders"), 0, admission.Census{})), topicURI))
+	if strays := w.SinkState.Strays(sub, 0); !strays.Contains([]byte("y")) {
 		t.Errorf("its strays are %v", strays)
 	}
 }
@@ -218,7 +223,7 @@ func TestAPositionOutlastsAnyNumberOfChanges(t *testing.T) {
 	backup := w.Cached("orders")
 	at := w.Acked(backup, 0)
 	w.change(Change{Name: "orders", Remove: keys.Set{span("m", "z")}})
-	w.addTenants(MaxEdits+20, true)
+	w.addTenants(subscription.MaxEdits+20, true)
 	other := w.deaf()
 	sub := other.Cached("orders")
 	start := must(other.Resume(sub, 0, &at, backup.Edition))
@@ -227,7 +232,7 @@ func TestAPositionOutlastsAnyNumberOfChanges(t *testing.T) {
 		t.Errorf("the backup resumes with %+v", start)
 	}
 
-	w.addTenants(MaxEdits, false)
+	w.addTenants(subscription.MaxEdits, false)
 	_, err := w.Change(w.ctx, Change{Name: "orders", Add: keys.Set{span("0", "1")}}, noCensus)
 	wantError(t, err, codes.ResourceExhausted, "101 changes")
 }
@@ -236,7 +241,7 @@ func TestASinkWithAsManyChangesAsAreAllowedIsImported(t *testing.T) {
 	for _, acknowledged := range []bool{true, false} {
 		w := newWorld(t)
 		w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
-		w.addTenants(MaxEdits, acknowledged)
+		w.addTenants(subscription.MaxEdits, acknowledged)
 		export, empty := must(w.Export(w.ctx)), w.openOn(catalogtest.Etcd(t))
 		export.Subscriptions[0].Stamp = 0
 		if sub := must(empty.Import(w.ctx, export, noCensus))[0]; !sub.OwesRefill(empty.Progress(sub)[0]) {
@@ -257,7 +262,7 @@ func TestACreateOwesWhatADeletedSubscriptionLeftInItsCopy(t *testing.T) {
 	}
 
 	check(t, w.Delete(w.ctx, "orders"))
-	must(w.etcd.Delete(w.ctx, tombstoneKey("orders"))) // as after a day
+	must(w.etcd.Delete(w.ctx, backend.TombstoneKey("orders"))) // as after a day
 	w.create("orders", 1, followed...)
 	w.wantDuties("orders", followed, followed)
 }
@@ -304,7 +309,7 @@ func TestAnOutdatedImportMendsAConsumersCopyAfterEtcdIsLost(t *testing.T) {
 	}
 
 	export.Current, empty = true, w.openOn(catalogtest.Etcd(t))
-	if sub = must(empty.Import(w.ctx, export, noCensus))[0]; !empty.Progress(sub).owesRows() {
+	if sub = must(empty.Import(w.ctx, export, noCensus))[0]; !empty.Progress(sub).OwesRows() {
 		t.Error("the operator's word has passed for proof")
 	}
 }
@@ -322,12 +327,12 @@ func TestAPositionOfADivisionThatAnImportUndidIsVoid(t *testing.T) {
 }
 
 func TestAnImportReplacesAnEarlierStateThatEtcdWasRestoredTo(t *testing.T) {
-	for _, format := range []uint32{2, exportVersion} {
+	for _, format := range []uint32{2, exports.Version} {
 		w := newWorld(t)
 		w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 		w.settle("orders")
 		etcd := w.backUpEtcd()
-		must(etcd.Delete(w.ctx, metaKey)) // as in a backup of a release that gave catalogs no id
+		must(etcd.Delete(w.ctx, backend.MetaKey)) // as in a backup of a release that gave catalogs no id
 		w.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})
 		latest, export := w.settle("orders"), must(w.Export(w.ctx))
 		if export.FormatVersion = format; format == 2 {
@@ -350,7 +355,7 @@ func TestAnImportKeepsPassedKeysAndTheRateThatItWasCreatedWith(t *testing.T) {
 	request.Options.Sink, request.Options.ScanRowsPerSecond = topicURI, 10
 	must(w.Create(w.ctx, request, admission.Census{}))
 	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: new(uint64(20))}))
-	passed := must(w.PassKey(w.ctx, "orders", []byte("bad"))).PassedKeys()
+	passed := must(w.SinkState.PassKey(w.ctx, "orders", []byte("bad"))).PassedKeys()
 	export := must(w.Export(w.ctx))
 	check(t, w.Delete(w.ctx, "orders"))
 	sub := must(w.Import(w.ctx, export, noCensus))[0]

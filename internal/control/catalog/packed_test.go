@@ -8,6 +8,8 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -15,14 +17,22 @@ import (
 func packAs9638e84(export *fairfeedv1.Export) {
 	for _, sub := range export.Subscriptions {
 		newer := new(fairfeedv1.ExportedSubscription)
-		copyFieldsAfter(newer, sub, lastCommonField)
+		packFieldsAfter(newer, sub, 16)
 		for i, edit := range sub.Edits {
 			newer.Edits = append(newer.Edits, new(fairfeedv1.Edit))
-			copyFieldsAfter(newer.Edits[i], edit, lastCommonEditField)
+			packFieldsAfter(newer.Edits[i], edit, 6)
 		}
-		padded := make([]byte, digestBytes)
+		padded := make([]byte, subscription.DigestBytes)
 		copy(padded, sub.CreatedDigest)
-		sub.CreatedDigest = append(padded, marshal(newer)...)
+		sub.CreatedDigest = append(padded, convert.Bytes(newer)...)
+	}
+}
+
+func packFieldsAfter(to, from proto.Message, last int) {
+	for field, value := range from.ProtoReflect().Range {
+		if int(field.Number()) > last {
+			to.ProtoReflect().Set(field, value)
+		}
 	}
 }
 
@@ -45,9 +55,9 @@ func TestAnExportThatAnEarlierProgramSavesImportsWhole(t *testing.T) {
 		w.create("plain", 1, span("a", "z"))
 		w.createSink("sink", fairfeedv1.SubscriptionSpec_NOW, span("a", "m"))
 		w.change(Change{Name: "sink", Add: keys.Set{span("x", "z")}, Remove: keys.Set{span("a", "c")}})
-		sub := must(w.BindSink(w.ctx, "sink", &fairfeedv1.SinkIdentity{Place: "first", Partitions: 5}, func(*Subscription) error { return nil }))
+		sub := must(w.SinkState.BindSink(w.ctx, "sink", &fairfeedv1.SinkIdentity{Place: "first", Partitions: 5}, func(*Subscription) error { return nil }))
 		must(w.MoveSink(w.ctx, sub, topicURI+"2", "", true, true, admission.Census{}))
-		must(w.BindSink(w.ctx, "sink", &fairfeedv1.SinkIdentity{Place: "second", Partitions: 3}, func(*Subscription) error { return nil }))
+		must(w.SinkState.BindSink(w.ctx, "sink", &fairfeedv1.SinkIdentity{Place: "second", Partitions: 3}, func(*Subscription) error { return nil }))
 		whole := must(w.Export(w.ctx))
 		saved := proto.CloneOf(whole)
 		if packAs9638e84(saved); dropsFields {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 func TestAPassedKeyIsKeptUntilTheSinkIsPastIt(t *testing.T) {
@@ -14,17 +15,17 @@ func TestAPassedKeyIsKeptUntilTheSinkIsPastIt(t *testing.T) {
 	request := spec("s", 1, span("a", "z"))
 	request.Options.Sink = "file:s"
 	sub := must(w.Create(w.ctx, request, admission.Census{}))
-	for i := range maxPassedKeys {
-		sub = must(w.PassKey(w.ctx, "s", fmt.Append(nil, "k", i)))
+	for i := range subscription.MaxPassedKeys {
+		sub = must(w.SinkState.PassKey(w.ctx, "s", fmt.Append(nil, "k", i)))
 	}
-	if got := len(must(w.PassKey(w.ctx, "s", []byte("k7"))).PassedKeys()); got != maxPassedKeys {
-		t.Fatalf("%d keys are kept, want all %d", got, maxPassedKeys)
+	if got := len(must(w.SinkState.PassKey(w.ctx, "s", []byte("k7"))).PassedKeys()); got != subscription.MaxPassedKeys {
+		t.Fatalf("%d keys are kept, want all %d", got, subscription.MaxPassedKeys)
 	}
-	_, err := w.PassKey(w.ctx, "s", []byte("one more"))
+	_, err := w.SinkState.PassKey(w.ctx, "s", []byte("one more"))
 	wantError(t, err, codes.ResourceExhausted, "dead-letter")
 
 	must(w.Seek(w.ctx, must(w.Refresh(w.ctx, sub.Name)), 0, false, admission.Census{}))
-	if got := len(must(w.PassKey(w.ctx, "s", []byte("one more"))).PassedKeys()); got != recentPassedKeys {
-		t.Errorf("%d keys are kept once the sink is past them, want %d", got, recentPassedKeys)
+	if got := len(must(w.SinkState.PassKey(w.ctx, "s", []byte("one more"))).PassedKeys()); got != subscription.RecentPassedKeys {
+		t.Errorf("%d keys are kept once the sink is past them, want %d", got, subscription.RecentPassedKeys)
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (w *world) bindHere(name string) {
-	must(w.BindSink(w.ctx, name, &fairfeedv1.SinkIdentity{Place: "here"}, anyOwner))
+	must(w.SinkState.BindSink(w.ctx, name, &fairfeedv1.SinkIdentity{Place: "here"}, anyOwner))
 }
 
 // sinkHere asks for a sink at the place that all such share.
@@ -82,12 +82,12 @@ func TestASinkIsRefilledIfAnotherHasHadItsKeysMeanwhile(t *testing.T) {
 			w.createAt("imported", span("a", "b"))
 			export := must(w.Export(w.ctx))
 			check(t, w.Delete(w.ctx, "imported"))
-			unsunk := must(w.SetSink(w.ctx, w.createAt("unsunk", span("c", "d")), ""))
+			unsunk := must(w.SinkState.SetSink(w.ctx, w.createAt("unsunk", span("c", "d")), ""))
 			other := w.createAt("other", span("a", "z"))
 			meanwhile(w)
 
 			must(w.Import(w.ctx, export, noCensus))
-			must(w.SetSink(w.ctx, unsunk, topicURI))
+			must(w.SinkState.SetSink(w.ctx, unsunk, topicURI))
 			w.beat()
 			w.wantGoesOn("imported", other.Epoch, true)
 			w.wantGoesOn("unsunk", other.Epoch, true)
@@ -124,7 +124,7 @@ func TestASinkThatFindsItsKeysTakenAtItsPlaceIsHeldUntilItMoves(t *testing.T) {
 	w := newWorld(t)
 	w.createSink("late", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 	w.createAt("first", span("a", "z"))
-	_, err := w.BindSink(w.ctx, "late", &fairfeedv1.SinkIdentity{Place: "here"}, anyOwner)
+	_, err := w.SinkState.BindSink(w.ctx, "late", &fairfeedv1.SinkIdentity{Place: "here"}, anyOwner)
 	wantError(t, err, codes.FailedPrecondition, `subscription "first" delivers`)
 	if _, isHeld := w.Withheld(w.Cached("late")); !isHeld {
 		t.Error("its status does not say so")
@@ -146,7 +146,7 @@ func TestASinkThatIsHeldForOneThatARestoredClusterDeletedIsToldToClaim(t *testin
 	restored := first.start(backup, Config{})
 	check(t, restored.Delete(restored.ctx, "gone"))
 
-	_, err := second.BindSink(second.ctx, "late", &fairfeedv1.SinkIdentity{Place: "here"}, anyOwner)
+	_, err := second.SinkState.BindSink(second.ctx, "late", &fairfeedv1.SinkIdentity{Place: "here"}, anyOwner)
 	wantError(t, err, codes.FailedPrecondition, "resume late --claim")
 	second.claim("late")
 	second.settle("late")
@@ -160,7 +160,7 @@ func TestASinkLeavesItsStraysToAnotherClustersThatFollowsThem(t *testing.T) {
 	first.change(Change{Name: "giver", Add: keys.Set{span("n", "z")}})
 	check(t, first.Delete(first.ctx, "giver"))
 	first.withNewEtcd().createAt("taker", span("n", "p"))
-	strays := first.Strays(must(first.Import(first.ctx, export, noCensus))[0], 0)
+	strays := first.SinkState.Strays(must(first.Import(first.ctx, export, noCensus))[0], 0)
 	if strays.Contains([]byte("o")) || !strays.Contains([]byte("q")) {
 		t.Errorf("it deletes its rows of %v", strays)
 	}
@@ -182,7 +182,7 @@ func TestASinkWaitsForOneThatHadItsKeysAndHasLostItsName(t *testing.T) {
 func TestAMoveThatAnotherUpdateHasOvertakenIsRefused(t *testing.T) {
 	w := newWorld(t)
 	checked := w.createAt("orders", span("a", "z"))
-	must(w.SetSink(w.ctx, checked, topicURI))
+	must(w.SinkState.SetSink(w.ctx, checked, topicURI))
 	_, err := w.MoveSink(w.ctx, checked, topicURI, "there", true, true, admission.Census{})
 	wantError(t, err, codes.Aborted, "changed meanwhile")
 }

@@ -8,6 +8,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -32,7 +33,7 @@ func TestAnImportKeepsThePriorityAndTheOneThatItWasCreatedWith(t *testing.T) {
 }
 
 func TestAnUnknownPriorityIsRefused(t *testing.T) {
-	_, err := ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: [][]byte{{'a'}}, Priority: 7})
+	_, err := subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: [][]byte{{'a'}}, Priority: 7})
 	if status.Code(err) != codes.InvalidArgument {
 		t.Errorf("got %v", err)
 	}

@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/proto"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
 	"github.com/fairfeed/fairfeed/internal/control/gchold"
 )
 
@@ -24,10 +24,12 @@ type provisionalHold struct {
 	oldest uint64
 }
 
-func (h *provisionalHold) isUnswept() clientv3.Cmp { return revisionIs(uploadKey(h.id), h.marked) }
+func (h *provisionalHold) isUnswept() clientv3.Cmp {
+	return backend.RevisionIs(backend.UploadKey(h.id), h.marked)
+}
 
 func (c *Catalog) markHold(ctx context.Context, id uint64) (provisionalHold, error) {
-	marked, err := c.etcd.Commit(ctx, nil, clientv3.OpPut(uploadKey(id), ""))
+	marked, err := c.etcd.Commit(ctx, nil, clientv3.OpPut(backend.UploadKey(id), ""))
 	return provisionalHold{id: id, marked: marked}, err
 }
 
@@ -44,10 +46,10 @@ func (c *Catalog) placeHold(ctx context.Context, h *provisionalHold, ts uint64) 
 // whyNotHeld explains a hold that came too late. History that the store still has is refused all the same, since it could go at any moment.
 func (c *Catalog) whyNotHeld(ctx context.Context, ts, oldest uint64) string {
 	if safepoint, err := c.pd.Safepoint(ctx); err == nil && ts < safepoint {
-		return historyGone(ts, oldest)
+		return fail.HistoryGone(ts, oldest)
 	}
 	return fmt.Sprintf("history at %s can no longer be held: the store's next garbage collection takes it, and the oldest usable timestamp is %s",
-		describeTS(ts), describeTS(oldest))
+		fail.DescribeTS(ts), fail.DescribeTS(oldest))
 }
 
 // abandon releases a hold, and deletes the chunks that its mark stands for. What it cannot undo is swept.
@@ -55,21 +57,17 @@ func (c *Catalog) abandon(ctx context.Context, h *provisionalHold) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	c.pd.TryRelease(ctx, h.id)
-	if err := c.dropUpload(ctx, h.id, retireHoldOp(h.id, h.id)); err != nil {
+	if err := c.dropUpload(ctx, h.id, backend.RetireHoldOp(h.id, h.id)); err != nil {
 		c.logger.Warn("cannot delete unused ranges yet", "hold", gchold.Name(h.id), "error", err)
 	}
 }
 
 // dropUpload deletes chunks and runs ops, unless a head has claimed them.
 func (c *Catalog) dropUpload(ctx context.Context, acceptTS uint64, ops ...clientv3.Op) error {
-	marker := uploadKey(acceptTS)
-	_, err := c.etcd.Txn(ctx, conditions(clientv3.Compare(clientv3.ModRevision(marker), ">", 0)),
-		append(ops, clientv3.OpDelete(marker), clientv3.OpDelete(chunksPrefix(acceptTS), clientv3.WithPrefix()))...)
+	marker := backend.UploadKey(acceptTS)
+	_, err := c.etcd.Txn(ctx, backend.Conditions(clientv3.Compare(clientv3.ModRevision(marker), ">", 0)),
+		append(ops, clientv3.OpDelete(marker), clientv3.OpDelete(backend.ChunksPrefix(acceptTS), clientv3.WithPrefix()))...)
 	return err
-}
-
-func retireHoldOp(id, now uint64) clientv3.Op {
-	return clientv3.OpPut(retiredPrefix+sortable(now)+"/"+sortable(id), "")
 }
 
 // shareHold places one hold for all the positions that are still usable, or returns nil if they are too few to share.
@@ -100,7 +98,7 @@ func (c *Catalog) endSharedHold(ctx context.Context, hold *provisionalHold, mayB
 	case !mayBeInUse:
 		c.abandon(ctx, hold)
 	default:
-		if err := c.handToKeeper(context.WithoutCancel(ctx), []uint64{hold.id}, clientv3.OpDelete(uploadKey(hold.id))); err != nil {
+		if err := c.handToKeeper(context.WithoutCancel(ctx), []uint64{hold.id}, clientv3.OpDelete(backend.UploadKey(hold.id))); err != nil {
 			c.logger.Warn("cannot release a GC hold yet", "hold", gchold.Name(hold.id), "error", err)
 		}
 	}
@@ -109,13 +107,13 @@ func (c *Catalog) endSharedHold(ctx context.Context, hold *provisionalHold, mayB
 // handToKeeper lists holds among the earlier terms, and runs ops. The keeper then
 // releases them, once its own hold covers every subscription that was stored before.
 func (c *Catalog) handToKeeper(ctx context.Context, holds []uint64, ops ...clientv3.Op) error {
-	_, err := Retry(ctx, func() (int64, error) {
-		found, err := c.getCurrent(ctx, holdKey)
+	_, err := backend.Retry(ctx, func() (int64, error) {
+		found, err := c.getCurrent(ctx, backend.HoldKey)
 		if err != nil {
 			return 0, err
 		}
 		stored := append(found.Kvs, new(mvccpb.KeyValue))[0]
-		record := decodeHold(stored.Value)
+		record := backend.DecodeHold(stored.Value)
 		if record.TermTs == 0 { // No keeper has led yet, and the first replaces this term.
 			if record.TermTs, err = c.Now(ctx); err != nil {
 				return 0, err
@@ -127,24 +125,7 @@ func (c *Catalog) handToKeeper(ctx context.Context, holds []uint64, ops ...clien
 			}
 		}
 		// The watch brings it to the cache, after all that came before.
-		return c.etcd.Commit(ctx, conditions(revisionIs(holdKey, stored.ModRevision)), append(ops, putOp(holdKey, record))...)
+		return c.etcd.Commit(ctx, backend.Conditions(backend.RevisionIs(backend.HoldKey, stored.ModRevision)), append(ops, backend.PutOp(backend.HoldKey, record))...)
 	})
 	return err
-}
-
-// termsOf returns the names of the holds that a record stands for.
-func termsOf(record *catalogv1.Hold) []uint64 {
-	if record.TermTs == 0 {
-		return nil
-	}
-	return append(slices.Clone(record.EarlierTerms), record.TermTs)
-}
-
-// decodeHold takes a damaged record for an empty one, which the keeper replaces. The hold that it named expires by itself.
-func decodeHold(value []byte) *catalogv1.Hold {
-	record := &catalogv1.Hold{}
-	if proto.Unmarshal(value, record) != nil {
-		return &catalogv1.Hold{}
-	}
-	return record
 }

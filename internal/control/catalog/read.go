@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -16,10 +15,12 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
-
-const pageRecords = 5000
 
 // rewatch spaces out the full reads, which are the most that a puller ever asks of etcd.
 var rewatch = wait.Backoff{First: 500 * time.Millisecond, Max: 2 * time.Second}
@@ -52,16 +53,16 @@ func (c *Catalog) readIf(ctx context.Context, name string, check func(*Subscript
 
 // read is Refresh, with the positions that belong to the result.
 func (c *Catalog) read(ctx context.Context, name string) (Standing, error) {
-	if err := checkName(name); err != nil {
+	if err := subscription.CheckName(name); err != nil {
 		return Standing{}, err
 	}
 	// Chunks go only with their head, so the same head without them twice is damage.
 	var orphan int64
 	for {
 		cached := c.lookup(name)
-		resp, err := c.getCurrent(ctx, subscriptionPrefix(name), clientv3.WithPrefix())
-		if err == nil && cached.isAheadOf(resp.Kvs) {
-			err = c.stopForRestore()
+		resp, err := c.getCurrent(ctx, backend.SubscriptionPrefix(name), clientv3.WithPrefix())
+		if err == nil && isAheadOf(cached, resp.Kvs) {
+			err = c.owner.StopForRestore()
 		} else if err == nil {
 			err = c.applyRead(ctx, name, resp)
 		}
@@ -69,11 +70,11 @@ func (c *Catalog) read(ctx context.Context, name string) (Standing, error) {
 		case errors.Is(err, errShapeGone) && orphan != resp.Kvs[0].ModRevision:
 			orphan = resp.Kvs[0].ModRevision
 		case errors.Is(err, errShapeGone):
-			return Standing{}, damaged(headKey(name))
+			return Standing{}, backend.Damaged(backend.HeadKey(name))
 		case err != nil:
 			return Standing{}, err
 		case e.Subscription == nil || len(resp.Kvs) == 0:
-			return Standing{}, notFound(name)
+			return Standing{}, fail.NotFound(name)
 		default:
 			return e, nil
 		}
@@ -81,7 +82,7 @@ func (c *Catalog) read(ctx context.Context, name string) (Standing, error) {
 }
 
 // isAheadOf reports whether e has a write that the same subscription's records lack, although they were read later.
-func (e Standing) isAheadOf(records []*mvccpb.KeyValue) bool {
+func isAheadOf(e Standing, records []*mvccpb.KeyValue) bool {
 	if e.Subscription == nil || len(records) == 0 {
 		return false
 	}
@@ -91,11 +92,11 @@ func (e Standing) isAheadOf(records []*mvccpb.KeyValue) bool {
 		read[string(kv.Key)] = kv.ModRevision
 	}
 	for part, p := range e.Progress {
-		if revision, found := read[partKey(e.Name, part)]; revision < p.revision && (found || head == e.revision) { // Only a later head deletes one.
+		if revision, found := read[backend.PartKey(e.Name, part)]; revision < p.Revision && (found || head == e.Revision()) { // Only a later head deletes one.
 			return true
 		}
 	}
-	return head < e.revision
+	return head < e.Revision()
 }
 
 func (c *Catalog) applyRead(ctx context.Context, name string, resp *clientv3.GetResponse) error {
@@ -121,7 +122,7 @@ func (c *Catalog) Sync(ctx context.Context) error { return c.sync(ctx, c.skipDam
 // sync fails at a damaged record only if onDamage does.
 func (c *Catalog) sync(ctx context.Context, onDamage func(error) error) error {
 	var updates []update
-	revision, err := readAll(ctx, c.getCurrent, livePrefix, func(kv *mvccpb.KeyValue) error {
+	revision, err := backend.ReadAll(ctx, c.getCurrent, backend.LivePrefix, func(kv *mvccpb.KeyValue) error {
 		u, err := c.decodeOrSkip(ctx, kv, onDamage)
 		updates = append(updates, u)
 		return err
@@ -130,23 +131,6 @@ func (c *Catalog) sync(ctx context.Context, onDamage func(error) error) error {
 		c.replace(revision, updates)
 	}
 	return err
-}
-
-type getter func(context.Context, string, ...clientv3.OpOption) (*clientv3.GetResponse, error)
-
-// readAll visits the records under prefix, as of the revision that it returns.
-func readAll(ctx context.Context, get getter, prefix string, visit func(*mvccpb.KeyValue) error) (revision int64, _ error) {
-	for from, more := prefix, true; more; {
-		resp, err := get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(pageRecords), clientv3.WithRev(revision))
-		for i := 0; err == nil && i < len(resp.Kvs); i++ {
-			from, err = keys.Next(string(resp.Kvs[i].Key)), visit(resp.Kvs[i])
-		}
-		if err != nil {
-			return 0, err
-		}
-		revision, more = cmp.Or(revision, resp.Header.Revision), resp.More
-	}
-	return revision, nil
 }
 
 // decodeOrSkip is decode for bulk reads, where one record must not stop the rest.
@@ -158,7 +142,7 @@ func (c *Catalog) decodeOrSkip(ctx context.Context, kv *mvccpb.KeyValue, onDamag
 	if status.Code(err) == codes.DataLoss {
 		return u, onDamage(err)
 	}
-	return u, unlessDeleted(err)
+	return u, fail.UnlessDeleted(err)
 }
 
 func (c *Catalog) skipDamaged(err error) error {
@@ -183,7 +167,7 @@ func (c *Catalog) watch(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	// The one watch has meta too, so that news of a later format comes before any record in it.
-	for resp := range c.etcd.Client.Watch(ctx, livePrefix, clientv3.WithRange(keys.Next(metaKey)), clientv3.WithRev(c.Revision()+1)) {
+	for resp := range c.etcd.Client.Watch(ctx, backend.LivePrefix, clientv3.WithRange(keys.Next(backend.MetaKey)), clientv3.WithRev(c.Revision()+1)) {
 		if err := resp.Err(); err != nil {
 			return err
 		}
@@ -194,12 +178,12 @@ func (c *Catalog) watch(ctx context.Context) error {
 		for _, event := range resp.Events {
 			revision = event.Kv.ModRevision
 			if event.Type == clientv3.EventTypeDelete {
-				name, leaf := splitKey(string(event.Kv.Key))
+				name, leaf := backend.SplitKey(string(event.Kv.Key))
 				updates = append(updates, update{revision: revision, name: name, absent: leaf == "head"})
 				continue
 			}
-			if string(event.Kv.Key) == metaKey {
-				if err := c.recheckMeta(event.Kv.Value); err != nil {
+			if string(event.Kv.Key) == backend.MetaKey {
+				if err := c.owner.CheckMeta(event.Kv.Value); err != nil {
 					return err
 				}
 			}
@@ -214,29 +198,72 @@ func (c *Catalog) watch(ctx context.Context) error {
 	return errors.New("etcd closed the watch")
 }
 
-func damaged(key string) error {
-	var remedy string
-	if name, _ := splitKey(key); name != "" {
-		remedy = fmt.Sprintf("; delete subscription %q, and then import or create it again", name)
-	} else if key == settingsKey {
-		remedy = "; set the scan cap again"
-	}
-	return status.Errorf(codes.DataLoss, "the catalog's record %q in etcd is damaged%s", key, remedy)
-}
-
 // deleteDamaged removes the records of a subscription that cannot be read.
 func (c *Catalog) deleteDamaged(ctx context.Context, name string) error {
-	found, err := c.getCurrent(ctx, subscriptionPrefix(name), clientv3.WithPrefix())
+	found, err := c.getCurrent(ctx, backend.SubscriptionPrefix(name), clientv3.WithPrefix())
 	if err != nil {
 		return err
 	}
 	if err := c.applyRead(ctx, name, found); status.Code(err) != codes.DataLoss && !errors.Is(err, errShapeGone) {
-		return cmp.Or(err, ErrConflict)
+		return cmp.Or(err, fail.ErrConflict)
 	}
-	ops := []clientv3.Op{clientv3.OpDelete(subscriptionPrefix(name), clientv3.WithPrefix())}
+	ops := []clientv3.Op{clientv3.OpDelete(backend.SubscriptionPrefix(name), clientv3.WithPrefix())}
 	first, head := found.Kvs[0], &catalogv1.Head{}
-	if string(first.Key) == headKey(name) && proto.Unmarshal(bytes.TrimPrefix(first.Value, []byte(format2Mark)), head) == nil {
-		ops = append(ops, clientv3.OpDelete(chunksPrefix(head.AcceptTs), clientv3.WithPrefix()), retireHoldOp(head.AcceptTs, head.AcceptTs))
+	if string(first.Key) == backend.HeadKey(name) && proto.Unmarshal(bytes.TrimPrefix(first.Value, []byte(format2Mark)), head) == nil {
+		ops = append(ops, clientv3.OpDelete(backend.ChunksPrefix(head.AcceptTs), clientv3.WithPrefix()), backend.RetireHoldOp(head.AcceptTs, head.AcceptTs))
 	}
-	return c.bury(ctx, name, new(catalogv1.Tombstone), revisionIs(string(first.Key), first.ModRevision), ops)
+	return c.bury(ctx, name, new(catalogv1.Tombstone), backend.RevisionIs(string(first.Key), first.ModRevision), ops)
+}
+
+// getCurrent is a get for records that are to be decoded or acted on. It reads the catalog's format with them, since a
+// puller that was paused may not have heard of an upgrade. It also notices an etcd that has lost its history.
+func (c *Catalog) getCurrent(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	seen := c.Revision()
+	resp, err := c.etcd.Txn(ctx, nil, clientv3.OpGet(key, opts...), clientv3.OpGet(backend.MetaKey))
+	if err != nil {
+		return nil, err
+	}
+	meta := backend.FirstKV(resp, 1)
+	switch {
+	case resp.Header.Revision < seen && meta.ModRevision != 0:
+		return nil, c.owner.StopForRestore()
+	case resp.Header.Revision < seen:
+		return nil, fail.Refused("etcd went back from revision %d to %d: if it was wiped or restored, restart the pullers", seen, resp.Header.Revision)
+	case meta.ModRevision == 0: // Run goes on, since a restart would make an empty catalog, and so end the alert.
+		return nil, fail.Unavailable(ownership.EmptiedMessage)
+	}
+	if err := c.owner.CheckMeta(meta.Value); err != nil {
+		return nil, err
+	}
+	records := (*clientv3.GetResponse)(resp.Responses[0].GetResponseRange())
+	records.Header = resp.Header
+	return records, nil
+}
+
+// watchPoll is how often a wait for the watch looks at the cache.
+const watchPoll = 5 * time.Millisecond
+
+// Confirm returns once the cache has every head that was stored before the call. It costs etcd one small read.
+func (c *Catalog) Confirm(ctx context.Context) error {
+	resp, err := c.getCurrent(ctx, backend.LatestHeadKey)
+	if err != nil || len(resp.Kvs) == 0 {
+		return err
+	}
+	return c.AwaitRevision(ctx, resp.Kvs[0].ModRevision)
+}
+
+// AwaitRevision waits for the watch to deliver a write under live/.
+func (c *Catalog) AwaitRevision(ctx context.Context, revision int64) error {
+	if backend.IsStepped(ctx) {
+		return c.Sync(ctx)
+	}
+	_, err := backend.Call(ctx, "etcd's watch", func(ctx context.Context) (struct{}, error) {
+		for c.Revision() < revision {
+			if !wait.Sleep(ctx, watchPoll) {
+				return struct{}{}, ctx.Err()
+			}
+		}
+		return struct{}{}, nil
+	})
+	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -40,7 +41,7 @@ func (w sinkWorld) deliver(part uint32, stamped bool) position.Due {
 func (w sinkWorld) reimport(current bool) {
 	export := must(w.Export(w.ctx))
 	check(w.t, w.Delete(w.ctx, "orders"))
-	must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
+	must(w.etcd.Delete(w.ctx, backend.TombstoneKey("orders")))
 	if !current {
 		export.Subscriptions[0].Stamp = 0
 	}
@@ -49,7 +50,7 @@ func (w sinkWorld) reimport(current bool) {
 
 func (w sinkWorld) wantDues(want ...position.Due) {
 	w.t.Helper()
-	if got := must(w.deaf().Dues(w.ctx, w.sub())); !slices.Equal(got, want) {
+	if got := must(w.deaf().SinkState.Dues(w.ctx, w.sub())); !slices.Equal(got, want) {
 		w.t.Errorf("the dues are %+v, want %+v", got, want)
 	}
 }
@@ -104,7 +105,7 @@ func (w sinkWorld) useNumbers(part uint32, upTo uint64) {
 }
 
 func (w sinkWorld) usedNumbers() (used []uint64) {
-	for _, due := range must(w.Dues(w.ctx, w.sub())) {
+	for _, due := range must(w.SinkState.Dues(w.ctx, w.sub())) {
 		used = append(used, due.Sequence)
 	}
 	return used
@@ -124,7 +125,7 @@ func TestOnlyAMoveForgetsTheMarkersNumbers(t *testing.T) {
 			w.change(Change{Name: "orders", Parts: 2})
 		},
 		"a consumer acknowledges": func(w sinkWorld, _ *fairfeedv1.Export) {
-			must(w.SetSink(w.ctx, w.sub(), ""))
+			must(w.SinkState.SetSink(w.ctx, w.sub(), ""))
 			w.deliver(1, false)
 		},
 		"an import": importing,
@@ -135,7 +136,7 @@ func TestOnlyAMoveForgetsTheMarkersNumbers(t *testing.T) {
 		"an import with no receipts": func(w sinkWorld, export *fairfeedv1.Export) {
 			export.Subscriptions[0].SinkReceipts = nil
 			importing(w, export)
-			if due := must(w.Dues(w.ctx, w.sub()))[1]; due.TS != export.Subscriptions[0].Parts[1].CheckpointTs {
+			if due := must(w.SinkState.Dues(w.ctx, w.sub()))[1]; due.TS != export.Subscriptions[0].Parts[1].CheckpointTs {
 				w.t.Errorf("its position is no longer due: %+v", due)
 			}
 		},
@@ -176,14 +177,14 @@ func TestTheLedgerKnowsTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
 		},
 		"an import with no tombstone": func(w sinkWorld, export *fairfeedv1.Export, _ *clientv3.Client) *Catalog {
 			check(w.t, w.Delete(w.ctx, "orders"))
-			must(w.etcd.Delete(w.ctx, tombstoneKey("orders")))
+			must(w.etcd.Delete(w.ctx, backend.TombstoneKey("orders")))
 			must(w.Import(w.ctx, export, noCensus))
 			return w.Catalog
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newSinkWorld(t)
-			must(w.BindSink(w.ctx, "orders", &fairfeedv1.SinkIdentity{Place: "a folder"}, func(*Subscription) error { return nil }))
+			must(w.SinkState.BindSink(w.ctx, "orders", &fairfeedv1.SinkIdentity{Place: "a folder"}, func(*Subscription) error { return nil }))
 			w.useNumbers(1, 7)
 			export, backup := must(w.Export(w.ctx)), w.backUpEtcd()
 			w.useNumbers(1, 500)
@@ -191,11 +192,11 @@ func TestTheLedgerKnowsTheMarkersNumbersThatEtcdHasLost(t *testing.T) {
 			if must(w.SeekRolling(w.ctx, w.sub(), 0, admission.Census{})); w.usedNumbers()[1] != 500 {
 				t.Errorf("with nothing lost, the parts are said to have used %d", w.usedNumbers())
 			}
-			if dues := must(w.Dues(w.ctx, w.sub())); dues[1].Ceiling != 0 {
+			if dues := must(w.SinkState.Dues(w.ctx, w.sub())); dues[1].Ceiling != 0 {
 				t.Errorf("with nothing lost, the dues are %+v", dues)
 			}
 			c := recoverFrom(w, export, backup)
-			dues, acked := must(c.Dues(w.ctx, c.Cached("orders"))), uint64(7)
+			dues, acked := must(c.SinkState.Dues(w.ctx, c.Cached("orders"))), uint64(7)
 			if name == undelete {
 				acked = 500
 			}

@@ -8,6 +8,7 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -17,7 +18,7 @@ func (w *world) createHook(name, url, params string, followed keys.Range) error 
 	request.Options.Sink, request.SinkPlace = url+params, url
 	_, err := w.Create(w.ctx, request, admission.Census{})
 	if err == nil {
-		_, err = w.BindSink(w.ctx, name, &fairfeedv1.SinkIdentity{Place: url}, anyOwner)
+		_, err = w.SinkState.BindSink(w.ctx, name, &fairfeedv1.SinkIdentity{Place: url}, anyOwner)
 	}
 	return err
 }
@@ -40,11 +41,11 @@ func TestWebhooksShareKeysOnlyIfEachNamesAnotherReceiver(t *testing.T) {
 	_, err = w.Import(w.ctx, export, noCensus)
 	wantRefused(err)
 
-	must(w.SetSink(w.ctx, w.settle("first"), "http://127.0.0.1/?receiver=a"))
+	must(w.SinkState.SetSink(w.ctx, w.settle("first"), "http://127.0.0.1/?receiver=a"))
 	wantRefused(w.createHook("second", "http://localhost/", "", shared))
 	wantRefused(w.createHook("second", "http://localhost/", "?receiver=a", shared))
 	check(t, w.createHook("second", "http://localhost/", "?receiver=b", shared))
-	_, err = w.SetSink(w.ctx, w.settle("second"), "http://localhost/")
+	_, err = w.SinkState.SetSink(w.ctx, w.settle("second"), "http://localhost/")
 	wantRefused(err)
 	w.wantGoesOn("first", 0, false)
 	w.wantGoesOn("second", 0, false)
@@ -67,7 +68,7 @@ func TestAWebhookDeletesItsStraysThoughOneWithAnotherURLFollowsThem(t *testing.T
 	check(t, w.createHook("first", "http://one/", "", span("a", "m")))
 	check(t, w.createHook("beside", "http://one/", "", span("n", "p")))
 	check(t, w.createHook("elsewhere", "http://other/", "", span("q", "z")))
-	if kept := w.FollowedByOthers(w.Cached("first")); !kept.Contains("o") || kept.Contains("r") {
+	if kept := w.SinkState.FollowedByOthers(w.Cached("first")); !kept.Contains("o") || kept.Contains("r") {
 		t.Errorf("it leaves %v to others", kept)
 	}
 }
@@ -84,9 +85,9 @@ func TestWebhooksThatAnEarlierReleaseLetShareKeysGoOn(t *testing.T) {
 	w := old.withNewEtcd()
 	must(w.Import(w.ctx, export, noCensus))
 	w.change(Change{Name: "one", Rescan: keys.Set{shared}})
-	must(w.SetSink(w.ctx, w.settle("one"), "http://one/?timeout=1s"))
+	must(w.SinkState.SetSink(w.ctx, w.settle("one"), "http://one/?timeout=1s"))
 	wantError(t, w.createHook("new", "http://new/", "", shared), codes.FailedPrecondition, "receiver=NAME")
-	must(w.SetSink(w.ctx, w.settle("other"), "http://other/?receiver=other"))
+	must(w.SinkState.SetSink(w.ctx, w.settle("other"), "http://other/?receiver=other"))
 	w.wantGoesOn("one", 0, false)
 	w.wantGoesOn("other", 0, false)
 }
@@ -109,7 +110,7 @@ func TestAWebhookLeavesItsReceiverByNameOrElseByQuery(t *testing.T) {
 		{"query=secret:a", "query=secret:b"}:                       true,
 		{"query=secret:a&receiver=a", "query=secret:b&receiver=a"}: false,
 	} {
-		sub := &Subscription{head: &catalogv1.Head{Spec: &fairfeedv1.SubscriptionSpec{Sink: "http://one/?" + move[0]}}}
+		sub := &Subscription{Head: &catalogv1.Head{Spec: &fairfeedv1.SubscriptionSpec{Sink: "http://one/?" + move[0]}}}
 		if got := sub.LeavesReceiver("http://one/?" + move[1]); got != want {
 			t.Errorf("%q leaves it: %t", move, got)
 		}
@@ -120,11 +121,11 @@ func TestWebhooksOfTablesAreToldToNameTheirReceivers(t *testing.T) {
 	w := newWorld(t)
 	create := func(name, params string) (*Subscription, error) {
 		request := &fairfeedv1.SubscriptionSpec{Name: name, Tables: []string{"shop." + name}, Sink: "http://" + name + params}
-		return w.Create(w.ctx, must(ParseSpec(request)), admission.Census{})
+		return w.Create(w.ctx, must(subscription.ParseSpec(request)), admission.Census{})
 	}
 	first := must(create("orders", ""))
 	_, err := create("users", "")
 	wantError(t, err, codes.FailedPrecondition, "the other's tables; if the two webhooks fill different copies, give each URI a different receiver=NAME")
-	must(w.SetSink(w.ctx, first, "http://orders?receiver=orders"))
+	must(w.SinkState.SetSink(w.ctx, first, "http://orders?receiver=orders"))
 	must(create("users", "?receiver=users"))
 }

@@ -16,6 +16,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -132,7 +133,7 @@ func TestReleasedCatalogOpensWhole(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r released) {
 		w := r.open(t, r.etcd(t))
 		r.wantSameExport(t, must(w.Export(w.ctx)), false)
-		if meta := must(w.parseMeta(must(w.etcd.Get(w.ctx, metaKey)).Kvs[0].Value)); w.ScanCap() != 4 || meta.FormatVersion != formatVersion {
+		if meta := w.storedMeta(); w.ScanCap() != 4 || meta.FormatVersion != backend.FormatVersion {
 			t.Errorf("it has a scan cap of %d, and format %d", w.ScanCap(), meta.FormatVersion)
 		}
 		r.wantPositionsResume(w)
@@ -174,7 +175,7 @@ func TestReleasedHoldsBecomeOne(t *testing.T) {
 	var held []uint64
 	for _, sub := range w.All() {
 		held = append(held, w.Progress(sub).Slowest().TS)
-		must(w.Catalog.pd.Holds.Place(w.ctx, sub.head.AcceptTs, held[len(held)-1], DefaultHoldTTL))
+		must(w.Catalog.pd.Holds.Place(w.ctx, sub.Head.AcceptTs, held[len(held)-1], DefaultHoldTTL))
 	}
 	w.lead(newUpkeep(w.Catalog), time.Second)
 	w.wantHeld(slices.Min(held))
@@ -195,7 +196,7 @@ func TestReleasedExportImportsWhole(t *testing.T) {
 		// Given the stamps that the upgrade of its catalog makes, nothing else differs.
 		w, current := r.open(t, r.etcd(t)), proto.CloneOf(r.export)
 		for _, exported := range current.Subscriptions {
-			exported.Stamp = w.Cached(exported.Spec.Name).stamp()
+			exported.Stamp = w.Cached(exported.Spec.Name).Stamp()
 		}
 		w = w.withNewEtcd()
 		must(w.Import(w.ctx, current, noCensus))

@@ -6,6 +6,9 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/exports"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -19,7 +22,7 @@ func (w *world) exportTwice(between func()) (later *fairfeedv1.Export, replayFro
 	w.settle("events")
 	later = must(w.Export(w.ctx))
 	check(w.t, w.Delete(w.ctx, "events"))
-	must(w.etcd.Delete(w.ctx, tombstoneKey("events")))
+	must(w.etcd.Delete(w.ctx, backend.TombstoneKey("events")))
 	must(w.Import(w.ctx, earlier, noCensus))
 	return later, replayFrom
 }
@@ -48,7 +51,7 @@ func TestAnImportDoesNotCutAReplayShort(t *testing.T) {
 			wantPosition(t, w.Acked(sub, 0), want)
 
 			// Its own export is valid, and the next import forgets nothing.
-			must(parseExported(must(w.Export(w.ctx)).Subscriptions[0]))
+			must(exports.Parse(must(w.Export(w.ctx)), w.fake.ID))
 			check(t, w.Delete(w.ctx, "events"))
 			wantPosition(t, w.Acked(must(w.Import(w.ctx, later, noCensus))[0], 0), want)
 		})
@@ -69,7 +72,7 @@ func TestAClaimGoesOnFromTheLowestReplayElsewhere(t *testing.T) {
 	for name, then := range map[string]func(*world){
 		"nothing": func(*world) {},
 		"many seeks": func(w *world) {
-			for range 2 * maxReplays {
+			for range 2 * ownership.MaxReplays {
 				must(w.Seek(w.ctx, w.Cached("events"), 0, false, admission.Census{}))
 			}
 		},

@@ -12,16 +12,16 @@ import (
 func anyOwner(*Subscription) error { return nil }
 
 func (w sinkWorld) bind(place string) {
-	must(w.BindSink(w.ctx, "orders", &fairfeedv1.SinkIdentity{Place: place}, anyOwner))
+	must(w.SinkState.BindSink(w.ctx, "orders", &fairfeedv1.SinkIdentity{Place: place}, anyOwner))
 }
 
 func (w sinkWorld) reserve(through uint64) (release func(context.Context, uint64)) {
-	return must(w.ReserveMarkers(w.ctx, "orders", 1, through, anyOwner))
+	return must(w.SinkState.ReserveMarkers(w.ctx, "orders", 1, through, anyOwner))
 }
 
 func (w sinkWorld) wantCeiling(want uint64) {
 	w.t.Helper()
-	if dues := must(w.Dues(w.ctx, w.sub())); dues[0].Ceiling != 0 || dues[1].Ceiling != want || dues[1].Sequence != 0 {
+	if dues := must(w.SinkState.Dues(w.ctx, w.sub())); dues[0].Ceiling != 0 || dues[1].Ceiling != want || dues[1].Sequence != 0 {
 		w.t.Errorf("the dues are %+v, want a ceiling of %d", dues, want)
 	}
 }
@@ -41,12 +41,12 @@ func TestAReservationOutlastsAllButItsPlace(t *testing.T) {
 
 func TestAReplicasStepsAreNoFileSinksMarkers(t *testing.T) {
 	w := newShopWorld(t, fairfeedv1.SubscriptionSpec_NOW, "mysql://db/")
-	must(w.ReserveMarkers(w.ctx, "shop", 0, 1<<58, anyOwner))
-	if dues := must(w.Dues(w.ctx, w.Cached("shop"))); dues[0].Ceiling != 1<<58 {
+	must(w.SinkState.ReserveMarkers(w.ctx, "shop", 0, 1<<58, anyOwner))
+	if dues := must(w.SinkState.Dues(w.ctx, w.Cached("shop"))); dues[0].Ceiling != 1<<58 {
 		t.Errorf("the replica is due %+v", dues)
 	}
 	must(w.MoveSink(w.ctx, w.Cached("shop"), "file:shop", "", false, false, admission.Census{}))
-	if dues := must(w.Dues(w.ctx, w.Cached("shop"))); dues[0].Ceiling != 0 {
+	if dues := must(w.SinkState.Dues(w.ctx, w.Cached("shop"))); dues[0].Ceiling != 0 {
 		t.Errorf("the folder is due %+v", dues)
 	}
 }
@@ -61,7 +61,7 @@ func TestAFormerOwnerLowersNoReservationOfItsSuccessors(t *testing.T) {
 	w.wantCeiling(7)
 
 	session := w.sub().Parts[1].Session
-	_, err := w.ReserveMarkers(w.ctx, "orders", 1, 23, func(sub *Subscription) error {
+	_, err := w.SinkState.ReserveMarkers(w.ctx, "orders", 1, 23, func(sub *Subscription) error {
 		if !sub.IsCurrent(1, session) {
 			return errors.New("it has another owner")
 		}

@@ -8,8 +8,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/exports"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -17,63 +21,35 @@ import (
 // A backup of etcd is an export, and so is a subscription that has gone on elsewhere. Each goes on by being imported over
 // itself, which is called a mend. That happens unasked only where the ledger knows of no later state.
 
-// holdsOfRestores returns the holds that a catalog's restores have placed or left behind.
-func holdsOfRestores(meta *catalogv1.Meta) []uint64 {
-	if meta.RestoredTs == 0 {
-		return nil
-	}
-	return append(slices.Clone(meta.HoldsBeforeRestore), meta.RestoredTs)
-}
-
-// holdAllHistory keeps what a later export needs, of which the backup knows nothing. It returns the time, which names the hold.
-func (c *Catalog) holdAllHistory(ctx context.Context) (now uint64, err error) {
-	if now, err = c.Now(ctx); err != nil {
-		return 0, err
-	}
-	ts, err := c.pd.Safepoint(ctx)
-	for err == nil {
-		var lowest uint64
-		if lowest, err = c.pd.Holds.Place(ctx, now, ts, c.pd.Holds.TTL()); lowest <= ts {
-			break
-		}
-		ts = lowest
-	}
-	return now, err
-}
-
 // Claim lets held subscriptions go on here, whoever owns them, and returns them. No names stand for all.
 func (c *Catalog) Claim(ctx context.Context, names []string, count CountShards) (claimed []*Subscription, _ error) {
-	err := forEach(ctx, names, func(ctx context.Context, name string) error { _, err := c.Refresh(ctx, name); return err })
+	err := backend.ForEach(ctx, names, func(ctx context.Context, name string) error { _, err := c.Refresh(ctx, name); return err })
 	if err == nil && len(names) == 0 {
 		err = c.Sync(ctx)
-		names = namesOf(c.All())
+		names = subscription.NamesOf(c.All())
 	}
 	if err == nil {
-		err = c.settle(ctx, names...)
+		err = c.owner.Settle(ctx, names...)
 	}
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if sub := c.Cached(name); sub != nil && c.judgementOf(sub).verdict >= blocked {
+		if sub := c.Cached(name); sub != nil && c.owner.VerdictOf(sub) >= ownership.Blocked {
 			claimed = append(claimed, sub)
 		}
 	}
 	err = c.mendAll(ctx, claimed, mending{count: count, asked: true, force: true})
-	return each(claimed, func(sub *Subscription) *Subscription { return c.Standing(sub).Subscription }), err
-}
-
-func namesOf(subs []*Subscription) []string {
-	return each(subs, func(sub *Subscription) string { return sub.Name })
+	return convert.Each(claimed, func(sub *Subscription) *Subscription { return c.Standing(sub).Subscription }), err
 }
 
 // MendForPosition is for a consumer that is about to take over sub. A position of a later epoch shows that the ledger has missed one.
 func (c *Catalog) MendForPosition(ctx context.Context, sub *Subscription, token []byte) error {
 	issued, _, err := position.Decode(token)
-	if err != nil || issued.SubscriptionId != sub.ID || issued.Epoch <= sub.Epoch || sub.head.Spec.Sink != "" {
+	if err != nil || issued.SubscriptionId != sub.ID || issued.Epoch <= sub.Epoch || sub.Head.Spec.Sink != "" {
 		return err
 	}
-	if err := cmp.Or(c.CheckPast(ctx, issued.Epoch), c.settle(ctx, sub.Name), c.checkServed(ctx, sub)); err != nil {
+	if err := cmp.Or(c.CheckPast(ctx, issued.Epoch), c.owner.Settle(ctx, sub.Name), c.owner.CheckServed(ctx, sub)); err != nil {
 		return err
 	}
 	return c.mendAll(ctx, []*Subscription{sub}, mending{count: uncounted, asked: true, doubted: true})
@@ -91,12 +67,12 @@ type mending struct {
 func (c *Catalog) mendAll(ctx context.Context, subs []*Subscription, how mending) error {
 	var all []*restoring
 	for _, sub := range subs {
-		if e := c.lookup(sub.Name); e.Subscription != nil && e.stamp() == sub.stamp() {
-			in, err := mendOf(e, how.asked, how.doubted)
+		if e := c.lookup(sub.Name); e.Subscription != nil && e.Stamp() == sub.Stamp() {
+			in, err := exports.MendOf(e, how.asked, how.doubted)
 			if err != nil {
 				return err
 			}
-			all = append(all, &restoring{imported: in, acceptance: acceptance{before: e}})
+			all = append(all, &restoring{Import: in, acceptance: acceptance{before: e}})
 		}
 	}
 	if err := c.review(ctx, all, how.force); err != nil {
@@ -107,16 +83,16 @@ func (c *Catalog) mendAll(ctx context.Context, subs []*Subscription, how mending
 		return err
 	}
 	defer c.endSharedHold(ctx, hold, true)
-	err = forEach(ctx, all, func(ctx context.Context, r *restoring) error {
+	err = backend.ForEach(ctx, all, func(ctx context.Context, r *restoring) error {
 		if r.acceptance.sharedHold = hold; r.refusal == nil {
 			r.refusal = c.restore(ctx, []*restoring{r}, how.count)
 		}
 		if code := status.Code(r.refusal); how.asked || ctx.Err() != nil || slices.Contains([]codes.Code{codes.OK, codes.Unavailable, codes.NotFound}, code) {
 			return nil
 		}
-		return c.hold(ctx, r.acceptance.before.Subscription, "it cannot go on by itself after a restore: "+status.Convert(r.refusal).Message())
+		return c.suspend(ctx, r.acceptance.before.Subscription, "it cannot go on by itself after a restore: "+status.Convert(r.refusal).Message())
 	})
-	err = cmp.Or(err, c.settle(ctx, namesOf(subs)...))
+	err = cmp.Or(err, c.owner.Settle(ctx, subscription.NamesOf(subs)...))
 	for _, in := range all {
 		if how.asked || status.Code(in.refusal) == codes.Unavailable {
 			err = cmp.Or(err, in.refusal)
@@ -127,11 +103,3 @@ func (c *Catalog) mendAll(ctx context.Context, subs []*Subscription, how mending
 
 // uncounted is for scans that nobody has asked for. They only lack a forecast.
 func uncounted(context.Context, keys.Set) (admission.Census, error) { return admission.Census{}, nil }
-
-// stateEpoch returns when s was last given its keys and parts, as far as an export can be later. An import only passes those on.
-func (s *Subscription) stateEpoch() uint64 {
-	if s.head.ImportTs != s.Epoch {
-		return s.Epoch
-	}
-	return cmp.Or(s.head.RestoredEpoch, s.head.ExportedEpoch, s.Epoch)
-}

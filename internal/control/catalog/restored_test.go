@@ -14,6 +14,9 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/exports"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -26,7 +29,7 @@ func (w *world) backUpEtcd() *clientv3.Client {
 // copyOf returns another etcd with the same records at their revisions.
 func (w *world) copyOf(original *clientv3.Client) *clientv3.Client {
 	etcd, all := catalogtest.Etcd(w.t), must(original.Get(w.ctx, "/", clientv3.WithPrefix()))
-	for revision := must(etcd.Get(w.ctx, metaKey)).Header.Revision + 1; revision <= all.Header.Revision; revision++ {
+	for revision := must(etcd.Get(w.ctx, backend.MetaKey)).Header.Revision + 1; revision <= all.Header.Revision; revision++ {
 		puts := []clientv3.Op{clientv3.OpPut("other", "")}
 		for _, record := range all.Kvs {
 			if record.ModRevision == revision {
@@ -79,7 +82,7 @@ func TestABackupThatIsTriedBesideItsOriginalTakesNothing(t *testing.T) {
 	_, err := trial.TakeOver(w.ctx, "orders", 0, nil)
 	wantError(t, err, codes.Unavailable, "waiting until puller original")
 	w.beat()
-	w.fake.Advance(listedFor)
+	w.fake.Advance(ownership.ListedFor)
 	trial.wantWithheld("orders", "another cluster")
 	w.beat()
 	must(w.Identify(w.ctx, reader(sub, 0)))
@@ -157,8 +160,8 @@ func TestAnImportEndsTheHoldsOfTwoRestores(t *testing.T) {
 	export.OldClusterGone = new(true)
 	must(restored.Import(w.ctx, export, noCensus))
 	restored.beat()
-	for _, hold := range append(termsOf(must(w.sight(w.ctx)).hold), once.meta.RestoredTs) {
-		if !slices.Contains(termsOf(must(restored.sight(w.ctx)).hold), hold) {
+	for _, hold := range append(backend.TermsOf(w.storedHold()), once.owner.Meta().RestoredTs) {
+		if !slices.Contains(backend.TermsOf(restored.storedHold()), hold) {
 			t.Errorf("hold %d stays", hold)
 		}
 	}
@@ -174,10 +177,10 @@ func TestABackupOfEtcdThatHasOutlivedItsHistoryWaitsForAnExport(t *testing.T) {
 	w.fake.Collect(acked)
 
 	restored := w.openOn(etcd)
-	if sub := restored.Cached("orders"); !strings.Contains(sub.head.Held, "is gone") {
+	if sub := restored.Cached("orders"); !strings.Contains(sub.Head.Held, "is gone") {
 		t.Fatalf("it goes on as %+v", sub)
 	}
-	if sub := must(restored.Import(w.ctx, export, noCensus))[0]; sub.Failure != "" || restored.Progress(sub)[0].TS != acked || restored.Progress(sub).owesRows() {
+	if sub := must(restored.Import(w.ctx, export, noCensus))[0]; sub.Failure != "" || restored.Progress(sub)[0].TS != acked || restored.Progress(sub).OwesRows() {
 		t.Errorf("after the import it is %+v", sub)
 	}
 }
@@ -282,7 +285,7 @@ func TestAnExportReplacesARestoredStateThatDiffersOnlyInItsSettings(t *testing.T
 	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "c-same", ScanRowsPerSecond: new(uint64(50))}))
 	etcd := w.backUpEtcd()
 	earlier := must(w.Export(w.ctx))
-	must(w.SetSink(w.ctx, unsunk, ""))
+	must(w.SinkState.SetSink(w.ctx, unsunk, ""))
 	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "b-paused", Paused: new(true)}))
 	later := must(w.Export(w.ctx))
 
@@ -367,16 +370,16 @@ func TestTheLastRequestOfAnImportEndsTheHoldOfARestore(t *testing.T) {
 	w.lead(newUpkeep(w.Catalog), 0) // under a term that the backup does not know
 	export := must(w.Export(w.ctx))
 	export.Holds, export.CatalogId = nil, 0 // as an earlier release saves it
-	restored := w.openOn(etcd)
+	restored := w.start(etcd, Config{})
 	for i, exported := range export.Subscriptions {
-		request := &fairfeedv1.Export{FormatVersion: exportVersion, ClusterId: export.ClusterId, Subscriptions: export.Subscriptions[i : i+1]}
+		request := &fairfeedv1.Export{FormatVersion: exports.Version, ClusterId: export.ClusterId, Subscriptions: export.Subscriptions[i : i+1]}
 		if i == 0 {
 			request.NextAfter = &exported.Spec.Name
 		}
 		must(restored.Import(w.ctx, request, noCensus))
 		check(t, restored.Heartbeat(w.ctx))
-		for _, hold := range append(termsOf(must(w.sight(w.ctx)).hold), restored.meta.RestoredTs) {
-			if ended := slices.Contains(termsOf(must(restored.sight(w.ctx)).hold), hold); ended != (i == 1) {
+		for _, hold := range append(backend.TermsOf(w.storedHold()), restored.owner.Meta().RestoredTs) {
+			if ended := slices.Contains(backend.TermsOf(restored.storedHold()), hold); ended != (i == 1) {
 				t.Errorf("request %d ends hold %d: %t", i, hold, ended)
 			}
 		}
@@ -402,7 +405,7 @@ func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
 		t.Errorf("the store holds %v, want the restore's hold and one more at %d", held, collected)
 	}
 	for _, sub := range restored.All() {
-		if tooOld := sub.Name == "too-old"; (sub.head.Held != "") != tooOld || (sub.Epoch < restored.meta.RestoredTs) != tooOld {
+		if tooOld := sub.Name == "too-old"; (sub.Head.Held != "") != tooOld || (sub.Epoch < restored.owner.Meta().RestoredTs) != tooOld {
 			t.Errorf("%s has epoch %d, and the failure %q", sub.Name, sub.Epoch, sub.Failure)
 		}
 	}
@@ -413,7 +416,7 @@ func TestAnExportThatIsLaterOnlyInItsSettingsSendsNoRowsAgain(t *testing.T) {
 	w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
 	acked := w.Acked(w.settle("orders"), 0).TS
 	etcd := w.backUpEtcd()
-	must(w.SetSink(w.ctx, w.settle("orders"), topicURI+"?later"))
+	must(w.SinkState.SetSink(w.ctx, w.settle("orders"), topicURI+"?later"))
 	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: new(uint64(7))}))
 	export := must(w.Export(w.ctx))
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -48,11 +49,11 @@ func TestAfterPDIsRestoredNoPullerServesBeforeItsListedPeersHaveLooked(t *testin
 	sub := w.consume("orders")
 	backup, elect := electing(t, w.backUpEtcd())
 	w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "z")}})
-	w.fake.Advance(2 * listedFor) // In the backup, the peer's listing looks lapsed.
+	w.fake.Advance(2 * ownership.ListedFor) // In the backup, the peer's listing looks lapsed.
 	elect()
 
 	empty := w.restorePD(backup, nil)
-	w.fake.Advance(listedFor - shortRollCall)
+	w.fake.Advance(ownership.ListedFor - ownership.ShortPeerWait)
 	empty.beat()
 	empty.wantTakeoverWaits("until puller peer has confirmed")
 	_, err := empty.Identify(w.ctx, reader(sub, 0))
@@ -73,10 +74,10 @@ func TestAfterPDIsRestoredAPullerWaitsForPeersThatTheBackupDoesNotListAsRunning(
 			pd, elect := electing(t, catalogtest.Etcd(t))
 			w := newListedWorld(t, pd)
 			if w.consume("orders"); test.hadPeer {
-				w.start(pd, Config{Self: "stopped"}).unlist(w.ctx)
+				w.start(pd, Config{Self: "stopped"}).owner.Unlist(w.ctx)
 			}
-			w.unlist(w.ctx)
-			w.fake.Advance(2 * listedFor)
+			w.owner.Unlist(w.ctx)
+			w.fake.Advance(2 * ownership.ListedFor)
 			elect()
 			config := Config{Self: "peer", Witness: scratch.NewNotebook(t.TempDir())}
 			if test.keepsDisk {
@@ -84,10 +85,10 @@ func TestAfterPDIsRestoredAPullerWaitsForPeersThatTheBackupDoesNotListAsRunning(
 			}
 			w.start(pd, config).wantTakeoverWaits(test.want)
 			w = w.start(pd, config) // A restart does not end the wait.
-			w.fake.Advance(listedFor - shortRollCall)
+			w.fake.Advance(ownership.ListedFor - ownership.ShortPeerWait)
 			w.beat()
 			w.wantTakeoverWaits(test.want)
-			w.fake.Advance(shortRollCall)
+			w.fake.Advance(ownership.ShortPeerWait)
 			w.wantGoesOn("orders", 0, false)
 		})
 	}
@@ -104,7 +105,7 @@ func TestAPullerThatWaitedForItsWitnessOpensTheCatalogAgain(t *testing.T) {
 	empty := w.restorePD(backup, nil)
 	witness := w.restorePD(backup, w.config.Witness)
 	wantError(t, empty.Heartbeat(w.ctx), codes.Unavailable, "restored")
-	if err := empty.Err(); !errors.Is(err, ErrReopen) {
+	if err := empty.Err(); !errors.Is(err, ownership.ErrReopen) {
 		t.Fatalf("it stopped with %v", err)
 	}
 	if again := w.restorePD(backup, nil); again.ID() != witness.ID() {
@@ -122,7 +123,7 @@ func TestAPullerThatMissedTheLastClaimLetsItsPeersLookAfterAnElection(t *testing
 	elect()
 	w.wantTakeoverWaits("waiting up to 3s")
 	must(w.Identify(w.ctx, reader(sub, 0))) // Streams go on.
-	w.fake.Advance(shortRollCall)           // A peer that died with etcd's leader costs no more.
+	w.fake.Advance(ownership.ShortPeerWait) // A peer that died with etcd's leader costs no more.
 	must(w.TakeOver(w.ctx, "orders", 0, nil))
 }
 
@@ -131,9 +132,9 @@ func TestARollCallEnds(t *testing.T) {
 		elects bool
 		end    func(peer *world)
 	}{
-		"at the peer's next look":       {false, func(peer *world) { check(peer.t, peer.lookAndMend(peer.ctx, false)) }},
-		"soon after a crash":            {false, func(peer *world) { peer.fake.Advance(shortRollCall) }},
-		"later if PD has restarted too": {true, func(peer *world) { peer.fake.Advance(listedFor) }},
+		"at the peer's next look":       {false, func(peer *world) { check(peer.t, peer.owner.Look(peer.ctx)) }},
+		"soon after a crash":            {false, func(peer *world) { peer.fake.Advance(ownership.ShortPeerWait) }},
+		"later if PD has restarted too": {true, func(peer *world) { peer.fake.Advance(ownership.ListedFor) }},
 	} {
 		t.Run(when, func(t *testing.T) {
 			pd, elect := electing(t, catalogtest.Etcd(t))
@@ -157,7 +158,7 @@ func TestAPullerThatRestartsWithItsDiskDoesNotWaitLongForADeadPeer(t *testing.T)
 	elect()
 	w = w.start(pd, Config{Self: "peer", Witness: w.config.Witness})
 	w.wantTakeoverWaits("waiting up to 3s")
-	w.fake.Advance(shortRollCall)
+	w.fake.Advance(ownership.ShortPeerWait)
 	w.wantGoesOn("orders", 0, false)
 }
 
@@ -172,27 +173,11 @@ func TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning(t *te
 	clone.beat()
 	_, err := clone.Change(w.ctx, Change{Name: "orders", Rescan: sub.Ranges}, noCensus)
 	wantError(t, err, codes.Unavailable, "was not restored")
-	check(t, w.lookAndMend(w.ctx, false))
-	clone.wantTakeoverWaits(restoredMessage)
+	check(t, w.owner.Look(w.ctx))
+	clone.wantTakeoverWaits(ownership.RestoredMessage)
 	clone = w.start(copied, Config{Self: "clone"})
 	w.beat()
 	clone.wantWithheld("orders", "another cluster")
 	must(w.Identify(w.ctx, reader(sub, 0)))
 	must(w.Identify(w.ctx, reader(later, 0)))
-}
-
-// The watch has the events of a history that a restore has undone, and the ledger has come to the same revision by other writes.
-func TestAMirrorTakesNothingFromAHistoryThatWasUndone(t *testing.T) {
-	w := newStillWorld(t)
-	backup := w.copyOf(w.pd)
-	for name, pd := range map[string]*clientv3.Client{"undone": w.pd, "kept": backup} {
-		w.start(catalogtest.Etcd(t), Config{Ledger: pd}).create(name, 1, span("a", "z"))
-	}
-	w.ledger.etcd.Client, w.ledger.witness.count = backup, 0
-	check(t, w.withLedger(w.ctx, func(l *ledger) error {
-		if l.get(namesDir+"undone").isLive() || !l.get(namesDir+"kept").isLive() {
-			t.Errorf("the mirror has %v", l.dirs[namesDir])
-		}
-		return nil
-	}))
 }

@@ -15,7 +15,7 @@ func TestAPauseAfterARestoreHidesNoOtherSettingOfALaterExport(t *testing.T) {
 			etcd := w.backUpEtcd()
 			must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: new(uint64(5))}))
 			earlier := must(w.Export(w.ctx))
-			must(w.SetSink(w.ctx, sub, uri))
+			must(w.SinkState.SetSink(w.ctx, sub, uri))
 			must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: new(uint64(7))}))
 			later := must(w.Export(w.ctx))
 			eventually(func() bool { return time.Now().UnixMilli() > later.Subscriptions[0].UpdateUnixMs })
@@ -24,8 +24,8 @@ func TestAPauseAfterARestoreHidesNoOtherSettingOfALaterExport(t *testing.T) {
 			paused := must(restored.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Paused: new(true)}))
 			for _, export := range []*fairfeedv1.Export{later, earlier, later} {
 				sub := must(restored.Import(w.ctx, export, noCensus))[0]
-				if got, _ := sub.Sink(); got != uri || sub.ScanRowsPerSecond != 7 || !sub.Paused || sub.settingsRevision() == paused.settingsRevision() {
-					t.Errorf("it has %v at revision %d, and is paused: %t", sub.Options(), sub.settingsRevision(), sub.Paused)
+				if got, _ := sub.Sink(); got != uri || sub.ScanRowsPerSecond != 7 || !sub.Paused || sub.SettingsRevision() == paused.SettingsRevision() {
+					t.Errorf("it has %v at revision %d, and is paused: %t", sub.Options(), sub.SettingsRevision(), sub.Paused)
 				}
 			}
 		})

@@ -8,6 +8,9 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/exports"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -17,7 +20,9 @@ func TestSkippedRowsAreRememberedUntilASnapshotOfAll(t *testing.T) {
 		step    func(*world, *Subscription) (*Subscription, error)
 		skipped bool
 	}{
-		"a seek forward": {func(w *world, s *Subscription) (*Subscription, error) { return w.Seek(w.ctx, s, 0, false, none) }, true},
+		"a seek forward": {func(w *world, s *Subscription) (*Subscription, error) {
+			return w.Seek(w.ctx, s, 0, false, none)
+		}, true},
 		"a seek back": {func(w *world, s *Subscription) (*Subscription, error) {
 			return w.Seek(w.ctx, s, s.StartTS, false, none)
 		}, false},
@@ -60,12 +65,12 @@ func TestACopyOfAReleaseThatKeptNoRecordIsWholeOnlyAfterASnapshot(t *testing.T) 
 	w := newWorld(t)
 	w.createTable()
 	export := must(w.Export(w.ctx))
-	export.Subscriptions[0].Epoch = 0
-	if !must(parseExported(export.Subscriptions[0])).head.GetSkippedRows() {
+	export.FormatVersion, export.Subscriptions[0].Epoch = 2, 0
+	if !must(exports.Parse(export, w.fake.ID))[0].Exported.Head.GetSkippedRows() {
 		t.Error("its export is whole")
 	}
 	w.forgetSkippedRows(w.Cached("s"))
-	must(w.SetSink(w.ctx, must(w.Refresh(w.ctx, "s")), plainTable))
+	must(w.SinkState.SetSink(w.ctx, must(w.Refresh(w.ctx, "s")), plainTable))
 	sub := w.change(Change{Name: "s", Add: keys.Set{span("0", "1")}})
 	if !sub.SkippedRows() {
 		t.Error("it is whole after the upgrade")
@@ -77,18 +82,18 @@ func TestACopyOfAReleaseThatKeptNoRecordIsWholeOnlyAfterASnapshot(t *testing.T) 
 
 // forgetSkippedRows stores sub as a release did that kept no such record.
 func (w *world) forgetSkippedRows(sub *Subscription) {
-	head := proto.CloneOf(sub.head)
+	head := proto.CloneOf(sub.Head)
 	head.SkippedRows = nil
-	must(w.etcd.Put(w.ctx, headKey(sub.Name), string(marshal(head))))
+	must(w.etcd.Put(w.ctx, backend.HeadKey(sub.Name), string(convert.Bytes(head))))
 }
 
 // That release carries the record through its change, as a field that it does not know.
 func TestKeysThatAnEarlierReleaseAddsWithNoRowsOutweighTheRecord(t *testing.T) {
 	w := newWorld(t)
 	w.createTable()
-	head := proto.CloneOf(w.change(Change{Name: "s", Add: keys.Set{span("0", "1")}, ChangesOnly: true}).head)
+	head := proto.CloneOf(w.change(Change{Name: "s", Add: keys.Set{span("0", "1")}, ChangesOnly: true}).Head)
 	head.SkippedRows = new(false)
-	must(w.etcd.Put(w.ctx, headKey("s"), string(marshal(head))))
+	must(w.etcd.Put(w.ctx, backend.HeadKey("s"), string(convert.Bytes(head))))
 	sub := must(w.Refresh(w.ctx, "s"))
 	if !sub.SkippedRows() {
 		t.Error("it lacks the rows of the added keys, and is whole")

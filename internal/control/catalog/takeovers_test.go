@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 )
 
 func TestATakeoverOutlastsEtcd(t *testing.T) {
@@ -26,7 +27,7 @@ func TestATakeoverOutlastsEtcd(t *testing.T) {
 			export, etcd := must(w.Export(w.ctx)), w.backUpEtcd()
 			after := takeOver(1)
 
-			w.fake.Advance(2 * listedFor)
+			w.fake.Advance(2 * ownership.ListedFor)
 			if fault == "lost" {
 				etcd = catalogtest.Etcd(t)
 			}

@@ -2,14 +2,14 @@ package catalog
 
 import (
 	"context"
-	"fmt"
-	"hash/crc32"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
 )
 
 // A delete leaves a tombstone under the subscription's name, for whatever is created or imported there next:
@@ -17,26 +17,10 @@ import (
 //   - Its first consumers must wait for those of the deleted one, which may still have rows in hand.
 //   - Its epoch must be later than the deleted one's, however long the create takes.
 //   - It may write to the deleted one's copy, and so owes the clears that that was owed.
-//   - Its markers must not take numbers that the deleted one has used (receipt.go).
+//   - Its markers must not take numbers that the deleted one has used.
 
-const (
-	// tombstoneTTL is far longer than a create takes, or a consumer needs for the rows in its buffer.
-	tombstoneTTL = 24 * time.Hour
-	// A tombstone lists keys only up to maxTombstoneBytes, since a delete must work when etcd is nearly full.
-	maxTombstoneBytes = 64 << 10
-)
-
-func tombstoneOf(e Standing) *catalogv1.Tombstone {
-	sub, uncleared := e.Subscription, e.owedClears().clear
-	tombstone := &catalogv1.Tombstone{Id: sub.ID, SinkPlace: sub.SinkIdentity().GetPlace(), MarkerNumbers: e.markerNumbers(), Ended: sub.ended()}
-	if keyBytes(uncleared) <= maxTombstoneBytes {
-		tombstone.Uncleared = uncleared.Proto()
-	}
-	if keyBytes(sub.Ranges)+2*keyBytes(uncleared) <= maxTombstoneBytes {
-		tombstone.Delivered = sub.Ranges.Union(uncleared).Proto()
-	}
-	return tombstone
-}
+// tombstoneTTL is far longer than a create takes, or a consumer needs for the rows in its buffer.
+const tombstoneTTL = 24 * time.Hour
 
 // bury runs ops, which delete a subscription, and leaves its tombstone, if unchanged holds.
 func (c *Catalog) bury(ctx context.Context, name string, tombstone *catalogv1.Tombstone, unchanged clientv3.Cmp, ops []clientv3.Op) error {
@@ -44,13 +28,8 @@ func (c *Catalog) bury(ctx context.Context, name string, tombstone *catalogv1.To
 	if err != nil {
 		return err
 	}
-	ops = append(ops, clientv3.OpPut(tombstoneKey(name), string(marshal(tombstone)), clientv3.WithLease(lease)))
-	return c.commitAndApply(ctx, update{name: name, absent: true}, conditions(unchanged), ops...)
-}
-
-// leftKey marks a name whose claim is forgotten. The marks are few, since they are hashes.
-func leftKey(name string) string {
-	return fmt.Sprintf("%sname-%04x", leftPrefix, uint16(crc32.ChecksumIEEE([]byte(name))))
+	ops = append(ops, clientv3.OpPut(backend.TombstoneKey(name), string(convert.Bytes(tombstone)), clientv3.WithLease(lease)))
+	return c.commitAndApply(ctx, update{name: name, absent: true}, backend.Conditions(unchanged), ops...)
 }
 
 // Knows reports whether this catalog has a subscription, or remembers deleting it.
@@ -66,7 +45,7 @@ func (c *Catalog) Knows(ctx context.Context, name string, id uint64) (bool, erro
 // come before a command is given its timestamp, which then conflicts if the name has another tombstone.
 func (c *Catalog) readTombstone(ctx context.Context, name string) (_ *catalogv1.Tombstone, revision int64, _ error) {
 	tombstone := new(catalogv1.Tombstone)
-	resp, err := c.getCurrent(ctx, tombstoneKey(name))
+	resp, err := c.getCurrent(ctx, backend.TombstoneKey(name))
 	if err != nil || len(resp.Kvs) == 0 {
 		return tombstone, 0, err
 	}

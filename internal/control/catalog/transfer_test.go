@@ -10,12 +10,14 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // exportAndEmpty exports two subscriptions in mid-flight, and deletes them.
 func (w *world) exportAndEmpty() (*fairfeedv1.Export, *Subscription) {
-	w.createContiguous(spec("scanning", MaxParts, scattered(500)...), admission.Census{})
+	w.createContiguous(spec("scanning", subscription.MaxParts, scattered(500)...), admission.Census{})
 	scanning := must(w.TakeOver(w.ctx, "scanning", 1, nil))
 	check(w.t, w.Ack(w.ctx, "scanning", token(scanning, 1, scanning.StartTS, scanning.Parts[1].Ranges[1:]...)))
 	running := w.consume("running")
@@ -142,7 +144,7 @@ func TestBadImportChangesNothing(t *testing.T) {
 		test.spoil(spoiled, spoiled.Subscriptions[1])
 		_, err := w.Import(w.ctx, spoiled, noCensus)
 		wantError(t, err, test.code, test.cause)
-		if records := w.count(subscriptionsPrefix) + w.count(shapesPrefix); records != 1 {
+		if records := w.count(backend.SubscriptionsPrefix) + w.count(backend.ShapesPrefix); records != 1 {
 			t.Fatalf("%s: etcd has %d records", test.cause, records)
 		}
 		w.wantHeld(taken.StartTS)
@@ -156,7 +158,7 @@ func TestAnExportOfPositionsAsTheyAreStoredImports(t *testing.T) {
 	whole := must(w.Export(w.ctx))
 	asStored := proto.CloneOf(whole)
 	for i, acked := range w.Progress(sub) {
-		asStored.Subscriptions[0].Parts[i].Unscanned = acked.encode(sub.Epoch, sub.Parts[i]).Owed
+		asStored.Subscriptions[0].Parts[i].Unscanned = acked.Encode(sub.Epoch, sub.Parts[i]).Owed
 	}
 	if proto.Equal(asStored, whole) {
 		t.Fatal("no stored position spans another part's keys")

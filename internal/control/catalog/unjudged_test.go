@@ -3,6 +3,8 @@ package catalog
 import (
 	"testing"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 )
 
 func TestARestoredSubscriptionIsNotCalledFailedBeforeItIsHeld(t *testing.T) {
@@ -20,7 +22,7 @@ func TestARestoredSubscriptionIsNotCalledFailedBeforeItIsHeld(t *testing.T) {
 	if _, isHeld := restored.Withheld(sub); sub.Failure != "" && !isHeld {
 		t.Errorf("it is not held yet, and says: %s", sub.Failure)
 	}
-	w.fake.Advance(listedFor)
+	w.fake.Advance(ownership.ListedFor)
 	restored.beat()
 	check(t, upkeep.updateFailures(w.ctx, safepoint))
 	sub = restored.Cached("orders")

@@ -16,7 +16,7 @@ func TestKeysAreTakenUnscannedUntilThatIsAcknowledgedOrTheirRowsAreOwed(t *testi
 	w := newWorld(t)
 	expect := func(step string, want ...keys.Range) {
 		t.Helper()
-		if got := must(w.TakenUnscanned(w.ctx, "s", 0, func(*Subscription) error { return nil })); !slices.Equal(got, keys.Set(want)) {
+		if got := must(w.SinkState.TakenUnscanned(w.ctx, "s", 0, func(*Subscription) error { return nil })); !slices.Equal(got, keys.Set(want)) {
 			t.Errorf("%s: the keys are %v, want %v", step, got, want)
 		}
 	}
@@ -47,10 +47,10 @@ func TestNoDefaultSendsOldRowsToASubscriptionThatBeganWithoutThem(t *testing.T) 
 		},
 		"a seek, an import and more parts": func(w *world) {
 			must(w.Seek(w.ctx, w.Cached("s"), 0, false, admission.Census{}))
-			must(w.SetSink(w.ctx, w.Cached("s"), ""))
+			must(w.SinkState.SetSink(w.ctx, w.Cached("s"), ""))
 			export := must(w.Export(w.ctx))
 			check(w.t, w.Delete(w.ctx, "s"))
-			must(w.SetSink(w.ctx, must(w.Import(w.ctx, export, noCensus))[0], topicURI))
+			must(w.SinkState.SetSink(w.ctx, must(w.Import(w.ctx, export, noCensus))[0], topicURI))
 			w.change(Change{Name: "s", Parts: 3})
 		},
 	} {

@@ -12,6 +12,7 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -36,7 +37,7 @@ func TestNoRequestPassesOverAnUnseenRow(t *testing.T) {
 		random, history := rand.New(rand.NewPCG(seed, 0)), ""
 		check(t, w.Delete(w.ctx, "shop"))
 		spec := &fairfeedv1.SubscriptionSpec{Name: "shop", Tables: []string{"shop.*"}, Start: fairfeedv1.SubscriptionSpec_NOW}
-		sub := must(w.Create(w.ctx, must(ParseSpec(spec)), none))
+		sub := must(w.Create(w.ctx, must(subscription.ParseSpec(spec)), none))
 		sub, heldAt := w.storeAsReleased(nil), sub.StartTS
 		for range 8 {
 			position, now := w.Progress(sub).Slowest().TS, w.fake.Advance(time.Second)
@@ -69,17 +70,17 @@ func TestNoRequestPassesOverAnUnseenRow(t *testing.T) {
 			history += fmt.Sprintf("%v; ", err)
 			e := w.lookup("shop")
 			if heldAt == 0 {
-				if e.unseenRows() != unseenNone {
+				if e.UnseenRows() != subscription.UnseenNone {
 					t.Fatalf("seed %d: it still asks after the scan: %s", seed, history)
 				}
 				break
 			}
 			if at := e.Progress.Slowest().TS; sub.Epoch == before.Epoch {
 				heldAt = max(heldAt, at) // The changes up to there have come, and the row may be one that none of them touched.
-			} else if at > heldAt || len(sub.Tables) > 1 || sub.Rolling && e.Progress.owesRows() {
+			} else if at > heldAt || len(sub.Tables) > 1 || sub.Rolling && e.Progress.OwesRows() {
 				t.Fatalf("seed %d: a request has passed over the row: %s", seed, history)
 			}
-			if e.unseenRows() == unseenNone {
+			if e.UnseenRows() == subscription.UnseenNone {
 				t.Fatalf("seed %d: the row is forgotten: %s", seed, history)
 			}
 		}
@@ -88,18 +89,18 @@ func TestNoRequestPassesOverAnUnseenRow(t *testing.T) {
 
 func TestAnEarlierReleasesSinkHasUnseenRowsOnlyIfItSkippedSome(t *testing.T) {
 	w := newShopWorld(t, fairfeedv1.SubscriptionSpec_ROLLING, "")
-	if remedy := w.UnseenRemedy(w.storeAsReleased(nil)); remedy != "" {
+	if remedy := w.unseenRemedy(w.storeAsReleased(nil)); remedy != "" {
 		t.Errorf("after a snapshot it asks to %s", remedy)
 	}
 	w.fake.Advance(time.Minute)
-	if remedy := w.UnseenRemedy(must(w.seekToNow())); remedy != "" {
+	if remedy := w.unseenRemedy(must(w.seekToNow())); remedy != "" {
 		t.Errorf("after a seek it asks to %s", remedy)
 	}
 	w.settle("shop")
 	w.storeAsReleased(nil)
 	_, err := w.seekToNow()
 	wantError(t, err, codes.FailedPrecondition, "--snapshot")
-	check(t, w.NoteAllSeen(w.ctx, "shop", func(*Subscription) error { return nil }))
+	check(t, w.SinkState.NoteAllSeen(w.ctx, "shop", func(*Subscription) error { return nil }))
 	must(w.seekToNow())
 }
 
@@ -111,7 +112,11 @@ func TestNoScanIsOfferedOnceAnEarlierReleaseHasSkippedChanges(t *testing.T) {
 	sub := w.storeAsReleased(&catalogv1.Departure{Ts: left, Skipped: true})
 	_, err := w.Seek(w.ctx, sub, sub.StartTS, true, admission.Census{})
 	wantError(t, err, codes.FailedPrecondition, "new topics")
-	if remedy := w.UnseenRemedy(must(w.MoveSinkWithRows(w.ctx, sub, tablesURI+"2", "", admission.Census{}))); remedy != "" {
+	if remedy := w.unseenRemedy(must(w.MoveSinkWithRows(w.ctx, sub, tablesURI+"2", "", admission.Census{}))); remedy != "" {
 		t.Errorf("with new topics it asks to %s", remedy)
 	}
+}
+
+func (w shopWorld) unseenRemedy(sub *Subscription) string {
+	return w.Standing(sub).UnseenRemedy()
 }

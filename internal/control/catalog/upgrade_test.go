@@ -13,6 +13,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
 )
 
 // etcdOf9638e84 returns one with the records of some of that release's files. Unless it is aged, their revisions are lower than its notes say.
@@ -57,7 +58,7 @@ func TestAnUpgradeClaimsEveryNameAndCeilingAndKeepsTheEpochs(t *testing.T) {
 	other.importFrom(w)
 	other.wantGoesOn("orders", 0, false)
 	other.wantGoesOn("hook-a", 0, false)
-	if due := must(other.Dues(w.ctx, other.Cached("delivered")))[0]; due.Ceiling <= due.Sequence {
+	if due := must(other.SinkState.Dues(w.ctx, other.Cached("delivered")))[0]; due.Ceiling <= due.Sequence {
 		t.Errorf("the file sink is due %+v", due)
 	}
 	if w.create("deleted", 1, span("a", "z")); !must(w.Resume(w.Cached("deleted"), 0, nil, 0)).Reassigned {
@@ -85,13 +86,13 @@ func TestAnUpgradeHoldsWhatHasGoneOnElsewhereAndOneOfTwoOverlappingSinks(t *test
 func TestABackupOfTheLastReleaseIsNoticed(t *testing.T) {
 	t.Run("restored before the upgrade", func(t *testing.T) {
 		w := storeOf9638e84(t, etcdOf9638e84(t, true, "second/pd.json")).start(etcdOf9638e84(t, false, "backup.json"), Config{})
-		w.wantGoesOn("changed", w.meta.RestoredTs, true)
+		w.wantGoesOn("changed", w.owner.Meta().RestoredTs, true)
 	})
 	t.Run("restored after it", func(t *testing.T) {
 		w := storeOf9638e84(t, catalogtest.Etcd(t)).start(etcdOf9638e84(t, true, "etcd.json"), Config{})
 		w = w.start(etcdOf9638e84(t, true, "backup.json"), Config{})
 		w.wantWithheld("changed", "restored from a backup")
-		w.wantGoesOn("orders", w.meta.RestoredTs, false)
+		w.wantGoesOn("orders", w.owner.Meta().RestoredTs, false)
 	})
 }
 
@@ -99,9 +100,9 @@ func TestABackupOfTheLastReleaseIsNoticed(t *testing.T) {
 func TestAnEpochThatAnEarlierPullerBeginsInARollingUpgradeIsStamped(t *testing.T) {
 	w := newStillWorld(t)
 	sub := w.consume("orders")
-	export, head := must(w.Export(w.ctx)), proto.CloneOf(sub.head)
+	export, head := must(w.Export(w.ctx)), proto.CloneOf(sub.Head)
 	head.AcceptTs = w.fake.Advance(time.Second)
-	must(w.Catalog.etcd.Txn(w.ctx, nil, putHeadOps("orders", head)...))
+	must(w.Catalog.etcd.Txn(w.ctx, nil, backend.PutHeadOps("orders", head)...))
 	w.wantGoesOn("orders", sub.Epoch, false)
 	lost := w.withNewEtcd()
 	must(lost.Import(w.ctx, export, noCensus))

@@ -1,11 +1,9 @@
 package catalog
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +15,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -29,7 +29,7 @@ func newWitnessedWorld(t *testing.T) *world {
 }
 
 // restorePD starts a puller on a backup of PD's etcd.
-func (w *world) restorePD(backup *clientv3.Client, witness Witness) *world {
+func (w *world) restorePD(backup *clientv3.Client, witness ownership.Notebook) *world {
 	return (&world{t: w.t, ctx: w.ctx, fake: w.fake, pd: backup}).start(backup, Config{Witness: witness})
 }
 
@@ -88,16 +88,16 @@ func TestTheWitnessKeepsReplaysAndMarkerNumbers(t *testing.T) {
 	files := spec("files", 1, span("a", "z"))
 	files.Options.Sink = "file:files"
 	must(w.Create(w.ctx, files, admission.Census{}))
-	must(w.BindSink(w.ctx, "files", &fairfeedv1.SinkIdentity{Place: "a folder"}, anyOwner))
+	must(w.SinkState.BindSink(w.ctx, "files", &fairfeedv1.SinkIdentity{Place: "a folder"}, anyOwner))
 	sub := w.settle("events")
 	backup := w.backUpEtcd()
 	must(w.Seek(w.ctx, sub, start-1, false, admission.Census{}))
 	writer := w.start(w.etcd, Config{Witness: scratch.NewNotebook(t.TempDir())})
-	must(writer.ReserveMarkers(w.ctx, "files", 0, 40, anyOwner))
+	must(writer.SinkState.ReserveMarkers(w.ctx, "files", 0, 40, anyOwner))
 
 	restored := w.restorePD(backup, writer.config.Witness)
 	wantPosition(t, restored.Acked(restored.claim("events"), 0), start-1)
-	if due := must(restored.Dues(w.ctx, restored.Cached("files")))[0]; due.Ceiling != 40 || !due.Forgotten {
+	if due := must(restored.SinkState.Dues(w.ctx, restored.Cached("files")))[0]; due.Ceiling != 40 || !due.Forgotten {
 		t.Errorf("the file sink is due %+v", due)
 	}
 }
@@ -139,7 +139,7 @@ func TestAFormerOwnerIsWaitedForThoughItsListingWasLost(t *testing.T) {
 	first := second.start(catalogtest.Etcd(t), Config{Self: "first"})
 	first.consume("orders")
 	second.beat()
-	first.fake.Advance(listedFor)
+	first.fake.Advance(ownership.ListedFor)
 	first.beat()
 	must(second.pd.Delete(second.ctx, "/", clientv3.WithPrefix()))
 	request := spec("orders", 1, span("a", "z"))
@@ -151,19 +151,23 @@ func TestAFormerOwnerIsWaitedForThoughItsListingWasLost(t *testing.T) {
 	must(second.TakeOver(second.ctx, "orders", 0, nil))
 }
 
+func (w *world) hasRollback() bool {
+	return must(w.pd.Get(w.ctx, ownership.Prefix+ownership.RollbackKey)).Count > 0
+}
+
 func TestAnOldDiskOrAnotherStoresRaisesNoAlarm(t *testing.T) {
 	w, dir, old := newStillWorld(t), t.TempDir(), t.TempDir()
 	running := w.start(w.etcd, Config{Witness: scratch.NewNotebook(dir)})
 	check(t, os.CopyFS(old, os.DirFS(dir)))
 	running.create("orders", 1, span("a", "z"))
 	for _, dir := range []string{old, dir, old} {
-		if w.start(w.etcd, Config{Witness: scratch.NewNotebook(dir)}).ledger.rollbackTS() != 0 {
+		if w.start(w.etcd, Config{Witness: scratch.NewNotebook(dir)}).hasRollback() {
 			t.Error("the ledger is taken to have gone back")
 		}
 	}
 	other := &world{t: t, ctx: w.ctx, fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}
 	other.fake.ID++
-	if other.start(other.pd, Config{Witness: scratch.NewNotebook(dir)}).ledger.rollbackTS() != 0 {
+	if other.start(other.pd, Config{Witness: scratch.NewNotebook(dir)}).hasRollback() {
 		t.Error("another store's ledger is taken to have gone back")
 	}
 }
@@ -180,7 +184,7 @@ func TestTheRollbackOfPDAndOfEveryDataDirectoryIsNoticed(t *testing.T) {
 	backup := w.backUpEtcd()
 	served := w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "z")}}).Epoch
 	var wrong error
-	if sub := w.restorePD(backup, nil).Cached("orders"); sub.Epoch < served && sub.head.Held == "" {
+	if sub := w.restorePD(backup, nil).Cached("orders"); sub.Epoch < served && sub.Head.Held == "" {
 		wrong = errors.New("the epoch has fallen")
 	}
 	testtool.KnownIssue(t, "etcd-lost-with-every-witness", wrong)
@@ -189,7 +193,7 @@ func TestTheRollbackOfPDAndOfEveryDataDirectoryIsNoticed(t *testing.T) {
 func TestAnEtcdThatHasLostTheCatalogIsReportedAndGivesUpNoName(t *testing.T) {
 	w := newWorld(t)
 	w.create("orders", 1, span("a", "z"))
-	must(w.etcd.Delete(w.ctx, rootPrefix, clientv3.WithPrefix()))
+	must(w.etcd.Delete(w.ctx, backend.RootPrefix, clientv3.WithPrefix()))
 	for deadline := time.Now().Add(time.Minute); w.EtcdError() == ""; time.Sleep(watchPoll) {
 		if time.Now().After(deadline) {
 			t.Fatal("the status blames nothing on etcd")
@@ -199,32 +203,4 @@ func TestAnEtcdThatHasLostTheCatalogIsReportedAndGivesUpNoName(t *testing.T) {
 	wantError(t, err, codes.Unavailable, "has lost the subscriptions")
 	_, err = w.withNewEtcd().Create(w.ctx, spec("orders", 1, span("a", "z")), admission.Census{})
 	wantError(t, err, codes.FailedPrecondition, "--claim")
-}
-
-// oneNote is a data directory that cannot be written.
-type oneNote []byte
-
-func (n oneNote) Notes(context.Context) ([][]byte, error)       { return [][]byte{n}, nil }
-func (n oneNote) PutNote(context.Context, string, []byte) error { return nil }
-
-func TestNoFlippedBitOfANoteIsBelieved(t *testing.T) {
-	w := newWitnessedWorld(t)
-	w.consume("orders")
-	read := func(note []byte) witnessState {
-		c := &Catalog{config: Config{Witness: oneNote(note)}, pd: w.Catalog.pd, logger: w.logger, ledger: new(ledger)}
-		c.readWitness(w.ctx)
-		return c.ledger.witness
-	}
-	note := must(w.config.Witness.Notes(w.ctx))[0]
-	want := read(note)
-	if unsealed := read(note[checksumBytes:]); want.count == 0 || unsealed.count != want.count {
-		t.Fatalf("it counts %d writes, and %d with no checksum", want.count, unsealed.count)
-	}
-	for bit := range 8 * len(note) {
-		damaged := slices.Clone(note)
-		damaged[bit/8] ^= 1 << (bit % 8)
-		if got := read(damaged); got.count != 0 && (got.count != want.count || got.id != want.id) {
-			t.Fatalf("with bit %d flipped, it counts %d writes of %q, and not %d of %q", bit, got.count, got.id, want.count, want.id)
-		}
-	}
 }

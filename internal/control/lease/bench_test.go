@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 // BenchmarkRenew is a puller's work in one second, if it holds every lease of 50,000 consumers.
@@ -18,7 +19,7 @@ func BenchmarkRenew(b *testing.B) {
 	c := catalogtest.Must(catalog.Open(b.Context(), catalog.Config{Etcd: catalogtest.Etcd(b), Store: catalogtest.NewStore(), Logger: slog.New(slog.DiscardHandler)}))
 	s, held := New(Config{Catalog: c}), map[uint64]*lease{}
 	for i := range uint64(50_000) {
-		spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: fmt.Sprint("s", i), Prefixes: [][]byte{{'a'}}}))
+		spec := catalogtest.Must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: fmt.Sprint("s", i), Prefixes: [][]byte{{'a'}}}))
 		sub := catalogtest.Must(c.Create(b.Context(), spec, admission.Census{}))
 		held[i] = s.take(&pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Session: 1}, time.Now())
 	}

@@ -10,8 +10,8 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
-	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -92,7 +92,7 @@ func TestAWitnessDoesNotVouchForATakeoverThatADeleteHasErased(t *testing.T) {
 
 func TestANewSubscriptionIsNotTakenForDeleted(t *testing.T) {
 	w := newWorld(t, time.Hour, forever)
-	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "new", Prefixes: [][]byte{{'c'}}}))
+	spec := catalogtest.Must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "new", Prefixes: [][]byte{{'c'}}}))
 	sub := catalogtest.Must(w.a.catalog.Create(t.Context(), spec, admission.Census{}))
 	h, answer := w.hold(w.b, &pullerv1.Reader{Name: sub.Name, SubscriptionId: sub.ID, Session: 1})
 	if len(answer.Displaced) > 0 {

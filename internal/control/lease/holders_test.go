@@ -59,7 +59,7 @@ func TestASinksSuccessorDoesNotWaitOutTheGrace(t *testing.T) {
 			w := newWorld(t, time.Second, forever)
 			runSink := func() *pullerv1.Reader {
 				if sub := w.a.catalog.Cached("orders"); !sub.IsSink() {
-					catalogtest.Must(w.a.catalog.SetSink(t.Context(), sub, "http://127.0.0.1/rows"))
+					catalogtest.Must(w.a.catalog.SinkState.SetSink(t.Context(), sub, "http://127.0.0.1/rows"))
 				}
 				return readerOf(catalogtest.Must(w.a.catalog.TakeOverSink(t.Context(), "orders", 0, func(*catalog.Subscription) error { return nil })), 0)
 			}

@@ -20,6 +20,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
 const forever = 24 * time.Hour
@@ -60,7 +61,7 @@ func newWorld(t *testing.T, term, grace time.Duration) *world {
 }
 
 func (w *world) createOrders() {
-	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: [][]byte{{'a'}, {'b'}}, Parts: 2}))
+	spec := catalogtest.Must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: [][]byte{{'a'}, {'b'}}, Parts: 2}))
 	spec.Claim = w.ledger != nil
 	catalogtest.Must(w.a.catalog.Create(w.t.Context(), spec, admission.Census{}))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -28,7 +29,7 @@ func TestAStoredPositionGoesBackBehindAReplayThatAnImportCutShort(t *testing.T) 
 			if err := f.catalog.Delete(ctx, "orders"); err != nil {
 				t.Fatal(err)
 			}
-			catalogtest.Must(f.catalog.Create(ctx, catalogtest.Must(catalog.ParseSpec(spec)), admission.Census{}))
+			catalogtest.Must(f.catalog.Create(ctx, catalogtest.Must(subscription.ParseSpec(spec)), admission.Census{}))
 			reader, peek := f.open(new(fairfeedv1.SubscribeRequest)).Reader, f.open(&fairfeedv1.SubscribeRequest{Peek: true}).Reader
 			var ts [noSeek]uint64
 			for i := range ts {

@@ -21,6 +21,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/deliver/start"
@@ -79,7 +80,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) create() {
-	spec := catalogtest.Must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Ranges: subscribed.Proto()}))
+	spec := catalogtest.Must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Ranges: subscribed.Proto()}))
 	f.sub = catalogtest.Must(f.catalog.Create(f.t.Context(), spec, admission.Census{}))
 }
 

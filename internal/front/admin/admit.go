@@ -11,6 +11,7 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -40,7 +41,7 @@ func (s *Service) admit(ctx context.Context, request snapshotRequest) (admission
 		return census, nil
 	}
 	// A seek counts as the last of its priority too: what it passes must still end within the hold.
-	last := admission.Ticket{Priority: catalog.ScanPriority(request.priority), Shards: census.Shards, Nodes: len(census.ByNode)}
+	last := admission.Ticket{Priority: subscription.ScanPriority(request.priority), Shards: census.Shards, Nodes: len(census.ByNode)}
 	holdTTL := s.cfg.Catalog.LongestHold()
 	err = cmp.Or(s.scanPlan(last, census, float64(census.Shards), 0).Forecast().Admit(holdTTL),
 		census.AdmitRate(len(request.ranges), request.rowsPerSecond, holdTTL))

@@ -115,7 +115,7 @@ func TestASinkIsNotStalledWithinItsFlushInterval(t *testing.T) {
 	w := newWorld(t)
 	w.cfg.Sinks = patientSinks{}
 	w.consume("orders", must(w.create(snapshotOf("orders", 10))).StartTs)
-	must(w.cfg.Catalog.SetSink(w.ctx, w.cfg.Catalog.Cached("orders"), "file:///orders"))
+	must(w.cfg.Catalog.SinkState.SetSink(w.ctx, w.cfg.Catalog.Cached("orders"), "file:///orders"))
 	w.leaveUnacknowledged(10, 9*time.Minute)
 	wantConsumerSpared(t, w.show("orders"), "next flush, which comes every 10m")
 	w.leaveUnacknowledged(10, 13*time.Minute)
@@ -187,7 +187,7 @@ func TestAClusterIsNotSettledWhileNoProcessRunsASink(t *testing.T) {
 	w := newWorld(t)
 	w.cfg.Sinks = patientSinks{}
 	must(w.create(snapshotOf("orders", 10)))
-	must(w.cfg.Catalog.SetSink(w.ctx, w.cfg.Catalog.Cached("orders"), "file:///orders"))
+	must(w.cfg.Catalog.SinkState.SetSink(w.ctx, w.cfg.Catalog.Cached("orders"), "file:///orders"))
 	if reason := w.unplacedSink(w.ctx); reason != "" {
 		t.Fatalf("at first it waits for %s", reason)
 	}

@@ -10,6 +10,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -30,7 +31,7 @@ func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.Change
 // change takes a request that may name the keys of tables.
 func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
 	var listed *fairfeedv1.ListChange
-	change, err := catalog.ParseChange(req)
+	change, err := command.ParseChange(req)
 	if err == nil && len(change.Add) > 0 {
 		err = s.checkKeys(ctx, change.Add, 0, req.SqlKeysOnly)
 	}

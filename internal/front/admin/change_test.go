@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
@@ -32,7 +33,7 @@ func TestAChangeOfRulesThatNoScanMakesUpForWaitsForEveryPuller(t *testing.T) {
 		return status.Error(codes.Unavailable, "puller b has not answered")
 	}
 	for start, rule := range map[fairfeedv1.SubscriptionSpec_Start]string{fairfeedv1.SubscriptionSpec_NOW: "more.*", fairfeedv1.SubscriptionSpec_ROLLING: "!shop.secrets"} {
-		spec := must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: start.String(), Tables: []string{"shop.*", "shop.secrets"}, Start: start}))
+		spec := must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: start.String(), Tables: []string{"shop.*", "shop.secrets"}, Start: start}))
 		must(w.cfg.Catalog.Create(w.ctx, spec, admission.Census{}))
 		for range 2 { // A repeat changes nothing, and must wait too.
 			_, err := w.change(w.ctx, &fairfeedv1.ChangeSubscriptionRequest{Name: spec.Name, AddTables: []string{rule}})
@@ -47,7 +48,7 @@ func TestARemovalOfKeysWaitsForEveryPuller(t *testing.T) {
 		return status.Error(codes.Unavailable, "puller b has not answered")
 	}
 	prefixes := [][]byte{[]byte("order/"), []byte("secret/")}
-	must(w.cfg.Catalog.Create(w.ctx, must(catalog.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: prefixes})), admission.Census{}))
+	must(w.cfg.Catalog.Create(w.ctx, must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Prefixes: prefixes})), admission.Census{}))
 	request := &fairfeedv1.ChangeSubscriptionRequest{Name: "orders", Remove: &fairfeedv1.Keys{Prefixes: prefixes[1:]}}
 	for range 2 {
 		_, err := w.change(w.ctx, request)

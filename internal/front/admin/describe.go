@@ -9,6 +9,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -50,7 +51,7 @@ func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.Desc
 
 // ListSubscriptions answers from the cache, by name.
 func (s *Service) ListSubscriptions(ctx context.Context, _ *fairfeedv1.ListSubscriptionsRequest) (*fairfeedv1.ListSubscriptionsResponse, error) {
-	return s.list(ctx, catalog.SortByName(s.cfg.Catalog.All())), nil
+	return s.list(ctx, subscription.SortByName(s.cfg.Catalog.All())), nil
 }
 
 func (s *Service) list(ctx context.Context, subs []*catalog.Subscription) *fairfeedv1.ListSubscriptionsResponse {

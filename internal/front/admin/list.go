@@ -12,6 +12,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/front/security"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
@@ -22,7 +23,7 @@ const maxListedNames = 1000
 
 // listForCreate gives a spec its list, if its rules need one.
 func (s *Service) listForCreate(ctx context.Context, spec *catalog.Spec) (*fairfeedv1.ListChange, error) {
-	given := catalog.RulesOf(spec.Options)
+	given := subscription.RulesOf(spec.Options)
 	rules, err := s.checkRules(ctx, given, catalog.Rules{}, spec.Options.StartTs)
 	if err != nil || !rules.Narrows() {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
 )
 
 // A replica reads one stream, and shares the rows among its parts itself, since only it knows which must stay together.
@@ -31,7 +32,7 @@ func (s *Service) handPartsToReplica(ctx context.Context, spec *fairfeedv1.Subsc
 
 // changeReplicasParts returns nil unless that is what req asks for.
 func (s *Service) changeReplicasParts(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
-	change, err := catalog.ParseChange(req)
+	change, err := command.ParseChange(req)
 	if onlyParts := err == nil && change.Parts > 0 && len(change.Add)+len(change.Remove)+len(change.Rescan)+len(req.RescanTables) == 0; !onlyParts {
 		return nil, nil
 	}
@@ -45,7 +46,7 @@ func (s *Service) changeReplicasParts(ctx context.Context, req *fairfeedv1.Chang
 	}
 	uri = s.cfg.Sinks.WithOwnParts(uri, int(req.Parts))
 	if err = s.cfg.Sinks.Validate(uri); err == nil {
-		sub, err = s.cfg.Catalog.SetSink(ctx, sub, uri)
+		sub, err = s.cfg.Catalog.SinkState.SetSink(ctx, sub, uri)
 	}
 	if err != nil {
 		return nil, s.refuse(err)

@@ -18,6 +18,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
@@ -96,7 +97,7 @@ func (s *Service) updateSink(ctx context.Context, req *fairfeedv1.UpdateSubscrip
 		return status.Error(codes.InvalidArgument, "changes_only or snapshot goes only with a new sink")
 	}
 	if len(req.PassKey) > 0 {
-		if _, err := s.cfg.Catalog.PassKey(ctx, req.GetName(), req.PassKey); err != nil {
+		if _, err := s.cfg.Catalog.SinkState.PassKey(ctx, req.GetName(), req.PassKey); err != nil {
 			return err
 		}
 		s.cfg.Logger.Warn("told a sink to pass a key", "subscription", req.Name, "key", fmt.Sprintf("%.200q", req.PassKey))
@@ -111,7 +112,7 @@ func (s *Service) updateSink(ctx context.Context, req *fairfeedv1.UpdateSubscrip
 	case req.GetSink() != "":
 		err = s.replaceSink(ctx, sub, req)
 	case req.Sink != nil:
-		_, err = s.cfg.Catalog.SetSink(ctx, sub, "")
+		_, err = s.cfg.Catalog.SinkState.SetSink(ctx, sub, "")
 	default:
 		err = s.restartSink(ctx, sub)
 	}
@@ -125,7 +126,7 @@ func (s *Service) restartSink(ctx context.Context, sub *catalog.Subscription) er
 			return err
 		}
 	}
-	_, err := s.cfg.Catalog.SetSink(ctx, sub, uri)
+	_, err := s.cfg.Catalog.SinkState.SetSink(ctx, sub, uri)
 	return err
 }
 
@@ -139,7 +140,7 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, re
 		return err
 	}
 	known := sub.SinkIdentity()
-	samePlace := catalog.IsAt(known, found.Place, found.Mark) && !sub.LeavesReceiver(uri)
+	samePlace := subscription.IsAt(known, found.Place, found.Mark) && !sub.LeavesReceiver(uri)
 	written := sub.LeftTopic(found.Place, found.Mark)
 	// A folder that has lost its name, as to a bucket's rule of expiry, still has the markers that show it to be the present one.
 	present := found.Delivered && known != nil && found.Epoch >= sub.MovedAt() && !s.wentOnWithout(sub, found.Epoch)
@@ -155,7 +156,7 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, re
 		return status.Error(codes.FailedPrecondition, "the URI leads to the sink's present destination; to send the rows there again, seek with a snapshot")
 	case samePlace && hadSink, found.Delivered && (samePlace || known == nil && !left):
 		// A destination that stores its position can make up for what a consumer took while there was no sink.
-		_, err = afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.SetSink(ctx, sub, uri) })
+		_, err = afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.SinkState.SetSink(ctx, sub, uri) })
 		return err
 	case found.Delivered && !present:
 		return status.Error(codes.FailedPrecondition, "the subscription has been delivered elsewhere since it was delivered there, which would leave a hole; choose an empty destination")

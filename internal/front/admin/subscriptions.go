@@ -10,6 +10,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/front/security"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -20,7 +21,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 		return nil, s.refuse(err)
 	}
 	s.handPartsToReplica(ctx, req.GetSpec())
-	spec, err := catalog.ParseSpec(req.GetSpec())
+	spec, err := subscription.ParseSpec(req.GetSpec())
 	if err != nil {
 		return nil, s.refuse(err)
 	}
@@ -61,7 +62,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	case spec.Options.Parts > 1:
 		census, err = s.takeCensus(ctx, followed)
 	}
-	if rules := catalog.RulesOf(spec.Options); err == nil && spec.Options.Parts > 1 {
+	if rules := subscription.RulesOf(spec.Options); err == nil && spec.Options.Parts > 1 {
 		rules.List = spec.List
 		err = s.prepareDivision(ctx, &census, rules)
 	}
@@ -141,7 +142,7 @@ func (s *Service) countOwed(ctx context.Context, sub *catalog.Subscription, foll
 
 // UpdateSubscription pauses, resumes, or changes the sink, the priority or the scan's rate limit.
 func (s *Service) UpdateSubscription(ctx context.Context, req *fairfeedv1.UpdateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
-	if err := catalog.CheckPriority(req.GetPriority()); err != nil {
+	if err := subscription.CheckPriority(req.GetPriority()); err != nil {
 		return nil, err
 	}
 	if err := s.updateSink(ctx, req); err != nil {

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -45,7 +45,7 @@ func TestBadCreateNamesTheCauseAndChangesNothing(t *testing.T) {
 		{codes.AlreadyExists, "differs in ranges", func(s *spec) { s.Name, s.Ranges[0] = "taken", shards(0, 11) }},
 		{codes.AlreadyExists, "differs in previous_values", func(s *spec) { s.Name, s.PreviousValues = "taken", true }},
 		{codes.ResourceExhausted, "parts is over the limit of 100", func(s *spec) { s.Parts = 101 }},
-		{codes.ResourceExhausted, "limit of 1000000", func(s *spec) { s.Prefixes = make([][]byte, catalog.MaxRanges) }},
+		{codes.ResourceExhausted, "limit of 1000000", func(s *spec) { s.Prefixes = make([][]byte, subscription.MaxRanges) }},
 		{codes.ResourceExhausted, "limit of 24h0m0s for a GC hold", func(s *spec) { s.Ranges[0] = shards(0, 3600); w.measure(9000) }},
 		{codes.ResourceExhausted, "rows at 1 a second", func(s *spec) { s.Ranges[0], s.ScanRowsPerSecond = shards(0, 9000), 1; w.measure(0.1) }},
 		{codes.Unavailable, "placement server did not answer", func(*spec) { w.SetDown(true) }},

@@ -3,13 +3,16 @@ package catalogtest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -176,4 +179,14 @@ func (s *Store) HoldCalls() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.holdCalls
+}
+
+// Scattered returns n ranges whose keys compress badly.
+func Scattered(n int) keys.Set {
+	random := rand.New(rand.NewPCG(1, 2))
+	set := make(keys.Set, n)
+	for i := range set {
+		set[i] = keys.Range{Start: fmt.Sprintf("k%08d/0%016x", i, random.Uint64()), End: fmt.Sprintf("k%08d/1%016x", i, random.Uint64())}
+	}
+	return set
 }
