@@ -523,3 +523,22 @@ An independent model review read these changes of expectation. It planted no fau
 | The swap test's several parts check only the copy by id | Right, since a copy by name is refused those | |
 | Its cases of one part set `--copy-by-name` | **Kinder** to the copy by id, which now gets its rows again | Unchanged. They should be played both ways |
 | Tests of raw keys pass `--sql-keys-only` | As strict: streams are the same with it | |
+
+## Since `db71d80d`
+
+Each was read by someone who had not written it.
+
+| Change | Verdict |
+|---|---|
+| A session from before an import gets `UNAVAILABLE` for a late `Ack`, in place of "subscribe again" (`9ff76213`) | Stricter: the old answer displaced the successor. The hold's test went from one case to six |
+| The model of withholding draws `--new-tables '*.*'` (`590c05c3`) | It grants that only to followed tables, and keeps every older draw |
+| Readers of events count their records (`73216e8e`) | Stricter. An expected failure became a plain one |
+| The patience with a crowded puller lost its test (`002fd261`) | The rule is gone. A stuttering puller is now allowed four legs, where it had seven |
+| An heir starts at the fresh reader when most have stalled (`4b2e1960`) | A new rule. The old expectation stays, for when all have |
+| The stand-in lists hot shards | **Kinder than PD,** whose rates are minutes old. It matters only to a `create` just after a hot range has moved |
+| The transcript of a node with tables has new digests (`4a59f096`) | The diffs are new rows, which renumber the others. The raw digests did not move. Not reviewed by another |
+
+### Can the history check see a row that goes ahead wrongly?
+
+A puller was built that ignores whom a write of a definition concerns. One seed of 20 s with `--extras tables` broke `schemas` in seven streams, although each was rewound afterwards.
+For that the history check's DDLs had to become TiDB's: a version raised in a transaction of its own, a diff, steps that fail and leave none, and import jobs that take no version.

@@ -89,3 +89,29 @@ The product refused 100,000 names, which are 1.8 MB of rules where the limit is 
 
 The checker wanted no `added_value` in a stream's list of tables, though the manual promises it, so any stream that opened after `add_column` failed. No scenario had opened one.
 Ignoring the field would have been kinder. It is now demanded for every added column in a list, and for only the new one in a schema change.
+
+## A second try at a million changes
+
+Profiles at full size, by `perf` on 32 EPYC cores, changed the question. **Once the burst had made the pullers late, half of the consumers' CPU was the Go client's record of what a replay repeats.** The checker was 11%.
+So the 96% above was mostly the product's collapse, and not the cost of a million changes. Before the burst, 2.6 million rows a second took 6.3 cores and the nodes 2.7.
+
+A steady row, in a small run with the same rate for each consumer:
+
+| Share of the consumers' CPU, % | Before | After |
+|---|---|---|
+| The client: receiving, merging and sifting | 18 | 17 |
+| The client: decoding columns | 23 | 24 |
+| The lab: reading each column into cells | 11 | 8 |
+| The lab: the truth, and comparing | 24 | 20 |
+
+Old and new ran at the same time on the same crowded cores, once each.
+
+| Change | µs a row | Verdict |
+|---|---|---|
+| A row's table comes from its key, a zone knows whether a DDL alters it, columns are read by their place, and prices and dates are printed with no loop | 3.21 to 2.95 | Kept |
+| Huge pages under the consumers' heap | 3.27 to 3.14 | Kept for runs with cores of their own. It is within the noise |
+| Remember each verified row for the other consumers, by a hash | | Not built. Each still needs its own start's version, and the look-up is a cache miss: about 8% by arithmetic |
+| Decode a change for one consumer, and compare the others' bytes | | **Refused.** It would save 40%, but a decoder that is stale in one stream would pass |
+
+**A cold start is a closed loop,** so it fills whichever side has fewer cores. In `two-million-shards` the nodes took 12.5 cores and the pullers 13.
+A node's profile was flat, with 27% in system calls and 15% in Go's scheduler, since each registration woke it alone. Only a puller that sends several at once can change that.
