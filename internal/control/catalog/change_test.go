@@ -315,3 +315,15 @@ func TestNoRequestFailsForASinksOwnRescan(t *testing.T) {
 	_, err := w.Seek(w.ctx, checked, 0, true, admission.Census{})
 	wantError(t, err, codes.Aborted, "changed during the seek")
 }
+
+func TestAChangeKeepsAPositionThatWasAcknowledgedAfterItsTimestamp(t *testing.T) {
+	w := newWorld(t)
+	w.consume("orders")
+	sub := w.settle("orders")
+	var acked uint64
+	changed := must(w.Change(w.ctx, Change{Name: "orders", Add: keys.Set{span("0", "9")}}, func(context.Context, keys.Set) (admission.Census, error) {
+		acked = w.fake.Advance(time.Second)
+		return admission.Census{}, w.Ack(w.ctx, "orders", token(sub, 0, acked))
+	}))
+	wantPosition(t, w.Acked(changed, 0), acked, span("0", "9"))
+}

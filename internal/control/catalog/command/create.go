@@ -31,6 +31,9 @@ func (c Creation) Plan(_ context.Context, before subscription.Standing, env Env)
 	if options.Copy != subscription.CopyUnsaid && options.Sink != "" {
 		return nil, subscription.ErrSinksCopy
 	}
+	if options.StartTs > env.Now {
+		return nil, fail.InFuture(options.StartTs, env.Now)
+	}
 	if !spec.Snapshot() {
 		c.Census = admission.Census{}
 	}

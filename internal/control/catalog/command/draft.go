@@ -80,13 +80,6 @@ func (d *Draft) Over(before subscription.Standing) error {
 	if subscription.NoteEnded(d.Head, before.Subscription); subscription.KnowsMore(d.Ended, d.Head.Ended) {
 		d.Head.Ended = d.Ended
 	}
-	latest := d.Head.StartTs
-	for _, p := range d.Positions {
-		latest = max(latest, p.TS)
-	}
-	if latest > d.Head.AcceptTs {
-		return fail.InFuture(latest, d.Head.AcceptTs)
-	}
 	return d.checkOwed()
 }
 

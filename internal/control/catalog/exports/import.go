@@ -70,7 +70,11 @@ func (in *Import) Plan(ctx context.Context, before subscription.Standing, env co
 	in = new(*in)
 	in.head, in.shape, in.Positions = proto.CloneOf(in.head), new(*in.shape), slices.Clone(in.Positions)
 	head, now := in.head, env.Now
-	if latest := max(in.Stamp, head.ReplayedStamp, in.shape.Editions.Current()); latest > now {
+	latest := max(in.Stamp, head.ReplayedStamp, in.shape.Editions.Current())
+	for _, p := range in.Positions {
+		latest = max(latest, p.TS)
+	}
+	if latest > now {
 		return nil, fail.InFuture(latest, now)
 	}
 	if in.needsRefill() || in.Positions.OwesRows() {
