@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -33,15 +34,28 @@ type List struct {
 	Timeout time.Duration
 }
 
-// Grant returns a new lease, and etcd's revision at that moment.
-func (l List) Grant(ctx context.Context) (_ clientv3.LeaseID, revision int64, _ error) {
+// Renew extends *lease, and replaces it only if it is 0 or etcd no longer has it. It returns a recent revision.
+//
+// Each lease that ends costs etcd a commit of its own, where writes share theirs. So a process
+// that took a new lease after each failure would turn a slow etcd into one that times out.
+func (l List) Renew(ctx context.Context, lease *clientv3.LeaseID) (revision int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
 	defer cancel()
+	if *lease != 0 {
+		renewed, err := l.Etcd.KeepAliveOnce(ctx, *lease)
+		if err == nil {
+			return renewed.Revision, nil
+		}
+		if !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return 0, fmt.Errorf("renew a lease in etcd: %w", err)
+		}
+	}
 	granted, err := l.Etcd.Grant(ctx, int64(l.Lifetime/time.Second))
 	if err != nil {
-		return 0, 0, fmt.Errorf("get a lease from etcd: %w", err)
+		return 0, fmt.Errorf("get a lease from etcd: %w", err)
 	}
-	return granted.ID, granted.Revision, nil
+	*lease = granted.ID
+	return granted.Revision, nil
 }
 
 // Put stores this process's record on a lease, in the place of any that an earlier process at its address left.

@@ -76,14 +76,12 @@ func (m *Member) defendAddress(registration *mvccpb.KeyValue) error {
 	return nil
 }
 
-// register moves this member's key to a new lease. A key that still exists
+// register puts this member's key on its lease. A key that still exists
 // keeps its creation revision, and so the member its age.
 func (m *Member) register(ctx context.Context) error {
-	lease, _, err := m.list.Grant(ctx)
-	if err != nil {
+	if _, err := m.list.Renew(ctx, &m.lease); err != nil {
 		return err
 	}
-	m.lease = lease
 	return m.announce(ctx)
 }
 

@@ -67,9 +67,9 @@ func (h *handover) learn(request *pullerv1.VacateRequest, grantors map[string]gr
 		switch {
 		case answer != nil && !answer.Occupied, g.Stopped && !g.Holders.obstruct(request.Fence, request.Part):
 			h.freeIn(address, 0)
-		case g.id != first.id && asked.Sub(h.began) >= term && witnessed(address, first, answers, term):
+		case g.ID != first.ID && asked.Sub(h.began) >= term && witnessed(address, first, answers, term):
 			h.freeIn(address, 0) // as it would be, had it stayed down
-		case answer != nil || g.Stopped || g.id != first.id && witnessed(address, g, answers, term):
+		case answer != nil || g.Stopped || g.ID != first.ID && witnessed(address, g, answers, term):
 			h.freeIn(address, term)
 		}
 	}

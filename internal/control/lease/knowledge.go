@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -103,7 +102,7 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) withdraw(ctx context.Context) error {
 	left := s.stopGranting()
 	if left.areNone() {
-		return s.registry.grantors.Revoke(ctx, s.registry.id, 2*s.period())
+		return s.registry.grantors.Revoke(ctx, s.registry.lease, 2*s.period())
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*s.period())
 	defer cancel()
@@ -111,20 +110,21 @@ func (s *Service) withdraw(ctx context.Context) error {
 }
 
 func (s *Service) askEtcd(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, s.config.term)
+	// A late answer still extends the grace, and a second try would only join the queue behind the first.
+	ctx, cancel := context.WithTimeout(ctx, max(s.config.grace/4, s.config.term))
 	defer cancel()
 	s.mu.Lock()
 	asked, excused, id := time.Now(), s.mu.excuses.needNewID(), s.registry.id
 	s.mu.Unlock()
 
 	grantors, err := s.registry.renew(ctx)
-	if err == nil && grantors[s.config.Self].id == s.registry.id && s.config.Catalog.Confirm(ctx) == nil {
+	if err == nil && grantors[s.config.Self].lease == s.registry.lease && s.config.Catalog.Confirm(ctx) == nil {
 		stored := grantors[s.config.Self]
 		own := s.confirm(asked, grantors)
-		if excused && s.registry.id == id {
-			own.id = 0
+		if excused && s.registry.id == id || stored.ID != s.registry.id { // The second follows a write whose answer was lost.
+			own.ID = 0
 		}
-		if own.id == 0 || own.Settled != stored.Settled || own.Spares != stored.Spares || !maps.Equal(own.Witnesses, stored.Witnesses) {
+		if own.ID == 0 || own.Settled != stored.Settled || own.Spares != stored.Spares || !maps.Equal(own.Witnesses, stored.Witnesses) {
 			_ = s.registry.write(ctx, own) // What is stored still holds, and the next round tries again.
 		}
 	}
@@ -156,10 +156,10 @@ func (s *Service) confirm(asked time.Time, grantors map[string]grantor) grantor 
 	s.mu.witnesses = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(members), maps.Keys(own.Witnesses)))))
 	storedSpares := own.Spares
 	if time.Since(s.mu.isolatedAt) >= s.config.term { // or else it has leases that no witness could have stopped
-		own.Witnesses = map[string]clientv3.LeaseID{}
+		own.Witnesses = map[string]int64{}
 		for _, member := range members {
 			if g, found := grantors[member]; found {
-				own.Witnesses[member] = g.id
+				own.Witnesses[member] = g.ID
 			}
 		}
 		own.Spares = spares(len(own.Witnesses))

@@ -609,7 +609,7 @@ func TestAStoppedPullerKeepsItsPlainConsumersSuccessorWaiting(t *testing.T) {
 			}
 			w.wantWaiting(turn)
 			entry := catalogtest.Must(w.a.registry.list(t.Context()))[w.b.address]
-			if lifetime := catalogtest.Must(w.etcd.TimeToLive(t.Context(), entry.id)).GrantedTTL; lifetime != int64(w.term.Seconds()) {
+			if lifetime := catalogtest.Must(w.etcd.TimeToLive(t.Context(), entry.lease)).GrantedTTL; lifetime != int64(w.term.Seconds()) {
 				t.Errorf("the puller stays among the grantors for %d s, want one term", lifetime)
 			}
 		})

@@ -62,7 +62,7 @@ func TestALateWriteDoesNotReplaceAnotherEntry(t *testing.T) {
 	_ = w.b.registry.write(t.Context(), late)
 	w.b.take(w.takeOver(0), time.Time{})
 	w.stop(w.b)
-	if entry, _ := w.entryOf(w.b); entry.id != restarted.registry.id {
+	if entry, _ := w.entryOf(w.b); entry.ID != restarted.registry.id {
 		t.Errorf("the former process has made the entry %+v", entry)
 	}
 }
@@ -71,7 +71,7 @@ func TestALateWriteDoesNotReplaceAnotherEntry(t *testing.T) {
 func TestAnEntryCannotHaveSettledLaterTakeovers(t *testing.T) {
 	w := newWorld(t, time.Hour, forever)
 	w.hold(w.b, w.takeOver(0))
-	if err := w.b.registry.grantors.Put(t.Context(), w.b.registry.id, grantor{Settled: 1e9}); err != nil {
+	if err := w.b.registry.grantors.Put(t.Context(), w.b.registry.lease, grantor{Settled: 1e9}); err != nil {
 		t.Fatal(err)
 	}
 	w.takeOver(0)

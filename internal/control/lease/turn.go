@@ -123,7 +123,7 @@ func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part u
 	occupied := false
 	for _, address := range awaited {
 		occupied = occupied || answers[address].GetOccupied()
-		replaced := grantors[address].id != h.grantors[address].id // Its witnesses cannot speak for a former process.
+		replaced := grantors[address].ID != h.grantors[address].ID // Its witnesses cannot speak for a former process.
 		if g := grantors[address]; !replaced && g.SinksNeedEtcd && sub.HasHadOnlySinksSince(g.Settled) && asked.Sub(h.began) >= 2*s.config.term {
 			continue
 		}

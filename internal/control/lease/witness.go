@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,14 +27,14 @@ type excuses struct {
 }
 
 type takenID struct {
-	id clientv3.LeaseID
+	id int64
 	// at is no later than when it was taken.
 	at time.Time
 }
 
 func newExcuses() excuses { return excuses{lastAt: map[string]time.Time{anyone: time.Now()}} }
 
-func (e *excuses) take(id clientv3.LeaseID, at time.Time, term time.Duration) {
+func (e *excuses) take(id int64, at time.Time, term time.Duration) {
 	e.ids = append(e.ids[max(len(e.ids)-keptIDs, 0):], takenID{id, at})
 	maps.DeleteFunc(e.lastAt, func(_ string, last time.Time) bool { return last.Add(term).Before(e.ids[0].at) })
 }
@@ -53,7 +52,7 @@ func (e *excuses) needNewID() bool {
 func (e *excuses) proto() *pullerv1.Excuses {
 	now, out := time.Now(), &pullerv1.Excuses{IdAgeNs: map[int64]int64{}, ExcuseAgeNs: map[string]int64{}}
 	for _, taken := range e.ids {
-		out.IdAgeNs[int64(taken.id)] = int64(now.Sub(taken.at))
+		out.IdAgeNs[taken.id] = int64(now.Sub(taken.at))
 	}
 	for peer, last := range e.lastAt {
 		out.ExcuseAgeNs[peer] = int64(now.Sub(last))
@@ -70,7 +69,7 @@ func witnessed(address string, g grantor, answers map[string]*pullerv1.VacateRes
 		if excuses == nil {
 			continue
 		}
-		if age, held := excuses.IdAgeNs[int64(id)]; held && !excusedWithin(excuses, address, time.Duration(age)) {
+		if age, held := excuses.IdAgeNs[id]; held && !excusedWithin(excuses, address, time.Duration(age)) {
 			return true
 		}
 		if !excusedWithin(excuses, address, term) {

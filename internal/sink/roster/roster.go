@@ -21,8 +21,8 @@ import (
 
 const (
 	prefix = "/fairfeed/sinks/runners/"
-	// lease is how long a dead process's parts wait for another.
-	lease = 5 * time.Second
+	// lifetime is how long a dead process's parts wait for another.
+	lifetime = 5 * time.Second
 	// pace spaces a process's writes, and its tries to join.
 	pace = 250 * time.Millisecond
 )
@@ -79,6 +79,8 @@ type Roster struct {
 	list   membership.List
 	logger *slog.Logger
 	dirty  wait.Signal
+	// lease belongs to Run.
+	lease clientv3.LeaseID
 
 	mu   sync.Mutex
 	self Runner
@@ -92,7 +94,7 @@ type Roster struct {
 // New returns a roster that lists this process at address, unless its capacity is 0.
 func New(etcd *clientv3.Client, address string, capacity int, logger *slog.Logger) *Roster {
 	return &Roster{
-		list:   membership.List{Etcd: etcd, Prefix: prefix, Key: prefix + address, Lifetime: lease, Timeout: lease},
+		list:   membership.List{Etcd: etcd, Prefix: prefix, Key: prefix + address, Lifetime: lifetime, Timeout: lifetime},
 		logger: logger, dirty: wait.NewSignal(),
 		self: Runner{Address: address, Capacity: capacity, Process: rand.Text()}, view: &View{Replaced: make(chan struct{})},
 	}
@@ -138,6 +140,7 @@ func (r *Roster) Read(ctx context.Context) ([]Runner, error) {
 
 // Run keeps the view fresh and this process listed, until ctx ends.
 func (r *Roster) Run(ctx context.Context) {
+	defer r.unlist(ctx)
 	for {
 		err := r.follow(ctx)
 		r.publish(nil)
@@ -155,6 +158,7 @@ func (r *Roster) follow(ctx context.Context) error {
 		if err := r.stayListed(ctx); !errors.Is(err, errLeft) {
 			return err
 		}
+		r.unlist(ctx)
 		return nil
 	})
 	work.Go(func() error {
@@ -170,13 +174,11 @@ func (r *Roster) stayListed(ctx context.Context) error {
 	if r.record().Capacity == 0 {
 		return errLeft
 	}
-	id, _, err := r.list.Grant(ctx)
-	if err != nil {
+	if _, err := r.list.Renew(ctx, &r.lease); err != nil {
 		return err
 	}
-	defer func() { _ = r.list.Revoke(ctx, id, pace) }()
 	r.dirty.Raise()
-	return r.list.Keep(ctx, id, r.dirty, func() error {
+	return r.list.Keep(ctx, r.lease, r.dirty, func() error {
 		self := r.record()
 		if self.Capacity == 0 {
 			return errLeft
@@ -185,8 +187,15 @@ func (r *Roster) stayListed(ctx context.Context) error {
 			return nil
 		}
 		defer wait.Sleep(ctx, pace)
-		return r.list.Put(ctx, id, self)
+		return r.list.Put(ctx, r.lease, self)
 	})
+}
+
+func (r *Roster) unlist(ctx context.Context) {
+	if r.lease != 0 {
+		_ = r.list.Revoke(ctx, r.lease, pace) // Or else the lease lapses.
+		r.lease = 0
+	}
 }
 
 func (r *Roster) record() Runner {
