@@ -20,6 +20,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
+// renewals is how many are sent in a lifetime.
+const renewals = 5
+
 // ErrLapsed says that this process's lease has ended, and its record with it.
 var ErrLapsed = errors.New("this process's lease lapsed")
 
@@ -74,20 +77,37 @@ func (l List) Put(ctx context.Context, lease clientv3.LeaseID, record any) error
 
 // Keep renews a lease, and calls rewrite whenever changed is raised. It returns once ctx ends or either fails.
 func (l List) Keep(ctx context.Context, lease clientv3.LeaseID, changed wait.Signal, rewrite func() error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	renewals, err := l.Etcd.KeepAlive(ctx, lease)
-	for err == nil {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go l.keepAlive(ctx, lease, end)
+	for {
 		select {
-		case _, alive := <-renewals:
-			if !alive {
-				err = cmp.Or(ctx.Err(), ErrLapsed)
-			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		case <-changed:
-			err = rewrite()
+			if err := rewrite(); err != nil {
+				return err
+			}
 		}
 	}
-	return err
+}
+
+// keepAlive sends each renewal without waiting for the last. etcd's client waits, and then rests for a third
+// of the lifetime, so its leases lapse once answers take a little over half of that.
+func (l List) keepAlive(ctx context.Context, lease clientv3.LeaseID, end context.CancelCauseFunc) {
+	lapse := time.AfterFunc(l.Lifetime, func() { end(ErrLapsed) })
+	defer lapse.Stop()
+	for ok := true; ok; ok = wait.Sleep(ctx, l.Lifetime/renewals) {
+		go func() {
+			call, cancel := context.WithTimeout(ctx, l.Lifetime)
+			defer cancel()
+			if _, err := l.Etcd.KeepAliveOnce(call, lease); err == nil {
+				lapse.Reset(l.Lifetime)
+			} else if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+				end(ErrLapsed)
+			}
+		}()
+	}
 }
 
 // Revoke ends a lease, even if ctx has ended. That only spares the others a wait, so callers give it little patience.
