@@ -193,7 +193,7 @@ func (c *Client) tryOpen(ctx context.Context, request *fairfeedv1.SubscribeReque
 	began := time.Now()
 	ctx, watchdog, cancel := peers.NewWatchdog(ctx, c.opening.Limit())
 	defer cancel()
-	watchdog.Await(func() { plan, err = c.puller.Open(ctx, request) })
+	watchdog.AwaitReply(func() { plan, err = c.puller.Open(ctx, request) })
 	// A refusal takes less than an admission, so it says nothing of how long that needs.
 	if errors.Is(err, peers.ErrSilent) || plan.GetReader() != nil {
 		c.opening.Took(time.Since(began))

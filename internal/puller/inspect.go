@@ -155,7 +155,7 @@ func (p *Puller) status(standby *standbyState) *fairfeedv1.PullerStatus {
 	inbound.LiveUse = max(inbound.LiveUse-standby.bytesPerSecond, 0)
 	inUse := p.inUse()
 	status := &fairfeedv1.PullerStatus{
-		Headroom: headroom, EtcdError: p.catalog.EtcdError(),
+		Headroom: headroom, EtcdError: p.catalog.EtcdError(), EtcdDelaySeconds: p.consumers.leases.EtcdDelay().Seconds(),
 		Address: p.config.Advertise, Version: p.config.Version, Draining: p.draining.Load(),
 		Shards: p.feed.Count(inUse), ResolvedTs: p.feed.Checkpoint(inUse), ChangesPerSecond: p.feed.ChangesPerSecond(inUse),
 		StandbyShards: p.feed.Count(p.feed.Standby()), StandbyShortage: standby.shortage,

@@ -7302,7 +7302,9 @@ type PullerStatus struct {
 	Headroom  *Headroom `protobuf:"bytes,11,opt,name=headroom,proto3" json:"headroom,omitempty"`
 	// Why it can store no position, if it cannot: etcd does not answer it, or is nearly full.
 	EtcdError string `protobuf:"bytes,12,opt,name=etcd_error,json=etcdError,proto3" json:"etcd_error,omitempty"`
-	Zone      string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
+	// How long etcd took over the puller's last reads, if that was over a second. Consumers then take longer to connect.
+	EtcdDelaySeconds float64 `protobuf:"fixed64,13,opt,name=etcd_delay_seconds,json=etcdDelaySeconds,proto3" json:"etcd_delay_seconds,omitempty"`
+	Zone             string  `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Of the shards that it owns.
 	Protection *Protection `protobuf:"bytes,21,opt,name=protection,proto3" json:"protection,omitempty"`
 	// The second copies that it keeps for others. They are not in shards, resolved_ts or changes_per_second.
@@ -7425,6 +7427,13 @@ func (x *PullerStatus) GetEtcdError() string {
 		return x.EtcdError
 	}
 	return ""
+}
+
+func (x *PullerStatus) GetEtcdDelaySeconds() float64 {
+	if x != nil {
+		return x.EtcdDelaySeconds
+	}
+	return 0
 }
 
 func (x *PullerStatus) GetZone() string {
@@ -8766,7 +8775,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aVerdict\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04FITS\x10\x01\x12\x10\n" +
-	"\fDOES_NOT_FIT\x10\x02\"\xef\x04\n" +
+	"\fDOES_NOT_FIT\x10\x02\"\x9d\x05\n" +
 	"\fPullerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1a\n" +
@@ -8783,7 +8792,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\tR\tdiskError\x121\n" +
 	"\bheadroom\x18\v \x01(\v2\x15.fairfeed.v1.HeadroomR\bheadroom\x12\x1d\n" +
 	"\n" +
-	"etcd_error\x18\f \x01(\tR\tetcdError\x12\x12\n" +
+	"etcd_error\x18\f \x01(\tR\tetcdError\x12,\n" +
+	"\x12etcd_delay_seconds\x18\r \x01(\x01R\x10etcdDelaySeconds\x12\x12\n" +
 	"\x04zone\x18\x14 \x01(\tR\x04zone\x127\n" +
 	"\n" +
 	"protection\x18\x15 \x01(\v2\x17.fairfeed.v1.ProtectionR\n" +

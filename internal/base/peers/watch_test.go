@@ -78,3 +78,26 @@ func TestAConnectionSpeaksWhileItWorksOffABacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestAUnaryCallWaitsLongerForAPullerThatAnswersPings(t *testing.T) {
+	const patience = 3 * time.Second
+	for answers, want := range map[bool][2]time.Duration{false: {patience, patience}, true: {3 * patience, sharedPatience * patience}} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := New(grpc.WithUnaryInterceptor(func(ctx context.Context, method string, _, _ any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+				if method == "slow" || !answers {
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			}))
+			defer pool.Close()
+			ctx, watchdog, cancel := NewWatchdog(t.Context(), patience)
+			defer cancel()
+			var err error
+			began := time.Now()
+			watchdog.AwaitReply(func() { err = pool.Conn("127.0.0.1:1").Invoke(ctx, "slow", nil, nil) })
+			if took := time.Since(began); took < want[0] || took > want[1] || !errors.Is(err, ErrSilent) {
+				t.Errorf("with answers %t, the call ended after %s with %v", answers, took, err)
+			}
+		})
+	}
+}

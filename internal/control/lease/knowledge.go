@@ -79,6 +79,14 @@ func (s *Service) period() time.Duration { return s.config.term / 10 }
 // lostEtcd reports whether a puller that etcd last confirmed so long ago has missed a round.
 func (s *Service) lostEtcd(ago time.Duration) bool { return ago > 2*s.period() }
 
+// EtcdDelay returns how long etcd took over the last round that it answered, or 0 if that was in good time.
+func (s *Service) EtcdDelay() time.Duration {
+	if took := time.Duration(s.lastRound.Load()); s.lostEtcd(took) {
+		return took
+	}
+	return 0
+}
+
 // Run keeps the puller able to grant leases. When ctx ends, it waits for those that it granted, and returns nil.
 func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
@@ -144,6 +152,7 @@ func (s *Service) confirm(asked time.Time, grantors map[string]grantor) grantor 
 	}
 
 	s.listedUntil.Store(new(asked.Add(s.config.grace)))
+	s.lastRound.Store(int64(time.Since(asked)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.confirmedAt = asked

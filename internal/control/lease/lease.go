@@ -61,6 +61,8 @@ type Service struct {
 	settling settling
 	// listedUntil is the earliest that the puller's entry among the grantors can lapse.
 	listedUntil atomic.Pointer[time.Time]
+	// lastRound is how long etcd took over the last round that it answered.
+	lastRound atomic.Int64
 
 	mu struct {
 		sync.Mutex

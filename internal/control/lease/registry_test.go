@@ -130,3 +130,33 @@ func TestTheLeasesOfAKilledPullerOutlastItsEtcd(t *testing.T) {
 		})
 	}
 }
+
+func TestPullersThatKeepExcusingEachOtherTakeNoFurtherLease(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	before := len(catalogtest.Must(w.etcd.Leases(t.Context())).Leases)
+	for range 5 {
+		id := w.a.registry.id
+		w.a.loseEtcd()
+		w.b.loseEtcd()
+		w.b.askPeers(t.Context())
+		if w.round(w.a); w.a.registry.id == id {
+			t.Fatal("a witness that has excused its peer kept its id")
+		}
+	}
+	if after := len(catalogtest.Must(w.etcd.Leases(t.Context())).Leases); after != before {
+		t.Errorf("etcd had %d leases, and now has %d", before, after)
+	}
+}
+
+func TestAnEntryWhoseWriteWasNotAnsweredIsStillThePullersOwn(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	entry, _ := w.entryOf(w.a)
+	entry.ID++
+	if err := w.a.registry.grantors.Put(t.Context(), entry.lease, entry); err != nil {
+		t.Fatal(err)
+	}
+	w.round(w.a)
+	if now, _ := w.entryOf(w.a); now.ID != w.a.registry.id || now.lease != entry.lease || !w.a.registry.former.areNone() {
+		t.Errorf("the entry is %+v, and the holders of a former process are %v", now, w.a.registry.former)
+	}
+}

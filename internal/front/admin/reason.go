@@ -55,6 +55,9 @@ func (o *observation) consumerReason() string {
 	reasons := []string{waitingFor(turnWait)}
 	if len(missing) > 0 {
 		reasons = append(reasons, "waiting for a consumer to connect"+o.someParts(" to", missing))
+		if o.etcdDelay > 0 {
+			reasons = append(reasons, fmt.Sprintf("each that tries must wait for etcd, which takes %s to answer", o.etcdDelay.Round(time.Second)))
+		}
 	}
 	if uri, _ := o.sub.Sink(); uri != "" && len(stalled) > 0 {
 		reasons = append(reasons, fmt.Sprintf("waiting for its sink%s, which is %s late in making the stream durable at its destination",

@@ -38,6 +38,8 @@ type observation struct {
 	flushInterval time.Duration
 	// etcdError is set while this puller, or one that serves it, can store no position. Its consumers then cannot be judged.
 	etcdError string
+	// etcdDelay is the longest that any puller reports.
+	etcdDelay time.Duration
 	// legs is by part.
 	legs [][]*peerv1.LegReport
 	// consumerWait is how long the snapshot has waited for a consumer on any one leg, in seconds.
@@ -79,6 +81,7 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 		if owner || len(report.GetLegs())+len(report.GetRelays()) > 0 {
 			o.etcdError = cmp.Or(o.etcdError, m.etcdError())
 		}
+		o.etcdDelay = max(o.etcdDelay, admission.Seconds(m.report.GetPuller().GetEtcdDelaySeconds()))
 		relays, schemaLegs = append(relays, report.GetRelays()...), append(schemaLegs, report.GetSchemaLegs()...)
 		counts := report.GetShards()
 		o.shards.Total += counts.GetTotal()

@@ -46,6 +46,8 @@ func pullerTrouble(p *fairfeedv1.PullerStatus) string {
 	}
 	if failure := p.GetEtcdError(); failure != "" {
 		clauses = append(clauses, "no position can be stored, since "+failure)
+	} else if p.GetEtcdDelaySeconds() > 0 {
+		clauses = append(clauses, "etcd takes over a second to answer, so consumers are slow to connect")
 	}
 	return strings.Join(clauses, "; ")
 }
