@@ -3,6 +3,7 @@ package sink
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,6 +24,8 @@ type Sink struct {
 	Imported uint64
 }
 
+func (s Sink) setting() roster.SinkID { return roster.SinkID{Subscription: s.ID, Version: s.Version} }
+
 // task is one part of a sink.
 type task struct {
 	Sink
@@ -35,31 +38,79 @@ func (t task) id() roster.PartID {
 
 func byArrival(a, b Sink) int { return cmp.Compare(max(a.ID, a.Imported), max(b.ID, b.Imported)) }
 
+// placement is where a part belongs. Each field is a runner's address, or empty.
+type placement struct {
+	// The owner is the preferred runner, unless that has yet to show that it can take the part from an incumbent.
+	preferred, incumbent, owner string
+}
+
 // assign gives each part the address of a runner, while any has room. Every process computes the same.
-// A part goes to a runner that has the fewest of its sink's parts, and among those by rendezvous hashing.
-// Sinks choose in the order of their arrival, so one that is created or imported moves nothing and crowds nobody out.
 func assign(sinks []Sink, runners []roster.Runner) map[task]string {
-	owners, load := map[task]string{}, make([]int, len(runners))
+	owners := map[task]string{}
+	for t, at := range place(sinks, runners) {
+		owners[t] = at.owner
+	}
+	return owners
+}
+
+// place prefers the fittest runner, then one with the fewest of the sink's parts, and then goes by rendezvous hashing.
+// Sinks choose in the order of their arrival, so one that is created or imported moves nothing and crowds nobody out.
+func place(sinks []Sink, runners []roster.Runner) map[task]placement {
+	// A runner of the last release goes by hashing alone, and would leave a part to one that has declined it.
+	byFitness := !slices.ContainsFunc(runners, func(r roster.Runner) bool { return !r.Judges })
+	listed := map[roster.PartID][]int{}
+	for i, runner := range runners {
+		for _, part := range runner.Parts {
+			listed[part.PartID] = append(listed[part.PartID], i)
+		}
+	}
+	placed, load := map[task]placement{}, make([]int, len(runners))
+	var waiting []task
 	for _, sink := range slices.SortedFunc(slices.Values(sinks), byArrival) {
 		siblings := make([]int, len(runners))
 		for part := range sink.Parts {
-			best, bestDraw := -1, uint64(0)
+			t := task{sink, part}
+			best, bestScore := -1, []uint64(nil)
 			for i, runner := range runners {
-				if load[i] >= runner.Capacity {
-					continue
+				score := []uint64{0, uint64(siblings[i]), xxhash.Sum64String(fmt.Sprint(sink.ID, "/", part, "/", runner.Address))}
+				if byFitness {
+					score[0] = handicap(runner.FitnessFor(sink.setting()), slices.Contains(listed[t.id()], i))
 				}
-				draw := xxhash.Sum64String(fmt.Sprint(sink.ID, "/", part, "/", runner.Address))
-				if best < 0 || cmp.Or(cmp.Compare(siblings[i], siblings[best]), cmp.Compare(draw, bestDraw)) < 0 {
-					best, bestDraw = i, draw
+				if load[i] < runner.Capacity && (best < 0 || slices.Compare(score, bestScore) < 0) {
+					best, bestScore = i, score
 				}
 			}
 			if best < 0 {
-				return owners
+				break
 			}
-			owners[task{sink, part}] = runners[best].Address
 			load[best]++
 			siblings[best]++
+			at := placement{preferred: runners[best].Address, owner: runners[best].Address}
+			if running := listed[t.id()]; byFitness && len(running) > 0 && !slices.Contains(running, best) {
+				if at.incumbent = runners[running[0]].Address; !runners[best].FitnessFor(sink.setting()).Ready {
+					waiting = append(waiting, t)
+				}
+			}
+			placed[t] = at
 		}
 	}
-	return owners
+	for _, t := range waiting { // A part waits at its incumbent only in room that no other part needs.
+		if at, i := placed[t], listed[t.id()][0]; load[i] < runners[i].Capacity {
+			at.owner = at.incumbent
+			placed[t] = at
+			load[i]++
+		}
+	}
+	return placed
+}
+
+// handicap puts the unfit last. If all are unfit, the destination is at fault, and the part stays.
+func handicap(fit roster.Fitness, incumbent bool) uint64 {
+	switch {
+	case !fit.Unfit:
+		return uint64(fit.Rank)
+	case incumbent:
+		return math.MaxUint64 - 1
+	}
+	return math.MaxUint64
 }

@@ -2,6 +2,7 @@ package sink
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -49,12 +50,11 @@ func (h *Host) Check(ctx context.Context, sink Sink) (*peerv1.CheckSinkResponse,
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	request := &peerv1.CheckSinkRequest{Uri: sink.URI, Subscription: sink.Name, SubscriptionId: sink.ID, Tables: sink.Tables, KeysOnly: sink.KeysOnly}
 	replies, failures := make([]*peerv1.CheckSinkResponse, len(runners)), make([]error, len(runners))
 	var asking sync.WaitGroup
 	for i, runner := range runners {
 		asking.Go(func() {
-			replies[i], failures[i] = ask(ctx, peerv1.NewSinksClient(h.Peer(runner.Address)), request)
+			replies[i], failures[i] = ask(ctx, peerv1.NewSinksClient(h.Peer(runner.Address)), checkRequest(sink))
 		})
 	}
 	asking.Wait()
@@ -68,6 +68,19 @@ func (h *Host) Check(ctx context.Context, sink Sink) (*peerv1.CheckSinkResponse,
 		return nil, status.Errorf(codes.Unavailable, "no process that runs sinks answered: %s", status.Convert(failures[0]).Message())
 	}
 	return agree(runners, replies)
+}
+
+func checkRequest(sink Sink) *peerv1.CheckSinkRequest {
+	return &peerv1.CheckSinkRequest{Uri: sink.URI, Subscription: sink.Name, SubscriptionId: sink.ID, Tables: sink.Tables, KeysOnly: sink.KeysOnly}
+}
+
+// checkHere says what would keep this process from running a sink.
+func (h *Host) checkHere(ctx context.Context, sink Sink) error {
+	reply, err := checker{env: h.Environment, host: h}.CheckSink(ctx, checkRequest(sink))
+	if reply.GetProblem() != "" {
+		return errors.New(reply.Problem)
+	}
+	return err
 }
 
 // Answers reports whether a runner is there. One of any release refuses an empty URI at once.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -165,10 +166,25 @@ func (h *Host) Run(ctx context.Context) {
 	listing.Go(func() { h.roster.Run(ctx) })
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
+	var cpu atomic.Pointer[cpuUse]
+	cpu.Store(new(cpuUse))
+	listing.Go(func() {
+		for ctx.Err() == nil {
+			cpu.Store(new(measureCPU(ctx)))
+		}
+	})
+	fit := fitness{self: h.Self, logger: h.Logger, check: func(sink Sink) <-chan error {
+		outcome := make(chan error, 1)
+		workers.Go(func() {
+			outcome <- h.checkHere(ctx, sink)
+			h.changed.Raise()
+		})
+		return outcome
+	}}
 	running := map[task]*delivery{}
 	for ctx.Err() == nil {
-		view := h.roster.View()
-		owners := assign(h.Catalog.Sinks(), view.Runners)
+		view, sinks := h.roster.View(), h.Catalog.Sinks()
+		owners := assign(sinks, view.Runners)
 		if view.Superseded {
 			clear(owners)
 		}
@@ -186,7 +202,11 @@ func (h *Host) Run(ctx context.Context) {
 			}
 		}
 		h.comparisons.setRoom(h.capacity - len(running))
-		h.roster.Report(statuses(running))
+		states := map[task]fairfeedv1.SinkStatus_State{}
+		for t, d := range running {
+			states[t] = fairfeedv1.SinkStatus_State(d.status().State)
+		}
+		h.roster.Report(statuses(running), fit.review(sinks, view.Runners, states, *cpu.Load()))
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:

@@ -44,6 +44,20 @@ func (h *Host) checkRoom(sink Sink, runners []roster.Runner) error {
 	return nil
 }
 
+// PartsWithoutRoom returns how many more parts would have no runner if the process at an address were lost.
+func (h *Host) PartsWithoutRoom(lost string) int {
+	parts, room, lostRoom := 0, 0, 0
+	for _, sink := range h.Catalog.Sinks() {
+		parts += sink.Parts
+	}
+	for _, runner := range h.roster.View().Runners {
+		if room += runner.Capacity; runner.Address == lost {
+			lostRoom = runner.Capacity
+		}
+	}
+	return max(min(parts, room)-(room-lostRoom), 0)
+}
+
 // WhyWaiting says why no process is running a part.
 func (h *Host) WhyWaiting(sink Sink, part int) string {
 	view := h.roster.View()

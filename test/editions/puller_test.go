@@ -179,6 +179,7 @@ func (anySink) CheckClear(context.Context, string) error               { return 
 func (anySink) CheckRoom(context.Context, *catalog.Subscription) error { return nil }
 func (anySink) OwnParts(string) int                                    { return 0 }
 func (anySink) WithOwnParts(uri string, _ int) string                  { return uri }
+func (anySink) PartsWithoutRoom(string) int                            { return 0 }
 func (anySink) WhyWaiting(*catalog.Subscription, int) string           { return "" }
 func (anySink) FlushInterval(string) time.Duration                     { return 0 }
 

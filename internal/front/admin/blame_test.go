@@ -103,6 +103,8 @@ type patientSinks struct{ Sinks }
 
 func (patientSinks) Answers(context.Context, string) bool { return true }
 
+func (patientSinks) PartsWithoutRoom(string) int { return 0 }
+
 func (patientSinks) OwnParts(string) int { return 0 }
 
 func (patientSinks) FlushInterval(string) time.Duration { return 10 * time.Minute }

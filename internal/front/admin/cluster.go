@@ -62,7 +62,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, req *fairfeedv1.GetClust
 	out.GcHolder, out.GcHoldTs = s.gcHolder(in.now)
 	out.UnsettledReason = cmp.Or(in.unsettled(), unplaced)
 	out.Settled = out.UnsettledReason == ""
-	out.LossForecast = forecastLoss(out.Pullers, in.view.Inheritance())
+	out.LossForecast = cmp.Or(forecastSinkLoss(out.Pullers, s.cfg.Sinks.PartsWithoutRoom), forecastLoss(out.Pullers, in.view.Inheritance()))
 	return out, nil
 }
 

@@ -67,7 +67,7 @@ func newWorld(t testing.TB) *world {
 	logger := slog.New(slog.DiscardHandler)
 	c := must(catalog.Open(w.ctx, catalog.Config{Etcd: w.etcd, Store: w.Store, Logger: logger}))
 	catalogtest.Background(t, c.Run)
-	w.Service = New(Config{Catalog: c, Store: w, Member: w, Peers: w, ScanCap: 6, Logger: logger})
+	w.Service = New(Config{Catalog: c, Store: w, Member: w, Peers: w, Sinks: patientSinks{}, ScanCap: 6, Logger: logger})
 	return w
 }
 

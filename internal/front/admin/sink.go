@@ -34,6 +34,8 @@ type Sinks interface {
 	Compare(ctx context.Context, request *peerv1.CompareCopyRequest, progress func(*fairfeedv1.Verification) error) (*fairfeedv1.Verification, error)
 	// CheckRoom fails if sub's sink would not fit beside those that are running.
 	CheckRoom(ctx context.Context, sub *catalog.Subscription) error
+	// PartsWithoutRoom returns how many parts would stop if the process at an address were lost.
+	PartsWithoutRoom(lost string) int
 	// WhyWaiting says why no process is running a part.
 	WhyWaiting(sub *catalog.Subscription, part int) string
 	// Answers reports whether a process that runs sinks does.

@@ -77,6 +77,20 @@ func forecastLoss(pullers []*fairfeedv1.PullerStatus, bequests []cluster.Bequest
 	return &fairfeedv1.LossForecast{Verdict: fairfeedv1.LossForecast_FITS, Reason: "There are no live changes to carry."}
 }
 
+// forecastSinkLoss returns nil if the other processes have room for the parts that any one puller runs.
+func forecastSinkLoss(pullers []*fairfeedv1.PullerStatus, partsWithoutRoom func(lost string) int) *fairfeedv1.LossForecast {
+	for _, puller := range pullers {
+		if parts := partsWithoutRoom(puller.Address); parts > 0 && len(pullers) > 1 {
+			return &fairfeedv1.LossForecast{
+				Verdict: fairfeedv1.LossForecast_DOES_NOT_FIT,
+				Reason:  fmt.Sprintf("If puller %s were lost, no process would have room for %s of sinks.", puller.Address, english.Plural(parts, "part", "")),
+				Advice:  "Raise --memory-limit, or add a process with --sinks=only.",
+			}
+		}
+	}
+	return nil
+}
+
 // loadsAfterLoss adds to each heir's live work its share of the lost puller's.
 func loadsAfterLoss(pullers []*fairfeedv1.PullerStatus, bequests []cluster.Bequest) (loads []load) {
 	rooms := map[string]*fairfeedv1.Headroom{}

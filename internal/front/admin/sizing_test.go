@@ -88,3 +88,14 @@ func TestPullersAreSortedAsPeopleCount(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestALossDoesNotFitIfSinksWouldHaveNoRoom(t *testing.T) {
+	pullers := []*fairfeedv1.PullerStatus{{Address: "small"}, {Address: "large"}}
+	got := forecastSinkLoss(pullers, func(lost string) int { return map[string]int{"large": 3}[lost] })
+	if got.GetVerdict() != fairfeedv1.LossForecast_DOES_NOT_FIT || got.Reason != "If puller large were lost, no process would have room for 3 parts of sinks." {
+		t.Errorf("the forecast is %v", got)
+	}
+	if got := forecastSinkLoss(pullers, func(string) int { return 0 }); got != nil {
+		t.Errorf("with room for every part, the forecast is %v", got)
+	}
+}

@@ -3,6 +3,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -37,6 +38,36 @@ type Runner struct {
 	Parts    []Part `json:"parts,omitempty"`
 	// Process tells apart the processes that advertise one address.
 	Process string `json:"process,omitempty"`
+	// Judges says that it publishes Fitness, and goes by that of the others.
+	Judges bool `json:"judges,omitempty"`
+	// Fitness is sorted by subscription, and leaves out the sinks of which there is nothing to say.
+	Fitness []Fitness `json:"fitness,omitempty"`
+}
+
+// SinkID names one setting of a sink.
+type SinkID struct {
+	Subscription uint64 `json:"subscription"`
+	Version      uint64 `json:"version"`
+}
+
+// Fitness is how well a runner can run a sink.
+type Fitness struct {
+	Sink SinkID `json:"sink"`
+	// Unfit says that it has failed a check, and Ready that it has passed one and waits for a part.
+	Unfit bool `json:"unfit,omitempty"`
+	Ready bool `json:"ready,omitempty"`
+	// Rank is highest for the runner that was last starved while it ran the sink. StarvedCores is the CPU that it got.
+	Rank         int     `json:"rank,omitempty"`
+	StarvedCores float64 `json:"starved_cores,omitempty"`
+}
+
+// FitnessFor returns the zero value for a sink of which the runner says nothing.
+func (r Runner) FitnessFor(sink SinkID) Fitness {
+	i, found := slices.BinarySearchFunc(r.Fitness, sink.Subscription, func(f Fitness, id uint64) int { return cmp.Compare(f.Sink.Subscription, id) })
+	if !found || r.Fitness[i].Sink != sink {
+		return Fitness{}
+	}
+	return r.Fitness[i]
 }
 
 // PartID names a part under one setting of its sink.
@@ -96,7 +127,7 @@ func New(etcd *clientv3.Client, address string, capacity int, logger *slog.Logge
 	return &Roster{
 		list:   membership.List{Etcd: etcd, Prefix: prefix, Key: prefix + address, Lifetime: lifetime, Timeout: lifetime},
 		logger: logger, dirty: wait.NewSignal(),
-		self: Runner{Address: address, Capacity: capacity, Process: rand.Text()}, view: &View{Replaced: make(chan struct{})},
+		self: Runner{Address: address, Capacity: capacity, Process: rand.Text(), Judges: true}, view: &View{Replaced: make(chan struct{})},
 	}
 }
 
@@ -114,12 +145,12 @@ func (r *Roster) Joined() bool {
 	return r.listed || r.self.Capacity == 0
 }
 
-// Report replaces what this process says of its parts.
-func (r *Roster) Report(parts []Part) {
+// Report replaces what this process says of its parts and its fitness.
+func (r *Roster) Report(parts []Part, fitness []Fitness) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !slices.Equal(parts, r.self.Parts) {
-		r.self.Parts = parts
+	if !slices.Equal(parts, r.self.Parts) || !slices.Equal(fitness, r.self.Fitness) {
+		r.self.Parts, r.self.Fitness = parts, fitness
 		r.dirty.Raise()
 	}
 }
