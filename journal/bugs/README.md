@@ -30,7 +30,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md) (partly fixed)
 - [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
 - [A puller that is starved of CPU, or loses packets, takes lag past 5 s](slow-puller-keeps-its-keys.md)
-- [A slow etcd takes lag to 44 s](slow-etcd-stops-streams.md)
 - [Pullers that a burst has put behind stay behind](burst-never-recovers.md)
 - [Among 200,000 to a million tables, a `create` by name is slow or does not return](create-stalls-on-a-million-tables.md)
 
@@ -135,6 +134,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The cluster
 
+- [A slow etcd took lag to 44 s](slow-etcd-stops-streams.md)
+- [Sinks went to processes that could not run them](sinks-ignore-their-runners-health.md)
 - [Replacing the members of `--etcd` stopped every stream](etcd-members-replaced.md)
 - [A hand-over never completes while a transaction is open that locked its key late](hand-over-waits-for-late-lock.md)
 - [A stream tried a dead puller for ever after a change in place](change-while-owner-is-lost.md)

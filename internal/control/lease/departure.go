@@ -14,7 +14,9 @@ type seat struct {
 
 // departure is the latest consumer of a part to have left this puller.
 type departure struct {
-	session uint64
+	session, division uint64
+	// done says that it released its lease in its turn, and so after every earlier consumer had stopped.
+	done bool
 	// handed is nil unless it was displaced, and said how far it came.
 	handed *pullerv1.Handed
 	// Until returnsBy, one that did not choose to leave may be taking its lease again.
@@ -26,10 +28,16 @@ func (d departure) outranks(other departure) bool {
 	return d.session > other.session || d.session == other.session && other.handed == nil
 }
 
+// clearsWayFor reports whether no consumer can lie between d and a part's present one.
+func (d departure) clearsWayFor(fence *pullerv1.Fence, part uint32) bool {
+	sessions := fence.GetSessions()
+	return d.done && int(part) < len(sessions) && d.session+1 == sessions[part] && d.division == fence.GetDivided()
+}
+
 // noteDeparture remembers it for as long as a successor may be waiting.
 func (s *Service) noteDeparture(reader *pullerv1.Reader, left *departure) {
 	at := seat{reader.GetSubscriptionId(), reader.GetPart()}
-	left.session = reader.GetSession()
+	left.session, left.division = reader.GetSession(), reader.GetDivision()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if known := s.mu.departures[at]; known != nil && !left.outranks(*known) {

@@ -96,3 +96,40 @@ func TestASinksSuccessorDoesNotWaitOutTheGrace(t *testing.T) {
 		})
 	}
 }
+
+// Puller b is silent, and nobody can vouch for it. The former sink holds its lease at a.
+func TestASinksSuccessorWaitsForNoSilentPullerOnceItsPredecessorIsDone(t *testing.T) {
+	for name, test := range map[string]struct{ hadTurn, anotherBetween, waits bool }{
+		"it released its lease in its turn": {hadTurn: true},
+		"but it does if that had no turn":   {waits: true},
+		"or if another came between":        {hadTurn: true, anotherBetween: true, waits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, time.Hour, forever)
+			catalogtest.Must(w.a.catalog.SetSink(t.Context(), w.a.catalog.Cached("orders"), "http://127.0.0.1/rows"))
+			runSink := func() *pullerv1.Reader {
+				return readerOf(catalogtest.Must(w.a.catalog.TakeOverSink(t.Context(), "orders", 0, func(*catalog.Subscription) error { return nil })), 0)
+			}
+			reader := runSink()
+			entry, _ := w.entryOf(w.b)
+			entry.Settled, entry.Witnesses = w.a.catalog.Cached("orders").Revision(), nil
+			if err := w.b.registry.write(t.Context(), entry); err != nil {
+				t.Fatal(err)
+			}
+			w.b.server.Stop()
+			former, _ := w.hold(w.a, reader)
+			if !test.hadTurn {
+				former.ask(&pullerv1.HoldRequest{Take: map[uint64]*pullerv1.Reader{1: reader}, Waiting: []uint64{1}})
+			}
+			former.ask(&pullerv1.HoldRequest{Release: []uint64{1}})
+			if test.anotherBetween {
+				runSink()
+			}
+			if turn := w.awaitTurn(runSink()); test.waits {
+				w.wantWaiting(turn)
+			} else {
+				<-turn
+			}
+		})
+	}
+}

@@ -166,7 +166,7 @@ func (s *Service) hold(stream pullerv1.Leases_HoldServer, held map[uint64]*lease
 		}
 		for _, id := range request.Release {
 			if l := held[id]; l != nil {
-				s.leave(l, 0, departure{handed: request.Handed[id]})
+				s.leave(l, 0, departure{done: !waiting[id], handed: request.Handed[id]})
 				delete(held, id)
 				delete(waiting, id)
 			}
@@ -297,6 +297,7 @@ func (s *Service) Vacate(ctx context.Context, request *pullerv1.VacateRequest) (
 	left := s.lastDeparture(request)
 	return &pullerv1.VacateResponse{
 		Occupied: occupied, Excuses: excuses, LeftSession: left.session, Handed: left.handed, MayReturn: time.Now().Before(left.returnsBy),
+		PredecessorDone: left.clearsWayFor(request.Fence, request.Part),
 	}, nil
 }
 

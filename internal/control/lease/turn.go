@@ -121,10 +121,12 @@ func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part u
 	}
 	var silent []string
 	occupied := false
+	// A sink uses a session in one process alone, so its own word ends the wait for silent pullers.
+	sinksAreOver := asked.Sub(h.began) >= 2*s.config.term || slices.ContainsFunc(slices.Collect(maps.Values(answers)), (*pullerv1.VacateResponse).GetPredecessorDone)
 	for _, address := range awaited {
 		occupied = occupied || answers[address].GetOccupied()
 		replaced := grantors[address].ID != h.grantors[address].ID // Its witnesses cannot speak for a former process.
-		if g := grantors[address]; !replaced && g.SinksNeedEtcd && sub.HasHadOnlySinksSince(g.Settled) && asked.Sub(h.began) >= 2*s.config.term {
+		if g := grantors[address]; !replaced && g.SinksNeedEtcd && sub.HasHadOnlySinksSince(g.Settled) && sinksAreOver {
 			continue
 		}
 		if answers[address] == nil && (time.Now().Before(lapsed) || replaced || !witnessed(address, grantors[address], answers, s.config.term)) {

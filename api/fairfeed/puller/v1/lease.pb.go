@@ -621,9 +621,11 @@ type VacateResponse struct {
 	LeftSession uint64  `protobuf:"varint,3,opt,name=left_session,json=leftSession,proto3" json:"left_session,omitempty"`
 	Handed      *Handed `protobuf:"bytes,4,opt,name=handed,proto3" json:"handed,omitempty"`
 	// That consumer did not choose to leave, and may be about to take its lease again, here or elsewhere.
-	MayReturn     bool `protobuf:"varint,5,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayReturn bool `protobuf:"varint,5,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
+	// The consumer just before the fence's, with the same keys, has had its turn, and has released its lease here.
+	PredecessorDone bool `protobuf:"varint,7,opt,name=predecessor_done,json=predecessorDone,proto3" json:"predecessor_done,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VacateResponse) Reset() {
@@ -687,6 +689,13 @@ func (x *VacateResponse) GetHanded() *Handed {
 func (x *VacateResponse) GetMayReturn() bool {
 	if x != nil {
 		return x.MayReturn
+	}
+	return false
+}
+
+func (x *VacateResponse) GetPredecessorDone() bool {
+	if x != nil {
+		return x.PredecessorDone
 	}
 	return false
 }
@@ -993,14 +1002,15 @@ const file_fairfeed_puller_v1_lease_proto_rawDesc = "" +
 	"free_in_ns\x18\x06 \x03(\v2/.fairfeed.puller.v1.VacateRequest.FreeInNsEntryR\bfreeInNs\x1a;\n" +
 	"\rFreeInNsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8a\x02\n" +
 	"\x0eVacateResponse\x12\x1a\n" +
 	"\boccupied\x18\x01 \x01(\bR\boccupied\x125\n" +
 	"\aexcuses\x18\x06 \x01(\v2\x1b.fairfeed.puller.v1.ExcusesR\aexcuses\x12!\n" +
 	"\fleft_session\x18\x03 \x01(\x04R\vleftSession\x122\n" +
 	"\x06handed\x18\x04 \x01(\v2\x1a.fairfeed.puller.v1.HandedR\x06handed\x12\x1d\n" +
 	"\n" +
-	"may_return\x18\x05 \x01(\bR\tmayReturnJ\x04\b\x02\x10\x03\"\x9d\x02\n" +
+	"may_return\x18\x05 \x01(\bR\tmayReturn\x12)\n" +
+	"\x10predecessor_done\x18\a \x01(\bR\x0fpredecessorDoneJ\x04\b\x02\x10\x03\"\x9d\x02\n" +
 	"\aExcuses\x12D\n" +
 	"\tid_age_ns\x18\x01 \x03(\v2(.fairfeed.puller.v1.Excuses.IdAgeNsEntryR\aidAgeNs\x12P\n" +
 	"\rexcuse_age_ns\x18\x02 \x03(\v2,.fairfeed.puller.v1.Excuses.ExcuseAgeNsEntryR\vexcuseAgeNs\x1a:\n" +
