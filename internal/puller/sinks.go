@@ -68,6 +68,13 @@ func (c sinkCatalog) Sinks() (sinks []sink.Sink) {
 	return sinks
 }
 
+func (c sinkCatalog) Place(s sink.Sink) string {
+	if sub := c.Cached(s.Name); sub != nil {
+		return sub.SinkIdentity().GetPlace()
+	}
+	return ""
+}
+
 func (c sinkCatalog) isHeld(sub *catalog.Subscription) bool {
 	_, held := c.Withheld(sub)
 	return held

@@ -80,6 +80,9 @@ func (h *Host) checkHere(ctx context.Context, sink Sink) error {
 	if reply.GetProblem() != "" {
 		return errors.New(reply.Problem)
 	}
+	if place := h.Catalog.Place(sink); err == nil && place != "" && reply.Place != place {
+		return fmt.Errorf("the sink has been writing to %s, and this process finds %s; look for a missing mount", place, reply.Place)
+	}
 	return err
 }
 

@@ -16,6 +16,7 @@ const (
 	cpuMargin = 2
 	// A part that has failed for suspectAfter has its destination checked. A check's outcome stands for recheckAfter.
 	suspectAfter, recheckAfter = 5 * time.Second, 30 * time.Second
+	firstPenalty, lastPenalty  = time.Minute, time.Hour
 )
 
 var errStarved = errors.New("this process is short of CPU")
@@ -24,7 +25,8 @@ var errStarved = errors.New("this process is short of CPU")
 //
 //   - Before it takes a part from a living runner, it checks the destination, and that it has the CPU.
 //   - While a part of its own keeps failing, it checks the destination too. A failed check makes it unfit.
-//   - While it is starved, it ranks itself behind every other runner. It keeps that rank once its parts have left.
+//   - While it is starved, it ranks itself behind every other runner. Once its parts have left it always looks
+//     well, so it keeps that rank for a while, which grows each time.
 //
 // So a part stays where it is unless another runner has shown that it would do better.
 type fitness struct {
@@ -39,6 +41,9 @@ type fitness struct {
 type trial struct {
 	roster.Fitness
 	failingSince time.Time
+	// starvedAt is when it last ran the sink starved, and penalty how long its rank outlasts that.
+	starvedAt time.Time
+	penalty   time.Duration
 	// pending is set during a check. The last one ended at checkedAt, with failure.
 	pending   <-chan error
 	checkedAt time.Time
@@ -65,12 +70,10 @@ func (f *fitness) review(sinks []Sink, runners []roster.Runner, states map[task]
 			t.failure = nil // The part itself shows that the destination works.
 		}
 		rival := strongestClaim(sink, runners, f.self)
-		if runs {
-			t.rank(cpu, rival)
-		}
+		t.rank(runs, cpu, rival)
 		suspect := len(runners) > 1 && time.Since(t.failingSince) >= suspectAfter
 		checked := (awaited || suspect || t.Unfit) && t.checked(func() <-chan error { return f.check(sink) })
-		problem, hasCPU := t.failure, !cpu.starved && cpu.spareCores() >= cpuMargin*rival.StarvedCores
+		problem, hasCPU := t.failure, !cpu.starved() && cpu.spareCores() >= cpuMargin*rival.StarvedCores
 		if (awaited || t.Unfit) && !runs && !hasCPU {
 			problem = cmp.Or(problem, errStarved)
 		}
@@ -87,13 +90,17 @@ func (f *fitness) review(sinks []Sink, runners []roster.Runner, states map[task]
 	return all
 }
 
-// rank is for a sink that runs here. The figures change only with the starvation, since each change is a write to etcd.
-func (t *trial) rank(cpu cpuUse, rival roster.Fitness) {
+// rank changes the figures only as a starvation begins or ends, since each change is a write to etcd.
+func (t *trial) rank(runs bool, cpu cpuUse, rival roster.Fitness) {
 	switch {
-	case !cpu.starved:
+	case runs && cpu.starved():
+		if t.starvedAt = time.Now(); t.Rank == 0 {
+			t.Rank, t.StarvedCores, t.penalty = rival.Rank+1, cpu.cores, min(max(4*t.penalty, firstPenalty), lastPenalty)
+		}
+	case runs && t.Rank > 0: // No part has left, so it has lost none in vain.
+		t.Rank, t.StarvedCores, t.penalty = 0, 0, t.penalty/4
+	case time.Since(t.starvedAt) >= t.penalty:
 		t.Rank, t.StarvedCores = 0, 0
-	case t.StarvedCores == 0:
-		t.Rank, t.StarvedCores = rival.Rank+1, cpu.cores
 	}
 }
 

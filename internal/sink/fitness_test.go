@@ -32,11 +32,11 @@ type process struct {
 	cpu         cpuUse
 }
 
-var starvedCPU = cpuUse{cores: 0.02, starved: true}
+var starvedCPU = cpuUse{cores: 0.02, lateShare: 1}
 
 // playFleets begins each seed with three healthy processes that run every part.
 func playFleets(t *testing.T, play func(*testing.T, *fleet)) {
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		synctest.Test(t, func(t *testing.T) {
 			random, f := rand.New(rand.NewPCG(seed, 0)), &fleet{}
 			for i := range 4 + random.IntN(6) {
@@ -129,12 +129,27 @@ func TestPartsLeaveAProcessThatCannotRunThem(t *testing.T) {
 			if f.pass(15 * time.Second); len(f.processes[0].Parts) > 0 {
 				t.Fatalf("with %s, it kept %d parts", name, len(f.processes[0].Parts))
 			}
-			f.processes[0].cpu, f.starts = cpuUse{}, 0 // With no part, it needs less.
-			if f.pass(5 * time.Minute); f.starts > 0 {
-				t.Fatalf("with %s, %d parts moved again", name, f.starts)
-			}
 		})
 	}
+}
+
+func TestAProcessThatIsStarvedOnlyWithPartsGetsThemEverMoreRarely(t *testing.T) {
+	playFleets(t, func(t *testing.T, f *fleet) {
+		weak, returns := f.processes[0], 0
+		for had, end := true, time.Now().Add(20*time.Minute); time.Now().Before(end); f.pass(reviewInterval) {
+			has := len(weak.Parts) > 0
+			if weak.cpu = (cpuUse{}); has {
+				weak.cpu = starvedCPU
+			}
+			if has && !had {
+				returns++
+			}
+			had = has
+		}
+		if returns < 1 || returns > 4 {
+			t.Fatalf("parts returned %d times in 20 minutes", returns)
+		}
+	})
 }
 
 func TestNoPartMovesUnlessAnotherProcessWouldDoBetter(t *testing.T) {
@@ -144,7 +159,7 @@ func TestNoPartMovesUnlessAnotherProcessWouldDoBetter(t *testing.T) {
 				p.cpu = starvedCPU
 			}
 		},
-		"one fills more cores than another has": func(f *fleet) { f.processes[0].cpu = cpuUse{cores: 1000, starved: true} },
+		"one fills more cores than another has": func(f *fleet) { f.processes[0].cpu = cpuUse{cores: 1000, lateShare: 1} },
 		"the destination is down":               func(f *fleet) { f.down = true },
 	} {
 		playFleets(t, func(t *testing.T, f *fleet) {

@@ -41,6 +41,8 @@ const (
 type Catalog interface {
 	// Sinks lists, from a cache, those that should be running.
 	Sinks() []Sink
+	// Place returns, from a cache, where the sink has been writing, or "".
+	Place(Sink) string
 	// Subject asks etcd what a copy is to be compared with.
 	Subject(ctx context.Context, name string) (Sink, verify.Subject, error)
 	// TakeOver fences a part's owner, and begins another's turn. It fails with ABORTED if sink is out of date.

@@ -127,16 +127,19 @@ func TestAProcessWithAMissingMountTakesNoRows(t *testing.T) {
 	r := startRig(t, "testdata/sink-source.yaml", []string{"pullers.flags=[]", "writes=[]"})
 	files, want := directory{r.fileDir}, table{}
 	r.create("lake", files.uri("lake", quickFiles), "--parts", "4", "--wait")
-	unmounted := r.addHost("--sinks=only", "--sink-dir", t.TempDir())
-	r.awaitReason("lake", fairfeedv1.Subscription_RUNNING, "_fairfeed-place is missing")
+	stray := t.TempDir()
+	r.addHost("--sinks=only", "--sink-dir", stray)
+	r.await("the new process to check the folder", func() bool { return len(must(filepath.Glob(stray+"/files/lake/_fairfeed-place"))) > 0 })
 	r.fails("missing mount", "subscription", "create", "second", "--prefix", "second/", "--sink", files.uri("second", ""))
 	for i := range 20 {
 		want[fmt.Sprint("lake/", i)] = "v"
 		r.put(fmt.Sprint("lake/", i), "v")
 	}
-	unmounted.process().Terminate()
 	r.awaitDelivery("lake")
 	expectInAnyOrder(t, "the shared place", files.deliveries("lake"), want)
+	if written := must(filepath.Glob(stray + "/files/lake/part-*")); len(written) > 0 {
+		t.Errorf("the process with no mount has written %v", written)
+	}
 }
 
 func TestAFileSinkGoesOnAfterTheImportOfAnOlderExport(t *testing.T) {
