@@ -10,7 +10,7 @@ A part stays with its runner until another has shown that it would do better. Ea
 
 | A runner | Finds that out by |
 |---|---|
-| Is ready for another's part | Checking the destination as `create` does, and having twice the CPU to spare that a starved incumbent gets, with under a tenth of its own timers late |
+| Is ready for another's part | Connecting to the destination, and having twice the CPU to spare that a starved incumbent gets, with under a tenth of its own timers late |
 | Is unfit | Failing that, or failing the check after its own part has failed for 5 s. It checks again every 30 s |
 | Is ranked behind | Most of 5 s of its timers firing over 10 ms late, while it runs the sink |
 
@@ -29,6 +29,7 @@ These were compared on paper.
 
 The model's first find: a runner that had one of a sink's parts skipped the test of CPU for the next, and took parts from a busy process that was far larger.
 The sinks' tests found two more. A folder with no mount passes the check of `create`, which compares runners with each other, so a runner now compares what it finds with the sink's identity.
+That check also creates tables, topics and a folder's name, which would get in the way of a restore. So a runner's own check only connects.
 And ranks were at first for good, with no margin between starved and well. On a crowded machine a process that had been starved for one window never got its parts back.
 
 ## Measured

@@ -76,11 +76,13 @@ func checkRequest(sink Sink) *peerv1.CheckSinkRequest {
 
 // checkHere says what would keep this process from running a sink.
 func (h *Host) checkHere(ctx context.Context, sink Sink) error {
-	reply, err := checker{env: h.Environment, host: h}.CheckSink(ctx, checkRequest(sink))
+	passive := checker{env: h.Environment, host: h}
+	passive.env.Passive = true
+	reply, err := passive.CheckSink(ctx, checkRequest(sink))
 	if reply.GetProblem() != "" {
 		return errors.New(reply.Problem)
 	}
-	if place := h.Catalog.Place(sink); err == nil && place != "" && reply.Place != place {
+	if place := h.Catalog.Place(sink); place != "" && reply.GetPlace() != "" && reply.Place != place {
 		return fmt.Errorf("the sink has been writing to %s, and this process finds %s; look for a missing mount", place, reply.Place)
 	}
 	return err

@@ -128,8 +128,8 @@ func TestAProcessWithAMissingMountTakesNoRows(t *testing.T) {
 	files, want := directory{r.fileDir}, table{}
 	r.create("lake", files.uri("lake", quickFiles), "--parts", "4", "--wait")
 	stray := t.TempDir()
-	r.addHost("--sinks=only", "--sink-dir", stray)
-	r.await("the new process to check the folder", func() bool { return len(must(filepath.Glob(stray+"/files/lake/_fairfeed-place"))) > 0 })
+	unmounted := r.addHost("--sinks=only", "--sink-dir", stray)
+	r.await("the new process to decline the sink", func() bool { return strings.Contains(unmounted.log(), "_fairfeed-place is missing") })
 	r.fails("missing mount", "subscription", "create", "second", "--prefix", "second/", "--sink", files.uri("second", ""))
 	for i := range 20 {
 		want[fmt.Sprint("lake/", i)] = "v"
@@ -137,7 +137,7 @@ func TestAProcessWithAMissingMountTakesNoRows(t *testing.T) {
 	}
 	r.awaitDelivery("lake")
 	expectInAnyOrder(t, "the shared place", files.deliveries("lake"), want)
-	if written := must(filepath.Glob(stray + "/files/lake/part-*")); len(written) > 0 {
+	if written := must(filepath.Glob(stray + "/files/lake/*")); len(written) > 0 {
 		t.Errorf("the process with no mount has written %v", written)
 	}
 }

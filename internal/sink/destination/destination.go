@@ -137,6 +137,8 @@ type Environment struct {
 	TempDir string
 	// StoreID is the cluster id of the store that the process serves.
 	StoreID uint64
+	// Passive has a Check only connect, and report a place if it can. Nobody asked for that check, so it must create nothing.
+	Passive bool
 }
 
 type permanentError struct{ error }

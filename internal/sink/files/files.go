@@ -97,6 +97,12 @@ func (f *files) Check(ctx context.Context, env destination.Environment, source d
 		return found, err
 	}
 	defer place.Close()
+	if env.Passive {
+		if found.Identity, err = f.identify(ctx, place, false); err != nil {
+			return found, err
+		}
+		return found, probe(ctx, place)
+	}
 	var last marker
 	if err := together(func() error {
 		_, err := checkOwner(ctx, place, source)

@@ -148,6 +148,9 @@ func (k *kafka) Traits() destination.Traits {
 // Check creates the topic if it may, and tries what a writer does, with a producer that fences no part's.
 // Kafka tests the right to write only when a record comes, so it produces one, and aborts it.
 func (k *kafka) Check(ctx context.Context, env destination.Environment, source destination.Source) (destination.Finding, error) {
+	if env.Passive {
+		return destination.Finding{}, k.ping(ctx, env)
+	}
 	part := destination.Part{Source: source, Pace: new(destination.Pace)}
 	w, err := k.open(ctx, env, part, fmt.Sprintf("%s%s-check-%s", k.prefix, source.Name, rand.Text()))
 	if err != nil {
@@ -169,6 +172,19 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 		}
 		return w.probe(w.topic, 0)
 	})
+}
+
+func (k *kafka) ping(ctx context.Context, env destination.Environment) error {
+	_, connection, err := k.connection(env)
+	if err != nil {
+		return err
+	}
+	client, err := kgo.NewClient(append(connection, kgo.SeedBrokers(k.brokers...))...)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return client.Ping(ctx)
 }
 
 // probe produces a record whose transaction the caller must abort.

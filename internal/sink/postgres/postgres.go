@@ -58,6 +58,9 @@ func (p *postgres) Check(ctx context.Context, env destination.Environment, sourc
 		return destination.Finding{}, p.explain(err)
 	}
 	defer disconnect(ctx, conn)
+	if env.Passive {
+		return destination.Finding{}, nil
+	}
 	parts, err := p.prepare(ctx, conn, source, nil)
 	if err == nil {
 		err = p.table.rehearse(ctx, conn)

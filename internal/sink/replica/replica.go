@@ -58,6 +58,9 @@ func (r *replica) Check(ctx context.Context, env destination.Environment, source
 		return destination.Finding{}, err
 	}
 	defer conn.Close()
+	if env.Passive {
+		return destination.Finding{}, nil
+	}
 	if _, err := setUp(conn); err != nil {
 		return destination.Finding{}, err
 	}
