@@ -106,7 +106,7 @@ func TestASinksSuccessorWaitsForNoSilentPullerOnceItsPredecessorIsDone(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, time.Hour, forever)
-			catalogtest.Must(w.a.catalog.SetSink(t.Context(), w.a.catalog.Cached("orders"), "http://127.0.0.1/rows"))
+			catalogtest.Must(w.a.catalog.SinkState.SetSink(t.Context(), w.a.catalog.Cached("orders"), "http://127.0.0.1/rows"))
 			runSink := func() *pullerv1.Reader {
 				return readerOf(catalogtest.Must(w.a.catalog.TakeOverSink(t.Context(), "orders", 0, func(*catalog.Subscription) error { return nil })), 0)
 			}
