@@ -30,4 +30,7 @@ The kernel opens a window only once much of it is free, and the worker's own buf
 Only a sign of life that the worker sends can tell them apart. Workers that follow the manual of `f4bab5e9` owe none.
 It sets no lowest rate of acknowledgements, so a deadline for them would displace a worker that stores its rows once a minute. Ending the stream with code 14 asks for a sign, but a slow worker sees that only after the rows in its buffers. Neither was built.
 
+A deadline that doubles whenever a worker is displaced would let the slow one through in the end, but each miss still has two live workers on one part.
+It must also count only from a checkpoint that was sent, or an outage of the store would displace every worker. A puller can see both that and the acknowledgement. A gateway sees only the first, and its puller only the second.
+
 **Tests.** `TestASpareSucceedsAFrozenHTTPWorker` is expected to fail. The two beside it cover the table.
