@@ -36,7 +36,7 @@ no token of its own: it passes each caller's on to the pullers.`,
 			if err := o.validate(); err != nil {
 				return err
 			}
-			return o.port.serve(cmd, func(context.Context, string) (server.Puller, error) {
+			return o.port.serve(cmd, o.gateway.MemoryLimit, func(context.Context, string) (server.Puller, error) {
 				o.gateway.Metrics = o.port.server.Metrics
 				return gateway.New(o.gateway)
 			})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/fairfeed/fairfeed/internal/base/logging"
+	"github.com/fairfeed/fairfeed/internal/base/resident"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/front/security"
 	"github.com/fairfeed/fairfeed/internal/front/server"
@@ -42,7 +44,7 @@ type starter func(ctx context.Context, advertise string) (server.Puller, error)
 
 // serve takes the port, and only then calls start, so that a process that could not serve never joins the cluster.
 // By then o.server is complete. It returns when cmd is told to stop.
-func (o *portOptions) serve(cmd *cobra.Command, start starter) (err error) {
+func (o *portOptions) serve(cmd *cobra.Command, memoryLimit int64, start starter) (err error) {
 	if o.server.Logger, err = logging.New(cmd.ErrOrStderr(), o.logFormat, o.logLevel); err != nil {
 		return usageError{err}
 	}
@@ -51,7 +53,12 @@ func (o *portOptions) serve(cmd *cobra.Command, start starter) (err error) {
 	if o.server.Guard, err = security.Load(o.credentials); err != nil {
 		return err
 	}
-	return o.keepServing(cmd.Context(), start)
+	ctx, stop := context.WithCancel(cmd.Context())
+	var trimming sync.WaitGroup
+	defer trimming.Wait()
+	defer stop()
+	trimming.Go(func() { resident.Trim(ctx, memoryLimit) })
+	return o.keepServing(ctx, start)
 }
 
 func (o *portOptions) keepServing(ctx context.Context, start starter) error {

@@ -48,7 +48,7 @@ Ctrl-C the puller hands its work to the others, and exits when they have it.`,
 			if err := o.validate(); err != nil {
 				return err
 			}
-			return o.port.serve(cmd, o.start)
+			return o.port.serve(cmd, o.puller.MemoryLimit, o.start)
 		},
 	}
 	flags := cmd.Flags()

@@ -40,7 +40,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Memory
 
 - [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
-- [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 - [A sink's parts take more memory than is set aside for them](sink-parts-pass-their-memory.md) (partly fixed)
 
 ### Exports, imports and etcd
@@ -186,6 +185,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Memory
 
+- [The program's own pages took a puller past 128 MiB](small-rows-pass-128-mib.md)
+- [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 - [When definitions filled their share, a healthy stream was refused](full-definitions-end-healthy-stream.md)
 - [Definitions that filled their share took a puller of 128 MiB past it](definitions-pass-small-memory.md)
 - [Definitions were under no budget](definitions-have-no-budget.md)

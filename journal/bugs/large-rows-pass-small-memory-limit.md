@@ -55,6 +55,10 @@ Another held three copies of 5 MiB, one of them made by a filter of changes. So 
 The two steps that were [tried for large transactions](large-transactions-pass-small-memory.md) took transactions of three 5 MB rows from 125 to 119, and left seed 4 at 138. Each is one run.
 Left to try: have the log give its share to the disk while the heap is short. That would free at most 22 MiB, which is too little for the worst of these.
 
+Since [the code gives way](small-rows-pass-128-mib.md), seed 41072 peaks at 118 MiB. The scenario, at 128 MiB and with four cores, still peaks at 166 and 155, and the second of those runs, which was being profiled, did not drain.
+Its heap then held about ten rows of 6 MB: four in pages of history, two in the log, and one each in a lock, a relay, a snapshot's page and a refill's read. Each stage lets one in when its share is full.
+Keeping so small a limit needs one count of such rows for all stages, with an order among them that cannot deadlock. That was not built.
+
 ## Many consumers of a large row, on a puller that is short of CPU
 
 This part is fixed. `TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers` failed in two of four runs of the whole suite, with 263 and 283 MiB of 256.

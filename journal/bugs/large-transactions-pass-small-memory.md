@@ -6,7 +6,7 @@
 
 **Cause.** That of [large rows](large-rows-pass-small-memory-limit.md). A heap profile at the peak had 86 MB live: 23 in the buffers of two nodes' changes on their way to the log, 29 in gRPC for three reads of history, and 13 in locks. Each stage lets in one message of up to 8 MiB, and holds it about twice.
 
-**Open.** The feeds' own messages [take turns](each-node-takes-its-own-buffer.md). Two more steps were built, and dropped, since the peak still passed the limit.
+**First tries.** The feeds' own messages [take turns](each-node-takes-its-own-buffer.md). Two more steps were built, and dropped, since the peak still passed the limit.
 
 1. A node encoded a large commit into buffers of 512 KiB, where one buffer doubles. It also waited once an eighth of the feed's memory was on its way to the log, where 16 MiB may be.
 2. A read of history whose messages the gate cannot count got a connection of its own, on which they take turns and are held once. A small puller had no reads that take any message.
@@ -23,8 +23,17 @@ The writer made 14 such transactions over 20 shards of three nodes, whose leader
 The third stayed within the limit, but it makes live changes wait for history, and it was not measured on cores as busy as the last.
 At its peak, 26 MB were two blocks of the log, 16 a held catch-up, and 12 the same rows on their way to the log. The code takes 43 MiB, so about 50 may be live.
 
-Left to try, with both steps: cut a commit into several blocks, and free a held catch-up's rows as they are encoded. Until then, give it 256 MiB.
+**Fix.** The code now [gives way](small-rows-pass-128-mib.md), which leaves the heap about 25 MiB more. Neither step was needed.
+`scenarios/cases/large-transactions-on-a-small-puller.yaml` was played with two more subscriptions that take previous values, three or four at a time on five cores:
 
-**Test.** None of its own, since the peak falls on either side of the limit. `TestARowOfAThirdOfTheMemoryLimitFits` shows the same cause, and is expected to fail.
+| Rows in a transaction; nodes | Peak before, in MiB | After |
+|---|---|---|
+| 120; 6 | **129** | 114 |
+| 120; 3 | **131, 131** | 116, 114 |
+| 200; 6 | 126 | 119 |
+| 240; 6 | Not run | 115 |
+| 480; 3 | **148** | 123 |
 
-**Scenario.** `scenarios/known/large-transactions-on-a-small-puller.yaml`. No small test can show this, since it depends on when the heap is collected. The scenario has no previous values, and has not yet passed the limit: its peak was 123 MiB, and 125 with half the rows.
+The 176 MiB that was first seen did not come back on either build. Rows of several MiB are [another matter](large-rows-pass-small-memory-limit.md).
+
+**Test.** `resident.TestCodeIsUnmappedOnlyNearTheLimit`. The peak itself depends on when the heap is collected, so only the scenario judges it.
