@@ -53,6 +53,13 @@ func (r *roster) pick() (address string, known int) {
 	return r.all[r.current%len(r.all)], len(r.all)
 }
 
+// after returns the puller that follows address.
+func (r *roster) after(address string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.all[(slices.Index(r.all, address)+1)%len(r.all)]
+}
+
 // failed moves on from address, unless another call already has.
 func (r *roster) failed(address string) {
 	r.mu.Lock()

@@ -17,6 +17,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
@@ -25,6 +27,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
@@ -57,6 +60,10 @@ type Client struct {
 	layoutPolls *rate.Limiter
 	// opening outlasts a call, since a gateway's consumers come back for another.
 	opening wait.Patience
+	// left has the pullers that fell silent while they merged a stream, and probeRestMS is from the last plan.
+	left           health.Record
+	probeRestMS    atomic.Uint32
+	gatewaySilence time.Duration
 }
 
 // New returns a client without waiting for a connection.
@@ -81,7 +88,7 @@ func newClient(pullers *roster, options []grpc.DialOption) *Client {
 	return &Client{
 		FairfeedClient: api, puller: pullerv1.NewPullerClient(conn), conn: conn, options: options,
 		leases: newLeaseHolder(conn, peers.New(options...)), acks: newAckQueue(api),
-		opening: wait.Patience{Least: callTimeout, Most: maxPatience}, layoutPolls: rate.NewLimiter(rate.Every(layoutInterval), 1),
+		gatewaySilence: gatewaySilence, opening: wait.Patience{Least: callTimeout, Most: maxPatience}, layoutPolls: rate.NewLimiter(rate.Every(layoutInterval), 1),
 	}
 }
 

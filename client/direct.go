@@ -17,6 +17,7 @@ import (
 
 // read merges the pullers' legs itself, unless options or the plan leave that to a puller.
 func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options, s *Stream) error {
+	c.probeRestMS.Store(plan.ProbeRestMs)
 	source := c.source(s.request.Name, budget.New(cmp.Or(options.MemoryBytes, defaultMemoryBytes)))
 	source.Sorting.Disk = diskOrDefault(options.Disk)
 	source.Open = func(ctx context.Context, request *fairfeedv1.SubscribeRequest) (_ *pullerv1.Plan, err error) {

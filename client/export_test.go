@@ -1,5 +1,7 @@
 package client
 
+import "time"
+
 const AcksAtOnce = acksAtOnce
 
 // WaitLongForAcks gives c the patience that a long outage would.
@@ -10,3 +12,5 @@ func (c *Client) KnownPullers() int {
 	_, known := c.conn.pick()
 	return known
 }
+
+func (c *Client) SetGatewaySilence(limit time.Duration) { c.gatewaySilence = limit }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -50,15 +51,18 @@ func (c *Client) tryToFindPullers(ctx context.Context) {
 
 // readGateway reads through one puller at a time, and resumes from the last checkpoint at the next.
 func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeRequest, out pipeline.Output) error {
-	patience, explained := gatewaySilence, time.Time{}
+	patience, explained := c.gatewaySilence, time.Time{}
 	for failures := 1; ; failures++ {
 		address, _ := c.conn.pick()
 		from := request.Position
 		err := c.readThrough(ctx, address, request, out, patience)
 		if !bytes.Equal(from, request.Position) {
-			failures, patience = 1, gatewaySilence
+			failures, patience = 1, c.gatewaySilence
 		} else if errors.Is(err, peers.ErrSilent) {
 			patience = min(2*patience, maxPatience)
+		}
+		if errors.Is(err, peers.ErrSilent) {
+			c.left.Leave(address, health.Margin)
 		}
 		if merge.Final(err) || !retries.Sleep(ctx, failures) {
 			return err
@@ -76,9 +80,16 @@ func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeR
 	}
 }
 
+// canLeave reports whether a stream should leave a puller that has not answered a ping, since the next one does.
+func (c *Client) canLeave(ctx context.Context, address string) bool {
+	next := c.conn.after(address)
+	return next != address && c.left.Handicap(next) == 0 && c.conn.pool.Ping(ctx, next, pingLimit)
+}
+
 func (c *Client) readThrough(ctx context.Context, address string, request *fairfeedv1.SubscribeRequest, out pipeline.Output, patience time.Duration) (err error) {
 	call, watchdog, cancel := peers.NewWatchdog(ctx, patience)
 	defer cancel()
+	watchdog.Suspect(merge.PingRests*time.Duration(c.probeRestMS.Load())*time.Millisecond, func() bool { return c.canLeave(call, address) })
 	var stream fairfeedv1.Fairfeed_SubscribeClient
 	watchdog.Await(func() {
 		stream, err = fairfeedv1.NewFairfeedClient(c.conn.pool.Conn(address)).Subscribe(call, request)

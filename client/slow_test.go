@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,4 +82,43 @@ func TestAPullerThatIsSlowToAdmitIsWaitedFor(t *testing.T) {
 			f.awaitRow(options)
 		})
 	}
+}
+
+// freezingConn holds back all that arrives while frozen says so.
+type freezingConn struct {
+	net.Conn
+	frozen func() bool
+}
+
+func (c freezingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	for c.frozen() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return n, err
+}
+
+func TestAMergedStreamLeavesAFrozenPullerWithoutWaitingForHeartbeats(t *testing.T) {
+	f := newFixture(t, 2)
+	var frozen atomic.Value
+	api, err := client.New(client.Config{Addrs: f.addrs, DialOptions: []grpc.DialOption{
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return freezingConn{conn, func() bool { return frozen.Load() == address }}, err
+		}),
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	api.SetGatewaySilence(time.Hour)
+	defer api.Close()
+	defer frozen.Store("")
+	stream, err := api.Subscribe(t.Context(), "orders", client.Options{Gateway: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	f.until(stream, reaches(5))
+	f.locked(func() { frozen.Store(f.addrs[slices.Index(f.servers, f.gateway)]) })
+	f.until(stream, func(event client.Event) bool { return event.Kind == client.Opened })
 }

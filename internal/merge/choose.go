@@ -30,6 +30,8 @@ const (
 	freedFor = 400 * time.Millisecond
 	// A leg is outrun once it has waited for outrunAfter, and for its rest between probes, for what another puller already had.
 	outrunAfter = 400 * time.Millisecond
+	// With no second copy to race, a leg is compared with the stream's others. Their shards may be a round apart.
+	trailsAfter = 1500 * time.Millisecond
 	// A suspected puller gets lastChance to answer a probe once the others have.
 	lastChance = 25 * time.Millisecond
 	// A snapshot moves for roomToMove times the room. Pullers whose links are equally full differ by less.
@@ -107,10 +109,13 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 			if here.refused || at.silentTooLong() || cheap && (at.suspected || at.silent >= probeTimeout) {
 				return i, false
 			}
+		case here.Late && other.Late: // Nodes then come and go at both, as behind full links.
 		case other.frees(here) && (at.stalled || cheap):
 			return i, !cheap
 		case other.Unheard < here.Unheard && at.stalled: // If both lack its node, the other may only be later to give that up.
 			return i, !cheap || here.HeldBy != 0
+		case at.scanning && here.Slow && cheap && !other.Slow: // Its pages cannot be raced, so it goes by the other streams.
+			return i, false
 		case at.scanning && !at.movedForRoom && other.Idle && other.outscans(here) && other.hearsAsMuch(here):
 			return i, true
 		}
@@ -134,30 +139,6 @@ func insists(owner, here answer, at place, insisted bool) bool {
 	}
 }
 
-// race times a leg against the furthest of the other pullers. It compares no clocks, and a transaction holds both back alike.
-type race struct {
-	rival string
-	// goal is the rival's reach at began, which is by the leg's clock.
-	goal  uint64
-	began time.Time
-}
-
-// judge marks the answer of a rival that has won, and begins the next race once one is over.
-// A leg that gains on the store is not stalled, so one that only has a backlog stays where it is.
-func (r *race) judge(answers []answer, candidates []string, current int, at place) {
-	rival := slices.Index(candidates, r.rival)
-	if rival >= 0 && rival != current && at.progress.TS < min(r.goal, answers[rival].reach()) && at.established && !at.scanning {
-		answers[rival].outruns = at.stalled && at.clock.Sub(r.began) >= outrunAfter+at.probeRest
-		return
-	}
-	*r = race{began: at.clock}
-	for i, other := range answers {
-		if i != current && other.reach() > r.goal {
-			r.rival, r.goal = candidates[i], other.reach()
-		}
-	}
-}
-
 // choose asks the pullers that could serve the piece, and returns the one to read from.
 func (p *piece) choose(ctx context.Context, at func() place) string {
 	candidates := p.candidates()
@@ -176,6 +157,7 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 	latest := at()
 	latest.movedForRoom = p.movedForRoom
 	p.race.judge(answers, candidates, current, latest)
+	p.heldAtPuller = answers[current].ProbeResponse != nil && answers[current].ResolvedTs < tso.Add(latest.progress.TS, trailsAfter)
 	p.insists = insists(answers[0], answers[current], latest, p.insists)
 	best, mustLast := pick(answers, current, latest)
 	forRoom := mustLast && latest.scanning && answers[best].outscans(answers[current])
@@ -195,7 +177,7 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 	}
 	p.cutOffSince = time.Time{}
 	if answers[best].outruns || best > current && !answers[current].refused && !forRoom {
-		p.merger.record.leave(p.puller, max(tso.Sub(max(answers[best].GetResolvedTs(), latest.progress.TS), latest.progress.TS), outrunAfter))
+		p.merger.record.Leave(p.puller, max(tso.Sub(max(answers[best].GetResolvedTs(), latest.progress.TS), latest.progress.TS), outrunAfter))
 	}
 	return candidates[best]
 }
@@ -234,13 +216,14 @@ func (p *piece) probe(ctx context.Context, candidates []string, current int, lat
 	if current == 0 {
 		at.progress = keys.Progress{TS: at.progress.TS}
 	}
-	leg := p.leg(at)
 	answers := make([]answer, len(candidates))
 	ask := func(i int) {
+		leg, handicap := p.leg(at), p.merger.record.Handicap(candidates[i])
+		leg.Outrun = i < current && handicap > 0 && !at.stalled && !at.scanning || i == current && p.trails(at)
 		response, err := p.merger.Cluster.Probe(ctx, candidates[i], leg)
 		answers[i] = answer{
 			ProbeResponse: response, refused: status.Code(err) == codes.Unavailable && ctx.Err() == nil, final: Final(err) && !protocol.IsTooOld(err),
-			handicap: p.merger.record.handicap(candidates[i]),
+			handicap: handicap,
 		}
 		p.merger.layouts.heardOf(response.GetLayoutVersion())
 	}

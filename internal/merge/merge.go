@@ -12,11 +12,13 @@ package merge
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
@@ -78,7 +80,9 @@ type merger struct {
 	layouts *layoutWatcher
 	pieces  []*piece
 	minimum minimum
-	record  record
+	// record has the pullers that pieces have left, and furthest the latest resolved timestamp of any piece.
+	record   health.Record
+	furthest atomic.Pointer[milestone]
 
 	at position.Position
 	// limit is how far at may go, and limitedBy says why.

@@ -264,6 +264,7 @@ func TestPick(t *testing.T) {
 		"also for an heir that lacks another node":  {owner: heldUp, heir: elsewhere, at: stalled, want: 1, mustLast: true},
 		"where it then stays":                       {owner: heldUp, heir: elsewhere, at: stalled, current: 1, want: 1},
 		"but not for one that lacks the same":       {owner: heldUp, heir: likewise, at: stalled},
+		"nor if both are late":                      {owner: says(&pullerv1.ProbeResponse{Unheard: 1, Late: true}), heir: says(&pullerv1.ProbeResponse{Late: true}), at: stalled},
 		"it returns to an owner that is ready":      {owner: ready, heir: ready, current: 1},
 		"also from an heir too busy to answer":      {owner: ready, heir: silent, current: 1},
 		"not to one that is starting":               {owner: idle, heir: ready, current: 1, want: 1},

@@ -24,13 +24,14 @@ const (
 	// A stalled leg's pullers are probed less often as the stall goes on, but at least every maxProbeGap.
 	// A leg that is away from its slice's owner probes every stallAfter, to learn when it can return.
 	maxProbeGap = 2 * time.Second
-	// A ping is for a puller that is only quiet, so pings rest for pingRests times as long as probes.
-	pingRests = 5
 	// deadAfter is several missed heartbeats. It doubles with each leg that is lost, up to maxDeadAfter, in case a message needs longer.
 	deadAfter, maxDeadAfter = 3 * time.Second, 10 * time.Minute
 	// maxCrowdsPause is how much longer a leg waits for a puller with very many. If one pause had them all opened again, that would make the next.
 	maxCrowdsPause = 9 * time.Second
 )
+
+// PingRests is how many times as long as probes pings rest, since a ping is for a puller that is only quiet.
+const PingRests = 5
 
 var errSilent = errors.New("the puller has gone silent")
 
@@ -49,6 +50,8 @@ type place struct {
 	lostNodes          uint32
 	// stalled says that it has stopped, or has lost ground, and suspected that its puller has left a ping unanswered.
 	stalled, suspected bool
+	// behind is how much ground its leg had lost at its last advance.
+	behind time.Duration
 	// unserved says that its leg has brought no message, and has ended or is overdue with one.
 	unserved bool
 	// silent is how long nothing has arrived for its leg, which is lost after lostAfter.
@@ -151,7 +154,7 @@ func newLegHealth(at place, inherited *symptoms, look func()) *legHealth {
 		h.opened, h.probed = h.lastHeard, time.Time{}
 		h.alarm.Reset(0)
 	}
-	h.watch.SetRest(pingRests * at.probeRest)
+	h.watch.SetRest(PingRests * at.probeRest)
 	h.watch.OnSuspicion = func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -181,7 +184,7 @@ func (h *legHealth) delivered(progressed bool, at place) {
 	took, advance := now.Sub(h.receivedAt), tso.Sub(at.progress.TS, h.place.progress.TS)
 	h.excused, h.credit = h.excused+max(took-h.credit, 0), max(h.credit-took, 0)
 	h.delivering, h.place, h.lastHeard = false, at, now
-	h.watch.SetRest(pingRests * at.probeRest)
+	h.watch.SetRest(PingRests * at.probeRest)
 	if h.blocked {
 		h.blocked = false
 		h.alarm.Reset(monitorInterval)
@@ -214,6 +217,7 @@ func (h *legHealth) read() place {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	at := h.place
+	at.behind = h.behind
 	at.lastProgress, at.stalled, at.clock = h.lastProgress, h.stalledLocked() >= h.patienceLocked(), h.receivedAt.Add(-h.excused)
 	if !h.delivering {
 		at.clock = time.Now().Add(-h.excused)

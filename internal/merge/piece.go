@@ -59,6 +59,8 @@ type piece struct {
 	race                         race
 	// insists is passed on to pullers that may be heirs.
 	insists bool
+	// heldAtPuller says that its puller had little more to send at the last probe.
+	heldAtPuller bool
 	// movedForRoom says that its snapshot has left a puller for one with more room.
 	movedForRoom bool
 	// lostAfter is 0 unless legs have fallen silent since it last got on briskly.
@@ -243,6 +245,9 @@ func (p *piece) pass(ctx context.Context, message *pullerv1.ReadResponse) error 
 		return err
 	}
 	p.progress.record(message)
+	if last := p.merger.furthest.Load(); last == nil || message.ResolvedTs > last.ts {
+		p.merger.furthest.Store(&milestone{p.puller, message.ResolvedTs})
+	}
 	if !message.Snapshot {
 		p.progress.highTS = max(p.progress.highTS, p.delivered.add(message.Changes, p.progress.Progress))
 	}

@@ -3,8 +3,10 @@ package merge
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -49,7 +51,11 @@ type model struct {
 	round, consumerPause time.Duration
 	held                 time.Time
 	opened               int
-	watermarks           [modelStreams]uint64
+	// blamed has the pullers that a reader has called outrun.
+	blamed map[string]bool
+	// oneCopy says that no heir is ready.
+	oneCopy    bool
+	watermarks [modelStreams]uint64
 }
 
 func (m *model) locked(do func()) {
@@ -69,9 +75,12 @@ func (m *model) health(puller string) health.Health {
 	return health.Health{Delay: time.Since(m.machines[puller].readAt)}
 }
 
+func (m *model) owner(leg *pullerv1.Leg) string {
+	return pullerNames[slices.IndexFunc(m.layout.Slices, func(s *fairfeedv1.Slice) bool { return keys.FromProto(s.Range).Contains(string(leg.Span.Start)) })]
+}
+
 func (m *model) declines(puller string, leg *pullerv1.Leg) bool {
-	owner := pullerNames[slices.IndexFunc(m.layout.Slices, func(s *fairfeedv1.Slice) bool { return keys.FromProto(s.Range).Contains(string(leg.Span.Start)) })]
-	return puller != owner && !leg.Insists && m.health(puller).Declines(m.health(owner))
+	return puller != m.owner(leg) && !leg.Insists && m.health(puller).Declines(m.health(m.owner(leg)))
 }
 
 func (m *model) Layout(context.Context, uint64) (*pullerv1.Layout, error) { return m.layout, nil }
@@ -81,6 +90,12 @@ func (m *model) Probe(_ context.Context, puller string, leg *pullerv1.Leg) (*pul
 	defer m.mu.Unlock()
 	if m.declines(puller, leg) {
 		return nil, errUnavailable
+	}
+	if leg.Outrun {
+		m.blamed[puller] = true
+	}
+	if m.oneCopy && puller != m.owner(leg) {
+		return new(pullerv1.ProbeResponse), nil
 	}
 	ts, own := tso.FromTime(m.resolved(m.machines[puller])), m.health(puller)
 	slow := slices.ContainsFunc(pullerNames[:modelPullers], func(other string) bool { return own.SlowBeside(m.health(other)) })
@@ -124,12 +139,13 @@ func (m *model) Read(ctx context.Context, puller string, request *pullerv1.ReadR
 type outcome struct {
 	lagP99, lastLag time.Duration
 	moves, away     int
+	blamed          string
 }
 
 // play runs the streams through a fault, which may begin at any phase of the store's rounds.
 func play(t *testing.T, seed uint64, fault func(m *model, victim *machine)) (o outcome) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &model{random: rand.New(rand.NewPCG(seed, 0)), machines: map[string]*machine{}, layout: &pullerv1.Layout{Version: 1}}
+		m := &model{random: rand.New(rand.NewPCG(seed, 0)), machines: map[string]*machine{}, blamed: map[string]bool{}, layout: &pullerv1.Layout{Version: 1}}
 		m.round = []time.Duration{200 * time.Millisecond, time.Second}[seed%2]
 		for i, name := range pullerNames[:modelPullers] {
 			m.machines[name] = &machine{capacity: soundPace, path: soundPace, readAt: time.Now()}
@@ -147,12 +163,13 @@ func play(t *testing.T, seed uint64, fault func(m *model, victim *machine)) (o o
 		lags := m.run(faultFor)
 		slices.Sort(lags)
 		m.locked(func() {
+			o.blamed = strings.Join(slices.Sorted(maps.Keys(m.blamed)), "")
 			o.lagP99, o.moves, m.held, m.consumerPause = lags[len(lags)*99/100], m.opened, time.Time{}, 0
 			for _, p := range m.machines {
 				p.capacity, p.path, p.stalls = soundPace, soundPace, 0
 			}
 		})
-		lags = m.run(lastHold + 10*time.Second)
+		lags = m.run(5 * time.Minute)
 		o.lastLag = lags[len(lags)-1]
 		m.locked(func() {
 			for _, p := range m.machines {
@@ -209,24 +226,27 @@ func TestWorkGoesWhereItIsFresherAndComesToRest(t *testing.T) {
 		fault    func(*model, *machine)
 		lagP99   time.Duration
 		maxMoves int
+		// blamed is the pullers that its readers call outrun, unless it is "?".
+		blamed string
 	}{
 		// A try at the owner and the flight from it are two moves, and the holds allow four in faultFor.
-		"a starved puller": {func(m *model, p *machine) { p.capacity = m.between(0.1, 0.95) }, 2500 * time.Millisecond, 8 * modelStreams},
-		"a thin path":      {func(m *model, p *machine) { p.path = m.between(0.1, 0.95) }, 2500 * time.Millisecond, 8 * modelStreams},
+		"a starved puller": {func(m *model, p *machine) { p.capacity = m.between(0.1, 0.95) }, 2500 * time.Millisecond, 8 * modelStreams, "a"},
+		"a thin path":      {func(m *model, p *machine) { p.path = m.between(0.1, 0.95) }, 2500 * time.Millisecond, 8 * modelStreams, "a"},
 		"lost packets": {
-			func(m *model, p *machine) { p.stalls, p.stallFor = m.between(0.02, 0.2), 1400*time.Millisecond }, 2500 * time.Millisecond, 8 * modelStreams,
+			func(m *model, p *machine) { p.stalls, p.stallFor = m.between(0.02, 0.2), 1400*time.Millisecond }, 2500 * time.Millisecond, 8 * modelStreams, "a",
 		},
-		"too much load for all": {all(func(p *machine, pace float64) { p.capacity = pace }), anyLag, 0},
-		"an open transaction":   {func(m *model, p *machine) { m.held = m.resolved(p) }, anyLag, 0},
-		"a slow consumer":       {func(m *model, _ *machine) { m.consumerPause = 2 * m.round }, anyLag, 0},
+		"a thin path, and one copy": {func(m *model, p *machine) { p.path, m.oneCopy = m.between(0.1, 0.95), true }, anyLag, 0, "a"},
+		"too much load for all":     {all(func(p *machine, pace float64) { p.capacity = pace }), anyLag, 0, ""},
+		"an open transaction":       {func(m *model, p *machine) { m.held = m.resolved(p) }, anyLag, 0, ""},
+		"a slow consumer":           {func(m *model, _ *machine) { m.consumerPause = 2 * m.round }, anyLag, 0, ""},
 		// Nothing but a try tells this from a thin path to one puller.
-		"the reader's own thin link": {all(func(p *machine, pace float64) { p.path = pace }), anyLag, 12 * legs},
+		"the reader's own thin link": {all(func(p *machine, pace float64) { p.path = pace }), anyLag, 12 * legs, "?"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(2) {
 				o := play(t, seed, c.fault)
-				if o.lagP99 > c.lagP99 || o.moves > c.maxMoves || o.lastLag > 1200*time.Millisecond || o.away > 0 {
+				if o.lagP99 > c.lagP99 || o.moves > c.maxMoves || o.lastLag > 1200*time.Millisecond || o.away > 0 || c.blamed != "?" && o.blamed != c.blamed {
 					t.Errorf("seed %d: %s", seed, o)
 				}
 			}
@@ -235,5 +255,5 @@ func TestWorkGoesWhereItIsFresherAndComesToRest(t *testing.T) {
 }
 
 func (o outcome) String() string {
-	return fmt.Sprintf("lag p99 %v and %d moves; afterwards a lag of %v, and %d legs away from their owners", o.lagP99, o.moves, o.lastLag, o.away)
+	return fmt.Sprintf("lag p99 %v and %d moves, with the blame on %q; afterwards a lag of %v, and %d legs away from their owners", o.lagP99, o.moves, o.blamed, o.lastLag, o.away)
 }

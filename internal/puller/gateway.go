@@ -27,11 +27,14 @@ type gateway struct {
 	memory    *budget.Bytes
 	sorting   pipeline.Sorting
 	narrow    pipeline.Narrow
+	shedder   *shedder
+	shedCause func(*leg.Relay) string
 }
 
 func newGateway(p *Puller, service *admin.Service) *gateway {
 	return &gateway{
 		Service: service, consumers: p.consumers, narrow: p.narrowing, memory: budget.New(p.bufferShare(gatewayShare)),
+		shedder: &shedder{logger: p.config.Logger}, shedCause: p.shedCause,
 		sorting: pipeline.Sorting{Memory: budget.New(p.bufferShare(gatewayShare) / 2), Disk: p.backfill.Disk},
 		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}, sockets: &p.sockets},
 	}
@@ -53,7 +56,10 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	defer leave()
 	cluster := g.cluster
 	cluster.relay = relay
+	ctx, sent, stop := g.shedder.watch(ctx, plan.Reader, func() string { return g.shedCause(relay) })
+	defer stop()
 	forward := func(event *fairfeedv1.SubscribeResponse) error {
+		defer sent(event.GetCheckpoint().GetWatermark())
 		return relay.Send(func() error { return stream.Send(event) })
 	}
 	source := pipeline.Source{
@@ -66,7 +72,9 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	} else {
 		err = g.consumers.leases.Serve(ctx, plan.Reader, forward, run)
 	}
-	if ctx.Err() != nil {
+	if cause := context.Cause(ctx); status.Code(cause) == codes.Unavailable { // It was sent away.
+		return cause
+	} else if cause != nil {
 		return status.FromContextError(ctx.Err()).Err()
 	}
 	return err

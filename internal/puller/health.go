@@ -29,13 +29,19 @@ func (p *Puller) otherPullers() []string {
 }
 
 func (p *Puller) measureHealth() health.Health {
-	own := health.Health{Delay: p.feed.Delay(), Cause: "changes from the store reach it late"}
-	for _, resource := range p.headroom.Report().Resources {
-		if resource.OverCapacity {
-			own.Cause = "its " + resource.Name + " is full"
-		}
+	own := health.Health{Delay: p.feed.Delay(), Cause: "it reads the store's changes late"}
+	// Once its readers are fresh elsewhere the delay stops growing, and the layout takes its time.
+	if behind, most := p.legs.Outrun(); most {
+		own = health.Health{Delay: max(behind, 2*health.Margin), Cause: "its streams come later than other pullers'"}
+	}
+	if suspect := p.headroom.Suspect(); suspect != "" {
+		own.Cause += ", and " + suspect
 	}
 	return own
+}
+
+func (p *Puller) ownHealth() (late, slow bool) {
+	return p.health.Of(p.config.Advertise).Late(), p.health.Slow(p.config.Advertise)
 }
 
 func (i inspector) Heartbeat(context.Context, *peerv1.HeartbeatRequest) (*peerv1.HeartbeatResponse, error) {

@@ -161,6 +161,9 @@ func (p *Puller) status(standby *standbyState) *fairfeedv1.PullerStatus {
 		StandbyShards: p.feed.Count(p.feed.Standby()), StandbyShortage: standby.shortage,
 		LogMemoryBytes: uint64(log.MemoryBytes), LogDiskBytes: uint64(log.DiskBytes),
 	}
+	if p.health.Slow(p.config.Advertise) {
+		status.Slow = p.health.Of(p.config.Advertise).Cause
+	}
 	if log.DiskError != nil {
 		status.DiskError = strings.ToValidUTF8(log.DiskError.Error(), "?") // It quotes a path.
 	}

@@ -7311,8 +7311,10 @@ type PullerStatus struct {
 	StandbyShards *ShardCounts `protobuf:"bytes,22,opt,name=standby_shards,json=standbyShards,proto3" json:"standby_shards,omitempty"`
 	// Why it keeps fewer than it is heir to, if it does.
 	StandbyShortage string `protobuf:"bytes,23,opt,name=standby_shortage,json=standbyShortage,proto3" json:"standby_shortage,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What is slow about it, if it delays changes and another puller does not. Work is then moving away from it.
+	Slow          string `protobuf:"bytes,24,opt,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PullerStatus) Reset() {
@@ -7460,6 +7462,13 @@ func (x *PullerStatus) GetStandbyShards() *ShardCounts {
 func (x *PullerStatus) GetStandbyShortage() string {
 	if x != nil {
 		return x.StandbyShortage
+	}
+	return ""
+}
+
+func (x *PullerStatus) GetSlow() string {
+	if x != nil {
+		return x.Slow
 	}
 	return ""
 }
@@ -8775,7 +8784,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aVerdict\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04FITS\x10\x01\x12\x10\n" +
-	"\fDOES_NOT_FIT\x10\x02\"\x9d\x05\n" +
+	"\fDOES_NOT_FIT\x10\x02\"\xb1\x05\n" +
 	"\fPullerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1a\n" +
@@ -8799,7 +8808,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"protection\x18\x15 \x01(\v2\x17.fairfeed.v1.ProtectionR\n" +
 	"protection\x12?\n" +
 	"\x0estandby_shards\x18\x16 \x01(\v2\x18.fairfeed.v1.ShardCountsR\rstandbyShards\x12)\n" +
-	"\x10standby_shortage\x18\x17 \x01(\tR\x0fstandbyShortage\"\x85\x03\n" +
+	"\x10standby_shortage\x18\x17 \x01(\tR\x0fstandbyShortage\x12\x12\n" +
+	"\x04slow\x18\x18 \x01(\tR\x04slow\"\x85\x03\n" +
 	"\bHeadroom\x12<\n" +
 	"\tresources\x18\x01 \x03(\v2\x1e.fairfeed.v1.Headroom.ResourceR\tresources\x12\x1f\n" +
 	"\vhot_standby\x18\n" +

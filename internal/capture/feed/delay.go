@@ -18,6 +18,8 @@ type transit struct {
 	bytes uint64
 	// commitTS is the highest of any live row. It shows that a stream is prompt when a frozen peer makes its resolved timestamps old.
 	commitTS uint64
+	// resolvedTS is the last that was timed.
+	resolvedTS uint64
 	// origin is the first arrival, from which the monotonic clock counts.
 	origin, periodBegan time.Time
 	best                []time.Duration
@@ -28,7 +30,8 @@ func (t *transit) arrived(ts uint64, now time.Time) {
 	if t.origin.IsZero() {
 		t.origin = now
 	}
-	t.latest = now.Sub(t.origin) - tso.Time(max(ts, t.commitTS)).Sub(t.origin)
+	t.resolvedTS = ts
+	t.latest = t.age(now)
 	switch last := len(t.best) - 1; {
 	case now.Sub(t.periodBegan) >= samplePeriod:
 		t.periodBegan, t.best = now, append(t.best[max(len(t.best)+1-transitPeriods, 0):], t.latest)
@@ -39,6 +42,25 @@ func (t *transit) arrived(ts uint64, now time.Time) {
 	}
 	// The two best periods are passed over, since a new placement leader's clock starts seconds ahead.
 	t.usual = slices.Sorted(slices.Values(t.best))[min(2, len(t.best)/2)]
+}
+
+// age returns that of the latest timestamp which has arrived.
+func (t *transit) age(now time.Time) time.Duration {
+	return now.Sub(t.origin) - tso.Time(max(t.resolvedTS, t.commitTS)).Sub(t.origin)
+}
+
+// overdueLocked returns how late the node's stream is by now, even if it has stopped, and false if nothing is due from it.
+func (n *node) overdueLocked() (time.Duration, bool) {
+	t, p := &n.transit, &n.pulse
+	heldByLocks := p.highTS != 0 && !p.missedRound() && (!p.timed || p.stopped())
+	if t.origin.IsZero() || n.shards.count()+len(n.parked) == 0 || heldByLocks {
+		return 0, false
+	}
+	overdue := t.age(time.Now()) - t.usual - time.Duration(p.roundTicks+2)*tickInterval
+	if p.timed {
+		overdue = max(overdue, t.delay())
+	}
+	return max(overdue, 0), true
 }
 
 func (t *transit) delay() time.Duration { return max(t.latest-t.usual, 0) }
@@ -62,10 +84,10 @@ type Transit struct {
 	Bytes uint64
 }
 
-// measureDelay renews the transits, and the median delay of the nodes that are sending. An even count takes the lower middle.
+// measureDelay renews the transits, and the median delay of the nodes that are sending.
 func (f *Feed) measureDelay() {
 	var transits []Transit
-	var delays []time.Duration
+	var delays, overdues []time.Duration
 	for _, n := range f.allNodes() {
 		n.mu.Lock()
 		p, t := &n.pulse, Transit{Node: n.id, Bytes: n.transit.bytes}
@@ -74,20 +96,28 @@ func (f *Feed) measureDelay() {
 			t.Delay = n.transit.delay()
 			delays = append(delays, t.Delay)
 		}
+		if overdue, due := n.overdueLocked(); due {
+			overdues = append(overdues, overdue)
+		}
 		n.mu.Unlock()
 		transits = append(transits, t)
 	}
-	var median time.Duration
-	if len(delays) > 0 {
-		slices.Sort(delays)
-		median = delays[(len(delays)-1)/2]
-	}
-	f.medianDelay.Store(int64(median))
+	f.medianDelay.Store(int64(median(delays)))
+	f.overdue.Store(int64(median(overdues)))
 	f.transits.Store(&transits)
 }
 
-// Delay returns how much later than usual the median node's changes are read.
-func (f *Feed) Delay() time.Duration { return time.Duration(f.medianDelay.Load()) }
+// median takes the lower middle of an even count.
+func median(delays []time.Duration) time.Duration {
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
+
+// Delay returns how much later than usual the median node's changes are read. A node that is silent or lost counts too.
+func (f *Feed) Delay() time.Duration { return time.Duration(f.overdue.Load()) }
 
 // Transits describes every node, as of a tenth of a second ago.
 func (f *Feed) Transits() []Transit { return *f.transits.Load() }

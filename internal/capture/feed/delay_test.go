@@ -66,10 +66,31 @@ func TestMedianDelayFollowsOnlyAQueueThatMostNodesShare(t *testing.T) {
 				r.startLive(routes...)
 				rounds(r, 200, prompt(r))
 				test.play(r)
-				if got := time.Duration(r.medianDelay.Load()); got != test.want {
-					r.t.Errorf("the delay is %v, want %v", got, test.want)
+				if got := time.Duration(r.medianDelay.Load()); got != test.want || r.Delay() != test.want {
+					r.t.Errorf("the delay is %v, or %v with silent nodes, want %v", got, r.Delay(), test.want)
 				}
 			})
+		})
+	}
+}
+
+func TestAPullerThatHearsLittleOfMostNodesIsLate(t *testing.T) {
+	routes := []tikv.Route{route(1, 1, 1, "a", "b"), route(2, 1, 2, "b", "c"), route(3, 1, 3, "c", "d")}
+	for heard, late := range map[int]bool{1: true, 2: false} {
+		withRig(t, plentyOfMemory, func(r *rig) {
+			r.startLive(routes...)
+			for round := range 40 {
+				r.pass(time.Second)
+				for i, route := range routes {
+					if round < 30 || i < heard {
+						r.resolve(tso.FromTime(time.Now()), route)
+					}
+				}
+				r.measureDelay()
+			}
+			if got := r.Delay(); (got > 5*time.Second) != late || !late && got > 0 {
+				r.t.Errorf("with %d of three nodes heard, the delay is %v", heard, got)
+			}
 		})
 	}
 }

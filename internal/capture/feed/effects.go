@@ -26,10 +26,11 @@ type effects struct {
 	lackingTS   [change.AllPrevious + 1]uint64
 	memoryBytes int64
 
-	gaps                             []gap
-	registered, initialized, sampled []*shard
-	provedLong, skipped              []*shard
-	rejections                       []rejection
+	gaps                    []gap
+	registered, initialized []*shard
+	sampled                 []sample
+	provedLong, skipped     []*shard
+	rejections              []rejection
 }
 
 type gap struct {
@@ -67,7 +68,7 @@ func (n *node) publishLocked() {
 		f.publishSkipLocked(s)
 	}
 	for _, s := range e.sampled {
-		s.CountChanges(changesPerSample)
+		s.shard.CountChanges(changesPerSample, changesPerSample*s.bytes)
 	}
 	for _, s := range e.registered {
 		s.SetState(catchingUp)
@@ -111,4 +112,10 @@ func (f *Feed) warnLocked(ts uint64, affected func(*Watch) bool) {
 			w.wake.Raise()
 		}
 	}
+}
+
+// sample is one change that counts toward the load.
+type sample struct {
+	shard *shard
+	bytes int
 }

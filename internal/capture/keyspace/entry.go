@@ -64,6 +64,3 @@ func (p *Place[E]) SetState(to State) {
 	p.leaf.summary.States[to]++
 	p.state = to
 }
-
-// CountChanges adds to the load of its leaf.
-func (p *Place[E]) CountChanges(n int) { p.leaf.changes += n }

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -17,7 +18,8 @@ const MaxLeafEntries = 256
 
 // Table is a two-level tree whose leaves keep resolved timestamps in dense arrays, and their minimum on demand.
 type Table[E Entry[E]] struct {
-	leaves []*leaf[E]
+	leaves     []*leaf[E]
+	loadPeriod time.Duration
 	// shape changes, from 1, whenever a leaf's span does.
 	shape  uint64
 	clocks *clocks
@@ -38,9 +40,8 @@ type leaf[E any] struct {
 	span    keys.Range
 	summary Summary
 	cover   cover
-	// changes counts since the last load sample, which gave changesPerSecond.
-	changes          int
-	changesPerSecond float64
+	// counting is the traffic since the last load sample, and counted that of the period before.
+	counting, counted traffic[E]
 }
 
 // Summary describes some entries.

@@ -29,7 +29,8 @@ type coordinator struct {
 	loadChecked   time.Time
 	drift         layout.Drift
 	strain        strain
-	guessed       bool // it has cut the plan by the census, and not yet by load
+	samples       []layout.Sample // the last that were complete
+	guessed       bool            // it has cut the plan by the census, and not yet by load
 }
 
 // pass is one look at the cluster, and the state that should follow.
@@ -81,7 +82,8 @@ func (c *coordinator) coordinate(ctx context.Context, snap *snapshot) error {
 	}
 	p.next.plan = p.roster.Zones.Separate(p.next.plan, layout.Except(p.next.seats, slices.Collect(maps.Keys(c.absentSince))))
 	p.next.live = layout.Step(p.next.live, p.next.plan, p.roster, func(successor, owner, key string) bool {
-		return p.next.plan.Equal(p.state.plan) && p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion())
+		return p.next.plan.Equal(p.state.plan) && !c.cfg.Health(successor).SlowBeside(c.cfg.Health(owner)) &&
+			p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion())
 	})
 	if p.next.live.Equal(p.state.live) && p.next.plan.Equal(p.state.plan) && slices.Equal(p.next.seats, p.state.seats) &&
 		maps.Equal(p.next.shares, p.state.shares) {
@@ -119,12 +121,16 @@ func (c *coordinator) callRoll(ctx context.Context, snap *snapshot) *pass {
 	unleased := layout.Except(snap.state.live.Pullers(), members)
 	p.survey = sync.OnceValue(func() survey { return takeSurvey(ctx, c.cfg, slices.Concat(members, unleased)) })
 	answers := func(addr string) bool { _, ok := p.survey()[addr]; return ok }
+	serving := snap.view.Serving()
+	newcomers := len(layout.Except(serving, snap.state.seats))
 	for _, addr := range unleased {
-		if absent := time.Since(c.absentSince[addr]); absent < c.cfg.timing.regroup || absent < c.cfg.timing.unleased && answers(addr) {
+		switch absent := time.Since(c.absentSince[addr]); {
+		case newcomers > 0 && len(snap.state.seats) > 0 && !answers(addr): // Nobody waits for a restart while another puller could take its place.
+			newcomers--
+		case absent < c.cfg.timing.regroup || absent < c.cfg.timing.unleased && answers(addr):
 			p.excused = append(p.excused, addr)
 		}
 	}
-	serving := snap.view.Serving()
 	p.roster = layout.Roster{Serving: slices.Concat(serving, p.excused), Draining: layout.Except(members, serving), Zones: zones}
 	for _, addr := range layout.Except(snap.state.seats, p.roster.Serving) {
 		if time.Since(c.absentSince[addr]) < c.cfg.timing.regroup {

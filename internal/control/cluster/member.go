@@ -19,6 +19,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/base/membership"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -38,6 +39,8 @@ type Config struct {
 	MemoryLimit int64
 	Store       census.Store
 	Peers       *peers.Pool
+	// Health says how fresh a puller is, this one included. By default all are.
+	Health func(address string) health.Health
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 
@@ -71,7 +74,7 @@ var defaultTiming = timing{
 	regroup:     30 * time.Second,
 	unleased:    2 * time.Minute,
 	forget:      5 * time.Minute,
-	loadCheck:   5 * time.Second,
+	loadCheck:   2 * time.Second,
 	drainStall:  30 * time.Second,
 }
 
@@ -105,6 +108,9 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.timing = cmp.Or(cfg.timing, defaultTiming)
+	if cfg.Health == nil {
+		cfg.Health = func(string) health.Health { return health.Health{} }
+	}
 	m := &Member{cfg: cfg, process: rand.Text(), recordChanged: wait.NewSignal(), list: membership.List{
 		Etcd: cfg.Etcd, Prefix: rootPrefix, Key: memberPrefix + cfg.Self, Lifetime: cfg.timing.lease, Timeout: cfg.timing.etcdCall,
 	}}

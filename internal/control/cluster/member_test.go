@@ -123,6 +123,16 @@ func TestAReplacementInheritsASeat(t *testing.T) {
 	}
 }
 
+func TestNobodyWaitsForADeadPullerBesideOneThatCouldReplaceIt(t *testing.T) {
+	f := newFixture(t)
+	f.timing.regroup = time.Hour
+	all := f.startSettled(3)
+	all[1].kill()
+	all[2].kill()
+	newcomer := f.start()
+	f.await("it has one's slices, though the other may be restarting", func() bool { return newcomer.owns(shardCount) > shardCount/4 })
+}
+
 func TestALongAbsenceGivesUpTheSeat(t *testing.T) {
 	f := newFixture(t)
 	f.timing.forget = 50 * time.Millisecond

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -16,6 +17,8 @@ const (
 	strainedChecks = 3
 	// A check at which only bulk work waits counts for so much. By then it has found out whether a hiccup passed for the limit.
 	tightWeight = 0.25
+	// One at which a puller is slow, but no later than at the last, counts for so much. By then its readers have tried it again.
+	steadyWeight = 0.2
 	// Pullers whose live work fills less than roomyBelow of a resource can take a third more.
 	roomyBelow = 0.7
 )
@@ -32,8 +35,12 @@ type shortage struct {
 // strain is what a coordinator has seen of pullers that are short of room.
 type strain struct {
 	checks map[string]float64
-	// settling is how many checks do not count after a move, since the streams have yet to follow it.
+	// settling is for how many more checks the last move may be the cause or the cure, and givers the pullers that it relieves.
 	settling int
+	givers   []string
+	// delays and rooms are the pullers' last. A slow one often leaves a survey unanswered.
+	delays map[string]time.Duration
+	rooms  map[string]*fairfeedv1.Headroom
 	// limits holds those that work has pressed against. One that is reported at other times may come from a passing queue, and be far too low.
 	limits map[shortage]float64
 	// calmSince is the last strain, or the last restoring of shares.
@@ -41,7 +48,10 @@ type strain struct {
 }
 
 func newStrain() strain {
-	return strain{checks: map[string]float64{}, limits: map[shortage]float64{}, calmSince: time.Now()}
+	return strain{
+		checks: map[string]float64{}, limits: map[shortage]float64{}, calmSince: time.Now(),
+		delays: map[string]time.Duration{}, rooms: map[string]*fairfeedv1.Headroom{},
+	}
 }
 
 func roomy(r *fairfeedv1.Headroom_Resource) bool {
@@ -53,22 +63,59 @@ func pressed(r *fairfeedv1.Headroom_Resource) bool {
 	return r.OverCapacity || capacity.KindOf(r) != capacity.CPU && r.Scarce
 }
 
-// observe returns the pullers whose live work has for a while left too little of some resource.
-func (s *strain) observe(pullers []string, survey survey) []string {
+// delaysOfSlow has the pullers that answer heartbeats, and are clearly later than one that is fresh.
+func (p *pass) delaysOfSlow(cfg Config) map[string]time.Duration {
+	delays := map[string]time.Duration{}
+	for _, addr := range slices.Concat(p.roster.Serving, p.roster.Draining) {
+		judged := cfg.Health(addr)
+		if !judged.Gone && slices.ContainsFunc(p.roster.Serving, func(other string) bool { return judged.SlowBeside(cfg.Health(other)) }) {
+			delays[addr] = judged.Delay
+		}
+	}
+	return delays
+}
+
+// shown returns the room that a slow puller has shown. Whatever holds it back, it cannot carry all the work that it has.
+func shown(room *fairfeedv1.Headroom) *fairfeedv1.Headroom {
+	if (report{room: room}).overloaded() {
+		return room
+	}
+	use := max(capacity.CPU.In(room).GetLiveUse(), 0.01)
+	return &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{{Name: string(capacity.CPU), Use: use, LiveUse: use, Limit: use, OverCapacity: true}}}
+}
+
+// observe returns the pullers that have for a while been slow, or left too little of some resource. slow has the delays of the former.
+func (s *strain) observe(pullers []string, survey survey, slow map[string]time.Duration) []string {
 	var overloaded, tight []string
 	for _, addr := range pullers {
-		resources := survey[addr].room.GetResources()
+		s.rooms[addr] = cmp.Or(survey[addr].room, s.rooms[addr])
+		delay, isSlow := slow[addr]
+		weight := 1.0
+		if isSlow {
+			if delay <= s.delays[addr] && !survey[addr].overloaded() {
+				weight = steadyWeight
+			}
+			s.rooms[addr] = shown(s.rooms[addr])
+		}
+		s.delays[addr] = delay
+		resources := s.rooms[addr].GetResources()
 		for _, r := range resources {
 			switch key := (shortage{addr, capacity.KindOf(r)}); {
 			case pressed(r):
 				s.limits[key] = r.Limit
+			case s.limits[key] > 0 && key.resource == capacity.CPU: // It reports the cores that it sees, and may get far less of them.
+				s.limits[key] = max(s.limits[key], r.Use)
 			case s.limits[key] > 0:
 				s.limits[key] = max(s.limits[key], r.Limit, r.Use)
 			}
 		}
 		switch {
-		case survey[addr].overloaded():
-			overloaded, s.checks[addr], s.calmSince = append(overloaded, addr), s.checks[addr]+1, time.Now()
+		case s.settling > 0 && (!isSlow || slices.Contains(s.givers, addr)):
+			s.checks[addr] = 0
+		case s.settling > 0: // It may only be busy with registering.
+			overloaded, s.checks[addr] = append(overloaded, addr), s.checks[addr]+weight/2
+		case isSlow || survey[addr].overloaded():
+			overloaded, s.checks[addr], s.calmSince = append(overloaded, addr), s.checks[addr]+weight, time.Now()
 		case slices.ContainsFunc(resources, func(r *fairfeedv1.Headroom_Resource) bool { return pressed(r) && !roomy(r) }):
 			tight, s.checks[addr], s.calmSince = append(tight, addr), s.checks[addr]+tightWeight, time.Now()
 		default:
@@ -80,14 +127,14 @@ func (s *strain) observe(pullers []string, survey survey) []string {
 		strained = tight
 	}
 	s.settling = max(s.settling-1, 0)
-	if s.settling > 0 || len(overloaded) == len(pullers) {
+	if len(overloaded) == len(pullers) {
 		clear(s.checks)
 	}
 	return slices.DeleteFunc(strained, func(addr string) bool { return s.checks[addr] < strainedChecks })
 }
 
 // usage returns each puller's live use of a resource and its limit, or nil if none has been pressed against. Known says that no limit is a guess.
-func (s *strain) usage(resource capacity.Kind, pullers []string, survey survey) (_ map[string]layout.Usage, known bool) {
+func (s *strain) usage(resource capacity.Kind, pullers []string) (_ map[string]layout.Usage, known bool) {
 	var largest float64
 	for _, addr := range pullers {
 		largest = max(largest, s.limits[shortage{addr, resource}])
@@ -97,7 +144,7 @@ func (s *strain) usage(resource capacity.Kind, pullers []string, survey survey) 
 	}
 	usage, known := map[string]layout.Usage{}, true
 	for _, addr := range pullers {
-		r := resource.In(survey[addr].room)
+		r := resource.In(s.rooms[addr])
 		u := layout.Usage{Use: r.GetLiveUse(), Limit: s.limits[shortage{addr, resource}]}
 		switch {
 		case r.GetOverCapacity(): // what passes does not show by how much
@@ -112,20 +159,22 @@ func (s *strain) usage(resource capacity.Kind, pullers []string, survey survey) 
 	return usage, known
 }
 
-// measure returns the resources as the pullers use them under current, or none if one is too little for any layout.
-func (s *strain) measure(current layout.Layout, pullers []string, survey survey, weigh func(layout.Cost) *layout.Profile) (resources []layout.Resource) {
+// relieve returns the plan under which the pullers are about equally full, or current if some resource is too little for any.
+func (s *strain) relieve(current layout.Layout, pullers []string, weigh func(layout.Cost) *layout.Profile) layout.Layout {
+	clear(s.checks)
+	var resources []layout.Resource
 	for _, kind := range slices.Sorted(maps.Keys(costs)) {
-		usage, known := s.usage(kind, pullers, survey)
+		usage, known := s.usage(kind, pullers)
 		if usage == nil {
 			continue
 		}
 		resource := current.Measured(weigh(costs[kind]), usage)
 		if known && !resource.Suffices(pullers) {
-			return nil
+			return current
 		}
 		resources = append(resources, resource)
 	}
-	return resources
+	return layout.Even(current, pullers, resources...)
 }
 
 // relieve evens out how full the pullers are while one is strained, and reports whether that moves
@@ -133,12 +182,11 @@ func (s *strain) measure(current layout.Layout, pullers []string, survey survey,
 func (c *coordinator) relieve(ctx context.Context, p *pass) bool {
 	serving, survey := p.roster.Serving, p.survey()
 	current := layout.Target(p.state.live, p.state.plan, p.roster)
-	// A hand-over may be the cure, and so may the return of a puller that is restarting. More moves would only add to the load.
+	// A hand-over may be the cure, and so may the return of a puller that is restarting. Only a slow puller is reason for more moves.
 	if !current.Equal(p.state.live) || len(p.roster.Expected) > 0 {
-		c.strain.settling = strainedChecks
-		return false
+		c.strain.settling, c.strain.givers = strainedChecks, p.state.live.Givers(current)
 	}
-	strained := c.strain.observe(serving, survey)
+	strained := c.strain.observe(serving, survey, p.delaysOfSlow(c.cfg))
 	if len(strained) == 0 {
 		c.restoreShares(p)
 		return false
@@ -148,9 +196,8 @@ func (c *coordinator) relieve(ctx context.Context, p *pass) bool {
 	if !measured || census == nil {
 		return false
 	}
-	clear(c.strain.checks)
 	weigh := func(cost layout.Cost) *layout.Profile { return census.WithCost(samples, current, cost) }
-	plan := layout.Even(current, serving, c.strain.measure(current, serving, survey, weigh)...)
+	plan := c.strain.relieve(current, serving, weigh)
 	if plan.Equal(current) {
 		return false
 	}
@@ -166,6 +213,7 @@ func (c *coordinator) restoreShares(p *pass) {
 	if !due(&c.strain.calmSince, c.cfg.timing.forget) {
 		return
 	}
+	maps.DeleteFunc(c.strain.limits, func(key shortage, _ float64) bool { return key.resource == capacity.CPU })
 	p.next.shares = p.next.shares.Restore(p.next.seats, func(addr string) bool {
 		r, answered := p.survey()[addr]
 		return answered && !slices.ContainsFunc(r.room.GetResources(), func(r *fairfeedv1.Headroom_Resource) bool { return !roomy(r) })

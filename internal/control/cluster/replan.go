@@ -9,11 +9,17 @@ import (
 )
 
 // strainChecks is how many times strain is checked for each check of the load, which costs the pullers more.
-const strainChecks = 5
+const strainChecks = 2
 
 // replan changes the plan if there is a reason to. A puller's absence is none
 // at first: its seat is kept, so that a restart brings the same slices back.
 func (c *coordinator) replan(ctx context.Context, p *pass) {
+	absent, newcomers := layout.Except(p.next.seats, p.roster.Serving), layout.Except(p.roster.Serving, p.next.seats)
+	if len(absent) > 0 && len(newcomers) > 0 {
+		p.next.plan = p.next.plan.Replace(absent[0], newcomers[0])
+		p.next.seats = append(layout.Except(p.next.seats, absent[:1]), newcomers[0])
+		return
+	}
 	if len(p.excused) > 0 {
 		c.drift = layout.Drift{}
 		return
@@ -22,13 +28,9 @@ func (c *coordinator) replan(ctx context.Context, p *pass) {
 		c.planFirst(ctx, p)
 		return
 	}
-	absent, newcomers := layout.Except(p.next.seats, p.roster.Serving), layout.Except(p.roster.Serving, p.next.seats)
 	forgotten := func(addr string) bool { return time.Since(c.absentSince[addr]) >= c.cfg.timing.forget }
 	several := len(p.roster.Serving) > 1
 	switch {
-	case len(absent) > 0 && len(newcomers) > 0:
-		p.next.plan = p.next.plan.Replace(absent[0], newcomers[0])
-		p.next.seats = append(layout.Except(p.next.seats, absent[:1]), newcomers[0])
 	case len(newcomers) > 0 || slices.ContainsFunc(absent, forgotten):
 		c.reseat(ctx, p)
 	case several && due(&c.strainChecked, c.cfg.timing.loadCheck/strainChecks) && c.relieve(ctx, p):
@@ -112,15 +114,19 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 	}
 }
 
-// completeLoad measures the work, unless an owner is silent or still filling. One that
-// is over capacity may never finish, and is measured as it is. So is one that has far more than its part already.
+// completeLoad measures the work, unless an owner is silent or still filling. One that is short of
+// capacity may never finish, and is measured as it is. So is one that has far more than its part already.
 func (c *coordinator) completeLoad(ctx context.Context, p *pass) ([]layout.Sample, bool) {
-	owners := p.state.live.Pullers()
+	slow := p.delaysOfSlow(c.cfg)
 	filling := func(addr string) bool {
-		return !p.survey().following(addr, p.view.Layout.GetVersion()) && !p.survey()[addr].overloaded() && !p.survey().busy(addr)
+		return !p.survey().following(addr, p.view.Layout.GetVersion()) && !p.survey()[addr].overloaded() && !p.survey().busy(addr) && slow[addr] == 0
 	}
-	if time.Since(c.revisionSeen) < c.cfg.timing.settle || slices.ContainsFunc(owners, filling) {
+	if time.Since(c.revisionSeen) < c.cfg.timing.settle || slices.ContainsFunc(p.state.live.Pullers(), filling) {
 		return nil, false
 	}
-	return measureLoad(ctx, c.cfg, owners)
+	samples, complete := measureLoad(ctx, c.cfg, p.state.live, c.samples)
+	if complete {
+		c.samples = samples
+	}
+	return samples, complete
 }

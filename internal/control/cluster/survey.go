@@ -19,6 +19,8 @@ import (
 const (
 	// A large store always has a few shards between leaders.
 	minLiveShare = 0.99
+	// A wide row counts as a change for each changeBytes.
+	changeBytes = 700
 	// maxLagBehindOwner allows for storage nodes that resolve out of phase.
 	maxLagBehindOwner = 2 * time.Second
 )
@@ -102,20 +104,26 @@ func (r report) sliceAt(key string) *peerv1.Resolved {
 	return nil
 }
 
-// measureLoad returns the samples of all pullers, or false if one is missing.
-func measureLoad(ctx context.Context, cfg Config, addrs []string) ([]layout.Sample, bool) {
+// measureLoad returns the samples of live's owners. For one that is too slow to answer it takes those of earlier, and fails if that has none.
+func measureLoad(ctx context.Context, cfg Config, live layout.Layout, earlier []layout.Sample) (samples []layout.Sample, complete bool) {
+	addrs := live.Pullers()
 	responses := askAll(ctx, cfg, addrs, func(ctx context.Context, conn grpc.ClientConnInterface) (*peerv1.LoadResponse, error) {
 		return peerv1.NewPeerClient(conn).Load(ctx, &peerv1.LoadRequest{})
 	})
-	var samples []layout.Sample
+	for _, s := range earlier {
+		if responses[live.PullersAt(s.Start)[0]] == nil {
+			samples = append(samples, s)
+		}
+	}
 	for _, addr := range addrs {
 		for _, s := range responses[addr].GetSamples() {
 			samples = append(samples, layout.Sample{
-				Start: string(s.GetStart()), Shards: int(s.GetShards()), ChangesPerSecond: s.GetChangesPerSecond(), Readers: int(s.GetReaders()),
+				Start: string(s.GetStart()), Shards: int(s.GetShards()), Readers: int(s.GetReaders()),
+				ChangesPerSecond: max(s.GetChangesPerSecond(), s.GetBytesPerSecond()/changeBytes),
 			})
 		}
 	}
-	return samples, len(responses) == len(addrs)
+	return samples, len(responses) == len(addrs) || earlier != nil
 }
 
 // askAll asks pullers in parallel and returns the answers that came in time.

@@ -36,6 +36,9 @@ func (r *Relay) Serve(ctx context.Context, request *pullerv1.ReadRequest, send f
 // Send makes one send to the consumer.
 func (r *Relay) Send(send func() error) error { return r.guard.Relay(send) }
 
+// WaitsForPath reports whether the stream is late for the network to its consumer.
+func (r *Relay) WaitsForPath() bool { return r.guard.Short("") != "" }
+
 // AwaitSpare waits until the puller can spare its link, in and out, for bytes that a newcomer gets from another puller.
 func (r *Relay) AwaitSpare(ctx context.Context, bytes int) error {
 	sub, err := r.service.identify(ctx, r.reader) // A gateway keeps its first reader through changes in place.

@@ -49,6 +49,8 @@ type observation struct {
 	unseen keys.Set
 	// overCapacity says what its pullers' live work has run out of.
 	overCapacity string
+	// slow names those that are slower than the others.
+	slow []string
 	// resolved takes each slice at its fresher copy. It is 0 if some slice has no figure, since the minimum of the others would flatter.
 	resolved uint64
 	shards   *fairfeedv1.ShardCounts
@@ -77,6 +79,9 @@ func observe(sub *catalog.Subscription, progress catalog.Progress, in *inspectio
 		}
 		if owner || len(report.GetLegs()) > 0 {
 			exhausted = append(exhausted, m.exhausted())
+		}
+		if cause := m.report.GetPuller().GetSlow(); cause != "" && len(report.GetLegs())+len(report.GetRelays()) > 0 {
+			o.slow = append(o.slow, fmt.Sprintf("puller %s is slower than the others: %s", m.Address, cause))
 		}
 		if owner || len(report.GetLegs())+len(report.GetRelays()) > 0 {
 			o.etcdError = cmp.Or(o.etcdError, m.etcdError())
@@ -223,7 +228,7 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 	warnOfExpiry(out)
 	s.addNarrowing(out, standing)
 	s.addImports(out, standing.Subscription)
-	out.OverCapacity, out.StateReason = o.overCapacity, join(out.StateReason, o.overCapacity)
+	out.OverCapacity, out.StateReason = o.overCapacity, join(out.StateReason, o.overCapacity, join(o.slow...))
 	if len(o.silent) > 0 {
 		out.StateReason = join(out.StateReason, fmt.Sprintf(
 			"no answer from puller %s, so its shards and streams are not counted, and its keys count as far as they are acknowledged", monitor.Some(o.silent)))

@@ -41,6 +41,9 @@ func pullerTrouble(p *fairfeedv1.PullerStatus) string {
 	if held := room.GetHeldBack(); len(clauses) > 0 && len(held) > 0 {
 		clauses = append(clauses, "held back are "+Some(held))
 	}
+	if cause := p.GetSlow(); cause != "" {
+		clauses = append(clauses, "slower than the others: "+cause)
+	}
 	if failure := p.GetDiskError(); failure != "" {
 		clauses = append(clauses, "the log cannot use the disk: "+failure)
 	}

@@ -17,6 +17,7 @@ func readSocketState(conn syscall.RawConn) (socketState, error) {
 	}
 	return socketState{
 		receivedBytes: info.Bytes_received, sentBytes: info.Bytes_acked, unsent: info.Notsent_bytes > 0, inFlight: info.Unacked > 0,
+		packets: info.Data_segs_out, resent: info.Total_retrans,
 		heldByReader: time.Duration(info.Rwnd_limited) * time.Microsecond, roundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}, nil
 }

@@ -1041,9 +1041,10 @@ type LoadSample struct {
 	Shards           uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	ChangesPerSecond float64                `protobuf:"fixed64,3,opt,name=changes_per_second,json=changesPerSecond,proto3" json:"changes_per_second,omitempty"`
 	// How many subscriptions are sent each of those changes.
-	Readers       uint32 `protobuf:"varint,4,opt,name=readers,proto3" json:"readers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Readers        uint32  `protobuf:"varint,4,opt,name=readers,proto3" json:"readers,omitempty"`
+	BytesPerSecond float64 `protobuf:"fixed64,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LoadSample) Reset() {
@@ -1100,6 +1101,13 @@ func (x *LoadSample) GetChangesPerSecond() float64 {
 func (x *LoadSample) GetReaders() uint32 {
 	if x != nil {
 		return x.Readers
+	}
+	return 0
+}
+
+func (x *LoadSample) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
 	}
 	return 0
 }
@@ -1199,13 +1207,14 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\vLoadRequest\x12'\n" +
 	"\x0fwithout_readers\x18\x01 \x01(\bR\x0ewithoutReaders\"F\n" +
 	"\fLoadResponse\x126\n" +
-	"\asamples\x18\x01 \x03(\v2\x1c.fairfeed.peer.v1.LoadSampleR\asamples\"\x82\x01\n" +
+	"\asamples\x18\x01 \x03(\v2\x1c.fairfeed.peer.v1.LoadSampleR\asamples\"\xac\x01\n" +
 	"\n" +
 	"LoadSample\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12,\n" +
 	"\x12changes_per_second\x18\x03 \x01(\x01R\x10changesPerSecond\x12\x18\n" +
-	"\areaders\x18\x04 \x01(\rR\areaders2\xc3\x02\n" +
+	"\areaders\x18\x04 \x01(\rR\areaders\x12(\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x01R\x0ebytesPerSecond2\xc3\x02\n" +
 	"\x04Peer\x12N\n" +
 	"\aInspect\x12 .fairfeed.peer.v1.InspectRequest\x1a!.fairfeed.peer.v1.InspectResponse\x12E\n" +
 	"\x04Load\x12\x1d.fairfeed.peer.v1.LoadRequest\x1a\x1e.fairfeed.peer.v1.LoadResponse\x12N\n" +

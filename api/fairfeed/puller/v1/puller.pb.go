@@ -618,7 +618,9 @@ type Leg struct {
 	// If set, the leg has only the keys of span that are in one of these, which are each within a slice. It reads no snapshot.
 	Spans []*v1.KeyRange `protobuf:"bytes,8,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The slice's owner cannot serve this reader, so an heir must, however busy that is.
-	Insists       bool `protobuf:"varint,16,opt,name=insists,proto3" json:"insists,omitempty"`
+	Insists bool `protobuf:"varint,16,opt,name=insists,proto3" json:"insists,omitempty"`
+	// In a probe: the reader has measured that another puller serves it sooner than this one.
+	Outrun        bool `protobuf:"varint,17,opt,name=outrun,proto3" json:"outrun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +707,13 @@ func (x *Leg) GetSpans() []*v1.KeyRange {
 func (x *Leg) GetInsists() bool {
 	if x != nil {
 		return x.Insists
+	}
+	return false
+}
+
+func (x *Leg) GetOutrun() bool {
+	if x != nil {
+		return x.Outrun
 	}
 	return false
 }
@@ -1360,7 +1369,8 @@ type ProbeResponse struct {
 	Full bool `protobuf:"varint,15,opt,name=full,proto3" json:"full,omitempty"`
 	// How far a leg from here could come at once, or 0.
 	ResolvedTs uint64 `protobuf:"varint,16,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
-	// It delays changes, and another puller does not.
+	// It delays changes. It is slow if another puller does not.
+	Late          bool `protobuf:"varint,18,opt,name=late,proto3" json:"late,omitempty"`
 	Slow          bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1473,6 +1483,13 @@ func (x *ProbeResponse) GetResolvedTs() uint64 {
 	return 0
 }
 
+func (x *ProbeResponse) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
 func (x *ProbeResponse) GetSlow() bool {
 	if x != nil {
 		return x.Slow
@@ -1538,7 +1555,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"2\n" +
 	"\bTimeline\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\fR\x06starts\x12\x0e\n" +
-	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\xe5\x02\n" +
+	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\xfd\x02\n" +
 	"\x03Leg\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x12\x1f\n" +
@@ -1548,7 +1565,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vestablished\x18\x05 \x01(\bR\vestablished\x12;\n" +
 	"\tselection\x18\a \x01(\v2\x1d.fairfeed.puller.v1.SelectionR\tselection\x12+\n" +
 	"\x05spans\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spans\x12\x18\n" +
-	"\ainsists\x18\x10 \x01(\bR\ainsistsJ\x04\b\x04\x10\x05\"q\n" +
+	"\ainsists\x18\x10 \x01(\bR\ainsists\x12\x16\n" +
+	"\x06outrun\x18\x11 \x01(\bR\x06outrunJ\x04\b\x04\x10\x05\"q\n" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
@@ -1601,7 +1619,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMs\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x1e \x01(\rR\tlostNodes\x12;\n" +
-	"\tunchanged\x18F \x01(\v2\x1d.fairfeed.puller.v1.UnchangedR\tunchangedJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\xf1\x02\n" +
+	"\tunchanged\x18F \x01(\v2\x1d.fairfeed.puller.v1.UnchangedR\tunchangedJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\x85\x03\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +
@@ -1616,6 +1634,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x04full\x18\x0f \x01(\bR\x04full\x12\x1f\n" +
 	"\vresolved_ts\x18\x10 \x01(\x04R\n" +
 	"resolvedTs\x12\x12\n" +
+	"\x04late\x18\x12 \x01(\bR\x04late\x12\x12\n" +
 	"\x04slow\x18\x11 \x01(\bR\x04slowJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xac\x02\n" +
 	"\x06Puller\x12?\n" +
 	"\x04Open\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x18.fairfeed.puller.v1.Plan\x12M\n" +

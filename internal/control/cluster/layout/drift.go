@@ -7,10 +7,11 @@ const (
 	// minExcess, so that a nearly idle cluster is left alone.
 	overloadShare = 1.2
 	minExcess     = 1000
-	// lastingChecks is how many measurements in a row must agree. A plan that
-	// was cut by the number of shards alone is only a guess, and gets fewer.
-	lastingChecks = 7
-	guessChecks   = 2
+	// An owner that is just overloaded must be so at lastingChecks measurements in a row. One counts with the
+	// square of the excess, so that a hot range is followed after leastChecks.
+	lastingChecks, leastChecks = 15, 3
+	// A plan that was cut by the number of shards alone is only a guess, and gets guessChecks.
+	guessChecks = 2
 	// While the number of followed shards moves faster than this between
 	// measurements, subscriptions are still filling or going.
 	maxShardDrift = 0.05
@@ -22,6 +23,7 @@ type Drift struct {
 	overloaded string
 	shards     float64
 	checks     int
+	evidence   float64
 }
 
 // Observe takes the next complete measurement of the work under plan, and
@@ -33,14 +35,17 @@ func (d *Drift) Observe(plan Layout, samples []Sample, pullers []string, shares 
 	}
 	work := new(Profile).WithLoad(samples, plan)
 	busiest, peak := plan.Peak(work, shares)
-	if mean := work.Total() / shares.sum(pullers); peak < max(overloadShare*mean, mean+minExcess) {
+	mean := work.Total() / shares.sum(pullers)
+	if peak < max(overloadShare*mean, mean+minExcess) {
 		*d = Drift{}
 		return false
 	}
 	if busiest != d.overloaded || math.Abs(shards-d.shards) > maxShardDrift*shards {
-		d.checks = 0
+		d.checks, d.evidence = 0, 0
 	}
 	d.overloaded, d.shards = busiest, shards
 	d.checks++
-	return d.checks >= lastingChecks || guessed && d.checks >= guessChecks
+	excess := (peak/mean - 1) / (overloadShare - 1)
+	d.evidence += excess * excess
+	return d.checks >= leastChecks && d.evidence >= lastingChecks || guessed && d.checks >= guessChecks
 }

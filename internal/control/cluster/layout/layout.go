@@ -87,6 +87,16 @@ func (l Layout) Owned(weights *Profile) map[string]float64 {
 	return owned
 }
 
+// Givers returns the owners that lose keys on the way to next.
+func (l Layout) Givers(next Layout) (givers []string) {
+	for _, s := range slices.Concat(l, next) {
+		if owner := l.PullersAt(s.Start)[0]; owner != next.PullersAt(s.Start)[0] && !slices.Contains(givers, owner) {
+			givers = append(givers, owner)
+		}
+	}
+	return givers
+}
+
 // PullersAt returns those of the slice that holds key, or none if the layout is empty.
 func (l Layout) PullersAt(key string) []string {
 	if len(l) == 0 {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Shares of the mean weight that a puller owns.
@@ -135,10 +137,27 @@ func (d *draft) levelOwners() {
 // give moves about amount, and less than gap, from donor to taker, if it can.
 func (d *draft) give(donor, taker string, amount, gap float64) bool {
 	minGain := minGainShare * d.mean()
-	for _, i := range d.byCrowding(donor, taker) {
-		r := d.Range(i)
+	// Few shards are registered if the gift is a hot range, and then no stream of other keys has to move.
+	parts, hot := map[int]keys.Range{}, map[int]float64{}
+	own := d.byCrowding(donor, taker)
+	for _, i := range own {
+		parts[i] = d.Range(i)
+		if span, found := d.weights.hotSpan(parts[i]); found && d.weights.Weight(span) > amount/2 {
+			parts[i], hot[i] = span, d.weights.Weight(span)
+		}
+	}
+	// None are if the taker has a second copy. That counts only for a donor in trouble, since it undoes the interleaving.
+	copied := func(i int) int {
+		if d.shares.Of(donor) < ReliefShare*d.shares.Of(taker) && slices.Contains(d.Layout[i].Pullers, taker) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(own, func(a, b int) int { return cmp.Or(cmp.Compare(hot[b], hot[a]), copied(b)-copied(a)) })
+	for _, i := range own {
+		r := parts[i]
 		head, tail := r, r
-		if whole := d.weight(i); whole > 1.15*amount {
+		if whole := d.weights.Weight(r); whole > 1.15*amount {
 			if key, ok := d.weights.divide(r, amount); ok {
 				head.End = key
 				tail.Start, _ = d.weights.divide(r, whole-amount)
@@ -151,9 +170,10 @@ func (d *draft) give(donor, taker string, amount, gap float64) bool {
 		if w := d.weights.Weight(gift); w < minGain || w > gap-minGain {
 			continue
 		}
-		if gift.End != r.End {
+		if gift.End != d.Range(i).End {
 			d.split(i, gift.End)
-		} else if gift.Start != r.Start {
+		}
+		if gift.Start != d.Layout[i].Start {
 			d.split(i, gift.Start)
 			i++
 		}

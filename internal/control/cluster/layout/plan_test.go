@@ -246,7 +246,7 @@ func TestDriftWantsALargeSteadyImbalance(t *testing.T) {
 		var drift Drift
 		for check := range 10 {
 			got := drift.Observe(plan, []Sample{test.sample(check)}, names(3), nil, false)
-			if got != (test.want && check >= lastingChecks-1) {
+			if got != (test.want && check >= leastChecks-1) {
 				t.Errorf("%s: check %d says %v", name, check, got)
 			}
 		}
@@ -256,9 +256,44 @@ func TestDriftWantsALargeSteadyImbalance(t *testing.T) {
 func TestAGuessedPlanIsQuestionedSooner(t *testing.T) {
 	plan, samples := Cut(census(1200), names(3)), []Sample{{key(0), 100, 5000, 1}}
 	var drift Drift
-	for check := range lastingChecks {
+	for check := range leastChecks {
 		if got := drift.Observe(plan, samples, names(3), nil, true); got != (check >= guessChecks-1) {
 			t.Errorf("check %d says %v", check, got)
 		}
 	}
+}
+
+func TestAFewHotShardsAreSharedOutAndNothingElseMoves(t *testing.T) {
+	const shards, hotShards = 50_000, 16
+	stored := census(shards)
+	forSeeds(t, 10, func(t *testing.T, rng *rand.Rand) {
+		pullers := names(3 + rng.IntN(2))
+		plan := Cut(stored, pullers)
+		for range 4 { // the writes jump
+			first := rng.IntN(shards - hotShards)
+			var samples []Sample
+			for shard := range shards {
+				hot := shard >= first && shard < first+hotShards
+				if last := len(samples) - 1; hot || shard%128 == 0 || shard == first+hotShards || plan.find(key(shard)) != plan.find(samples[last].Start) {
+					samples = append(samples, Sample{Start: key(shard)})
+				}
+				samples[len(samples)-1].Shards++
+				if hot {
+					samples[len(samples)-1].ChangesPerSecond = 2 * shards / hotShards
+				}
+			}
+			weights := stored.WithLoad(samples, plan)
+			next, moved := Even(plan, pullers, Resource{Weights: weights}), 0
+			for shard := range shards {
+				if plan.PullersAt(key(shard))[0] != next.PullersAt(key(shard))[0] {
+					moved++
+				}
+			}
+			checkPlan(t, next, weights, pullers)
+			if peak := peakShare(next, weights, keys.Everything, 1); peak > overloadShare || moved > shards/20 {
+				t.Fatalf("the peak is %.2f, after %d shards have moved", peak, moved)
+			}
+			plan = next
+		}
+	})
 }

@@ -15,6 +15,8 @@ const (
 
 	// Every shard weighs a little, since the next subscription may want it.
 	storedShardWeight = 0.25
+	// A run is hot if it weighs hotTimes the mean.
+	hotTimes = 10
 )
 
 // Cost weighs a followed shard, a change a second, and each delivery of one.
@@ -83,6 +85,22 @@ func (p *Profile) divide(r keys.Range, weight float64) (string, bool) {
 		return "", false
 	}
 	return p.starts[p.nearest(p.before(first)+weight, first+1, end-1)], true
+}
+
+// hotSpan returns the keys of r from its first hot run to its last, if it has any.
+func (p *Profile) hotSpan(r keys.Range) (span keys.Range, found bool) {
+	for run, end := p.index(r.Start), p.index(r.End); run < end; run++ {
+		if p.sums[run]-p.before(run) < hotTimes*p.Total()/float64(p.Runs()) {
+			continue
+		}
+		if !found {
+			span.Start, found = p.starts[run], true
+		}
+		if span.End = r.End; run+1 < end {
+			span.End = p.starts[run+1]
+		}
+	}
+	return span, found
 }
 
 // AddShards appends a run of the store's shards, which begins at start. Runs must ascend.

@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/health"
+	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
+	"github.com/fairfeed/fairfeed/internal/model/capacity"
+)
+
+// limping is a model cluster whose pullers all claim four cores. Those that have fewer fall behind, and name no shortage.
+type limping struct {
+	pullers []string
+	// cores is what each really has, and usual what each needs at first.
+	cores map[string]float64
+	usual float64
+}
+
+// play checks once a second for five minutes. It returns the recuts, and the longest delay of the last minute.
+func (m limping) play() (recuts int, lastDelay time.Duration) {
+	work := new(layout.Profile)
+	for shard := range shardCount {
+		work.AddShards(shardKey(shard), 1)
+	}
+	plan, s, delays := layout.Cut(work, m.pullers), newStrain(), map[string]time.Duration{}
+	cfg := Config{Health: func(addr string) health.Health { return health.Health{Delay: delays[addr]} }}
+	p := &pass{roster: layout.Roster{Serving: m.pullers}}
+	for second := range 300 {
+		reports := survey{}
+		for _, addr := range m.pullers {
+			need := max(plan.Owned(work)[addr]/work.Total()*m.usual*float64(len(m.pullers)), 1e-9)
+			delays[addr] = max(delays[addr]+time.Duration((1-min(m.cores[addr]/need, 5))*float64(time.Second)), 0)
+			if second > 240 {
+				lastDelay = max(lastDelay, delays[addr])
+			}
+			use := min(need, m.cores[addr])
+			reports[addr] = report{room: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{{Name: string(capacity.CPU), Use: use, LiveUse: use, Limit: 4}}}}
+		}
+		if len(s.observe(m.pullers, reports, p.delaysOfSlow(cfg))) == 0 {
+			continue
+		}
+		if next := s.relieve(plan, m.pullers, func(layout.Cost) *layout.Profile { return work }); !next.Equal(plan) {
+			s.settling, s.givers = strainedChecks, plan.Givers(next)
+			plan, recuts = next, recuts+1
+		}
+	}
+	return recuts, lastDelay
+}
+
+func TestKeysGoByWhatEachPullerCanCarry(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		m := limping{cores: map[string]float64{}, usual: 0.5 + 1.3*random.Float64()}
+		for i := range 3 + random.IntN(6) {
+			m.pullers = append(m.pullers, fmt.Sprint("p", i))
+			m.cores[m.pullers[i]] = 4
+		}
+		if recuts, _ := m.play(); recuts > 0 {
+			t.Errorf("seed %d: sound pullers had %d recuts", seed, recuts)
+		}
+		weak := m.pullers[:1+random.IntN(len(m.pullers)/3)]
+		for _, addr := range weak {
+			m.cores[addr] = m.usual * (0.1 + 0.85*random.Float64())
+		}
+		if recuts, delay := m.play(); recuts > 3*len(weak) || delay > 0 {
+			t.Errorf("seed %d: with the cores %v, %d recuts left a delay of %v", seed, m.cores, recuts, delay)
+		}
+		for _, addr := range m.pullers {
+			m.cores[addr] = m.usual * (0.3 + 0.3*random.Float64())
+		}
+		if recuts, _ := m.play(); recuts > 0 {
+			t.Errorf("seed %d: all were slow, and had %d recuts", seed, recuts)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package merge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// race times a leg against the furthest of the other pullers. It compares no clocks, and a transaction holds both back alike.
+type race struct {
+	rival string
+	// goal is the rival's reach at began, which is by the leg's clock.
+	goal  uint64
+	began time.Time
+}
+
+// judge marks the answer of a rival that has won, and begins the next race once one is over.
+// A leg that gains on the store is not stalled, so one that only has a backlog stays where it is.
+func (r *race) judge(answers []answer, candidates []string, current int, at place) {
+	rival := slices.Index(candidates, r.rival)
+	if rival >= 0 && rival != current && at.progress.TS < min(r.goal, answers[rival].reach()) && at.established && !at.scanning {
+		answers[rival].outruns = at.stalled && at.clock.Sub(r.began) >= outrunAfter+at.probeRest
+		return
+	}
+	*r = race{began: at.clock}
+	for i, other := range answers {
+		if i != current && other.reach() > r.goal {
+			r.rival, r.goal = candidates[i], other.reach()
+		}
+	}
+}
+
+// milestone is how far a leg from a puller has come.
+type milestone struct {
+	puller string
+	ts     uint64
+}
+
+// trails reports whether the piece keeps losing ground to one from another puller, though its own has more to send.
+// It says so in its probes, and if most readers do, the layout takes keys from that puller.
+func (p *piece) trails(at place) bool {
+	furthest := p.merger.furthest.Load()
+	return at.behind > trailsAfter && !p.heldAtPuller && furthest.puller != p.puller && tso.Sub(furthest.ts, at.progress.TS) > trailsAfter
+}

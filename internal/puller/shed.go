@@ -1,0 +1,74 @@
+package puller
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/health"
+	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/model/capacity"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+// A merged stream may be sent away once it is shedAfter later than at its best. A round of the store is a second of that.
+const shedAfter, shedCheck = time.Second + health.Margin, 250 * time.Millisecond
+
+// shedder ends a merged stream that another puller would serve sooner. Its consumer cannot tell, and reconnects only if it ends.
+type shedder struct {
+	logger *slog.Logger
+	// sentAway keeps a consumer that has only this address, or a thin link of its own, from being sent away again and again.
+	sentAway health.Record
+}
+
+// watch returns the context of a stream, and a function that takes its watermarks.
+func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func() string) (_ context.Context, sent func(watermark uint64), stop func()) {
+	ctx, end := context.WithCancelCause(ctx)
+	var alarm *time.Timer
+	alarm = time.AfterFunc(math.MaxInt64, func() {
+		name := fmt.Sprint(reader.SubscriptionId, reader.Part)
+		if cause := cause(); cause != "" && s.sentAway.Handicap(name) == 0 {
+			s.sentAway.Leave(name, shedAfter)
+			s.logger.Warn("sent a consumer away, to resume at a fresher puller", "subscription", reader.Name, "part", reader.Part, "cause", cause)
+			end(status.Errorf(codes.Unavailable, "the stream is falling behind at this puller, since %s; resume it at another", cause))
+		} else if ctx.Err() == nil {
+			alarm.Reset(shedCheck)
+		}
+	})
+	leastLag := time.Duration(math.MaxInt64)
+	return ctx, func(watermark uint64) {
+		if watermark == 0 || reader.Session == 0 {
+			return
+		}
+		lag := time.Since(tso.Time(watermark))
+		leastLag = min(leastLag, lag)
+		if lost := lag - leastLag; lost < shedAfter {
+			alarm.Reset(shedAfter - lost)
+		}
+	}, func() { end(nil); alarm.Stop() }
+}
+
+// shedCause returns why a late stream would be fresher at another puller, or "".
+func (p *Puller) shedCause(relay *leg.Relay) string {
+	switch self := p.config.Advertise; {
+	case p.health.Slow(self):
+		return p.health.Of(self).Cause
+	case !relay.WaitsForPath() || slices.ContainsFunc(p.headroom.Report().Resources, fullLink): // That is for the layout to mend.
+	case slices.ContainsFunc(p.otherMembers(), func(other string) bool { return !p.health.Of(other).Late() }):
+		return "its path to the consumer is slow"
+	}
+	return ""
+}
+
+func fullLink(r *fairfeedv1.Headroom_Resource) bool {
+	kind := capacity.KindOf(r)
+	return (kind == capacity.InboundLink || kind == capacity.OutboundLink) && (r.Scarce || r.OverCapacity)
+}

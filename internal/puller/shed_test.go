@@ -1,0 +1,49 @@
+package puller
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+)
+
+func TestAMergedStreamIsSentAwayOnlyIfItIsLateAndAnotherPullerWouldDoBetter(t *testing.T) {
+	for name, c := range map[string]struct {
+		// pace is how many seconds of changes the stream gets in a second.
+		pace      float64
+		cause     string
+		sentAways int
+	}{
+		"it is fresh at a slow puller":     {1, "it is slow", 0},
+		"it is late, as it would be there": {0.5, "", 0},
+		// Its consumer keeps coming back, and is then left alone for 10, 30 and 90 s.
+		"it is late at a slow puller": {0.5, "it is slow", 3},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, sentAways := &shedder{logger: slog.New(slog.DiscardHandler)}, 0
+			twoMinutes, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			for twoMinutes.Err() == nil {
+				ctx, sent, stop := s.watch(twoMinutes, &pullerv1.Reader{Session: 1}, func() string { return c.cause })
+				for reached := time.Now().Add(-time.Hour); wait.Sleep(ctx, time.Second); { // The clocks need not agree.
+					reached = reached.Add(time.Duration(c.pace * float64(time.Second)))
+					sent(tso.FromTime(reached))
+				}
+				if stop(); status.Code(context.Cause(ctx)) == codes.Unavailable {
+					sentAways++
+				}
+			}
+			if sentAways != c.sentAways {
+				t.Errorf("%s: it was sent away %d times", name, sentAways)
+			}
+		})
+	}
+}

@@ -1,0 +1,1 @@
+# Work goes where it is fresher
