@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -52,7 +53,15 @@ func TestBatchesLeaveOutJustWhatFormerPartsStored(t *testing.T) {
 		g.Divides = &record.Edit{Keys: g.Keys, ChangesOnly: true, Edition: 26, Parts: g.Parts}
 		return p
 	}
+	// imported puts an import, whose consumer reads nothing, before the change of parts.
+	imported := func(p *play) {
+		between := *p.g
+		between.Streams, between.KeepsCopies, between.Restores = nil, true, &record.Export{Period: record.Period{Began: 1, Ended: 2}}
+		p.g.Deleted, p.Generations = true, slices.Insert(p.Generations, 1, &between)
+	}
 	checkVariations(t, divided, []variation{
+		{"it was stored before an import", "", imported},
+		{"another is left out after an import", verify.Complete, func(p *play) { p.Generations[1].Streams[0].Events[2] = rows(); imported(p) }},
 		{"a stored change comes again", verify.Batches, func(p *play) { p.Generations[1].Streams[0].Events[1] = transfer }},
 		{"another is left out", verify.Complete, func(p *play) { p.Generations[1].Streams[0].Events[2] = rows() }},
 	})

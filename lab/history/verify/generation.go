@@ -140,10 +140,10 @@ func (g *generation) check() {
 
 func (g *generation) previous() *generation { return g.earlier[len(g.earlier)-1] }
 
-// formerPartStored reports whether a change was in a batch before some change of parts that led up to g, perhaps by way of imports.
+// formerPartStored reports whether a change was in a batch before some change of parts that led up to g, perhaps with imports before or after it.
 func (g *generation) formerPartStored(c change, throughImports bool) bool {
-	for ; g.Divides != nil || g.Restores != nil && throughImports; g = g.predecessor() {
-		if g.Divides != nil && g.previous().batched[c] {
+	for divided := false; g.Divides != nil || g.Restores != nil && throughImports; g = g.predecessor() {
+		if divided = divided || g.Divides != nil; divided && g.predecessor().batched[c] {
 			return true
 		}
 	}
