@@ -75,7 +75,7 @@ func (w *world) loseEverything() {
 	w.logf("PD's etcd and the data directory are lost")
 	w.kill()
 	w.pd.restore(nil)
-	w.dataDir = copyOf("", w.pd.scratch)
+	w.dataDir = new(disk)
 	w.replaceEtcd(nil)
 }
 

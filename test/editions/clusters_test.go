@@ -53,8 +53,10 @@ func tryClusters(t *testing.T, seeds int, v variant) {
 			if t.Parallel(); anyFailed() && flag.Lookup("test.failfast").Value.String() == "true" {
 				t.Skip("-failfast does not stop parallel tests by itself")
 			}
-			d, err := playClusters(t.Context(), seed, v)
-			d.report(t, err)
+			inBubble(t, func(t *testing.T) {
+				d, err := playClusters(t.Context(), seed, v)
+				d.report(t, err)
+			})
 		})
 	}
 }
@@ -80,6 +82,8 @@ func TestASeedOfTwoClustersRepeats(t *testing.T) {
 func playClusters(ctx context.Context, seed uint64, v variant) (*deployment, error) {
 	if !v.realTime {
 		ctx = catalog.Stepped(ctx)
+	} else {
+		ctx = context.WithValue(ctx, latencyKey{}, 10*time.Millisecond)
 	}
 	try := func(steps []uint64) (*deployment, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
@@ -144,8 +148,8 @@ type machine struct {
 	*puller
 	name    string
 	cluster *etcdServer
-	// oldDataDir is a backup of dataDir, or "".
-	dataDir, oldDataDir string
+	// oldDataDir is a backup of dataDir, or nil.
+	dataDir, oldDataDir *disk
 	frozen              bool
 }
 
@@ -159,10 +163,10 @@ func newDeployment(ctx context.Context, seed uint64) *deployment {
 		d.etcds = append(d.etcds, first)
 	}
 	for _, name := range []string{"a1", "a2"} {
-		d.machines = append(d.machines, &machine{name: name, cluster: first, dataDir: copyOf("", d.scratch)})
+		d.machines = append(d.machines, &machine{name: name, cluster: first, dataDir: new(disk)})
 	}
 	if !d.oneIn(4) {
-		d.machines = append(d.machines, &machine{name: "b1", cluster: d.etcds[1], dataDir: copyOf("", d.scratch)})
+		d.machines = append(d.machines, &machine{name: "b1", cluster: d.etcds[1], dataDir: new(disk)})
 	}
 
 	d.names, d.shards, d.interrupts = []string{"orders"}, pick(d.history, []int{1, keyCount}), d.oneIn(2)

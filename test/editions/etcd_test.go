@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"math"
 	"net"
-	"net/url"
 	"os"
 	"slices"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 )
@@ -49,23 +49,18 @@ var blankVolume = sync.OnceValue(func() volume {
 	e := &etcdServer{scratch: must(os.MkdirTemp("", "editions"))}
 	defer os.RemoveAll(e.scratch)
 	server := e.start(volume{}, 1)
+	server.hangUp()
 	server.Close()
 	return readVolume(server.Config().Dir, volume{}, "member/snap/db")
 })
 
 func (e *etcdServer) start(files volume, snapshotCount uint64) *etcdProcess {
-	cfg := embed.NewConfig()
-	cfg.Dir, cfg.UnsafeNoFsync, cfg.SnapshotCount = copyOf("", e.scratch), true, snapshotCount
+	cfg := catalogtest.Config(must(os.MkdirTemp(e.scratch, "")))
+	cfg.SnapshotCount, cfg.TickMs, cfg.ElectionMs = snapshotCount, 5, 25
 	must(0, os.CopyFS(cfg.Dir, files))
-	cfg.TickMs, cfg.ElectionMs = 5, 25
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
-	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
-	cfg.ListenClientUrls, cfg.ListenPeerUrls = anyPort, nil
-	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = anyPort, anyPort
-	cfg.InitialCluster, cfg.EnableGRPCGateway = cfg.InitialClusterFromName(cfg.Name), false
 	server := &etcdProcess{Etcd: must(embed.StartEtcd(cfg))}
-	server.reachable, server.hangUp = context.WithCancel(context.Background())
 	catalogtest.AwaitReads(server.Etcd)
+	server.listener, server.hangUp = catalogtest.ServeInMemory(server.Etcd)
 	return server
 }
 
@@ -100,11 +95,11 @@ func readVolume(dir string, files volume, others ...string) volume {
 
 func (e *etcdServer) close() { e.server.Load().halt() }
 
-// etcdProcess is one start of a server. Its clients' connections end with reachable.
+// etcdProcess is one start of a server.
 type etcdProcess struct {
 	*embed.Etcd
-	reachable context.Context
-	hangUp    context.CancelFunc
+	listener *bufconn.Listener
+	hangUp   func()
 }
 
 // halt hangs up first, since Close waits for watches to end.
@@ -116,12 +111,7 @@ func (p *etcdProcess) halt() {
 
 func (e *etcdServer) connect(intercept grpc.UnaryClientInterceptor) *clientv3.Client {
 	dial := func(ctx context.Context, _ string) (net.Conn, error) {
-		server := e.server.Load()
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", server.Clients[0].Addr().String())
-		if err == nil {
-			context.AfterFunc(server.reachable, func() { conn.Close() })
-		}
-		return conn, err
+		return e.server.Load().listener.DialContext(ctx)
 	}
 	soon := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: time.Millisecond, MaxDelay: time.Millisecond}, MinConnectTimeout: time.Minute}
 	return must(clientv3.New(clientv3.Config{Endpoints: []string{"127.0.0.1:0"}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{
@@ -129,11 +119,28 @@ func (e *etcdServer) connect(intercept grpc.UnaryClientInterceptor) *clientv3.Cl
 	}}))
 }
 
-// copyOf returns a new directory in scratch with the files of dir, or with none if that is "".
-func copyOf(dir, scratch string) string {
-	result := must(os.MkdirTemp(scratch, ""))
-	if dir != "" {
-		must(0, os.CopyFS(result, os.DirFS(dir)))
+// disk is a puller's data directory.
+type disk struct{ notes sync.Map }
+
+func (d *disk) Notes(context.Context) (all [][]byte, _ error) {
+	for _, note := range d.notes.Range {
+		all = append(all, note.([]byte))
 	}
-	return result
+	return all, nil
+}
+
+func (d *disk) PutNote(_ context.Context, name string, note []byte) error {
+	d.notes.Store(name, note)
+	return nil
+}
+
+// copyOf returns an empty disk for nil.
+func copyOf(original *disk) *disk {
+	copied := new(disk)
+	if original != nil {
+		for name, note := range original.notes.Range {
+			copied.notes.Store(name, note)
+		}
+	}
+	return copied
 }

@@ -113,9 +113,9 @@ func (d *deployment) replaceEtcds(volumes backup) {
 }
 
 func (d *deployment) replaceDisk(m *machine) {
-	from := pick(d.history, []string{"", m.oldDataDir})
-	d.logf("%s gets another data directory; empty: %t", m.name, from == "")
-	m.dataDir = copyOf(from, d.scratch)
+	from := pick(d.history, []*disk{nil, m.oldDataDir})
+	d.logf("%s gets another data directory; empty: %t", m.name, from == nil)
+	m.dataDir = copyOf(from)
 }
 
 func (d *deployment) restartPuller() {
@@ -124,7 +124,7 @@ func (d *deployment) restartPuller() {
 		return
 	}
 	if d.kill(m); d.oneIn(2) || d.pdIsUnmended {
-		m.oldDataDir = copyOf(m.dataDir, d.scratch)
+		m.oldDataDir = copyOf(m.dataDir)
 	} else {
 		d.replaceDisk(m)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
@@ -34,6 +35,15 @@ func newHistory(ctx context.Context, seed uint64) *history {
 	}
 	h.log = nil
 	return h
+}
+
+// inBubble spares a history every wait for a timer, and lets none of its calls time out on a busy machine.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	blankVolume()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for etcd's last timers
+		test(t)
+	})
 }
 
 // failure is the panic that ends a history.

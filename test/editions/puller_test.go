@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,6 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
@@ -57,7 +57,7 @@ func startPuller(h *history, m *machine, pd *etcdServer, shards int) (*puller, e
 	h.clock.TimeLeases(p.pd)
 	store := &placement{h.clock, shardMap{Shards: shards, Nodes: 1, RowsPerShard: 1, Start: func(i int) string { return key(i).String() }}}
 	var err error
-	p.catalog, err = catalog.Open(p.life, catalog.Config{Etcd: p.etcd, Ledger: p.pd, Store: store, Witness: scratch.NewNotebook(m.dataDir), Self: m.name, Logger: quiet})
+	p.catalog, err = catalog.Open(p.life, catalog.Config{Etcd: p.etcd, Ledger: p.pd, Store: store, Witness: m.dataDir, Self: m.name, Logger: quiet})
 	if err != nil {
 		p.kill()
 		return nil, err
@@ -128,6 +128,9 @@ type trap struct {
 
 type trapKey struct{}
 
+// latencyKey gives each call up to so long. No time passes in a bubble otherwise, so no timer would fire within a request.
+type latencyKey struct{}
+
 func (t *trap) pass() {
 	if t.left.Add(-1) == 0 {
 		close(t.reached)
@@ -139,6 +142,9 @@ func (p *puller) intercept(ctx context.Context, method string, request, reply an
 	if t, isSet := ctx.Value(trapKey{}).(*trap); isSet && writes(request) {
 		t.pass()
 		defer t.pass()
+	}
+	if latency, isSet := ctx.Value(latencyKey{}).(time.Duration); isSet {
+		time.Sleep(rand.N(latency))
 	}
 	if err := p.life.Err(); err != nil {
 		return err

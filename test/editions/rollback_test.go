@@ -33,7 +33,7 @@ func (d *deployment) rollBackPastTheWitness() {
 		return
 	}
 	d.logf("%s: export, and a copy of its data directory", witness.name)
-	export, dataDir := must(witness.catalog.ExportPage(d.ctx, nil)), copyOf(witness.dataDir, d.scratch)
+	export, dataDir := must(witness.catalog.ExportPage(d.ctx, nil)), copyOf(witness.dataDir)
 	for range 3 {
 		d.change()
 		d.recover()
@@ -41,7 +41,7 @@ func (d *deployment) rollBackPastTheWitness() {
 	d.logf("every etcd is restored, and that copy is the only data directory")
 	for _, m := range d.machines {
 		d.kill(m)
-		m.dataDir = copyOf("", d.scratch)
+		m.dataDir = new(disk)
 	}
 	for _, etcd := range d.etcds {
 		etcd.restore(d.backups[len(d.backups)-1][etcd])

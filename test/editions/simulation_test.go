@@ -98,7 +98,7 @@ type world struct {
 func newWorld(t *testing.T, seed uint64) *world {
 	scratch := t.TempDir()
 	w := &world{history: newHistory(t.Context(), seed), pd: newEtcd("PD's etcd", scratch), isSink: seed%3 == 2}
-	w.machine = machine{name: "puller", cluster: newEtcd("etcd", scratch), dataDir: copyOf("", scratch)}
+	w.machine = machine{name: "puller", cluster: newEtcd("etcd", scratch), dataDir: new(disk)}
 	w.startPuller()
 	t.Cleanup(func() {
 		w.kill()

@@ -327,3 +327,16 @@ func TestAChangeKeepsAPositionThatWasAcknowledgedAfterItsTimestamp(t *testing.T)
 	}))
 	wantPosition(t, w.Acked(changed, 0), acked, span("0", "9"))
 }
+
+func TestASlowChangeCannotLowerTheEpoch(t *testing.T) {
+	w := newWorld(t)
+	sub := w.consume("orders")
+	overtake := sync.OnceFunc(func() { sub = w.change(Change{Name: "orders", Rescan: sub.Ranges}) })
+	slow := must(w.Change(w.ctx, Change{Name: "orders", Add: keys.Set{span("0", "9")}}, func(context.Context, keys.Set) (admission.Census, error) {
+		overtake()
+		return admission.Census{}, nil
+	}))
+	if slow.Epoch <= sub.Epoch || !slow.Shape.Editions.Knows(sub.Edition) {
+		t.Errorf("epoch %d follows %d, and has forgotten its rescan: %t", slow.Epoch, sub.Epoch, !slow.Shape.Editions.Knows(sub.Edition))
+	}
+}

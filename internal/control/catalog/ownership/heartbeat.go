@@ -158,7 +158,7 @@ func (o *Owner) settleAll(ctx context.Context, next *pulse) (restored []*subscri
 			next.firstHeld = min(cmp.Or(next.firstHeld, sub.Name), sub.Name)
 		}
 		switch {
-		case verdict == served || verdict == Suspended && (reg.pulse.at.IsZero() || time.Since(sub.Learned) >= o.config.LeaseTerm):
+		case verdict == Served || verdict == Suspended && (reg.pulse.at.IsZero() || time.Since(sub.Learned) >= o.config.LeaseTerm):
 			continue
 		case verdict == Suspended:
 			next.heeded = reg.pulse.heeded

@@ -32,7 +32,8 @@ type verdict int
 
 const (
 	pending verdict = iota
-	served
+	// Served is owned by this catalog.
+	Served
 	// awaitsOwner is claimed, but another catalog's pullers may not have stopped, or some puller may know of a later claim.
 	awaitsOwner
 	// Blocked has keys that another sink delivers to its place.
@@ -91,7 +92,7 @@ func (o *Owner) Withheld(sub *subscription.Subscription) (reason string, isHeld 
 func (o *Owner) require(ctx context.Context, sub *subscription.Subscription, others ...verdict) (judgement, error) {
 	for asked := false; ; asked = true {
 		switch j := o.judgementOf(sub); {
-		case j.verdict == served || slices.Contains(others, j.verdict):
+		case j.verdict == Served || slices.Contains(others, j.verdict):
 			return j, nil
 		case j.verdict == Suspended || asked && j.verdict == Blocked:
 			return j, fail.Refused("subscription %q is held: %s", sub.Name, j.reason)
@@ -237,7 +238,7 @@ func (o *Owner) judge(sub *subscription.Subscription, batch *writeBatch) judgeme
 	case j.claimed == 0 && o.wasServedElsewhere(sub):
 		j.verdict, j.reason = Suspended, "it has gone on in another cluster"
 	case !isRestored && isClaimed && claim.Place == j.place:
-		j.verdict, j.elsewhere = served, o.followedElsewhere(sub)
+		j.verdict, j.elsewhere = Served, o.followedElsewhere(sub)
 		if running := reg.running(claim.revision, claim.FormerCatalogs...); running != "" {
 			j.verdict, j.reason = awaitsOwner, waitingFor(running)
 		} else if peers := o.wait.Load(); peers.phase == delaysStreams && peers.delays(sub) {
