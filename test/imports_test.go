@@ -29,7 +29,7 @@ var mayImport = map[string][]string{
 	"internal/front":    nil,
 	adminFolder:         {"internal/front", "internal/tikv", "internal/tidb", "internal/control"},
 	"internal/gateway":  {"client", "internal/front", "internal/pipeline"},
-	"internal/sink":     {"client", "internal/merge", "internal/tidb"},
+	"internal/sink":     {"client", "internal/merge", "internal/pipeline", "internal/tidb"},
 }
 
 // The packages that assemble the others may import any of them.

@@ -174,13 +174,15 @@ func (s *sweep) clearsRecordKey(recordKey []byte) bool {
 }
 
 // deleteVersion is just below the clear's, so that the rows which follow it win.
-func (s *sweep) deleteVersion() version { return version{s.notice.Epoch, max(s.BeforeTS, 1) - 1} }
+func (s *sweep) deleteVersion() destination.Version {
+	return destination.Version{Epoch: s.notice.Epoch, CommitTS: max(s.BeforeTS, 1) - 1}
+}
 
 // dooms reports whether some reader holds a row of the key that the clear voids.
 func (s *sweep) dooms(h history) bool {
 	// The clear is being repeated, and the key has had its new row or its delete.
 	renewed := h.last.has(isOfEpoch) && h.highest.has(isOfEpoch) && h.version.CommitTS >= s.BeforeTS
-	outlivedDelete := h.highest.has(isRow|isOwned) && h.version.below(s.deleteVersion())
+	outlivedDelete := h.highest.has(isRow|isOwned) && h.version.Below(s.deleteVersion())
 	return h.last.has(isOwned) && !renewed && (h.last.has(isRow) || outlivedDelete)
 }
 

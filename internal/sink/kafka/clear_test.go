@@ -88,7 +88,7 @@ func (f fixture) expectRows(want ...string) {
 	for _, record := range f.records() {
 		if h, key := readHeaders(record), string(record.Key); h.isChange() {
 			last[placed{record.Partition, key}] = record.Value != nil && (h.op != deleteOp || h.writtenAs == nil)
-			if !h.version.below(highest[key].version) {
+			if !h.version.Below(highest[key].version) {
 				highest[key] = h
 			}
 		}

@@ -24,17 +24,17 @@ func (w *tableWriter) enter(ids []int64) error {
 		return err
 	}
 	for _, id := range ids {
-		t := w.tables[id]
+		t := w.tables.ByID[id]
 		if err := w.enterSpread(t); err != nil {
 			return err
 		}
 		entry, known := w.register.tables[id]
 		if !known {
-			entry = tableEntry{tableName: t.name(), Address: t.address, Topic: t.topic, From: starts[t.topic], Unseen: new(w.mayLackRows && w.unscanned.Overlaps(row.Range(id)))}
-		} else if entry.SubscriptionID == w.part.ID {
+			entry = tableEntry{Topic: t.topic, From: starts[t.topic], Unseen: new(w.mayLackRows && w.unscanned.Overlaps(row.Range(id)))}
+		}
+		if !w.tables.Enter(id, &entry.Entry) {
 			continue
 		}
-		entry.TS, entry.Subscription, entry.SubscriptionID = w.definedTS, w.part.Name, w.part.ID
 		if err := w.putTable(id, entry); err != nil {
 			return err
 		}
@@ -52,7 +52,7 @@ func (w *tableWriter) provideTopics(ids []int64) ([]*description, error) {
 			return topics, err
 		}
 		for _, id := range ids {
-			if t := w.tables[id]; t.topic == refused.name && t.topic == topicOf(w.path, t.Table) {
+			if t := w.tables.ByID[id]; t.topic == refused.name && t.topic == topicOf(w.path, t.Table.Table) {
 				t.topic, renamed = secondName(t.topic), true
 			}
 		}
@@ -162,7 +162,7 @@ func (w *tableWriter) isIntact(topic *description) bool {
 func (w *tableWriter) topicsOf(ids []int64) []*description {
 	names := make([]string, len(ids))
 	for i, id := range ids {
-		names[i] = w.tables[id].topic
+		names[i] = w.tables.ByID[id].topic
 	}
 	return w.topicsNamed(names)
 }

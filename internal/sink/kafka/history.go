@@ -1,21 +1,14 @@
 package kafka
 
 import (
-	"cmp"
 	"encoding/binary"
 
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/tally"
 )
 
 // tallyBytes bounds the histories in memory.
 const tallyBytes = 4 << 20
-
-// version orders a key's records by the readers' rule.
-type version struct{ Epoch, CommitTS uint64 }
-
-func (v version) below(other version) bool {
-	return cmp.Or(cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.CommitTS, other.CommitTS)) < 0
-}
 
 // nature is what a clear needs to know of one record.
 type nature uint8
@@ -37,14 +30,14 @@ func (n nature) has(all nature) bool { return n&all == all }
 // history sums up one key's records in a partition. Some readers go by the last, and some by the one of the highest version.
 type history struct {
 	last, highest nature
-	version       version
+	version       destination.Version
 	// keyBytes is the last record's header of that name. Only tables' rows have its offset.
 	keyBytes string
 	offset   int64
 }
 
 func (h history) Then(later history) history {
-	if later.version.below(h.version) {
+	if later.version.Below(h.version) {
 		later.highest, later.version = h.highest, h.version
 	}
 	return later
@@ -60,5 +53,5 @@ func (h history) Append(data []byte) []byte {
 }
 
 func (history) Read(r *tally.Reader) history {
-	return history{last: nature(r.Number()), highest: nature(r.Number()), version: version{r.Number(), r.Number()}, offset: int64(r.Number()), keyBytes: r.Text()}
+	return history{last: nature(r.Number()), highest: nature(r.Number()), version: destination.Version{Epoch: r.Number(), CommitTS: r.Number()}, offset: int64(r.Number()), keyBytes: r.Text()}
 }

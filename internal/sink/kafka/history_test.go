@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/tally"
 )
 
@@ -21,7 +22,7 @@ func TestATallyGivesWholeHistoriesWhateverRoomItHas(t *testing.T) {
 	var records []noted
 	for range 6000 {
 		n := nature(random.IntN(16))
-		r := noted{fmt.Sprint("k", random.IntN(2000)), history{n, n, version{random.Uint64N(3), random.Uint64N(9)}, fmt.Sprint(random.IntN(3)), int64(n)}}
+		r := noted{fmt.Sprint("k", random.IntN(2000)), history{n, n, destination.Version{Epoch: random.Uint64N(3), CommitTS: random.Uint64N(9)}, fmt.Sprint(random.IntN(3)), int64(n)}}
 		records, want[r.key] = append(records, r), want[r.key].Then(r.history)
 	}
 	for _, room := range []struct {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -62,7 +63,7 @@ type pastKeys struct {
 }
 
 type pastForm struct {
-	tableName
+	addressed.Name
 	// counts has the numbers of partitions by which all its keys may have been hashed.
 	counts []int
 }
@@ -82,7 +83,7 @@ func (p *pastKeys) note(record *kgo.Record, partition int) {
 		p.byForm[name], p.decimals = form, p.decimals || bytes.Contains(record.Key, []byte(`"name":"org.apache.kafka.connect.data.Decimal"`))
 	}
 	if form.Table == "" {
-		form.tableName = nameIn(record.Value)
+		form.Name = nameIn(record.Value)
 	}
 	form.counts = slices.DeleteFunc(form.counts, func(count int) bool { return p.java.Partition(record, count) != partition })
 	p.used, p.firstFormat = max(p.used, partition+1), p.firstFormat || h.store == nil
@@ -110,7 +111,7 @@ func (p *pastKeys) arePlain(w *tableWriter, topic string) bool {
 	if p.decimals || len(p.byForm) == 0 {
 		return false
 	}
-	for _, t := range w.tables {
+	for _, t := range w.tables.ByID {
 		if t.topic != topic {
 			continue
 		}
@@ -122,13 +123,13 @@ func (p *pastKeys) arePlain(w *tableWriter, topic string) bool {
 }
 
 // spreads sends a name's rows to every partition, unless their own keys' hashes lead to all their records.
-func (p *pastKeys) spreads(topic topicEntry) map[tableName]spread {
-	all := map[tableName]spread{}
+func (p *pastKeys) spreads(topic topicEntry) map[addressed.Name]spread {
+	all := map[addressed.Name]spread{}
 	for name, form := range p.byForm {
-		_, second := all[form.tableName]
-		all[form.tableName] = spread{TopicID: topic.ID, KeyForm: name, Used: true, Everywhere: second || !slices.Contains(form.counts, topic.Partitions)}
+		_, second := all[form.Name]
+		all[form.Name] = spread{TopicID: topic.ID, KeyForm: name, Used: true, Everywhere: second || !slices.Contains(form.counts, topic.Partitions)}
 	}
-	delete(all, tableName{}) // Only tombstones are left of those.
+	delete(all, addressed.Name{}) // Only tombstones are left of those.
 	return all
 }
 
@@ -153,17 +154,17 @@ func keyForm(key []byte) string {
 
 func (t *table) keyForm(protocol encoding.Protocol) string {
 	anyRow := append([]byte(row.Range(t.Id).Start), make([]byte, 8)...)
-	return keyForm(protocol.Table(t.Table).AppendKey(nil, anyRow, make([]row.Value, len(t.Columns))))
+	return keyForm(protocol.Table(t.Table.Table).AppendKey(nil, anyRow, make([]row.Value, len(t.Columns))))
 }
 
 // nameIn returns the table of a record's value, in either protocol.
-func nameIn(value []byte) tableName {
+func nameIn(value []byte) addressed.Name {
 	type envelope struct{ Source struct{ DB, Table string } }
 	var v struct {
-		tableName
+		addressed.Name
 		envelope
 		Payload envelope
 	}
 	_ = json.Unmarshal(value, &v) // A tombstone has none.
-	return cmp.Or(v.tableName, tableName{v.Source.DB, v.Source.Table}, tableName{v.Payload.Source.DB, v.Payload.Source.Table})
+	return cmp.Or(v.Name, addressed.Name{Database: v.Source.DB, Table: v.Source.Table}, addressed.Name{Database: v.Payload.Source.DB, Table: v.Payload.Source.Table})
 }

@@ -25,7 +25,7 @@ type nameSearch struct {
 	Name string
 	// LatestName is that of the put with the highest version, deleted or not.
 	LatestName string
-	Latest     version
+	Latest     destination.Version
 }
 
 // findOneName returns the name for a set of keys, which must be given unless that is empty. The result is empty if they never had a row.
@@ -71,7 +71,7 @@ func (s *nameSearch) note(record *kgo.Record) {
 	var n nature
 	if h.op != deleteOp {
 		n = isRow
-		if !h.version.below(s.Latest) {
+		if !h.version.Below(s.Latest) {
 			s.LatestName, s.Latest = name, h.version
 		}
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -21,8 +23,8 @@ type purge struct {
 	reader *reader
 	// stops has the error for each physical id that must have had no record.
 	stops map[int64]error
-	// doomed is nil unless a pass is being judged.
-	doomed *offsets
+	// doomed sorts the offsets of the rows that a pass has found. Each is a commit timestamp there.
+	doomed *sorter.Spool
 }
 
 // purge deletes the rows of some ids that are in the register, as far as b is for them.
@@ -66,8 +68,8 @@ func (w *tableWriter) purgeTopic(topic *description, starts []int64, b *bookmark
 				"Or add readers=events to the URI if no reader keeps a copy", topic.name)
 		}
 	}
-	p := &purge{tableWriter: w, bookmark: b, survey: b.surveyOf(topic), reader: r, stops: stops}
-	defer func() { p.doomed.close() }()
+	p := &purge{tableWriter: w, bookmark: b, survey: b.surveyOf(topic), reader: r, stops: stops, doomed: sorter.NewSpool(w.tallyBytes/2, w.part.Disk)}
+	defer p.doomed.Drop()
 	return p.finish(r, p)
 }
 
@@ -99,10 +101,7 @@ func (p *purge) judge(histories map[string]history) error {
 		if !h.last.has(isRow) {
 			continue
 		}
-		if p.doomed == nil {
-			p.doomed = &offsets{disk: p.part.Disk, most: p.tallyBytes / 16, from: p.reader.starts[p.Pass.Partition], to: p.reader.ends[p.Pass.Partition]}
-		}
-		if full := !p.doomed.add(h.offset); full {
+		if full := p.doomed.Add(&change.Change{CommitTS: uint64(h.offset)}) != nil; full {
 			if err := p.settle(); err != nil {
 				return err
 			}
@@ -113,13 +112,17 @@ func (p *purge) judge(histories map[string]history) error {
 
 // settle leaves no transaction open, since the reading of this part and of others would wait for it.
 func (p *purge) settle() error {
-	doomed := p.doomed
-	if doomed == nil {
-		return nil
+	var offsets []int64
+	err := p.doomed.Drain(func(c *change.Change) (err error) {
+		if offsets = append(offsets, int64(c.CommitTS)); len(offsets) == p.tallyBytes/16 {
+			offsets, err = offsets[:0], p.deleteAt(offsets)
+		}
+		return err
+	})
+	if err == nil {
+		err = p.deleteAt(offsets)
 	}
-	p.doomed = nil
-	defer doomed.close()
-	if err := doomed.each(p.deleteAt); err != nil {
+	if err != nil {
 		return err
 	}
 	return p.commit()

@@ -187,7 +187,7 @@ func (m *recordMaker) newRecord(key, value []byte, op string, commitTS uint64) *
 // headers are those of a record that is read back. One that is absent is zero.
 type headers struct {
 	op                                 string
-	version                            version
+	version                            destination.Version
 	source, keyBytes, writtenAs, store []byte
 }
 

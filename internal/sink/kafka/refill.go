@@ -6,22 +6,17 @@ import (
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
-// A schema change or a clear brings its own rows. But at the start of a stream the sink may find by itself that rows
-// must be written anew, and then no scan is sure to follow. So it records that debt in the catalog before it deletes any.
-
 // owe makes sure that the rows of some ids will come, and that no part writes any before this one has acknowledged a position.
-func (w *tableWriter) owe(ids []int64) error {
-	if len(ids) == 0 || w.eventsOnly {
-		return nil
+func (w *tableWriter) owe(ids []int64) (err error) {
+	if !w.eventsOnly {
+		w.deadline.Stop()
+		defer w.deadline.Reset(w.timeout)
+		_, err = addressed.Owe(w.ctx, w.part.Catalog, ids)
 	}
-	owed, err := w.findOwed()
-	if wanted := row.Ranges(ids); err == nil && len(wanted.Subtract(owed)) > 0 {
-		err = w.part.Rescan(w.ctx, wanted)
-	}
-	w.deadline.Reset(w.timeout)
 	return err
 }
 
@@ -30,28 +25,6 @@ func (w *tableWriter) findOwed() (keys.Set, error) {
 	w.deadline.Stop()
 	defer w.deadline.Reset(w.timeout)
 	return w.part.Owed(w.ctx)
-}
-
-// findRefills takes the ids that a list of tables vacates, and returns those whose rows must take their place.
-func (w *tableWriter) findRefills(vacated []int64) (ids []int64) {
-	inherited := map[tableName]bool{}
-	for _, id := range vacated {
-		switch entry, known := w.register.tables[id]; {
-		case !known:
-		case entry.SubscriptionID == w.part.ID && entry.TS > w.definedTS: // The stream repeats the schema change, and its scan.
-		case w.tables[id] != nil:
-			ids = append(ids, id)
-		case entry.SubscriptionID != w.part.ID:
-			inherited[entry.tableName] = true
-		}
-	}
-	// No catalog knows what has happened between two subscriptions. A reorganization may have given the same rows other ids.
-	for id, t := range w.tables {
-		if _, known := w.register.tables[id]; !known && inherited[t.name()] {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }
 
 // rebuildEventTopics is emptyEventTopics for the topics of the listed ids, and for those that this subscription has left.
@@ -76,19 +49,16 @@ func (w *tableWriter) emptyEventTopics(topics []*description, unscanned []int64)
 		return err
 	}
 	topics = slices.DeleteFunc(topics, func(topic *description) bool { return !w.isIntact(topic) })
-	var followed, strangers []int64
+	var followed []int64
 	for _, id := range unscanned {
-		if name := w.tables[id].topic; w.register.topics[name].EventsBy != 0 && w.isIntact(w.topics[name]) {
+		if name := w.tables.ByID[id].topic; w.register.topics[name].EventsBy != 0 && w.isIntact(w.topics[name]) {
 			followed = append(followed, id)
 		}
 	}
 	if err := w.owe(followed); err != nil {
 		return err
 	}
-	for _, ids := range w.register.strangers {
-		strangers = append(strangers, ids...)
-	}
-	all := w.findBookmark(clearing{Cleared: keys.Share{Ranges: keys.Set{keys.Everything}.Subtract(row.Ranges(strangers))}, BeforeTS: w.definedTS + 1})
+	all := w.findBookmark(clearing{Cleared: keys.Share{Ranges: keys.Set{keys.Everything}.Subtract(row.Ranges(w.tables.Strangers()))}, BeforeTS: w.tables.TS + 1})
 	for _, topic := range topics {
 		entry := w.register.topics[topic.name]
 		if err := w.purgeTopic(topic, make([]int64, entry.Partitions), all, nil); err != nil {
@@ -108,14 +78,14 @@ func (w *tableWriter) emptyEventTopics(topics []*description, unscanned []int64)
 
 // findLost notes the ids whose topics were deleted with their rows.
 func (w *tableWriter) findLost() error {
-	all := slices.Sorted(maps.Keys(w.tables))
+	all := slices.Sorted(maps.Keys(w.tables.ByID))
 	topics := w.topicsOf(all)
 	if err := w.lookFor(topics); err != nil {
 		return err
 	}
 	w.lost = slices.DeleteFunc(all, func(id int64) bool {
 		entry, known := w.register.tables[id]
-		return !known || entry.SubscriptionID != w.part.ID || w.isIntact(w.topics[w.tables[id].topic])
+		return !known || entry.SubscriptionID != w.part.ID || w.isIntact(w.topics[w.tables.ByID[id].topic])
 	})
 	return w.checkStores(topics)
 }
@@ -135,14 +105,14 @@ func (w *tableWriter) replaceLost(unasked keys.Set) error {
 		}
 	}
 	w.lost, w.unscanned = nil, w.unscanned.Subtract(row.Ranges(w.lost))
-	return w.enter(slices.Sorted(maps.Keys(w.tables)))
+	return w.enter(slices.Sorted(maps.Keys(w.tables.ByID)))
 }
 
 func (w *tableWriter) checkNoneLost() error {
 	if len(w.lost) == 0 {
 		return nil
 	}
-	return w.tables[w.lost[0]].errLost()
+	return w.tables.ByID[w.lost[0]].errLost()
 }
 
 func (t *table) errLost() error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -32,12 +33,10 @@ type register struct {
 	// tables has this store's, by physical id. tablesIn counts them by topic.
 	tables   map[int64]tableEntry
 	tablesIn map[string]int
-	spreads  map[tableName]spread
+	spreads  map[addressed.Name]spread
 	// others has, by key, the entries of tables that are not known to be this store's.
 	others map[string]tableEntry
 
-	// strangers has, by name, the ids that other subscriptions have left, and that this one does not follow.
-	strangers map[tableName][]int64
 	// vacated has the timestamp at which each topic last lost a table, until a watermark has passed that.
 	vacated map[string]uint64
 }
@@ -56,20 +55,10 @@ type topicEntry struct {
 	EventsBy uint64 `json:"events_by,omitempty,string"`
 }
 
-type tableName struct {
-	Database string `json:"database"`
-	Table    string `json:"table"`
-}
-
 type tableEntry struct {
 	Format int `json:"format"`
-	tableName
-	Address string `json:"address"`
-	// TS is where the stream was when the id got that address.
-	TS             uint64 `json:"ts,string"`
-	Subscription   string `json:"subscription"`
-	SubscriptionID uint64 `json:"subscription_id,string"`
-	Topic          string `json:"topic"`
+	addressed.Entry
+	Topic string `json:"topic"`
 	// From has, for each partition, an offset below which it has no row that is not deleted. One that is absent is 0.
 	From []int64 `json:"from,omitempty"`
 	// Unseen says that readers may have rows of it from before TS, which the topic lacks. The first releases leave it nil.
@@ -77,13 +66,12 @@ type tableEntry struct {
 	// Skipped is set if an earlier release has passed over the deletes of some of those, so that no scan finds them.
 	Skipped  *struct{}  `json:"unseen,omitempty"`
 	Stranded []stranded `json:"stranded,omitempty"`
-	LeftOut  leftOut    `json:"left_out,omitzero"`
 }
 
 func newRegister(store string) register {
 	return register{
-		store: store, topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[tableName]spread{},
-		others: map[string]tableEntry{}, strangers: map[tableName][]int64{}, vacated: map[string]uint64{},
+		store: store, topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[addressed.Name]spread{},
+		others: map[string]tableEntry{}, vacated: map[string]uint64{},
 	}
 }
 
@@ -131,7 +119,7 @@ func (r *register) apply(key string, value []byte) (understood bool) {
 	case kind == tableKind:
 		return applyTo(r.others, key, value)
 	case kind == spreadKind && own:
-		var name tableName
+		var name addressed.Name
 		return json.Unmarshal([]byte(subject), &name) == nil && applyTo(r.spreads, name, value)
 	}
 	return kind == spreadKind || kind == rowsKind
@@ -158,7 +146,7 @@ func (w *tableWriter) findUnmigrated() (_ map[int64]tableEntry, err error) {
 		}
 	}
 	for id, entry := range old {
-		sameTable := w.tables[id] != nil && w.tables[id].name() == entry.tableName
+		sameTable := w.tables.ByID[id] != nil && w.tables.ByID[id].FullName() == entry.Name
 		switch _, asked := own[entry.SubscriptionID]; {
 		case sameTable && (ownTopics[entry.Topic] || w.register.topics[entry.Topic].Store == w.register.store):
 			own[entry.SubscriptionID] = true
@@ -220,7 +208,7 @@ func (w *tableWriter) removeTable(id int64) error {
 	return w.addEntry(w.register.keyOf(tableKind, id), nil)
 }
 
-func (w *tableWriter) putSpread(name tableName, entry spread) error {
+func (w *tableWriter) putSpread(name addressed.Name, entry spread) error {
 	entry.Format = registerFormat
 	w.register.spreads[name] = entry
 	return w.addEntry(w.register.keyOf(spreadKind, name), entry)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -43,7 +44,7 @@ type columnName struct {
 func newSpread(t *table, topicID string) spread {
 	first := &fairfeedv1.Table{Database: t.Database, Name: t.Name}
 	key := &fairfeedv1.Index{Primary: true}
-	for _, place := range t.keyColumns {
+	for _, place := range t.KeyColumns {
 		c := t.Columns[place]
 		first.Columns = append(first.Columns, &fairfeedv1.Column{
 			Name: c.Name, Type: c.Type, Length: c.Length, Scale: c.Scale, Members: c.Members, Nullable: c.Nullable, Unsigned: c.Unsigned,
@@ -51,7 +52,7 @@ func newSpread(t *table, topicID string) spread {
 		first.Indexes, key.Parts = []*fairfeedv1.Index{key}, append(key.Parts, &fairfeedv1.Index_Part{Column: c.Name})
 	}
 	encoded, _ := proto.Marshal(first) // It has been received, so its text is valid.
-	return spread{TopicID: topicID, First: encoded, Address: t.address}.naming(t, t.keyColumns)
+	return spread{TopicID: topicID, First: encoded, Address: t.Address}.naming(t, t.KeyColumns)
 }
 
 func (s spread) naming(t *table, places []int) spread {
@@ -69,16 +70,16 @@ func (s spread) find(t *table) (first *fairfeedv1.Table, places []int, ok bool) 
 		return nil, nil, false
 	}
 	for i, wanted := range s.Columns {
-		at := slices.IndexFunc(t.keyColumns, func(place int) bool { return t.Columns[place].Name == wanted.Name })
+		at := slices.IndexFunc(t.KeyColumns, func(place int) bool { return t.Columns[place].Name == wanted.Name })
 		if at < 0 && t.Id == s.TableID {
-			at = slices.IndexFunc(t.keyColumns, func(place int) bool { return t.Columns[place].Id == wanted.ID })
+			at = slices.IndexFunc(t.KeyColumns, func(place int) bool { return t.Columns[place].Id == wanted.ID })
 		}
-		if at < 0 || !schema.WrittenAlike(first.Columns[i], t.Columns[t.keyColumns[at]]) {
+		if at < 0 || !schema.WrittenAlike(first.Columns[i], t.Columns[t.KeyColumns[at]]) {
 			return nil, nil, false
 		}
-		places = append(places, t.keyColumns[at])
+		places = append(places, t.KeyColumns[at])
 	}
-	return first, places, (places == nil) == (t.keyColumns == nil)
+	return first, places, (places == nil) == (t.KeyColumns == nil)
 }
 
 // after returns the spread once t has the name. form returns its keyForm.
@@ -88,7 +89,7 @@ func (s spread) after(t *table, topicID string, form func() string) spread {
 		return newSpread(t, topicID)
 	case found:
 		return s.naming(t, places)
-	case s.First == nil && !s.Everywhere && (s.Address == t.address || s.KeyForm == form()):
+	case s.First == nil && !s.Everywhere && (s.Address == t.Address || s.KeyForm == form()):
 		s = newSpread(t, topicID)
 		s.Used = true
 	default:
@@ -104,10 +105,10 @@ func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 	if former.Everywhere {
 		return next, nil
 	}
-	return next, w.checkSpread(t.name(), next, topic)
+	return next, w.checkSpread(t.FullName(), next, topic)
 }
 
-func (w *tableWriter) checkSpread(name tableName, s spread, topic topicEntry) error {
+func (w *tableWriter) checkSpread(name addressed.Name, s spread, topic topicEntry) error {
 	if !s.Everywhere || topic.Partitions == 1 || w.broadcasts || w.eventsOnly {
 		return nil
 	}
@@ -119,13 +120,13 @@ func (w *tableWriter) checkSpread(name tableName, s spread, topic topicEntry) er
 
 // findRekeyed returns the stop that each of some ids would cause by having had a record, once those of defined have their names.
 func (w *tableWriter) findRekeyed(ids, defined []int64) map[int64]error {
-	successors, stops := map[tableName]*table{}, map[int64]error{}
+	successors, stops := map[addressed.Name]*table{}, map[int64]error{}
 	for _, id := range defined {
-		successors[w.tables[id].name()] = w.tables[id]
+		successors[w.tables.ByID[id].FullName()] = w.tables.ByID[id]
 	}
 	for _, id := range ids {
 		entry := w.register.tables[id]
-		if t := successors[entry.tableName]; t != nil {
+		if t := successors[entry.Name]; t != nil {
 			if _, err := w.nextSpread(w.usedSpread(entry), t); err != nil {
 				stops[id] = err
 			}
@@ -135,7 +136,7 @@ func (w *tableWriter) findRekeyed(ids, defined []int64) map[int64]error {
 }
 
 func (w *tableWriter) enterSpread(t *table) error {
-	former := w.register.spreads[t.name()]
+	former := w.register.spreads[t.FullName()]
 	next, err := w.nextSpread(former, t)
 	if err != nil {
 		return err
@@ -143,12 +144,12 @@ func (w *tableWriter) enterSpread(t *table) error {
 	if next.Format != 0 && next.TableID == former.TableID && next.Everywhere == former.Everywhere && slices.Equal(next.Columns, former.Columns) {
 		return nil
 	}
-	return w.putSpread(t.name(), next)
+	return w.putSpread(t.FullName(), next)
 }
 
 // usedSpread takes the entry of an id that has had records. One of format 1 has no spread yet, and tells only its address.
 func (w *tableWriter) usedSpread(entry tableEntry) spread {
-	s, known := w.register.spreads[entry.tableName]
+	s, known := w.register.spreads[entry.Name]
 	if !known {
 		s = spread{TopicID: w.register.topics[entry.Topic].ID, Address: entry.Address}
 	}
@@ -170,12 +171,12 @@ type router struct {
 func (w *tableWriter) newRouter(t *table) *router {
 	topic := w.register.topics[t.topic]
 	r := &router{partitions: topic.Partitions}
-	s, known := w.register.spreads[t.name()]
+	s, known := w.register.spreads[t.FullName()]
 	switch first, places, found := s.find(t); {
 	case !known:
 	case s.Everywhere || !found:
 		r.everywhere = !w.eventsOnly
-	case s.Address != t.address:
+	case s.Address != t.Address:
 		r.first, r.places = w.protocolOf(topic).Table(first), places
 	}
 	return r

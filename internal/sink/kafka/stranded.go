@@ -6,6 +6,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -27,7 +28,7 @@ func (s stranded) precedes(c *change.Change) bool {
 }
 
 func (w *tableWriter) entryOf(c *change.Change) (int64, tableEntry) {
-	id, _, _ := row.SplitKey(c.Key)
+	id := addressed.IDOf(c.Key)
 	return id, w.register.tables[id]
 }
 
@@ -42,7 +43,7 @@ func (w *tableWriter) refuseRow(t *table, c *change.Change, previous, values []r
 		return nil
 	}
 	var columns []int64
-	for _, place := range t.keyColumns {
+	for _, place := range t.KeyColumns {
 		columns = append(columns, t.Columns[place].Id)
 	}
 	slices.Sort(columns)
@@ -54,7 +55,7 @@ func (w *tableWriter) refuseRow(t *table, c *change.Change, previous, values []r
 	for _, s := range entry.Stranded {
 		size += len(s.StoreKey) + len(s.RecordKey) + len(s.Columns)
 	}
-	if t.wanders && size <= min(strandedBytes, w.batchBytes/4) { // Such a table has only the leading part.
+	if t.Wanders && size <= min(strandedBytes, w.batchBytes/4) { // Such a table has only the leading part.
 		return w.putTable(id, entry)
 	}
 	return w.refuseIfLarge(c, w.deleteAndInsert(t, c, previous, nil))
@@ -62,7 +63,7 @@ func (w *tableWriter) refuseRow(t *table, c *change.Change, previous, values []r
 
 // asReadersHaveIt returns c's previous row, with the key under which it was stranded if it was.
 func (w *tableWriter) asReadersHaveIt(t *table, c *change.Change, previous, values []row.Value) ([]row.Value, error) {
-	if !t.wanders {
+	if !t.Wanders {
 		return previous, nil
 	}
 	_, entry := w.entryOf(c)
@@ -71,7 +72,7 @@ func (w *tableWriter) asReadersHaveIt(t *table, c *change.Change, previous, valu
 		return previous, nil
 	}
 	ofKey := &fairfeedv1.Table{Database: t.Database, Name: t.Name, Handle: t.Handle}
-	for _, place := range t.keyColumns {
+	for _, place := range t.KeyColumns {
 		ofKey.Columns = append(ofKey.Columns, t.Columns[place])
 	}
 	decoder, err := row.NewDecoder(ofKey)
@@ -83,14 +84,14 @@ func (w *tableWriter) asReadersHaveIt(t *table, c *change.Change, previous, valu
 		previous = slices.Clone(values)
 	}
 	for i, value := range key {
-		previous[t.keyColumns[i]] = value
+		previous[t.KeyColumns[i]] = value
 	}
 	return previous, err
 }
 
 // forgetStranded follows a change that was written. That has deleted its row's former key, and may have taken over another row's.
 func (w *tableWriter) forgetStranded(t *table, c *change.Change, values []row.Value) error {
-	if !t.wanders {
+	if !t.Wanders {
 		return nil
 	}
 	id, entry := w.entryOf(c)

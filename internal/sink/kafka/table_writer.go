@@ -2,7 +2,7 @@ package kafka
 
 import (
 	"bytes"
-	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -13,21 +13,21 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
-	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
+
+const postponedBytes = 1 << 20
 
 // tableWriter produces tables' rows, for readers who know only inserts, updates and deletes, and find a row by its
 // schema.Address and its key's values. So whatever else takes rows away is written as their deletes.
 type tableWriter struct {
 	*writer
 	register register
-	// tables is by physical id.
-	tables map[int64]*table
-	// definedTS is when they took effect.
-	definedTS uint64
+	tables   addressed.Tables[*table, tableEntry]
 	// lost has the ids whose topics have gone with their rows.
 	lost []int64
 	// unscanned has the keys whose rows do not come, if the tables are those with which a stream began.
@@ -39,72 +39,42 @@ type tableWriter struct {
 	nowMillis int64
 	row       row.Row
 	buffer    row.Buffer
-	postponed postponed
+	// postponed holds the inserts of the store's transaction at hand until its end. That may yet delete
+	// the same key's values from another row id, and a reader who got the delete second would lose the row.
+	postponed         *sorter.Spool
+	startTS, commitTS uint64
 	// group has the records of the change at hand.
 	group []*kgo.Record
 }
 
 // table is one version of a table.
 type table struct {
-	*fairfeedv1.Table
-	address, topic string
-	keyColumns     []int
-	// wanders says that its key's values can move from one of the store's keys to another.
-	wanders bool
+	*addressed.Table
+	topic string
 
 	// These are set at its first row, since most tables of a large subscription are quiet.
-	decoder *row.Decoder
 	encoder encoding.Table
 	router  *router
 	// addedBytes is how much longer its last record was than the row in the store.
 	addedBytes int
 }
 
-func (t *table) name() tableName { return tableName{t.Database, t.Name} }
-
-func newTableWriter(w *writer) *tableWriter {
-	return &tableWriter{writer: w, java: javaPartitioner(w.topic), postponed: postponed{disk: w.part.Disk}}
+func newTableWriter(of *writer) *tableWriter {
+	w := &tableWriter{writer: of, java: javaPartitioner(of.topic), postponed: sorter.NewSpool(postponedBytes, of.part.Disk)}
+	w.tables.Source, w.tables.Extend = w.part.Source, w.newTable
+	return w
 }
 
-func describeTable(definition *fairfeedv1.Table) *table {
-	key := schema.KeyColumns(definition)
-	return &table{Table: definition, address: schema.Address(definition), keyColumns: key, wanders: definition.Handle == fairfeedv1.Table_ROW_ID && key != nil}
-}
-
-func (w *tableWriter) newTable(definition *fairfeedv1.Table) (*table, error) {
-	t := describeTable(definition)
-	t.topic = topicOf(w.path, definition)
+func (w *tableWriter) newTable(described *addressed.Table) (*table, error) {
+	t := &table{Table: described, topic: topicOf(w.path, described.Table)}
 	if _, taken := w.register.topics[secondName(t.topic)]; taken {
 		t.topic = secondName(t.topic)
 	}
-	if t.wanders && w.part.Count > 1 {
+	if t.Wanders && w.part.Count > 1 {
 		return nil, destination.Permanentf("the key of table %q.%q is not clustered, so the changes of one of its values would come from several parts, "+
 			"out of order; change the subscription to one part, or remove that table from it", t.Database, t.Name)
 	}
 	return t, nil
-}
-
-func (w *tableWriter) tableOf(key []byte) (*table, error) {
-	id, _, _ := row.SplitKey(key)
-	t := w.tables[id]
-	switch {
-	case t == nil:
-		return nil, destination.Permanentf("key hex:%.128x is in none of the stream's tables", key)
-	case t.decoder != nil:
-		return t, nil
-	}
-	if !w.isIntact(w.topics[t.topic]) {
-		return nil, t.errLost()
-	}
-	return t, w.compile(t)
-}
-
-func (w *tableWriter) compile(t *table) (err error) {
-	if t.decoder, err = row.NewDecoder(t.Table); err != nil {
-		return destination.Permanentf("%w", err)
-	}
-	t.encoder, t.router = w.protocolOf(w.register.topics[t.topic]).Table(t.Table), w.newRouter(t)
-	return nil
 }
 
 // protocolOf keeps a topic's keys as they are, since compaction and readers tell rows apart by their bytes.
@@ -128,10 +98,11 @@ func (w *tableWriter) Write(changes iter.Seq[change.Change]) error {
 			return err
 		}
 		for c := range changes {
-			if w.postponed.precede(&c) {
-				if err := w.postponed.release(w.insert); err != nil {
+			if c.StartTS != w.startTS || c.CommitTS != w.commitTS {
+				if err := w.postponed.Drain(w.insert); err != nil {
 					return err
 				}
+				w.startTS, w.commitTS = c.StartTS, c.CommitTS
 			}
 			if err := w.write(&c); err != nil {
 				return err
@@ -165,8 +136,8 @@ func (w *tableWriter) write(c *change.Change) error {
 		err = w.deleteAndInsert(t, c, previous, nil)
 	case previous != nil:
 		err = w.update(t, c, previous, values)
-	case t.wanders && c.Op != fairfeedv1.Change_SNAPSHOT:
-		err = w.postponed.add(c)
+	case t.Wanders && c.Op != fairfeedv1.Change_SNAPSHOT:
+		err = w.postpone(c)
 	default:
 		err = w.addWhole(w.appendInsert(w.group[:0], t, c, values)...)
 	}
@@ -194,37 +165,40 @@ func (w *tableWriter) update(t *table, c *change.Change, previous, values []row.
 		if err := w.addWhole(records...); !isTooLarge(err) {
 			return err
 		}
-	case t.wanders:
+	case t.Wanders:
 		if err := w.tryOut(w.appendInsert(w.group[:0], t, c, values)[0]); err != nil {
 			return err
 		}
 		if err := w.deleteAndInsert(t, c, previous, nil); err != nil {
 			return err
 		}
-		return w.postponed.add(c)
+		return w.postpone(c)
 	}
 	return w.deleteAndInsert(t, c, previous, values)
 }
 
 // decode returns nil for a row that c lacks. The values last until the next call.
 func (w *tableWriter) decode(c *change.Change) (t *table, values, previous []row.Value, err error) {
-	if t, err = w.tableOf(c.Key); err != nil {
+	if t, err = w.tables.Of(c.Key); err != nil {
 		return nil, nil, nil, err
 	}
-	if c.PreviousEmpty { // No row is empty.
-		return nil, nil, nil, errors.New("a puller has left out the row that an update replaced")
+	if t.encoder == nil {
+		if !w.isIntact(w.topics[t.topic]) {
+			return nil, nil, nil, t.errLost()
+		}
+		t.encoder, t.router = w.protocolOf(w.register.topics[t.topic]).Table(t.Table.Table), w.newRouter(t)
 	}
-	w.buffer.Reset()
-	if c.Op != fairfeedv1.Change_DELETE {
-		values, err = t.decoder.Decode(&w.buffer, c.Key, c.Value)
-	}
-	if err == nil && (c.Op == fairfeedv1.Change_DELETE || len(c.PreviousValue) > 0) {
-		previous, err = t.decoder.Decode(&w.buffer, c.Key, c.PreviousValue)
-	}
-	if err != nil {
-		err = destination.Permanentf("%w", err)
-	}
+	values, previous, err = t.Decode(&w.buffer, c)
 	return t, values, previous, err
+}
+
+func (w *tableWriter) postpone(c *change.Change) error {
+	insert := *c
+	insert.PreviousValue = nil
+	if err := w.postponed.Add(&insert); err != nil {
+		return fmt.Errorf("keeping a large transaction in --data-dir, within --disk-limit: %w", err)
+	}
+	return nil
 }
 
 func (w *tableWriter) insert(c *change.Change) error {
@@ -253,7 +227,7 @@ func (w *tableWriter) deleteAndInsert(t *table, c *change.Change, previous, valu
 	if err := try(t.encoder, previous); !isTooLarge(err) {
 		return err
 	}
-	return try(w.lenientEncoder(t), row.OnlyKey(t.Table, previous))
+	return try(w.lenientEncoder(t), row.OnlyKey(t.Table.Table, previous))
 }
 
 // lenientEncoder takes NULL in any column outside the key.
@@ -262,9 +236,9 @@ func (w *tableWriter) lenientEncoder(t *table) encoding.Table {
 }
 
 func (t *table) withOptionalColumns() *fairfeedv1.Table {
-	lenient := proto.CloneOf(t.Table)
+	lenient := proto.CloneOf(t.Table.Table)
 	for i, column := range lenient.Columns {
-		column.Nullable = column.Nullable || !slices.Contains(t.keyColumns, i)
+		column.Nullable = column.Nullable || !slices.Contains(t.KeyColumns, i)
 	}
 	return lenient
 }
@@ -318,7 +292,7 @@ func (w *tableWriter) address(record *kgo.Record, storeKey []byte, topic string,
 func (w *tableWriter) Flush(checkpoint destination.Checkpoint) error {
 	err := w.withTimeout(func() error {
 		w.setTime()
-		if err := w.postponed.release(w.insert); err != nil || !w.watermarks || checkpoint.Watermark <= w.watermark {
+		if err := w.postponed.Drain(w.insert); err != nil || !w.watermarks || checkpoint.Watermark <= w.watermark {
 			return err
 		}
 		w.watermark = checkpoint.Watermark
@@ -355,6 +329,6 @@ func (w *tableWriter) addWatermarks() error {
 }
 
 func (w *tableWriter) Close() {
-	w.postponed.drop()
+	w.postponed.Drop()
 	w.writer.Close()
 }

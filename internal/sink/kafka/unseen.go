@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -54,9 +55,9 @@ func (w *tableWriter) checkSeen(ids []int64) error {
 		switch own := entry.SubscriptionID == w.part.ID; {
 		case !known || !entry.mayBeUnseen() || w.eventsOnly:
 		case own && entry.Skipped == nil:
-			return w.errUnseen(entry.tableName)
+			return w.errUnseen(entry.Name)
 		case own || entry.Unseen != nil: // The first releases kept no mark, and their subscription is no longer there to ask.
-			return errUnseen(entry.tableName, unseenIsGone)
+			return errUnseen(entry.Name, unseenIsGone)
 		}
 	}
 	return nil
@@ -73,13 +74,13 @@ func (w *tableWriter) checkChangesSeen(s destination.Schema) error {
 			return err
 		}
 		if c.Snapshot && w.mayLackRows {
-			return w.errUnseen(tableName{c.After.Database, c.After.Name})
+			return w.errUnseen(addressed.Name{Database: c.After.Database, Table: c.After.Name})
 		}
 	}
 	return nil
 }
 
-func (w *tableWriter) errUnseen(name tableName) error {
+func (w *tableWriter) errUnseen(name addressed.Name) error {
 	scope, err := w.part.Scope()
 	switch {
 	case err != nil:
@@ -90,7 +91,7 @@ func (w *tableWriter) errUnseen(name tableName) error {
 	return errUnseen(name, scope.UnseenRemedy)
 }
 
-func errUnseen(name tableName, remedy string) error {
+func errUnseen(name addressed.Name, remedy string) error {
 	return destination.Permanentf("the rows of table %q.%q must be deleted or sent again, and the sink began with no snapshot, "+
 		"so readers may have rows that it has never seen; %s", name.Database, name.Table, remedy)
 }

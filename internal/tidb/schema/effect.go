@@ -102,6 +102,14 @@ func (c Commit) findImports(effect *fairfeedv1.TableChange) {
 	}
 }
 
+// Emptied returns the ids whose rows a change takes away.
+func Emptied(effect *fairfeedv1.TableChange) []int64 {
+	if effect.Emptied {
+		return PhysicalIDs(effect.Before)
+	}
+	return effect.EmptiedPartitions
+}
+
 // Scanned returns the ids whose rows follow a change as a snapshot.
 func Scanned(effect *fairfeedv1.TableChange) []int64 {
 	switch {
