@@ -107,7 +107,12 @@ func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (sink.
 	if err != nil {
 		return sink.Turn{}, err
 	}
+	start, err := c.Resume(sub, uint32(part), nil, 0)
+	if err != nil {
+		return sink.Turn{}, err
+	}
 	return sink.Turn{
+		Unswept: sub.Parts[part].Territory.Intersect(sub.Unswept(uint32(part), start)), UnsweptTS: start.At.TS,
 		Part: part, Session: sub.Parts[part].Session, Generation: sub.Generation, Epoch: sub.Epoch, Edition: sub.Edition, Division: sub.Division,
 		AckedTS: c.Progress(sub)[part].TS, Dues: dues,
 		Resumes: sub.Resumes, ImportUndid: sub.ImportUndid, ImportedAfter: sub.ImportedAfter, Identity: identityOf(sub), Passed: sub.PassedKeys(),
@@ -141,7 +146,8 @@ func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.S
 	}
 	return destination.Scope{
 		Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Epoch: sub.Epoch,
-		UnseenRemedy: c.Catalog.Standing(sub).UnseenRemedy(),
+		UnseenRemedy:  c.Catalog.Standing(sub).UnseenRemedy(),
+		WithholdsRows: sub.Rules().WithholdRows(), NewlyWithholds: sub.NewlyWithholds(c.Progress(sub)[part]),
 	}, nil
 }
 

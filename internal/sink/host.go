@@ -74,6 +74,8 @@ type Catalog interface {
 	NoteEmptyValue(ctx context.Context, sink Sink) error
 	// NoteLacks stores what a replica lacks, for statuses while no process runs it. It asks etcd only if that is news.
 	NoteLacks(ctx context.Context, sink Sink, part int, session uint64, lacks string) error
+	// RequireFormat fails while a process of the last release may take a part over. Once it has succeeded, none can.
+	RequireFormat(context.Context) error
 	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan.
 	TakenUnscanned(ctx context.Context, sink Sink, part int) (keys.Set, error)
 }
@@ -84,6 +86,9 @@ type Turn struct {
 	Session, Generation, Epoch uint64
 	// AckedTS is how far the part has come.
 	AckedTS uint64
+	// Unswept has the owed keys that the last owner may have been about to clear. Their rows come as of UnsweptTS or later.
+	Unswept   keys.Share
+	UnsweptTS uint64
 	// Dues says what the destination must hold of each part number. It may be longer than there now are parts.
 	Dues []position.Due
 	// Edition is the last change in place. Division names how the keys are now divided among the parts.

@@ -1,22 +1,26 @@
 package sink
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 func TestEverySinkDeclaresWhatItsCopyCanDo(t *testing.T) {
-	for scheme := range kinds {
+	for scheme := range Kinds {
 		uri := scheme + "://user@host:1/"
-		if scheme != "mysql" {
+		isKeyed := strings.HasPrefix(scheme, "redis")
+		if isKeyed {
+			uri += "?password=secret:p&set=a:{key}"
+		} else if scheme != "mysql" {
 			uri += "name"
 		}
 		kind := sinkkind.Of(uri)
 		if kind == (sinkkind.Kind{}) {
 			t.Errorf("package sinkkind lacks %s", scheme)
 		}
-		if isReplica := new(Host).OwnParts(uri) > 0; isReplica != kind.Mirrors || isReplica && !kind.KeepsPositions {
+		if isWhole := new(Host).OwnParts(uri) > 0; isWhole != (kind.Mirrors || isKeyed) || isWhole && !kind.KeepsPositions {
 			t.Errorf("%s is declared as %+v", scheme, kind)
 		}
 	}

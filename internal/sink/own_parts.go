@@ -27,7 +27,7 @@ func (*Host) WithOwnParts(uri string, parts int) string {
 // checkParts fails if a sink that needs the whole stream would get a share of it.
 func (h *Host) checkParts(sink Sink) error {
 	if sink.Parts > 1 && sink.Tables && h.OwnParts(sink.URI) > 0 {
-		return destination.Permanentf("a replica divides the rows itself; run `fairfeed subscription change %s --parts 1`, and put parts=%d in its URI", sink.Name, sink.Parts)
+		return destination.Permanentf("this sink divides the rows itself; run `fairfeed subscription change %s --parts 1`, and put parts=%d in its URI", sink.Name, sink.Parts)
 	}
 	return nil
 }

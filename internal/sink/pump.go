@@ -34,6 +34,9 @@ type pump struct {
 	empty *emptyValues
 	// strays is deleted before anything else is written.
 	strays client.Keys
+	// sweeper is nil unless clears may wait. unswept is Turn.Unswept, until the stream has begun.
+	sweeper *sweeper
+	unswept clearing
 	// tables is nil unless the subscription follows some. reachedTS is then the stream's position.
 	tables    *tables
 	reachedTS uint64
@@ -100,6 +103,9 @@ func (p *pump) flush() error {
 	if _, commits := p.writer.(destination.Committer); !commits && p.tables != nil && !p.tables.barrier.followed() {
 		p.checkpoint.Watermark = 0
 	}
+	if err := p.sweeper.sweep(p.checkpoint, p.writer.Clear); err != nil {
+		return err
+	}
 	if err := p.writer.Flush(p.checkpoint); err != nil {
 		return err
 	}
@@ -120,7 +126,13 @@ func (p *pump) enter(epoch uint64) error {
 	p.checkpoint.Watermark = 0 // Under this epoch it would say that the rows which are owed have come.
 	p.empty.scanMayBegin()
 	p.writer.Begin(epoch)
-	return p.clearStrays()
+	p.sweeper.begin(p.reachedTS)
+	if err := p.clearStrays(); err != nil || len(p.unswept.cleared.Bounds()) == 0 {
+		return err
+	}
+	unswept := p.unswept
+	p.unswept = clearing{}
+	return p.clear(unswept.cleared, nil, unswept.beforeTS)
 }
 
 // clearStrays deletes what an earlier state of the subscription has left. Others may write those keys to a shared destination.
@@ -151,15 +163,27 @@ func (p *pump) preface(batch *client.Batch) error {
 		}
 	}
 	if err == nil && len(batch.TableChanges) > 0 {
-		err = p.tables.change(p.reachedTS+1, batch.TableChanges) // A checkpoint comes just below each.
+		err = p.change(p.reachedTS+1, batch.TableChanges) // A checkpoint comes just below each.
 	}
 	return err
+}
+
+func (p *pump) change(ts uint64, changes []*fairfeedv1.TableChange) error {
+	changes, err := p.sweeper.postponeReloads(ts, changes)
+	if err != nil {
+		return err
+	}
+	return p.tables.change(ts, changes)
 }
 
 func (p *pump) clear(cleared client.Keys, ids []int64, beforeTS uint64) error {
 	p.empty.scanMayBegin()
 	p.dirty, p.checkpoint.Watermark = true, 0 // After the clear it would say that the rows have come again.
-	if p.tables != nil {
+	cleared, err := p.sweeper.postpone(cleared, beforeTS)
+	switch {
+	case err != nil || p.sweeper != nil && len(cleared.Bounds()) == 0:
+		return err
+	case p.tables != nil:
 		return p.tables.clear(cleared, ids, beforeTS)
 	}
 	return p.writer.Clear(cleared, beforeTS)
@@ -167,7 +191,7 @@ func (p *pump) clear(cleared client.Keys, ids []int64, beforeTS uint64) error {
 
 // reach follows each new checkpoint.
 func (p *pump) reach() error {
-	if p.tables == nil || p.split {
+	if p.sweeper.reach(); p.tables == nil || p.split {
 		return p.empty.reach(p.checkpoint.Watermark)
 	}
 	p.reachedTS = p.checkpoint.ResumeTS

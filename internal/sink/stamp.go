@@ -48,6 +48,9 @@ func (s *stamper) Clear(cleared keys.Share, beforeTS uint64) error {
 func (s *stamper) altered(cleared bool) { s.changed, s.rebased = true, s.rebased || cleared }
 
 func (s *stamper) Flush(checkpoint destination.Checkpoint) error {
+	if checkpoint.Position == nil {
+		return s.Committer.Flush(checkpoint)
+	}
 	if err := s.retreatToStored(checkpoint.Position); err != nil {
 		return err
 	}

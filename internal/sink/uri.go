@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/kafka"
 	"github.com/fairfeed/fairfeed/internal/sink/mysql"
 	"github.com/fairfeed/fairfeed/internal/sink/postgres"
+	"github.com/fairfeed/fairfeed/internal/sink/redis"
 	"github.com/fairfeed/fairfeed/internal/sink/webhook"
 )
 
@@ -25,11 +26,13 @@ const maxURIBytes = 4096
 
 var brokerList = regexp.MustCompile(`^kafka://([^/?#@]*)([/?#].*)?$`)
 
-var kinds = map[string]func(*url.URL, *destination.Params) (destination.Destination, error){
+// Kinds has the parser of each scheme. Package sinkkind must know the same.
+var Kinds = map[string]func(*url.URL, *destination.Params) (destination.Destination, error){
 	"kafka": kafka.Parse,
 	"http":  webhook.Parse, "https": webhook.Parse, "webhook-http": webhook.Parse, "webhook-https": webhook.Parse,
 	"file": files.Parse, "s3": files.Parse,
 	"postgres": postgres.Parse, "postgresql": postgres.Parse, "mysql": mysql.Parse,
+	"redis": redis.Parse, "rediss": redis.Parse,
 }
 
 // Target is a sink's URI, parsed.
@@ -87,7 +90,7 @@ func parse(text string) (target Target, _ error) {
 		return target, err
 	}
 	params := destination.NewParams(uri.RawQuery)
-	if target.Destination, err = kinds[uri.Scheme](uri, params); err != nil {
+	if target.Destination, err = Kinds[uri.Scheme](uri, params); err != nil {
 		return target, err
 	}
 	if target.Traits().PreviousValues {
@@ -122,8 +125,8 @@ func parseSafe(text string) (*url.URL, error) {
 	switch {
 	case err != nil || !utf8.ValidString(text) || !utf8.ValidString(uri.Host) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
 		return nil, errors.New("it is not SCHEME://HOST:PORT/PATH?NAME=VALUE")
-	case kinds[uri.Scheme] == nil:
-		return nil, errors.New("it must begin with kafka://, mysql://, postgres://, https://, http://, file: or s3://")
+	case Kinds[uri.Scheme] == nil:
+		return nil, errors.New("it must begin with kafka://, mysql://, postgres://, redis://, https://, http://, file: or s3://")
 	case uri.User != nil && !namesOnlyAUser(uri):
 		return nil, errors.New("it holds a user name or password, which would be stored and shown; give a parameter the value secret:NAME instead")
 	case uri.Fragment != "":
@@ -135,7 +138,7 @@ func parseSafe(text string) (*url.URL, error) {
 // namesOnlyAUser reports whether uri is a database's and has no password. Its user's name, unlike an HTTP URL's, is never a secret.
 func namesOnlyAUser(uri *url.URL) bool {
 	_, hasPassword := uri.User.Password()
-	return (strings.HasPrefix(uri.Scheme, "postgres") || uri.Scheme == "mysql") && !hasPassword
+	return (strings.HasPrefix(uri.Scheme, "postgres") || strings.HasPrefix(uri.Scheme, "redis") || uri.Scheme == "mysql") && !hasPassword
 }
 
 // parseURL also takes a list of hosts, which url.Parse refuses unless it looks like one host.

@@ -26,7 +26,7 @@ func TestURIsThatAreAccepted(t *testing.T) {
 func TestAWrongURISaysWhatIsWrongAndQuotesNoSecret(t *testing.T) {
 	for uri, want := range map[string]string{
 		"":                                      "must begin with",
-		"redis://root:hunter2@db/":              "must begin with",
+		"mongodb://root:hunter2@db/":            "must begin with",
 		"mysql://root:hunter2@db/":              "password",
 		"mysql://root@db/shop":                  "no database",
 		"https://user:hunter2@hooks.example/":   "holds a user name",

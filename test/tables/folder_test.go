@@ -80,7 +80,7 @@ func (f tableFolder) replay(t *testing.T) *jsonCopy {
 		Dropped bool
 		Source  json.RawMessage
 	}
-	c := &jsonCopy{t, map[int64]*jsonTable{}}
+	c := &jsonCopy{t: t, tables: map[int64]*jsonTable{}}
 	for _, m := range f.markers() {
 		before := maps.Clone(c.tables)
 		if c.clear(m.Notice); m.Schema.Whole {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
@@ -29,10 +30,13 @@ type jsonRow struct {
 	Row                 map[string]json.RawMessage
 }
 
-// jsonCopy applies rows and schema changes in the order of their arrival. It keeps no versions, so any on the wrong side of another shows.
+// jsonCopy applies rows and schema changes in the order of their arrival, so any on the wrong side of another shows.
 type jsonCopy struct {
 	t      *testing.T
 	tables map[int64]*jsonTable
+	// byVersion has a clear spare the rows of its version and later ones. rowEpoch is that of the rows being applied.
+	byVersion bool
+	rowEpoch  uint64
 }
 
 type jsonTable struct {
@@ -44,6 +48,7 @@ type jsonTable struct {
 
 type storedRow struct {
 	partition int64
+	version   destination.Version
 	cells
 }
 
@@ -101,13 +106,22 @@ func (c *jsonCopy) alter(schema encoding.Schema) {
 }
 
 func (c *jsonCopy) clear(notice encoding.Notice) {
-	for _, r := range notice.Clear {
-		for _, table := range c.tables {
-			maps.DeleteFunc(table.rows, func(key string, _ storedRow) bool {
-				return key >= string(r.Start) && key < string(r.End) && (!r.Hashed || int(crc32.ChecksumIEEE([]byte(key)))%notice.Parts == notice.Part)
-			})
-		}
+	for _, table := range c.tables {
+		maps.DeleteFunc(table.rows, func(key string, row storedRow) bool {
+			if !c.byVersion {
+				row.version = destination.Version{}
+			}
+			return voids(notice, key, row.version)
+		})
 	}
+}
+
+// voids is true of the zero version for every key of the notice's clear.
+func voids(notice encoding.Notice, key string, version destination.Version) bool {
+	return slices.ContainsFunc(notice.Clear, func(r encoding.Range) bool {
+		return key >= string(r.Start) && key < string(r.End) && (!r.Hashed || int(crc32.ChecksumIEEE([]byte(key)))%notice.Parts == notice.Part) &&
+			version.Below(destination.Version{Epoch: notice.Epoch, CommitTS: r.BeforeTS})
+	})
 }
 
 func (c *jsonCopy) fits(row jsonRow) bool {
@@ -121,7 +135,7 @@ func (c *jsonCopy) apply(row jsonRow) {
 		c.t.Errorf("a row of %s.%s comes while no table has its id, name and columns", row.Database, row.Table)
 		return
 	}
-	table, stored := c.tables[row.TableID], storedRow{row.PartitionID, cells{}}
+	table, stored := c.tables[row.TableID], storedRow{row.PartitionID, destination.Version{Epoch: c.rowEpoch, CommitTS: row.CommitTS}, cells{}}
 	for _, column := range table.Columns {
 		stored.cells[column.Id] = jsonCell(row.Row[column.Name])
 	}
@@ -166,6 +180,9 @@ type tableHook struct {
 	url string
 	// stalled says which parts' rows are turned away.
 	stalled [3]atomic.Bool
+	// refused, unless empty, is a note for which a request is refused. screen, unless nil, may edit the others.
+	refused string
+	screen  func(*hookRequest)
 
 	mu sync.Mutex
 	jsonCopy
@@ -190,7 +207,7 @@ type hookRequest struct {
 }
 
 func newTableHook(t *testing.T) *tableHook {
-	h := &tableHook{jsonCopy: jsonCopy{t, map[int64]*jsonTable{}}}
+	h := &tableHook{jsonCopy: jsonCopy{t: t, tables: map[int64]*jsonTable{}, byVersion: true}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request hookRequest
 		if json.NewDecoder(r.Body).Decode(&request) != nil || len(request.Payload) > 0 && h.stalled[request.Part].Load() {
@@ -199,6 +216,13 @@ func newTableHook(t *testing.T) *tableHook {
 		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		if h.refused != "" && slices.ContainsFunc(request.Payload, func(row jsonRow) bool { return jsonCell(row.Row["note"]) == h.refused }) {
+			w.WriteHeader(http.StatusUnprocessableEntity)
+			return
+		}
+		if h.screen != nil {
+			h.screen(&request)
+		}
 		h.take(request)
 	}))
 	t.Cleanup(server.Close)
@@ -231,6 +255,7 @@ func (h *tableHook) take(request hookRequest) {
 			h.schema, h.schemaTS = encoding.Schema{}, s.TS
 		}
 	}
+	h.rowEpoch = request.Epoch
 	h.clear(request.Notice)
 	if request.Sequence == 0 {
 		for _, row := range request.Payload {
@@ -266,12 +291,17 @@ func (h *tableHook) awaitEpoch(after uint64) {
 
 func (h *tableHook) awaitWatermark(ts uint64) {
 	h.t.Helper()
-	await(h.t, "a receiver has a watermark", func() bool {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		all := slices.Collect(maps.Values(h.newest))
-		return len(all) > 0 && len(all) == all[0].Parts && !slices.ContainsFunc(all, func(r hookRequest) bool { return r.Watermark < ts })
-	})
+	await(h.t, "a receiver has a watermark", func() bool { return h.watermark() >= ts })
+}
+
+func (h *tableHook) watermark() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	all := slices.Collect(maps.Values(h.newest))
+	if len(all) == 0 || len(all) != all[0].Parts {
+		return 0
+	}
+	return slices.MinFunc(all, func(a, b hookRequest) int { return cmp.Compare(a.Watermark, b.Watermark) }).Watermark
 }
 
 func (h *tableHook) mustEqualAt(ts uint64, what string, want []selected) {

@@ -103,6 +103,7 @@ type typedSinks struct {
 
 func (l *lab) sinkToAll(t *testing.T, dir string) typedSinks {
 	to := typedSinks{tableFolder(dir + "/parquet"), tableFolder(dir + "/lines"), newTableHook(t), newTableHook(t)}
+	to.ordered.byVersion = false
 	l.sinkEverything(t, "parquet", "file:parquet?format=parquet&"+quick, 3)
 	l.sinkEverything(t, "lines", "file:lines?"+quick, 1)
 	l.sinkEverything(t, "shared", to.shared.url+"&receiver=shared&batch-bytes=8KiB", 3)

@@ -28,6 +28,7 @@ type Kind struct {
 var (
 	database = Kind{KeepsPositions: true, Mirrors: true}
 	folder   = Kind{KeepsPositions: true}
+	keyed    = Kind{KeepsPositions: true, ByAddress: true}
 	webhook  = Kind{GetsLists: true, Nameless: true}
 
 	byScheme = map[string]Kind{
@@ -35,6 +36,7 @@ var (
 		"http":  webhook, "https": webhook, "webhook-http": webhook, "webhook-https": webhook,
 		"file": folder, "s3": folder,
 		"postgres": database, "postgresql": database, "mysql": database,
+		"redis": keyed, "rediss": keyed,
 	}
 )
 
@@ -42,7 +44,7 @@ var (
 func Of(uri string) Kind {
 	scheme, _, _ := strings.Cut(uri, ":")
 	kind := byScheme[strings.ToLower(scheme)]
-	kind.EventsOnly = kind.ByAddress && strings.EqualFold(Param(uri, "readers"), "events")
+	kind.EventsOnly = kind.ByAddress && (strings.EqualFold(Param(uri, "readers"), "events") || Param(uri, "del") != "")
 	kind.ByAddress = kind.ByAddress && !kind.EventsOnly
 	watermarks := strings.EqualFold(cmp.Or(Param(uri, "watermarks"), Param(uri, "enable-tidb-extension")), "true")
 	kind.SilentClears = kind.ByAddress && strings.EqualFold(Param(uri, "protocol"), "debezium") && !watermarks
@@ -50,7 +52,7 @@ func Of(uri string) Kind {
 }
 
 // NeedsEveryRow reports whether the sink can take from its readers only the rows that it has written.
-func (k Kind) NeedsEveryRow() bool { return k.ByAddress || k.SilentClears }
+func (k Kind) NeedsEveryRow() bool { return k.ByAddress && !k.KeepsPositions || k.SilentClears }
 
 // Param returns a parameter of a URI that its sink has checked.
 func Param(uri, name string) string {

@@ -42,6 +42,9 @@ type Traits struct {
 	Transactions, KeyTransactions bool
 	// PreviousRows has every update of a table decoded with its previous row, even if the subscription does not ask for that.
 	PreviousRows bool
+	// Versions says that readers keep each key's highest version, so that a clear may follow the rows that replace those it voids.
+	// Even a Committer is then written changes as they arrive.
+	Versions bool
 	// OrderedWatermarks says that Flush tells its watermark to readers who may apply rows in the order of arrival, with no versions.
 	OrderedWatermarks bool
 	// PreviousValues says that it has room for those of keys.
@@ -96,6 +99,13 @@ type Chain interface {
 	Full() bool
 }
 
+// Reloader is a Committer that fills its destination again by itself, where another would stop for having lost rows.
+type Reloader interface {
+	Committer
+	// Reload comes before the stream, which then begins at the acknowledged position.
+	Reload()
+}
+
 // Holdings is how far a Committer's parts have come.
 type Holdings struct {
 	// Positions has the last of each part number that has left a trace, also if a change has ended that part.
@@ -127,6 +137,12 @@ type Checkpoint struct {
 	ResumeTS uint64
 	// Watermark is 0 during a snapshot, and while a stream withholds it.
 	Watermark uint64
+}
+
+// Owed covers the keys whose rows are still to come after c.
+func (c Checkpoint) Owed() keys.Set {
+	_, at, _ := position.Decode(c.Position) // A stream has issued it.
+	return at.Unscanned
 }
 
 // Environment is what the operator has given a process for its sinks.

@@ -73,6 +73,14 @@ type Catalog struct {
 	Vouch func(Holdings) ([]byte, error)
 }
 
+// CurrentScope is Scope, once the cache has come to the stream's epoch.
+func (c Catalog) CurrentScope(ctx context.Context) (Scope, error) {
+	if _, _, err := c.Followed(ctx); err != nil {
+		return Scope{}, err
+	}
+	return c.Scope()
+}
+
 // Numbers is what the catalog keeps for a Chain. A replica reserves the numbers of its DDLs' steps, and other writers ignore it.
 type Numbers struct {
 	// AckedSequence is a Chain's Sequence as of the part's last acknowledgement, or 0.
@@ -92,6 +100,8 @@ type Scope struct {
 	Followed  keys.Set
 	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
 	Skipped bool
+	// WithholdsRows says that rules leave out some rows, and NewlyWithholds that new rules may take rows or values from the copy.
+	WithholdsRows, NewlyWithholds bool
 	// UnseenRemedy is set if the readers may hold rows that the destination has never had, and says what the operator can do.
 	UnseenRemedy string
 	// Epoch is the subscription's, which the part's stream may have yet to begin.

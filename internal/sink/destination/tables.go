@@ -40,9 +40,7 @@ func (p Part) Voided(s Schema) (keys.Share, error) {
 func (s Schema) Voided() keys.Set {
 	var ids []int64
 	for _, c := range s.Changes {
-		if ids = append(append(ids, c.EmptiedPartitions...), schema.Scanned(c)...); c.Emptied {
-			ids = append(ids, schema.PhysicalIDs(c.Before)...)
-		}
+		ids = append(append(ids, schema.Emptied(c)...), schema.Scanned(c)...)
 	}
 	return row.Ranges(ids)
 }

@@ -29,15 +29,11 @@ func (w *writer) describeCoverage() error {
 		w.next.Partial = w.last.Partial
 		return nil
 	}
-	followed, _, err := w.part.Followed(w.ctx) // This also brings Scope's cache up to the epoch.
+	scope, err := w.part.CurrentScope(w.ctx)
 	if err != nil {
 		return err
 	}
-	scope, err := w.part.Scope()
-	if err != nil {
-		return err
-	}
-	kept := scope.Territory.Intersect(followed).Bounds()
+	kept := scope.Territory.Intersect(scope.Followed).Bounds()
 	for _, cleared := range w.cleared {
 		kept = kept.Subtract(cleared.Bounds())
 	}

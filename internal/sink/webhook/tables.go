@@ -10,7 +10,7 @@ import (
 
 // Define also clears what a schema change empties, so that a row which arrives late loses by its version.
 func (w *writer) Define(schema destination.Schema) error {
-	if err := w.drain(); err != nil {
+	if err := w.lanes.Drain(); err != nil {
 		return err
 	}
 	w.decoder = schema.Decoder

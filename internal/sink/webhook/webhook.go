@@ -65,7 +65,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 
 func (w *webhook) Traits() destination.Traits {
 	return destination.Traits{
-		FlushInterval: w.flushInterval, Keys: true, PreviousValues: true, KeysOnly: !w.encoding.Debezium, PrimaryKeysOnly: true,
+		FlushInterval: w.flushInterval, Keys: true, PreviousValues: true, KeysOnly: !w.encoding.Debezium, PrimaryKeysOnly: true, Versions: true,
 		Tables: w.encoding == encoding.Options{}, SharedTables: true, Transactions: w.transactions, KeyTransactions: w.transactions,
 	}
 }

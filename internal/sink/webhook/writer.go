@@ -4,20 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/maphash"
 	"iter"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+	"github.com/fairfeed/fairfeed/internal/sink/lanes"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -32,7 +30,7 @@ const verdictRetries = 12
 
 var errCut = errors.New("a smaller batch is due")
 
-// writer spreads keys over lanes. A lane has one request in flight, which keeps each key in order.
+// writer has one request in flight for each lane.
 type writer struct {
 	*webhook
 	endpoint *endpoint
@@ -45,12 +43,10 @@ type writer struct {
 	inOrder *sender
 
 	// ctx ends with the first error that is not retried.
-	ctx     context.Context
-	fail    context.CancelCauseFunc
-	lanes   []*lane
-	senders sync.WaitGroup
-	seed    maphash.Seed
-	bulk    bulkLimit
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	lanes *lanes.Lanes
+	bulk  bulkLimit
 	// quietUntil is the latest Retry-After, which holds for all lanes.
 	quietUntil atomic.Pointer[time.Time]
 	// tookRowsAt is when the receiver last accepted any.
@@ -64,21 +60,20 @@ func (w *webhook) Open(ctx context.Context, env destination.Environment, part de
 	if err != nil {
 		return nil, err
 	}
-	wr := &writer{webhook: w, endpoint: endpoint, part: part, notice: encoding.NewNotice(part), seed: maphash.MakeSeed()}
+	wr := &writer{webhook: w, endpoint: endpoint, part: part, notice: encoding.NewNotice(part)}
 	wr.ctx, wr.fail = context.WithCancelCause(ctx)
 	wr.quietUntil.Store(new(time.Time))
 	wr.tookRowsAt.Store(new(time.Time))
 	part.Pace.Start(firstBatchBytes, w.batchBytes)
 	newSender := func() *sender { return &sender{writer: wr, keys: encoding.New(w.encoding, part.Source)} }
+	var workers []lanes.Send
 	if w.transactions {
 		wr.inOrder = newSender()
-		return wr, nil
 	}
-	for range w.concurrency {
-		l, s := newLane(wr.ctx, w.batchBytes), newSender()
-		wr.lanes = append(wr.lanes, l)
-		wr.senders.Go(func() { wr.fail(contain.Run(func() error { return l.run(s.sendAll) })) })
+	for !w.transactions && len(workers) < w.concurrency {
+		workers = append(workers, newSender().sendAll)
 	}
+	wr.lanes = lanes.Start(wr.ctx, wr.fail, w.batchBytes, workers)
 	return wr, nil
 }
 
@@ -90,19 +85,12 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 	if w.inOrder != nil {
 		return w.inOrder.sendInOrder(changes)
 	}
-	for c := range changes {
-		maxRows := w.batchRows
+	return w.lanes.Write(changes, func(c *change.Change) int {
 		if c.Op == fairfeedv1.Change_SNAPSHOT {
-			maxRows = min(maxRows, w.bulk.get())
+			return min(w.batchRows, w.bulk.get())
 		}
-		if err := w.lanes[maphash.Bytes(w.seed, c.Key)%uint64(len(w.lanes))].add(&c, maxRows); err != nil {
-			return err
-		}
-	}
-	for _, l := range w.lanes {
-		l.release()
-	}
-	return nil
+		return w.batchRows
+	})
 }
 
 func (w *writer) Clear(cleared keys.Share, beforeTS uint64) error {
@@ -126,7 +114,7 @@ func (w *writer) ClearOwn(cleared keys.Share) error {
 
 func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if !w.watermarks || checkpoint.Watermark <= w.watermark {
-		return w.drain()
+		return w.lanes.Drain()
 	}
 	notice := w.notice
 	notice.Watermark, w.watermark = checkpoint.Watermark, checkpoint.Watermark
@@ -135,7 +123,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 
 // announce posts a notice after all earlier rows, and before any later one.
 func (w *writer) announce(notice encoding.Notice) error {
-	if err := w.drain(); err != nil {
+	if err := w.lanes.Drain(); err != nil {
 		return err
 	}
 	err := errCut
@@ -154,15 +142,6 @@ func (w *writer) announce(notice encoding.Notice) error {
 		}
 	}
 	return err
-}
-
-func (w *writer) drain() error {
-	for _, l := range w.lanes {
-		if err := l.drain(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // send tries until the receiver takes a batch, or until another batch would be better. It then returns
@@ -264,6 +243,6 @@ func (w *writer) tryEmptyBatch(retries int) error {
 
 func (w *writer) Close() {
 	w.fail(nil)
-	w.senders.Wait()
+	w.lanes.Wait()
 	w.endpoint.close()
 }

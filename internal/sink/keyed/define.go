@@ -1,0 +1,184 @@
+package keyed
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+var everything = keys.Set{keys.Everything}
+
+func (w *Writer) newTable(described *addressed.Table) (*table, error) {
+	layout, err := w.Layout(described)
+	if err != nil {
+		return nil, destination.Permanentf("table %q.%q: %w", described.Database, described.Name, err)
+	}
+	t := &table{Table: described, Layout: layout, place: layout.Place()}
+	if w.IsCache() {
+		return t, nil
+	}
+	if other := w.places[t.place]; other != nil {
+		return nil, destination.Permanentf("tables %q.%q and %q.%q would both be written to %.200q; put {schema} and {table} in the URI, or remove one of them",
+			other.Database, other.Name, t.Database, t.Name, t.place)
+	}
+	w.places[t.place] = t
+	return t, nil
+}
+
+// Define stores the entries of the tables before any of their rows, and the sweeps of the rows that go.
+func (w *Writer) Define(s destination.Schema) error {
+	if s.Listed != nil {
+		w.places = map[string]*table{}
+	}
+	for _, c := range s.Changes {
+		if c.Before != nil {
+			if former := w.tables.ByID[schema.PhysicalIDs(c.Before)[0]]; former != nil {
+				delete(w.places, former.place)
+			}
+		}
+	}
+	step, err := w.tables.Take(s)
+	if err != nil {
+		return err
+	}
+	if vacated := w.tables.Vacated(step, w.entries); s.Listed != nil {
+		err = w.matchList(step.Defined, vacated)
+	} else {
+		w.followChange(s, step.Defined, vacated)
+	}
+	if err != nil {
+		return err
+	}
+	for _, id := range step.Defined {
+		if entry := w.entries[id]; w.tables.Enter(id, &entry.Entry) {
+			entry.Place = w.tables.ByID[id].place
+			w.entries[id], w.unsavedIDs[id] = entry, true
+		}
+	}
+	if err := w.save(); err != nil {
+		return err
+	}
+	w.startSweeps(func(s *sweep, _ string) bool { return !s.Late })
+	return nil
+}
+
+func (w *Writer) version(ts uint64) destination.Version {
+	return destination.Version{Epoch: w.epoch, CommitTS: ts}
+}
+
+// vacate puts a sweep in the place of an id's entry.
+func (w *Writer) vacate(id int64, beforeTS uint64, late bool) {
+	w.addSweep(w.entries[id].Place, keys.Set{row.Range(id)}, beforeTS, late)
+	delete(w.entries, id)
+	delete(w.leftOut, id)
+	w.unsavedIDs[id] = true
+}
+
+// followChange lets old rows stay only where a scan is to overwrite them.
+func (w *Writer) followChange(s destination.Schema, defined, vacated []int64) {
+	w.progress.AheadTS = max(w.progress.AheadTS, s.TS)
+	reloaded := map[string]bool{}
+	for _, c := range s.Changes {
+		if c.Snapshot {
+			reloaded[w.tables.ByID[schema.PhysicalIDs(c.After)[0]].place] = true
+		}
+	}
+	for _, id := range vacated {
+		w.vacate(id, s.TS, reloaded[w.entries[id].Place])
+	}
+	if w.IsCache() { // It may have noted that there was no such row.
+		w.sweepAllOf(defined, s.TS)
+	}
+}
+
+// matchList makes the copy match the tables with which a stream begins, whatever has happened since the state was saved.
+func (w *Writer) matchList(listed, vacated []int64) error {
+	isSought := w.progress.Generation != 0 && w.progress.Generation != w.part.Generation
+	if err := w.withdraw(); err != nil {
+		return err
+	}
+	if w.IsCache() && (isSought || w.lacking) { // Nobody knows which changes it has missed.
+		w.sweepAllOf(listed, w.tables.TS)
+	}
+	if !w.IsCache() {
+		if err := w.arrangeRefills(listed, vacated); err != nil {
+			return err
+		}
+	}
+	w.lacking, w.progress.Generation, w.progress.AheadTS = false, w.part.Generation, max(w.progress.AheadTS, w.progress.ResumeTS)
+	w.raiseSweeps()
+	for _, id := range vacated {
+		entry := w.entries[id]
+		w.vacate(id, w.tables.TS+1, w.places[entry.Place] != nil || w.tables.IsAhead(entry.Entry))
+	}
+	return nil
+}
+
+// withdraw takes the watermark away if it no longer holds.
+func (w *Writer) withdraw() error {
+	if !w.withdrawn {
+		return nil
+	}
+	w.withdrawn, w.watermark = false, 0
+	return w.store.Publish(w.ctx, 0, destination.Version{})
+}
+
+// arrangeRefills asks for the rows that the destination lacks. A table that is new to the state may have rows all the same, which
+// a lost state or a deleted subscription has left. If its own rows are all to come, then they come as of the list or later.
+func (w *Writer) arrangeRefills(listed, vacated []int64) error {
+	refills := w.tables.Refills(vacated, w.entries)
+	unknown := slices.DeleteFunc(slices.Clone(listed), func(id int64) bool { return w.entries[id].SubscriptionID == w.part.ID })
+	if w.lacking {
+		refills, unknown = listed, listed
+	}
+	switch asked, err := addressed.Owe(w.ctx, w.part.Catalog, refills); {
+	case err != nil:
+		return err
+	case asked:
+		return destination.ErrChanged
+	case len(unknown) == 0:
+		return nil
+	}
+	owed, err := w.part.Owed(w.ctx)
+	if err == nil {
+		w.sweepAllOf(slices.DeleteFunc(unknown, func(id int64) bool { return len(w.tables.ByID[id].keys().Subtract(owed)) > 0 }), w.tables.TS)
+	}
+	return err
+}
+
+func (t *table) keys() keys.Set { return row.Ranges(schema.PhysicalIDs(t.Table.Table)) }
+
+// sweepAllOf sweeps the places of some present ids, whoever wrote their rows.
+func (w *Writer) sweepAllOf(ids []int64, beforeTS uint64) {
+	for _, id := range ids {
+		w.addSweep(w.tables.ByID[id].place, everything, beforeTS, true)
+	}
+}
+
+// ClearTables has the rows stay until they are overwritten, unless new rules may withhold them.
+func (w *Writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) error {
+	scope, err := w.part.CurrentScope(w.ctx)
+	if err != nil {
+		return err
+	}
+	bounds, tables := cleared.Bounds(), map[*table]bool{}
+	for _, id := range w.tables.Within(bounds) {
+		if entry := w.entries[id]; entry.LeftOut.Clear(id, cleared, beforeTS) {
+			w.updateLeftOut(id, entry)
+		}
+		tables[w.tables.ByID[id]] = true
+	}
+	for t := range maps.Keys(tables) {
+		w.addSweep(t.place, t.keys().Intersect(bounds), beforeTS, !scope.NewlyWithholds)
+	}
+	if err := w.save(); err != nil {
+		return err
+	}
+	w.startSweeps(func(s *sweep, _ string) bool { return !s.Late })
+	return nil
+}

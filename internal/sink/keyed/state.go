@@ -1,0 +1,130 @@
+package keyed
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// The state is a stored format, which docs/internals/sinks.md describes. Each entry is JSON. Only what
+// has changed is saved, so a flush costs the same however many tables there are.
+const (
+	format = 1
+
+	progressEntry = "progress"
+	// A physical id follows tablePrefix, and a place sweepsPrefix.
+	tablePrefix, sweepsPrefix = "table/", "sweeps/"
+
+	entriesPerSave = 500
+)
+
+type state struct {
+	// claim is OwnerEntry as it is stored.
+	claim    []byte
+	owner    owner
+	progress progress
+	entries  map[int64]tableEntry
+	// sweeps has, by place, those that have yet to be made.
+	sweeps map[string][]*sweep
+}
+
+type owner struct {
+	Format         int    `json:"format"`
+	StoreID        uint64 `json:"store_id,string"`
+	Subscription   string `json:"subscription"`
+	SubscriptionID uint64 `json:"subscription_id,string"`
+	Session        uint64 `json:"session,string"`
+}
+
+type progress struct {
+	SubscriptionID uint64 `json:"subscription_id,string"`
+	Generation     uint64 `json:"generation"`
+	Position       []byte `json:"position"`
+	ResumeTS       uint64 `json:"resume_ts,string"`
+	// AheadTS is how far the tables may have come. The copy is not whole until the stream is there too.
+	AheadTS uint64 `json:"ahead_ts,string"`
+}
+
+func (p progress) holdings() destination.Holdings {
+	return destination.Holdings{Positions: map[int][]byte{0: p.Position}, Together: true}
+}
+
+type tableEntry struct {
+	addressed.Entry
+	Place string `json:"place"`
+}
+
+// load fails for the state of another store, whose tables may have the same names and ids.
+func load(ctx context.Context, store Store, storeID uint64) (state, error) {
+	stored, err := store.Load(ctx)
+	s := state{claim: stored[OwnerEntry], entries: map[int64]tableEntry{}, sweeps: map[string][]*sweep{}}
+	switch {
+	case err != nil || s.claim == nil:
+		return s, err
+	case json.Unmarshal(s.claim, &s.owner) != nil || s.owner.Format != format:
+		return s, destination.Permanentf("the sink's state there is of a later release or another program")
+	case s.owner.StoreID != storeID:
+		return s, destination.Permanentf("it has the rows of another store, whose cluster id is %d; choose another place for this sink", s.owner.StoreID)
+	}
+	for name, value := range stored {
+		if err := s.read(name, value); err != nil {
+			return s, destination.Permanentf("the entry %.200q of the sink's state cannot be read: %w; delete the state, and the sink reloads", name, err)
+		}
+	}
+	return s, nil
+}
+
+func (s *state) read(name string, value []byte) error {
+	if place, found := strings.CutPrefix(name, sweepsPrefix); found {
+		var list []*sweep
+		err := json.Unmarshal(value, &list)
+		s.sweeps[place] = slices.DeleteFunc(list, func(s *sweep) bool { return s == nil })
+		return err
+	}
+	if digits, found := strings.CutPrefix(name, tablePrefix); found {
+		var entry tableEntry
+		id, err := strconv.ParseInt(digits, 10, 64)
+		if err == nil {
+			err = json.Unmarshal(value, &entry)
+		}
+		s.entries[id] = entry
+		return err
+	}
+	if name == progressEntry {
+		return json.Unmarshal(value, &s.progress)
+	}
+	return nil
+}
+
+func entryOf(name string, value any, exists bool) Entry {
+	entry := Entry{Name: name}
+	if exists {
+		entry.Value, _ = json.Marshal(value) // It has only text, bytes and numbers.
+	}
+	return entry
+}
+
+// save stores what has changed. A crash may cut it short, so a sweep goes before the removal of the entry that it stands in for.
+func (w *Writer) save() error {
+	var entries []Entry
+	for place := range w.unsavedPlaces {
+		entries = append(entries, entryOf(sweepsPrefix+place, w.sweeps[place], len(w.sweeps[place]) > 0))
+	}
+	for id := range w.unsavedIDs {
+		entry, exists := w.entries[id]
+		entries = append(entries, entryOf(tablePrefix+strconv.FormatInt(id, 10), entry, exists))
+	}
+	clear(w.unsavedPlaces)
+	clear(w.unsavedIDs)
+	for some := range slices.Chunk(append(entries, entryOf(progressEntry, w.progress, true)), entriesPerSave) {
+		if err := w.store.Save(w.ctx, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+// Package keyed is the driver for destinations that keep rows by key, such as a cache or a search index. A Store only acts. It
+// never hears of the catalog, of schema changes or of positions, since the driver decides:
+//
+//	Whose is the destination?               claim.go
+//	Was it restored?                        Writer.Last and Reload, for package sink to judge as it does every Committer
+//	What do a list and a DDL require?       define.go, with package addressed
+//	What is swept, and when?                sweeps.go
+//	Is the copy whole?                      Writer.Flush
+//	How are rows batched?                   worker.go, with package lanes
+//
+// Rows are written as they arrive, ahead of the watermark, and versions put them in order. A reload overwrites a table's rows, and
+// then sweeps those that are left, so a live copy never empties. The driver's state is stored beside the rows, and so is
+// restored with them. There is one stream, since the rows under one name may move to keys of any part.
+package keyed
+
+import (
+	"context"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// Server is a parsed URI. It holds no connection and no secret.
+type Server interface {
+	// Connect fails if the server could not keep Store's promises. Up to callers goroutines use the store at once.
+	// timeout is for each request.
+	Connect(ctx context.Context, env destination.Environment, source destination.Source, callers int, timeout time.Duration) (Store, error)
+	// Layout says how a table's rows are written, or why they cannot be. It does no I/O.
+	Layout(*addressed.Table) (Layout, error)
+	// IsCache says that the store keeps no rows of ours. It is given only deletes, of the keys before and after each change.
+	// A sweep takes all that a place has, at once. Tables may share a place.
+	IsCache() bool
+}
+
+// Layout writes one version of a table. It is safe for concurrent use.
+type Layout interface {
+	// Place names where the rows go, as an index or a pattern of keys does. It is stored, so a Store must need nothing else to sweep it.
+	Place() string
+	// AppendKey appends what tells a row from all others in any place. It reports false if a cache can have no entry for the row.
+	AppendKey(dst, storeKey []byte, values []row.Value) (_ []byte, ok bool)
+	AppendRow(dst []byte, values []row.Value) []byte
+}
+
+// Store is a connection to a Server. A call that fails may have had its effect, or may yet have it. The store must fail for good
+// once the server may have lost anything that it has confirmed, as after a restart. Only the next Load can show what is left.
+type Store interface {
+	// Load returns the entries of the driver's state, OwnerEntry among them.
+	Load(context.Context) (map[string][]byte, error)
+	// Claim sets OwnerEntry to next, and fails unless it is was. That is nil if there is none.
+	// Save and Publish fail from then on unless the entry is still next.
+	Claim(ctx context.Context, was, next []byte) error
+	// Save stores entries, in their order.
+	Save(context.Context, []Entry) error
+	// Publish shows readers a watermark, or with 0 none. This owner will give no op with a version below settled. So a store
+	// that refuses the ops of former owners may forget the deletes below that.
+	Publish(ctx context.Context, watermark uint64, settled destination.Version) error
+	// Apply makes each op that Supersedes what its key has, be that a row or a delete. No two have one key.
+	// It lists the rows that it can never take, and leaves their keys as they were.
+	Apply(context.Context, []Op) ([]Refusal, error)
+	// Sweep may take long, and runs beside Apply.
+	Sweep(context.Context, []Sweep) error
+	Close()
+}
+
+// OwnerEntry names the entry that Claim sets.
+const OwnerEntry = "owner"
+
+// Entry is a piece of the driver's state. Its name is text. A nil Value removes it.
+type Entry struct {
+	Name  string
+	Value []byte
+}
+
+// Op writes a row, or with a nil Row deletes it. Its bytes last until Apply returns.
+type Op struct {
+	Place    string
+	Key, Row []byte
+	// StoreKey and Version are kept with the row, for sweeps.
+	StoreKey []byte
+	Version  destination.Version
+}
+
+// Supersedes reports whether op replaces what a key has. A row wins over a delete of the same version,
+// since one transaction may take a key's values from one of the store's rows, and give them to another.
+func (op *Op) Supersedes(stored destination.Version, isRow bool) bool {
+	return stored.Below(op.Version) || stored == op.Version && (op.Row != nil || !isRow)
+}
+
+// Refusal names an op by its index.
+type Refusal struct {
+	Op     int
+	Reason error
+}
+
+// Sweep voids some of a place's rows. A store removes those, and does not let a former owner's late op bring one back.
+type Sweep struct {
+	Place string
+	// Keys is of the store.
+	Keys  keys.Set
+	Below destination.Version
+}
+
+// Voids reports whether s takes a row of its place.
+func (s Sweep) Voids(storeKey []byte, version destination.Version) bool {
+	return version.Below(s.Below) && s.Keys.Contains(string(storeKey))
+}

@@ -1,0 +1,119 @@
+package keyed
+
+import (
+	"slices"
+	"time"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// A sweep spares every later version, so it is right at any time. It is stored before the stream goes on, and holds the
+// watermark back until it is made. It runs beside the rows, so a long one keeps no other table's changes waiting.
+
+// sweepPatience is how long a flush waits for sweeps, so that short ones do not cost a watermark.
+const sweepPatience = 100 * time.Millisecond
+
+// sweep is a Sweep as it is stored.
+type sweep struct {
+	Ranges []*fairfeedv1.KeyRange `json:"ranges"`
+	Epoch  uint64                 `json:"epoch,string"`
+	TS     uint64                 `json:"before_ts,string"`
+	// Late says that it waits until its place's table is owed no rows.
+	Late bool `json:"late,omitempty"`
+}
+
+func (s *sweep) keys() keys.Set { return keys.SetFromProto(s.Ranges) }
+
+func (s *sweep) below() destination.Version {
+	return destination.Version{Epoch: s.Epoch, CommitTS: s.TS}
+}
+
+func (s *sweep) covers(other *sweep) bool {
+	return !s.below().Below(other.below()) && (other.Late || !s.Late) && len(other.keys().Subtract(s.keys())) == 0
+}
+
+// sweeping is one call of Store.Sweep. err is set before done is closed.
+type sweeping struct {
+	byPlace map[string][]*sweep
+	done    chan struct{}
+	err     error
+}
+
+// addSweep keeps the list short, although a stream repeats its clears whenever it begins.
+func (w *Writer) addSweep(place string, set keys.Set, beforeTS uint64, late bool) {
+	added := &sweep{Ranges: set.Proto(), Epoch: w.epoch, TS: beforeTS, Late: late && !w.IsCache()}
+	// A cache has no versions, so a sweep that is under way may already have passed what this one is for.
+	if w.IsCache() || !slices.ContainsFunc(w.sweeps[place], func(s *sweep) bool { return s.covers(added) }) {
+		w.sweeps[place], w.unsavedPlaces[place] = append(slices.DeleteFunc(w.sweeps[place], added.covers), added), true
+	}
+}
+
+// raiseSweeps comes with a list. The last epoch may have written rows beyond a sweep, under a schema change that this one does not repeat.
+func (w *Writer) raiseSweeps() {
+	for place, list := range w.sweeps {
+		for _, s := range slices.Clone(list) {
+			if t := w.places[place]; s.Epoch < w.epoch && (t == nil || len(t.keys().Intersect(s.keys())) == 0) {
+				w.addSweep(place, s.keys(), w.tables.TS+1, s.Late)
+			}
+		}
+	}
+}
+
+// startSweeps begins those that are due, unless some are under way.
+func (w *Writer) startSweeps(isDue func(s *sweep, place string) bool) {
+	if w.sweeping != nil {
+		return
+	}
+	next := &sweeping{byPlace: map[string][]*sweep{}, done: make(chan struct{})}
+	var due []Sweep
+	for place, list := range w.sweeps {
+		for _, s := range list {
+			if isDue(s, place) {
+				next.byPlace[place], due = append(next.byPlace[place], s), append(due, Sweep{place, s.keys(), s.below()})
+			}
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	w.sweeping = next
+	go func() {
+		defer close(next.done)
+		next.err = contain.Run(func() error { return w.store.Sweep(w.ctx, due) })
+	}()
+}
+
+// sweep is part of a flush. It starts the sweeps that are due, and forgets those that are made.
+func (w *Writer) sweep(checkpoint destination.Checkpoint, caughtUp bool) error {
+	if len(w.sweeps) == 0 {
+		return nil
+	}
+	owed, patience := checkpoint.Owed(), time.After(sweepPatience)
+	for {
+		w.startSweeps(func(s *sweep, place string) bool {
+			t := w.places[place]
+			return !s.Late || caughtUp && (t == nil || len(t.keys().Intersect(owed)) == 0)
+		})
+		current := w.sweeping
+		if current == nil {
+			return nil
+		}
+		select {
+		case <-patience:
+			return nil
+		case <-current.done:
+		}
+		if w.sweeping = nil; current.err != nil {
+			return w.failure(current.err)
+		}
+		for place, made := range current.byPlace {
+			w.unsavedPlaces[place] = true
+			if w.sweeps[place] = slices.DeleteFunc(w.sweeps[place], func(s *sweep) bool { return slices.Contains(made, s) }); len(w.sweeps[place]) == 0 {
+				delete(w.sweeps, place)
+			}
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package keyed
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/lanes"
+)
+
+// Writer is a destination.TableWriter and a destination.Reloader. Its tables and its epoch change only while the lanes are drained.
+type Writer struct {
+	*keyed
+	part  destination.Part
+	store Store
+	lanes *lanes.Lanes
+	// ctx ends with the first error of a worker or a sweep.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+
+	// The workers change only the entries' LeftOut, with unsavedIDs and leftOut, and hold mu for that.
+	mu sync.Mutex
+	state
+	unsavedIDs    map[int64]bool
+	unsavedPlaces map[string]bool
+	// leftOut has the ids whose entries lack some change. anyLeftOut says that there may be some.
+	leftOut    map[int64]bool
+	anyLeftOut atomic.Bool
+
+	epoch  uint64
+	tables addressed.Tables[*table, tableEntry]
+	// places has the present table of each, unless the store is a cache.
+	places map[string]*table
+	// lacking says that the destination has lost something, and that the reload is yet to be arranged.
+	lacking bool
+	// watermark is the last that this writer has published, and withdrawn says that the last owner's no longer holds.
+	watermark uint64
+	withdrawn bool
+	// sweeping is nil unless some sweeps are under way.
+	sweeping *sweeping
+}
+
+type table struct {
+	*addressed.Table
+	Layout
+	place string
+}
+
+func (k *keyed) Open(ctx context.Context, env destination.Environment, part destination.Part) (destination.Writer, error) {
+	store, err := k.Connect(ctx, env, part.Source, k.lanes+1, k.timeout)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{keyed: k, part: part, store: store, unsavedIDs: map[int64]bool{}, unsavedPlaces: map[string]bool{}, leftOut: map[int64]bool{}}
+	w.ctx, w.fail = context.WithCancelCause(ctx)
+	w.tables.Source, w.tables.Extend = part.Source, w.newTable
+	part.Pace.Start(firstBatchBytes, laneBytes)
+	workers := make([]lanes.Send, k.lanes)
+	for i := range workers {
+		workers[i] = (&worker{Writer: w, latest: map[string]int{}}).send
+	}
+	w.lanes = lanes.Start(w.ctx, w.fail, laneBytes, workers)
+	if err := w.claim(env.StoreID); err != nil {
+		w.Close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// Identity is zero, since the stored position is all that identifies the destination.
+func (*Writer) Identity() destination.Identity { return destination.Identity{} }
+
+// Last implements destination.Committer.
+func (w *Writer) Last() destination.Checkpoint {
+	return destination.Checkpoint{Position: w.progress.Position, ResumeTS: w.progress.ResumeTS}
+}
+
+// Held implements destination.Committer.
+func (w *Writer) Held() (destination.Holdings, error) { return w.progress.holdings(), nil }
+
+// IdleInterval is 0, since every checkpoint is stored.
+func (*Writer) IdleInterval() time.Duration { return 0 }
+
+// Reload implements destination.Reloader. No position is stored until the reload is arranged, so the next owner would find the same.
+func (w *Writer) Reload() { w.lacking, w.progress.Position = true, nil }
+
+// Begin implements destination.Writer. A seek takes keys back, and a change adds some, so a watermark holds only within its epoch.
+func (w *Writer) Begin(epoch uint64) {
+	w.withdrawn = w.withdrawn || epoch != w.progress.holdings().Epoch()
+	w.epoch = epoch
+}
+
+// Write implements destination.Writer.
+func (w *Writer) Write(changes iter.Seq[change.Change]) error {
+	return w.lanes.Write(changes, func(*change.Change) int { return laneRows })
+}
+
+// Clear is for keys, which no keyed destination takes.
+func (*Writer) Clear(keys.Share, uint64) error {
+	return destination.Permanentf("this sink takes only tables")
+}
+
+// Flush publishes the watermark only after its position, so that no later owner takes a key back to before it.
+func (w *Writer) Flush(checkpoint destination.Checkpoint) error {
+	if err := w.lanes.Drain(); err != nil || checkpoint.Position == nil {
+		return err
+	}
+	w.progress.Position, w.progress.ResumeTS = checkpoint.Position, checkpoint.ResumeTS
+	// The checkpoint may still be the last epoch's, which knows nothing of this one's reloads.
+	caughtUp := w.progress.holdings().Epoch() == w.epoch && checkpoint.ResumeTS >= w.progress.AheadTS
+	if err := w.sweep(checkpoint, caughtUp); err != nil {
+		return err
+	}
+	if err := w.save(); err != nil || !caughtUp {
+		return err
+	}
+	scope, err := w.part.Scope()
+	if err != nil {
+		return err
+	}
+	// The last watermark stays while the copy is not whole. The copy still has every change up to that.
+	isWhole := len(w.sweeps) == 0 && len(w.leftOut) == 0 && (w.IsCache() || !scope.Skipped)
+	if isWhole && checkpoint.Watermark != 0 {
+		w.watermark = checkpoint.Watermark
+	}
+	return w.store.Publish(w.ctx, w.watermark, destination.Version{Epoch: w.epoch, CommitTS: checkpoint.ResumeTS})
+}
+
+// Close implements destination.Writer.
+func (w *Writer) Close() {
+	w.fail(nil)
+	w.store.Close()
+	if w.lanes.Wait(); w.sweeping != nil {
+		<-w.sweeping.done
+	}
+}
+
+func (w *Writer) failure(err error) error { return cmp.Or(context.Cause(w.ctx), err) }
