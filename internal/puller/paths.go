@@ -22,7 +22,7 @@ func (p *Puller) eachFeed(yield func(node uint64, delay time.Duration, bytes uin
 // setWires tells each node's window of registrations how much of their time is spent on the way.
 func (p *Puller) setWires(linkQueue time.Duration) {
 	for _, t := range p.feed.Transits() {
-		p.slots.SetWire(t.Node, p.sockets.RoundTrip(p.store.Address(t.Node)), linkQueue)
+		p.slots.SetWire(t.Node, p.sockets.RoundTrip(p.store.Address(t.Node)), linkQueue, p.feed.Late())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -19,6 +20,8 @@ type block struct {
 	stamp         keys.Timeline
 	hasPrevious   bool
 	size          int
+	// covers is the time in which its changes were gathered.
+	covers time.Duration
 
 	// lost says that it could be kept neither in memory nor on disk.
 	lost bool
@@ -48,13 +51,15 @@ type rows struct {
 	// follow it, so that sorting and searching seldom touch data.
 	prefix        string
 	abbreviations []uint64
+	// commitTSs is empty unless they are far apart, as when some came in a catch-up. Most readers then have the oldest already.
+	commitTSs []uint64
 	// borrowers counts those who read it without the log's mutex. Its memory is not reused until they are done.
 	borrowers *atomic.Int32
 }
 
 func (r rows) count() int { return max(len(r.starts)-1, 0) }
 func (r rows) bytes() int64 {
-	return int64(cap(r.data) + len(r.prefix) + 4*cap(r.starts) + 8*cap(r.abbreviations))
+	return int64(cap(r.data) + len(r.prefix) + 4*cap(r.starts) + 8*(cap(r.abbreviations)+cap(r.commitTSs)))
 }
 
 func (r rows) key(i int) []byte { return change.Key(r.data[r.starts[i]:]) }
@@ -88,12 +93,21 @@ func (r rows) touches(span keys.Range) bool {
 	return r.search(from, span.End) > from
 }
 
-// pick calls emit with each run of rows in set. It leaps through rows and
-// ranges in turn, so the cost follows whichever are fewer.
-func (r rows) pick(set keys.Set, emit func(run []byte)) {
+// pick calls emit with each run of rows in set, less those that commitTSs shows to be at or below ts.
+// It leaps through rows and ranges in turn, so the cost follows whichever are fewer.
+func (r rows) pick(set keys.Set, ts uint64, emit func(run []byte)) {
 	for i := 0; i < r.count() && len(set) > 0; {
 		from := r.search(i, set[0].Start)
 		i, set = r.search(from, set[0].End), set[1:]
+		for row := from; row < min(i, len(r.commitTSs)); row++ {
+			if r.commitTSs[row] > ts {
+				continue
+			}
+			if row > from {
+				emit(r.data[r.starts[from]:r.starts[row]:r.starts[row]])
+			}
+			from = row + 1
+		}
 		if i > from {
 			emit(r.data[r.starts[from]:r.starts[i]:r.starts[i]])
 		} else if i < r.count() && len(set) > 1 {

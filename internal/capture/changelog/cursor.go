@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
@@ -28,6 +29,9 @@ type Cursor struct {
 	Pace *scratch.Pace
 	// MayHold says whether a batch may grow to so many bytes. It is asked before they are copied.
 	MayHold func(bytes int) bool
+
+	// Above says that its reader has every change up to that timestamp. A batch may still repeat some.
+	Above uint64
 
 	log *Log
 	// all changes under Log.mu. The cursor has read the blocks before front for all but ranges, and reads only those until it is back there.
@@ -62,6 +66,8 @@ type Batch struct {
 	HasPrevious bool
 	// Resolved is the highest stamp of these blocks, for all of the cursor's keys.
 	Resolved uint64
+	// Covers is the time in which these blocks were written.
+	Covers time.Duration
 	// More says that the cursor has not reached the end.
 	More bool
 	// Refused is the size that MayHold refused, or 0.
@@ -204,13 +210,22 @@ func (c *Cursor) Read() (batch Batch, err error) {
 		} else {
 			*c.Pace = scratch.Pace{} // it has left the disk behind
 		}
-		c.highTS = b.highTS
+		if len(b.rows.commitTSs) > 0 {
+			b.lowTS = max(b.lowTS, c.Above+1) // in the cursor's own copy
+		}
+		c.highTS, batch.Covers = b.highTS, batch.Covers+b.covers
 		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(b))
 		batch.HasPrevious = batch.HasPrevious || b.hasPrevious
 		c.SkipTo(c.Passed() + 1)
 	}
-	batch.More = true
+	batch.More = c.Passed() < c.log.length()
 	return batch, nil
+}
+
+func (l *Log) length() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.mu.first + uint64(len(l.mu.blocks))
 }
 
 // pickOrWeigh returns the most that the batch comes to with b. If that is allowed, and b is in memory, it takes b's runs.
@@ -226,7 +241,7 @@ func (c *Cursor) pickOrWeigh(b *block) (bytes int, allowed bool) {
 	}
 	c.takeFromDisk()
 	runs, runBytes := len(c.runs), c.runBytes
-	b.rows.pick(c.ranges, c.take)
+	b.rows.pick(c.ranges, c.Above, c.take)
 	if bytes = c.runBytes; bytes == runBytes || c.MayHold(bytes) {
 		return bytes, true
 	}

@@ -32,6 +32,9 @@ var errSlowDisk = errors.New("it does not keep up with the changes")
 // uncountedIndexBytes lets even a log with next to no memory use its disk for a minute or so.
 const uncountedIndexBytes = 2 << 20
 
+// maxCovered keeps a pause in the changes from counting as part of the next block.
+const maxCovered = 200 * time.Millisecond
+
 // Config sizes a log.
 type Config struct {
 	// Disk may have parts with other users. The log takes what they leave.
@@ -45,8 +48,11 @@ type Config struct {
 
 // Log has one appender and any number of cursors.
 type Log struct {
-	config  Config
-	sorter  sorter // the appender's
+	config Config
+	// These two are the appender's.
+	sorter   sorter
+	appended time.Time
+
 	crowded wait.Signal
 	dropped *prometheus.CounterVec
 	turns   *headroom.Gate
@@ -93,6 +99,7 @@ func New(config Config) *Log {
 func (l *Log) Append(encoded ...[]byte) (touches func(keys.Range) bool) {
 	b := l.sorter.newBlock(encoded, l.takeSpare)
 	touches = b.rows.touches
+	b.covers, l.appended = min(time.Since(l.appended), maxCovered), time.Now()
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -22,6 +22,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 const (
@@ -378,7 +379,7 @@ func FuzzBlock(f *testing.F) {
 		r := rows{data: new(sorter).newBlock([][]byte{data}, noSpare).rows.data}
 		r.index()
 		var got []change.Change
-		r.pick(set, func(run []byte) { got = slices.AppendSeq(got, change.All(run)) })
+		r.pick(set, 0, func(run []byte) { got = slices.AppendSeq(got, change.All(run)) })
 		want := slices.DeleteFunc(slices.Collect(change.All(data)), func(c change.Change) bool { return !set.Contains(string(c.Key)) })
 		if !bytes.Equal(encodeByKey(got), encodeByKey(want)) {
 			t.Fatalf("picked %v, want %v", got, want)
@@ -438,6 +439,42 @@ func TestBlockIsReusedOnlyOnceItsBatchesAreRecycled(t *testing.T) {
 		l.dropUnwanted()
 		if len(l.mu.spares) > 0 || l.mu.SpareBytes != 0 {
 			t.Fatalf("an idle log keeps %d spares of %d bytes", len(l.mu.spares), l.mu.SpareBytes)
+		}
+	})
+}
+
+func TestACursorLeavesOutWhatItsReaderHasOfACatchUp(t *testing.T) {
+	log, random := New(Config{MemoryBytes: plenty}), rand.New(rand.NewPCG(1, 1))
+	var all []change.Change
+	var encoded []byte
+	for i := range keyCount {
+		all = append(all, change.Change{Key: []byte(key(i)), CommitTS: tso.Add(1<<50, time.Duration(random.IntN(10))*time.Second)})
+		encoded = change.Append(encoded, &all[i])
+	}
+	log.Append(encoded)
+	set := keys.Set{{Start: key(2), End: key(17)}, {Start: key(20), End: key(39)}}
+	for second := range 10 {
+		cursor, _ := log.cursorAt(set, 0)
+		cursor.Above = tso.Add(1<<50, time.Duration(second)*time.Second)
+		batch, err := cursor.Read()
+		want := slices.DeleteFunc(slices.Clone(all), func(c change.Change) bool { return c.CommitTS <= cursor.Above || !set.Contains(string(c.Key)) })
+		if got := slices.Collect(change.All(batch.Changes)); err != nil || batch.LowTS <= cursor.Above || !bytes.Equal(encodeByKey(got), encodeByKey(want)) {
+			t.Errorf("above second %d it read %v from %d, and %v", second, got, batch.LowTS, err)
+		}
+	}
+}
+
+func TestAFullBatchAtTheEndOfTheLogIsNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := New(Config{MemoryBytes: plenty})
+		cursor, _ := log.cursorAt(everything, 0)
+		for ts := range uint64(2) {
+			time.Sleep(maxCovered / 2)
+			log.Append(change.Append(nil, &change.Change{Key: []byte("k"), CommitTS: 1 + ts, Value: make([]byte, BatchBytes)}))
+		}
+		first, _ := cursor.Read()
+		if last, _ := cursor.Read(); !first.More || last.More || last.Covers != maxCovered/2 {
+			t.Errorf("there is more: %t, %t; the last covers %s", first.More, last.More, last.Covers)
 		}
 	})
 }

@@ -7,12 +7,17 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // parallelBytes is a huge page, which only one core can fault in.
 const parallelBytes = 2 << 20
+
+// usualSpread is how far apart the live changes of one block may have committed.
+const usualSpread = time.Second
 
 // sorter makes blocks, reusing its work space.
 type sorter struct {
@@ -22,7 +27,10 @@ type sorter struct {
 }
 
 // place is where a change is in parts. It has no pointer, since storing one is slow during a garbage collection.
-type place struct{ part, offset, size uint32 }
+type place struct {
+	part, offset, size uint32
+	commitTS           uint64
+}
 
 type sortItem struct {
 	abbreviation uint64
@@ -49,7 +57,7 @@ func (s *sorter) newBlock(parts [][]byte, spare func(size int) rows) *block {
 			prefix = sharedPrefix(prefix, c.Key)
 			b.lowTS, b.highTS = min(b.lowTS, c.CommitTS), max(b.highTS, c.CommitTS)
 			b.hasPrevious = b.hasPrevious || c.HasPrevious()
-			s.unsorted = append(s.unsorted, place{uint32(i), uint32(at), uint32(n)})
+			s.unsorted = append(s.unsorted, place{uint32(i), uint32(at), uint32(n), c.CommitTS})
 			at, b.size = at+n, b.size+n
 		}
 	}
@@ -67,6 +75,11 @@ func (s *sorter) newBlock(parts [][]byte, spare func(size int) rows) *block {
 	to.starts, to.abbreviations = append(slices.Grow(to.starts[:0], count+1), 0), slices.Grow(to.abbreviations[:0], count)
 	for i, item := range s.items {
 		to.starts, to.abbreviations = append(to.starts, to.starts[i]+s.unsorted[item.row].size), append(to.abbreviations, item.abbreviation)
+	}
+	if to.commitTSs = to.commitTSs[:0]; tso.Sub(b.highTS, b.lowTS) > usualSpread {
+		for _, item := range s.items {
+			to.commitTSs = append(to.commitTSs, s.unsorted[item.row].commitTS)
+		}
 	}
 	s.fill(to, 0, len(s.items))
 	return b

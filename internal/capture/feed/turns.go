@@ -76,3 +76,6 @@ func (f *Feed) Saturated() time.Duration {
 	}
 	return max(time.Since(f.turns.fullSince)-PublishInterval, 0)
 }
+
+// Late reports whether it has been saturated in the last two seconds, for more than a moment.
+func (f *Feed) Late() bool { return f.output.late.Load() }

@@ -67,3 +67,24 @@ func TestALateStreamGivesTheWatchdogNothingToExamine(t *testing.T) {
 		}
 	})
 }
+
+func TestALatePullerMakesFewerBlocksUntilItHasKeptUpForAWhile(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		blocksIn := func(ticks int) uint64 {
+			before := r.output.blocks
+			for range ticks {
+				r.pass(PublishInterval)
+				r.send(left, committed("b", "1", r.Now()))
+			}
+			return r.output.blocks - before
+		}
+		r.turns.fullSince = time.Now().Add(-time.Second)
+		late := blocksIn(lateTicks)
+		r.turns.fullSince = time.Time{}
+		blocksIn(lateTicks)
+		if fresh := blocksIn(lateTicks); late != uint64(lateTicks/ticksPerLateBlock) || fresh != uint64(lateTicks) || len(r.published()) != 3*lateTicks {
+			t.Errorf("%d ticks made %d blocks when late, and %d when fresh", lateTicks, late, fresh)
+		}
+	})
+}

@@ -21,6 +21,9 @@ type Window struct {
 	wire time.Duration
 	// growsFrom is when a window that the node has found too large may grow again.
 	growsFrom time.Duration
+	// Saturated says that answers wait at the puller for a processor. A slow one then says nothing of the node, and
+	// a narrower window would only make each registration dearer.
+	Saturated bool
 }
 
 // Used returns how many registrations are in the window.
@@ -66,7 +69,7 @@ func (w *Window) Served(outstanding int, took, now time.Duration) {
 	// The last term rounds up by the share of a registration's time that it spends on the wire, where it is in nobody's way.
 	allowed := time.Duration(outstanding)*(wire+StandingWork) + wire
 	switch fits := min(int(allowed/max(took, 1)), 2*outstanding); {
-	case fits < 1+w.extra:
+	case fits < 1+w.extra && !w.Saturated:
 		w.Shrink()
 	case fits > 1+w.extra && now >= w.growsFrom:
 		w.extra++

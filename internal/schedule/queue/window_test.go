@@ -195,3 +195,19 @@ func TestAWindowStaysAsSmallAsABusyNodeWantsIt(t *testing.T) {
 		t.Errorf("a second later there is room for %d, want 6", w.Room())
 	}
 }
+
+func TestAnswersThatWaitAtThePullerDoNotNarrowAWindow(t *testing.T) {
+	for saturated, want := range map[bool]int{false: 1, true: 21} {
+		var w queue.Window
+		for range 20 {
+			w.Served(20, time.Millisecond, 0)
+		}
+		w.Saturated = saturated
+		for range 20 {
+			w.Served(20, time.Second, 0)
+		}
+		if w.Room() != want {
+			t.Errorf("saturated is %t, and there is room for %d", saturated, w.Room())
+		}
+	}
+}

@@ -142,12 +142,13 @@ func (b *Broker) Acquire(ctx context.Context, task Task) (*Ticket, error) {
 	}
 }
 
-// SetWire gives a node's queue.Window the round trip to it, and how long packets now wait on this puller's own link.
-func (b *Broker) SetWire(node uint64, roundTrip, linkQueue time.Duration) {
+// SetWire gives a node's queue.Window the round trip to it, how long packets now wait on this puller's own link, and whether answers wait for a processor.
+func (b *Broker) SetWire(node uint64, roundTrip, linkQueue time.Duration, saturated bool) {
 	b.borrower.mu.Lock()
 	defer b.borrower.mu.Unlock()
 	if n := b.borrower.nodes[node]; n != nil {
 		n.window.SetWire(roundTrip, linkQueue)
+		n.window.Saturated = saturated
 	}
 }
 
