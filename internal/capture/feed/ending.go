@@ -19,6 +19,7 @@ const (
 
 	endToTestNode
 	endLongCatchUp
+	endShedCatchUp
 	endStalledCatchUp
 	endSilent
 	endMissedRound
@@ -44,6 +45,11 @@ type (
 		bytes              int
 		knownLong, crowded bool
 	}
+	// shedCatchUp drops all that it brings, of changes that are up to age old.
+	shedCatchUp struct {
+		lasted, age time.Duration
+		skipped     bool
+	}
 	quietCatchUpFor struct{ quiet, patience time.Duration }
 	// unheardShard has been left out of silentRounds rounds that were made after it went live.
 	unheardShard struct{ barred bool }
@@ -64,7 +70,7 @@ type (
 )
 
 // reasonToEnd holds every rule by which the feed ends registrations. It takes no lock and reads no clock.
-func reasonToEnd[T queuedAtNode | nodeSilence | departure | growingCatchUp | quietCatchUpFor | unheardShard | passedShard | heldShard | lockless](observed T) ending {
+func reasonToEnd[T queuedAtNode | nodeSilence | departure | growingCatchUp | shedCatchUp | quietCatchUpFor | unheardShard | passedShard | heldShard | lockless](observed T) ending {
 	switch o := any(observed).(type) {
 	case queuedAtNode:
 		return endBacklog.when(o.bytes > min(o.share*maxBacklogBytes, maxOwnBacklogBytes))
@@ -77,6 +83,9 @@ func reasonToEnd[T queuedAtNode | nodeSilence | departure | growingCatchUp | qui
 		return endFailedOver.when(o.needed == 0 && !o.down)
 	case growingCatchUp:
 		return endLongCatchUp.when(o.bytes > longCatchUpBytes && o.crowded && !o.knownLong)
+	case shedCatchUp:
+		// Nobody can read those changes as history before it has ended, and a hot shard would have twice as many by then.
+		return endShedCatchUp.when(o.lasted > time.Second/2 && o.age > o.lasted+time.Second && !o.skipped)
 	case quietCatchUpFor:
 		return endStalledCatchUp.when(o.quiet > o.patience)
 	case unheardShard:

@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -73,6 +77,28 @@ func TestHugeCatchUpFinishesWithAGap(t *testing.T) {
 		r.wantLogged("PUT c=open@140")
 		r.wantCoverage(left.Range, 130, 135)
 		r.wantRegistrations(1)
+	})
+}
+
+func TestAShedCatchUpThatGoesOnBeginsAgainAtThePresent(t *testing.T) {
+	withRig(t, scarceMemory, func(r *rig) {
+		r.start(left)
+		var endedTS []uint64
+		for range 2 { // The second is left to finish.
+			r.flood(func(key, value string) tikv.Row { return committed(key, value, 130) })
+			r.requests(1)
+			r.pass(time.Second)
+			r.send(left, committed("c", "more", 130))
+			endedTS = append(endedTS, r.Now())
+			r.reroute()
+		}
+		r.send(left, initialized)
+		r.readSafepoint(0)
+		r.resolve(r.Now(), left)
+		missing, upTo := r.Missing(keys.Set{left.Range}, change.NoPrevious, keys.Progress{TS: 130})
+		if len(missing) == 0 || upTo < endedTS[0] || upTo >= endedTS[1] || r.Resolved(missing) < upTo || !r.LongHistory("c", 130) {
+			t.Errorf("the log lacks %v up to %v ago", missing, tso.Sub(r.Now(), upTo))
+		}
 	})
 }
 

@@ -25,7 +25,7 @@ func (r *router) cut(t *task) {
 		}
 		wanted := r.request.Ranges.Clip(t.span)
 		kept, rest := wanted.Clip(keys.Range{End: at}).Span(), new(*t)
-		rest.span = wanted.After(at).Span()
+		rest.span, rest.history.pause = wanted.After(at).Span(), nil
 		if !kept.Empty() && !rest.span.Empty() {
 			t.span = kept
 			r.add(rest)

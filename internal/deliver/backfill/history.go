@@ -64,6 +64,8 @@ type historyState struct {
 	versionsHidden bool
 	// pause is where its last read left a catch-up, or nil.
 	pause *pause
+	// shared says that other jobs had a share in that read, and are likely to come back for the next.
+	shared bool
 	// messageBytes would hold those of its last read.
 	messageBytes int
 }
@@ -168,7 +170,7 @@ func (h *History) read(_ context.Context, r *read) error {
 	r.inLine, own.stopWaiting = context.WithCancel(r.inLine)
 	defer own.stopWaiting()
 	sharing.add(own)
-	if t := r.task; t.number <= gatheredShards && !t.begun {
+	if t := r.task; t.number <= gatheredShards && !t.begun || t.history.shared {
 		wait.Sleep(r.inLine, gatherFor)
 	}
 	ticket, err := r.acquire()

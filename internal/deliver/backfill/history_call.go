@@ -17,6 +17,8 @@ const (
 	// A catch-up waits up to maxPause for its readers to ask for their next page, and ends with the
 	// first page after maxFlow. Others may want its slot. See journal/reading-history-once.md.
 	maxPause, maxFlow = 100 * time.Millisecond, time.Second
+	// A catch-up that has flowed for cutFlow may have the rest of its keys divided among more slots, in parts no shorter than that.
+	cutFlow = maxFlow / 4
 )
 
 // historyCall is the use of one slot for history. It makes one result at a time for all of its readers.
@@ -27,17 +29,20 @@ type historyCall struct {
 	request tikv.HistoryRequest
 	// readers wait for pages. There are none once a pause has run out.
 	readers []*historyReader
+	shared  bool
 	pages   *historyPages
 	// flowing is when the first row came, and keptBytes the gate's memory that it has taken over from its opener.
 	flowing   time.Time
 	keptBytes int64
+	// firstKey is that row's, until the call has offered its tasks a cut.
+	firstKey string
 }
 
 // newHistoryCall covers what the readers are owed in the first one's span.
 func newHistoryCall(readers []*historyReader) *historyCall {
 	first := readers[0]
 	span, long := first.span()
-	c := &historyCall{pool: first.job.pool, opener: *first.read, readers: readers}
+	c := &historyCall{pool: first.job.pool, opener: *first.read, readers: readers, shared: len(readers) > 1}
 	c.opener.task = &task{span: first.task.span, route: first.task.route, stalls: first.task.stalls} // its job goes on writing other fields
 	c.request = tikv.HistoryRequest{
 		Route: first.task.route, Span: span, Long: long, From: math.MaxUint64, Messages: &tikv.MessageLimit{MaxBytes: first.messageBytes},
@@ -104,11 +109,13 @@ func (c *historyCall) catchUp(ctx context.Context) error {
 	stopped, previousValues := false, c.readers[0].source.PreviousValues
 	err := c.pool.Store.History(ctx, c.request, func(row *tikv.Row) bool {
 		if c.flowing.IsZero() {
-			c.flowing = time.Now()
+			c.flowing, c.firstKey = time.Now(), string(row.Key)
 		}
 		bytes := row.Size() + 2*changeOverheadBytes
 		c.readers[0].linkBytes += int64(bytes)
 		switch {
+		case c.pages.endsBefore(row.Key):
+			stopped = true
 		case !c.pages.turnTo(row.Key) && !c.pauseAt(string(row.Key)):
 			stopped = true
 		case c.owes(row):
@@ -135,7 +142,7 @@ func (c *historyCall) serve(err error) {
 		expectedBytes *= 2
 	}
 	for _, r := range c.readers {
-		r.result, r.task.deserted = result, c.opener.task.deserted
+		r.result, r.task.deserted, r.task.history.shared = result, c.opener.task.deserted, c.shared
 		if bounded := messages.MaxBytes == c.opener.messageBytes; !c.request.Long && (bounded || messages.LargestBytes <= r.messageBytes) {
 			r.source.learn(r.task, expectedBytes)
 		}
@@ -157,12 +164,19 @@ func (c *historyCall) serve(err error) {
 // pauseAt serves the keys before key, and reports whether any reader has then come back for more. The store
 // does not page a catch-up, so one that ends wastes the megabytes on their way, and the next must be set up again.
 func (c *historyCall) pauseAt(key string) bool {
+	// One slot may read a hot shard no faster than it is written. Readers that are cut alike go on sharing.
+	if flowed := time.Since(c.flowing); flowed > cutFlow && c.firstKey != "" && c.opener.slotWait < flowed && !c.request.Route.Fragile() {
+		for _, r := range c.readers {
+			r.task.cutAfter = keys.Range{Start: c.firstKey, End: key}
+		}
+		c.firstKey = ""
+	}
 	if time.Since(c.flowing) > maxFlow {
 		return false
 	}
 	p, expected := &pause{key: key, back: make(chan *historyReader), over: make(chan struct{})}, 0
 	defer close(p.over)
-	rest := keys.Range{Start: key, End: c.request.Span.End}
+	rest := keys.Range{Start: key, End: c.pages.request.Span.End}
 	for _, r := range c.readers {
 		if r.wanted.Overlaps(rest) {
 			r.task.history.pause, expected = p, expected+1
@@ -182,7 +196,10 @@ func (c *historyCall) pauseAt(key string) bool {
 		}
 	}
 	request := c.request
-	request.Span = rest
+	request.Span = keys.Range{Start: key, End: key}
+	for _, r := range c.readers { // Their tasks may have been cut meanwhile.
+		request.Span.End = max(request.Span.End, min(r.task.span.End, rest.End))
+	}
 	c.pages = newHistoryPages(request, c.readers)
 	return len(c.readers) > 0 && c.pages.turnTo([]byte(key))
 }

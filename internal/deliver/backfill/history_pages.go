@@ -44,6 +44,8 @@ func newHistoryPages(request tikv.HistoryRequest, readers []*historyReader) *his
 	return p
 }
 
+func (p *historyPages) endsBefore(key []byte) bool { return string(key) >= p.request.Span.End }
+
 // turnTo comes before each change of a catch-up. It reports false if the pages end before its key.
 func (p *historyPages) turnTo(key []byte) bool {
 	if bytes.Equal(key, p.key) {

@@ -130,6 +130,31 @@ func TestACatchUpGoesOnWhileItsPagesAreTaken(t *testing.T) {
 	}
 }
 
+// slowSlots is a store whose catch-ups take a while for each row.
+type slowSlots struct{ *fakeStore }
+
+const slowRow = 10 * time.Millisecond
+
+func (s slowSlots) History(ctx context.Context, r tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
+	return s.fakeStore.History(ctx, r, func(row *tikv.Row) bool {
+		time.Sleep(slowRow)
+		return visit(row)
+	})
+}
+
+func TestALongHistoryOfOneShardIsReadInSeveralSlotsAndOnce(t *testing.T) {
+	const rows = keyCount // of the first shard
+	store := newLargeTransaction(2)
+	run(t, store, func(f *fixture) {
+		f.Store = slowSlots{store}
+		began := time.Now()
+		f.read(history(keyRange(0, keyCount/2)))
+		if took := time.Since(began); took > rows*slowRow*3/4 || store.rowsSent[false] > rows*5/4 {
+			t.Errorf("it took %v, and the store sent %d rows for %d", took, store.rowsSent[false], rows)
+		}
+	})
+}
+
 // timedStore notes the longest that a catch-up has kept its slot.
 type timedStore struct {
 	*fakeStore

@@ -35,6 +35,8 @@ const (
 // that restarts more often than it can read such a stretch would never get past it, unless it is cut by time.
 // The running repair owns the fields that only repairs use.
 type debt struct {
+	// refillFailed says that the leg's last refill brought it nothing.
+	refillFailed bool
 	refill.Debt
 	// state is the stream's for the next repair. cameBack says that the consumer's last stream ended within this debt.
 	state    streamState

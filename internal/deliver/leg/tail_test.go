@@ -2,7 +2,9 @@ package leg
 
 import (
 	"context"
+	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -64,6 +67,33 @@ func TestSteadyGapsDoNotStopALeg(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestARunningLegTakesAHotShardsGapFromARefillIfItCan(t *testing.T) {
+	for _, diskBytes := range []int64{1 << 30, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+			giveDisk(t, m, service, diskBytes)
+			service.config.Backfill.Long = func(string, uint64) bool { return true }
+			r := &reader{model: m, service: service, established: true, ts: now()}
+			service.config.Backfill.Gate = headroom.NewGate(1e6, 1<<30)
+			var log strings.Builder
+			service.config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+			r.readDuring(t, func() {
+				time.Sleep(5 * time.Second)
+				service.config.Backfill.Gate.Settle(queue.Cost{Bytes: 10e6}) // No read can begin for 10 s, so gaps add up.
+				for range 20 {
+					m.gapIn('f')
+					time.Sleep(500 * time.Millisecond)
+				}
+				time.Sleep(30 * time.Second)
+			})
+			r.wantFresh(t)
+			if !strings.Contains(log.String(), "in_time_order=true") || strings.Contains(log.String(), "in_time_order=false") != (diskBytes == 0) {
+				t.Errorf("with %d bytes of disk, it did this:\n%s", diskBytes, &log)
+			}
+		})
+	}
 }
 
 func TestAnEstablishedLegKeepsItsLiveShareAcrossAGap(t *testing.T) {

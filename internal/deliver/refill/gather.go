@@ -8,7 +8,8 @@ import (
 )
 
 // A gathering lasts gatherPerShard for each shard of its first order, which is a fraction of what their read takes, up to maxGathering.
-const gatherPerShard, maxGathering = 100 * time.Microsecond, 2 * time.Second
+// All readers of a shard meet its gap within minGathering.
+const gatherPerShard, minGathering, maxGathering = 100 * time.Microsecond, 60 * time.Millisecond, 2 * time.Second
 
 // Gathering joins the orders of consumers that return together. Each would otherwise cost a read of every shard that they share.
 type Gathering struct {
@@ -42,7 +43,7 @@ func (s *Shelf) Gather(reader Reader, order Order, shards uint64) *Gathering {
 	}
 	g := &Gathering{Ranges: order.Ranges, From: order.From, Done: make(chan struct{}), first: order}
 	s.gatherings = append(s.gatherings, g)
-	time.AfterFunc(min(time.Duration(shards)*gatherPerShard, maxGathering), func() {
+	time.AfterFunc(min(max(time.Duration(shards)*gatherPerShard, minGathering), maxGathering), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.gatherings = slices.DeleteFunc(s.gatherings, func(other *Gathering) bool { return other == g })
