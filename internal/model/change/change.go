@@ -176,7 +176,7 @@ func Filter(encoded []byte, keep func(*Change) bool) []byte {
 		previous, empty := len(c.PreviousValue), c.PreviousEmpty
 		if wanted := keep(&c); !wanted || len(c.PreviousValue) != previous || c.PreviousEmpty != empty {
 			if kept == nil && (wanted || at > run) {
-				kept = make([]byte, 0, len(encoded)-run)
+				kept = bufpool.Get(len(encoded) - run) // Often only a little of it is needed.
 			}
 			kept, run = append(kept, encoded[run:at]...), at+n
 			if wanted {
@@ -188,7 +188,8 @@ func Filter(encoded []byte, keep func(*Change) bool) []byte {
 	if kept == nil {
 		return encoded[run:at]
 	}
-	return append(kept, encoded[run:at]...)
+	defer bufpool.Put(kept)
+	return bytes.Join([][]byte{kept, encoded[run:at]}, nil)
 }
 
 // WithoutValues returns the changes in encoded with no values, previous or new. Only if one has any is encoded copied.
