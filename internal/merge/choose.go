@@ -60,7 +60,7 @@ func (a answer) reach() uint64 {
 
 // proven reports whether that puller is fit to have back the legs that left it for the other.
 func (a answer) proven(other answer) bool {
-	return a.GetAbreast() && (a.Covers || other.lacks()) && a.hearsAsMuch(other) && a.handicap == 0 && !a.Slow
+	return a.GetAbreast() && (a.Covers || other.lacks()) && a.hearsAsMuch(other) && a.handicap == 0 && !a.Slow && (!a.Late || other.GetLate())
 }
 
 // ready reports whether a move to that puller would cost little.
@@ -219,7 +219,8 @@ func (p *piece) probe(ctx context.Context, candidates []string, current int, lat
 	answers := make([]answer, len(candidates))
 	ask := func(i int) {
 		leg, handicap := p.leg(at), p.merger.record.Handicap(candidates[i])
-		leg.Outrun = i < current && handicap > 0 && !at.stalled && !at.scanning || i == current && p.trails(at)
+		leg.Away = i < current
+		leg.Outrun = leg.Away && handicap > 0 && !at.stalled && !at.scanning || i == current && p.trails(at)
 		response, err := p.merger.Cluster.Probe(ctx, candidates[i], leg)
 		answers[i] = answer{
 			ProbeResponse: response, refused: status.Code(err) == codes.Unavailable && ctx.Err() == nil, final: Final(err) && !protocol.IsTooOld(err),

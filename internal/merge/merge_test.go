@@ -270,6 +270,7 @@ func TestPick(t *testing.T) {
 		"not to one that is starting":               {owner: idle, heir: ready, current: 1, want: 1},
 		"nor to one that was lately left":           {owner: left, heir: ready, current: 1, want: 1},
 		"nor to one that is slow":                   {owner: slow, heir: ready, current: 1, want: 1},
+		"nor to one that has just woken":            {owner: says(&pullerv1.ProbeResponse{Abreast: true, Covers: true, Late: true}), heir: ready, current: 1, want: 1},
 		"unless the heir sends it back":             {owner: slow, heir: refused, current: 1},
 		"nor to one that is still cut off":          {owner: cutOff, heir: ready, current: 1, want: 1},
 		"nor from a log to the store":               {owner: lacking, heir: ready, current: 1, want: 1},

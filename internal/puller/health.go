@@ -41,7 +41,7 @@ func (p *Puller) measureHealth() health.Health {
 }
 
 func (p *Puller) ownHealth() (late, slow bool) {
-	return p.health.Of(p.config.Advertise).Late(), p.health.Slow(p.config.Advertise)
+	return !p.health.Proven(), p.health.Slow(p.config.Advertise)
 }
 
 func (i inspector) Heartbeat(context.Context, *peerv1.HeartbeatRequest) (*peerv1.HeartbeatResponse, error) {

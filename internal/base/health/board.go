@@ -38,8 +38,9 @@ type Board struct {
 
 	mu sync.Mutex
 	// samples is the last of its own, oldest first.
-	samples [lastingSamples]Health
-	peers   map[string]*peer
+	samples   [lastingSamples]Health
+	sampledAt time.Time
+	peers     map[string]*peer
 }
 
 type peer struct {
@@ -50,7 +51,9 @@ type peer struct {
 }
 
 // NewBoard returns one on which all are fresh until Run.
-func NewBoard(config Config) *Board { return &Board{config: config, peers: map[string]*peer{}} }
+func NewBoard(config Config) *Board {
+	return &Board{config: config, peers: map[string]*peer{}, sampledAt: time.Now()}
+}
 
 // Run works until ctx ends.
 func (b *Board) Run(ctx context.Context) {
@@ -63,7 +66,8 @@ func (b *Board) Run(ctx context.Context) {
 			rested = -interval
 		}
 		b.mu.Lock()
-		b.samples = [lastingSamples]Health(append(b.samples[1:], own))
+		own.Delay = max(own.Delay, time.Since(b.sampledAt)-2*interval) // The process may have been paused.
+		b.samples, b.sampledAt = [lastingSamples]Health(append(b.samples[1:], own)), time.Now()
 		maps.DeleteFunc(b.peers, func(address string, _ *peer) bool { return !slices.Contains(addresses, address) })
 		for _, address := range addresses {
 			if b.peers[address] == nil {
@@ -120,6 +124,13 @@ func (b *Board) ofLocked(address string) Health {
 	known := p.said
 	known.Gone = known.Gone || p.waited >= goneAfter
 	return known
+}
+
+// Proven reports whether this process has been fresh for all of the last second. A hiccup or a pause makes it neither late nor proven.
+func (b *Board) Proven() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Since(b.sampledAt) < 2*interval+Margin && !slices.ContainsFunc(b.samples[:], Health.Late)
 }
 
 // Slow reports whether some other puller is fresh, and clearly better than the one at address.

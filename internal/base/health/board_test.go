@@ -75,8 +75,8 @@ func TestAHiccupMakesNoPullerLate(t *testing.T) {
 		began := time.Now()
 		board := run(t, func() time.Duration { return time.Since(began) % time.Second * 5 }, machine{})
 		for range 50 {
-			if time.Sleep(100 * time.Millisecond); board.Of("self").Late() {
-				t.Fatalf("it is late after %v", time.Since(began))
+			if time.Sleep(100 * time.Millisecond); board.Of("self").Late() || board.Proven() && time.Since(began) > interval {
+				t.Fatalf("it is late or proven after %v", time.Since(began))
 			}
 		}
 	})

@@ -18,7 +18,7 @@ const (
 	// A check at which only bulk work waits counts for so much. By then it has found out whether a hiccup passed for the limit.
 	tightWeight = 0.25
 	// One at which a puller is slow, but no later than at the last, counts for so much. By then its readers have tried it again.
-	steadyWeight = 0.2
+	steadyWeight = 0.15
 	// Pullers whose live work fills less than roomyBelow of a resource can take a third more.
 	roomyBelow = 0.7
 )
@@ -92,7 +92,7 @@ func (s *strain) observe(pullers []string, survey survey, slow map[string]time.D
 		delay, isSlow := slow[addr]
 		weight := 1.0
 		if isSlow {
-			if delay <= s.delays[addr] && !survey[addr].overloaded() {
+			if (delay <= s.delays[addr] || s.delays[addr] == 0) && !survey[addr].overloaded() {
 				weight = steadyWeight
 			}
 			s.rooms[addr] = shown(s.rooms[addr])

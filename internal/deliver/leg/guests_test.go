@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -58,4 +60,22 @@ func TestALateHeirSendsBackAllButTheReadersThatInsist(t *testing.T) {
 	if read(true); f.Legs() != 2 {
 		t.Errorf("of the two legs that insist, %d are open", f.Legs())
 	}
+}
+
+func TestAPullerIsOutrunOnlyIfAThirdOfItsReadersSaySo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newService(emptyCatalog{})
+		s.legCount.Store(2)
+		for session, want := range []bool{true, false, true, true, false} {
+			s.noteVerdict(&pullerv1.Leg{Reader: &pullerv1.Reader{Session: uint64(session)}, Away: true, Outrun: session == 0 || session == 2})
+			if _, most := s.Outrun(); most != want {
+				t.Errorf("after %d verdicts it is outrun: %t", session+1, most)
+			}
+		}
+		s.legCount.Store(0)
+		time.Sleep(2 * verdictLife)
+		if _, most := s.Outrun(); most {
+			t.Error("old verdicts count")
+		}
+	})
 }

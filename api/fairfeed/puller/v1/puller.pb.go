@@ -620,7 +620,9 @@ type Leg struct {
 	// The slice's owner cannot serve this reader, so an heir must, however busy that is.
 	Insists bool `protobuf:"varint,16,opt,name=insists,proto3" json:"insists,omitempty"`
 	// In a probe: the reader has measured that another puller serves it sooner than this one.
-	Outrun        bool `protobuf:"varint,17,opt,name=outrun,proto3" json:"outrun,omitempty"`
+	Outrun bool `protobuf:"varint,17,opt,name=outrun,proto3" json:"outrun,omitempty"`
+	// In a probe: the reader would return to this puller, and is at another.
+	Away          bool `protobuf:"varint,18,opt,name=away,proto3" json:"away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +716,13 @@ func (x *Leg) GetInsists() bool {
 func (x *Leg) GetOutrun() bool {
 	if x != nil {
 		return x.Outrun
+	}
+	return false
+}
+
+func (x *Leg) GetAway() bool {
+	if x != nil {
+		return x.Away
 	}
 	return false
 }
@@ -1369,7 +1378,7 @@ type ProbeResponse struct {
 	Full bool `protobuf:"varint,15,opt,name=full,proto3" json:"full,omitempty"`
 	// How far a leg from here could come at once, or 0.
 	ResolvedTs uint64 `protobuf:"varint,16,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
-	// It delays changes. It is slow if another puller does not.
+	// It has delayed changes within the last second. It is slow if that lasts, and another puller does not.
 	Late          bool `protobuf:"varint,18,opt,name=late,proto3" json:"late,omitempty"`
 	Slow          bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1555,7 +1564,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"2\n" +
 	"\bTimeline\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\fR\x06starts\x12\x0e\n" +
-	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\xfd\x02\n" +
+	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\x91\x03\n" +
 	"\x03Leg\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x12\x1f\n" +
@@ -1566,7 +1575,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\tselection\x18\a \x01(\v2\x1d.fairfeed.puller.v1.SelectionR\tselection\x12+\n" +
 	"\x05spans\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spans\x12\x18\n" +
 	"\ainsists\x18\x10 \x01(\bR\ainsists\x12\x16\n" +
-	"\x06outrun\x18\x11 \x01(\bR\x06outrunJ\x04\b\x04\x10\x05\"q\n" +
+	"\x06outrun\x18\x11 \x01(\bR\x06outrun\x12\x12\n" +
+	"\x04away\x18\x12 \x01(\bR\x04awayJ\x04\b\x04\x10\x05\"q\n" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
