@@ -99,6 +99,7 @@ func (m *model) Probe(_ context.Context, puller string, leg *pullerv1.Leg) (*pul
 	}
 	ts, own := tso.FromTime(m.resolved(m.machines[puller])), m.health(puller)
 	slow := slices.ContainsFunc(pullerNames[:modelPullers], func(other string) bool { return own.SlowBeside(m.health(other)) })
+	ts = tso.Add(ts, time.Duration(m.random.IntN(50))*time.Millisecond) // Two pullers see one round a little differently.
 	return &pullerv1.ProbeResponse{ResolvedTs: ts, Abreast: tso.Add(ts, 1250*time.Millisecond) >= leg.ProgressTs, Covers: true, Slow: slow}, nil
 }
 

@@ -7,6 +7,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
+// Two pullers show one round of the store up to sameRound apart.
+const sameRound = 150 * time.Millisecond
+
 // race times a leg against the furthest of the other pullers. It compares no clocks, and a transaction holds both back alike.
 type race struct {
 	rival string
@@ -19,7 +22,7 @@ type race struct {
 // A leg that gains on the store is not stalled, so one that only has a backlog stays where it is.
 func (r *race) judge(answers []answer, candidates []string, current int, at place) {
 	rival := slices.Index(candidates, r.rival)
-	if rival >= 0 && rival != current && at.progress.TS < min(r.goal, answers[rival].reach()) && at.established && !at.scanning {
+	if rival >= 0 && rival != current && tso.Sub(min(r.goal, answers[rival].reach()), at.progress.TS) > sameRound && at.established && !at.scanning {
 		answers[rival].outruns = at.stalled && at.clock.Sub(r.began) >= outrunAfter+at.probeRest
 		return
 	}
