@@ -21,8 +21,8 @@ const (
 	processorTarget = 5 * time.Millisecond
 	// Bulk work gets at least so many bytes a second of a link, and of each processor.
 	linkFloor, processorFloor = 64 << 10, 4 << 20
-	// For the processors a read counts as at least leastPageBytes. A call to a node costs them more than that, however few rows it brings.
-	leastPageBytes = 32 << 10
+	// For the processors a read and a send count as at least so many bytes. Each costs them that much, however few rows it has.
+	leastReadBytes, leastSendBytes = 32 << 10, 8 << 10
 	// An alarm holds for alarmFor, and is repeated after half of that.
 	alarmFor = 4 * step
 )
@@ -94,7 +94,7 @@ type totals struct {
 	at                           time.Time
 	readBytes, sentBytes         int64
 	newcomersRead, newcomersSent int64
-	pagesRead                    int64
+	reads, sends                 int64
 	processorTime                time.Duration
 }
 
@@ -127,8 +127,8 @@ func (g *Governor) Run(ctx context.Context) {
 // step takes how long goroutines have waited for a processor since the last.
 func (g *Governor) step(runnable time.Duration) {
 	now := totals{at: time.Now(), readBytes: g.Reads.Used().Bytes, sentBytes: g.Sends.Used().Bytes, processorTime: processorTime()}
-	now.pagesRead, now.newcomersRead = g.Reads.granted()
-	_, now.newcomersSent = g.Sends.granted()
+	now.reads, now.newcomersRead = g.Reads.granted()
+	now.sends, now.newcomersSent = g.Sends.granted()
 	in, out, sending := g.config.Sockets.sense(now.at)
 	receiving := g.senseNodes(now.at)
 
@@ -156,7 +156,7 @@ func (g *Governor) step(runnable time.Duration) {
 		inQueue, outQueue = outQueue, inQueue
 	}
 	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
-	g.processors.step(runnable, 0, max(read, sent, leastPageBytes*float64(now.pagesRead-g.last.pagesRead)/seconds))
+	g.processors.step(runnable, 0, max(read, sent, float64(max(leastReadBytes*(now.reads-g.last.reads), leastSendBytes*(now.sends-g.last.sends)))/seconds))
 	g.inbound.step(inQueue, float64(in)/seconds-read, read)
 	g.outbound.step(outQueue, float64(out)/seconds-sent, sent)
 	g.Crowding.step(g.processors.controller, g.outbound.controller)
@@ -168,8 +168,8 @@ func (g *Governor) step(runnable time.Duration) {
 		g.processors.idle = safeShare - g.processors.latest/g.processors.limit
 	}
 	g.last = now
-	g.limitLocked(g.Reads, &g.inbound, minReadQuantum)
-	g.limitLocked(g.Sends, &g.outbound, minSendQuantum)
+	g.limitLocked(g.Reads, &g.inbound, leastReadBytes, minReadQuantum)
+	g.limitLocked(g.Sends, &g.outbound, leastSendBytes, minSendQuantum)
 }
 
 // senseNodes looks at the paths from the storage nodes.
@@ -178,7 +178,7 @@ func (g *Governor) senseNodes(now time.Time) (seen paths) {
 		if g.nodes[node] == nil {
 			g.nodes[node] = new(path)
 		}
-		g.nodes[node].observe(delay > shortAfter, bytes, now)
+		g.nodes[node].observeDelay(delay, bytes, now)
 		seen.backlog = seen.backlog || delay > shortAfter
 		if g.nodes[node].state == pathHelped {
 			seen.helped = strconv.FormatUint(node, 10)
@@ -251,7 +251,7 @@ func (r *resource) overCapacity() bool {
 }
 
 // limitLocked holds a gate to what its link and the processors both have room for, and its newcomers to what the paths have.
-func (g *Governor) limitLocked(gate *Gate, link *resource, minQuantum float64) {
+func (g *Governor) limitLocked(gate *Gate, link *resource, leastBytes, minQuantum float64) {
 	tightest := link
 	if g.processors.scarce() && (g.processors.rate < link.rate || !link.scarce()) {
 		tightest = &g.processors
@@ -268,11 +268,7 @@ func (g *Governor) limitLocked(gate *Gate, link *resource, minQuantum float64) {
 	case newcomers <= rate:
 		shortage = "its rate to recover from giving way to established subscriptions, which lately needed " + g.shortPath
 	}
-	rates := queue.Rates{Bytes: rate, PageBytes: newcomers, Tasks: math.Inf(1)}
-	if gate == g.Reads {
-		rates.Tasks = g.processors.rate / leastPageBytes
-	}
-	gate.setRates(rates, shortage)
+	gate.setRates(queue.Rates{Bytes: rate, PageBytes: newcomers, Tasks: g.processors.rate / leastBytes}, shortage)
 	room := newcomers
 	if tightest.scarce() {
 		room = min(room, rate)

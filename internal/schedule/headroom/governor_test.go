@@ -14,7 +14,7 @@ func TestAPathThatHasClearedIsNotSaidToBeNeeded(t *testing.T) {
 		for range steps {
 			g.newcomers.step(giveWay, 1<<20)
 		}
-		g.limitLocked(g.Reads, &g.inbound, minReadQuantum)
+		g.limitLocked(g.Reads, &g.inbound, leastReadBytes, minReadQuantum)
 		return g.Reads.shortage
 	}
 	if reason := reasonAfter(window, false); reason != "" {

@@ -39,12 +39,25 @@ type path struct {
 	// waited rises while there is a backlog, and falls twice as fast while there is none.
 	waited  time.Duration
 	retrial time.Duration
+	// firstDelay is how late a node's changes were when they were first seen to be.
+	firstDelay time.Duration
 	// entered is when it came to its state, and seen its last sample.
 	entered, seen time.Time
 	// rate is what it carried in the last period, in bytes a second, and rateAlone what it carried while newcomers gave way.
 	rate, rateAlone float64
 	periodBegan     time.Time
 	periodBytes     uint64
+}
+
+// observeDelay is observe for a node whose changes are so late. A short path makes them ever later.
+// A backlog that appears at once and then shrinks is that of a pause, at either end.
+func (p *path) observeDelay(delay time.Duration, bytes uint64, now time.Time) {
+	if delay <= shortAfter {
+		p.firstDelay = 0
+	} else if p.firstDelay == 0 || now.Sub(p.seen) > shortAfter {
+		p.firstDelay = delay
+	}
+	p.observe(delay > shortAfter && (p.state != pathClear || delay > p.firstDelay), bytes, now)
 }
 
 // observe takes whether established changes wait for the network, and all the bytes that the connection has carried.

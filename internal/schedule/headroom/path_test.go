@@ -74,3 +74,26 @@ func TestAPathIsNotJudgedWhileANewcomersBytesStillDrain(t *testing.T) {
 		t.Errorf("in state %d, a path that carries 100,000 bytes a second alone is taken to carry %.0f", p.state, p.rateAlone)
 	}
 }
+
+func TestTheBacklogOfAPauseIsNoShortPath(t *testing.T) {
+	for name, c := range map[string]struct {
+		pause, growth time.Duration
+		want          pathState
+	}{
+		"the puller was frozen": {5 * time.Second, -step, pathClear},
+		"the node was":          {0, -step, pathClear},
+		"it stays behind":       {0, step / 2, pathHelped},
+	} {
+		var p path
+		now, delay := time.Now(), 5*time.Second
+		p.observeDelay(0, 0, now)
+		now = now.Add(c.pause)
+		for range window {
+			now, delay = now.Add(step), delay+c.growth
+			p.observeDelay(delay, 0, now)
+		}
+		if p.state != c.want {
+			t.Errorf("%s: the path is in state %d", name, p.state)
+		}
+	}
+}

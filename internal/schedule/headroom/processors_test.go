@@ -16,18 +16,23 @@ import (
 
 // Two cores have room for 2,000 pages a second beside live changes. The store would serve 10,000, whose bytes are far below any floor.
 func TestAScanOfTinyShardsIsHeldToWhatTheProcessorsCanSpare(t *testing.T) {
-	readTinyShards(t, queue.Page)
+	passTinyTasks(t, queue.Page, false)
 }
 
 func TestTheHistoryOfQuietShardsIsHeldToWhatTheProcessorsCanSpare(t *testing.T) {
-	readTinyShards(t, queue.History)
+	passTinyTasks(t, queue.History, false)
 }
 
-func readTinyShards(t *testing.T, class queue.Class) {
+func TestSmallMessagesThatAskAreHeldToWhatTheProcessorsCanSpare(t *testing.T) {
+	passTinyTasks(t, queue.History, true)
+}
+
+func passTinyTasks(t *testing.T, class queue.Class, sends bool) {
 	const spare, readers, pageTime, pageBytes = 2000, 150, 15 * time.Millisecond, 400
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Config{Self: "a:1", Sockets: new(Sockets), Feeds: func(func(uint64, time.Duration, uint64)) {}, LinkQueue: func(time.Duration) {}})
 		g.processors.controller = newController(processorTarget, 2*processorFloor)
+		gate := map[bool]*Gate{false: g.Reads, true: g.Sends}[sends]
 		ctx, stop := context.WithCancel(t.Context())
 		var (
 			reading sync.WaitGroup
@@ -37,7 +42,7 @@ func readTinyShards(t *testing.T, class queue.Class) {
 		defer stop()
 		for range readers {
 			reading.Go(func() {
-				for ctx.Err() == nil && g.Reads.Wait(ctx, Request{Lane: queue.Lane{Class: class}, Cost: queue.Cost{Bytes: pageBytes}}) == nil {
+				for ctx.Err() == nil && gate.Wait(ctx, Request{Lane: queue.Lane{Class: class}, Cost: queue.Cost{Bytes: pageBytes}}) == nil {
 					pages.Add(1)
 					time.Sleep(pageTime)
 				}
@@ -61,7 +66,7 @@ func readTinyShards(t *testing.T, class queue.Class) {
 		if got, longest := run(30*time.Second, spare); got < spare/2 || longest > 500*time.Millisecond {
 			t.Errorf("with room for %d pages a second it read %.0f, and live changes waited up to %v", spare, got, longest)
 		}
-		if reason, _ := g.Reads.Shortage(); !strings.Contains(reason, "spare capacity on the CPU") {
+		if reason, _ := gate.Shortage(); !strings.Contains(reason, "spare capacity on the CPU") {
 			t.Errorf("the scan waits for %q", reason)
 		}
 		run(10*time.Second, 100*spare)
