@@ -101,7 +101,7 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 		return
 	}
 	samples, ok := c.completeLoad(ctx, p)
-	if !ok {
+	if !ok || len(p.delaysOfSlow(c.cfg)) > 0 { // A slow puller's rates say little of its load.
 		c.drift = layout.Drift{}
 		return
 	}

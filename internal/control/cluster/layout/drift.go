@@ -11,7 +11,7 @@ const (
 	// square of the excess, so that a hot range is followed after leastChecks.
 	lastingChecks, leastChecks = 15, 3
 	// A plan that was cut by the number of shards alone is only a guess, and gets guessChecks.
-	guessChecks = 2
+	guessChecks = 4
 	// While the number of followed shards moves faster than this between
 	// measurements, subscriptions are still filling or going.
 	maxShardDrift = 0.05
@@ -47,5 +47,5 @@ func (d *Drift) Observe(plan Layout, samples []Sample, pullers []string, shares 
 	d.checks++
 	excess := (peak/mean - 1) / (overloadShare - 1)
 	d.evidence += excess * excess
-	return d.checks >= leastChecks && d.evidence >= lastingChecks || guessed && d.checks >= guessChecks
+	return d.checks >= leastChecks && (d.evidence >= lastingChecks || guessed && d.checks >= guessChecks)
 }

@@ -254,11 +254,13 @@ func TestDriftWantsALargeSteadyImbalance(t *testing.T) {
 }
 
 func TestAGuessedPlanIsQuestionedSooner(t *testing.T) {
-	plan, samples := Cut(census(1200), names(3)), []Sample{{key(0), 100, 5000, 1}}
-	var drift Drift
-	for check := range leastChecks {
-		if got := drift.Observe(plan, samples, names(3), nil, true); got != (check >= guessChecks-1) {
-			t.Errorf("check %d says %v", check, got)
+	plan, samples := Cut(census(1200), names(3)), []Sample{{key(0), 100, 60_250, 0}, {key(100), 100, 45_000, 0}, {key(200), 100, 45_000, 0}}
+	for guessed, want := range map[bool]int{true: guessChecks, false: lastingChecks} {
+		var drift Drift
+		for check := range lastingChecks {
+			if got := drift.Observe(plan, samples, names(3), nil, guessed); got != (check >= want-1) {
+				t.Errorf("with a guess (%t), check %d says %v", guessed, check, got)
+			}
 		}
 	}
 }
