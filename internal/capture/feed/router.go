@@ -129,7 +129,8 @@ func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var recoveries, starts []keys.Range
-	for len(f.retries) > 0 && len(recoveries)+len(starts) < tikv.MaxLookup && !f.retries[0].due.After(now) {
+	var standbys []*shard
+	for len(f.retries) > 0 && len(recoveries)+len(starts)+len(standbys) < tikv.MaxLookup && !f.retries[0].due.After(now) {
 		r := heap.Pop(&f.retries).(retry)
 		switch s := r.shard; {
 		case s.State() != backingOff && s.State() != polled || !s.attempt.due.Equal(r.due):
@@ -138,8 +139,19 @@ func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
 		case s.attempt.cause != "":
 			s.SetState(lookingUp)
 			recoveries = append(recoveries, s.Span())
+		case f.onStandby(s):
+			s.SetState(lookingUp)
+			standbys = append(standbys, s)
 		default:
 			s.SetState(lookingUp)
+			starts = append(starts, s.Span())
+		}
+	}
+	awaited := len(starts) > 0
+	for _, s := range standbys { // A million of these would otherwise come before the later keys that streams wait for.
+		if awaited {
+			f.backOffLocked(s, now.Add(tickInterval))
+		} else {
 			starts = append(starts, s.Span())
 		}
 	}

@@ -61,3 +61,18 @@ func TestTheNextRoutesAreAskedForWhileTheLastAreUsed(t *testing.T) {
 	answers <- route(2, 1, 1, "b", "c")
 	wantAsked(set("c", "d")) // So the answer that was asked for ahead has served.
 }
+
+func TestKeysThatStreamsAwaitAreLookedUpBeforeAStandbys(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.directory = []tikv.Route{left, right}
+		r.SetStandby(keys.Set{left.Range})
+		r.Follow(keys.Set{left.Range}, 100)
+		r.Follow(keys.Set{right.Range}, 100)
+		for _, want := range []tikv.Route{right, left} {
+			if asked := r.routerTurn(1); !slices.Equal(asked, keys.Set{want.Range}) {
+				t.Errorf("asked for %v, want %v", asked, want.Range)
+			}
+			r.pass(tickInterval)
+		}
+	})
+}
