@@ -42,6 +42,8 @@ type Options struct {
 	Part uint32
 	// AnyPart takes one that has no consumer instead, and Subscribe waits until there is one. After ABORTED, subscribe again.
 	AnyPart bool
+	// OrderByTable lets the rows of other tables come before a SchemaChange that they follow, so that a DDL delays only its own.
+	OrderByTable bool
 	// Position is where to resume. By default, the acknowledged position.
 	Position []byte
 	// LastWatermark is the highest that this consumer has ever received. Without
@@ -121,7 +123,7 @@ func (c *Client) Subscribe(ctx context.Context, name string, options Options) (*
 func (c *Client) subscribe(ctx context.Context, name string, options Options) (*Stream, error) {
 	request := &fairfeedv1.SubscribeRequest{
 		Name: name, Part: options.Part, Position: options.Position, LastWatermark: options.LastWatermark, Peek: options.Peek,
-		AnyPart: options.AnyPart, UnlessConnected: options.UnlessConnected, Session: options.Session, Protocol: version.Protocol,
+		OrderByTable: options.OrderByTable, AnyPart: options.AnyPart, UnlessConnected: options.UnlessConnected, Session: options.Session, Protocol: version.Protocol,
 	}
 	plan, err := pipeline.AwaitPlan(ctx, request, c.open, func(*fairfeedv1.SubscribeResponse) error { return nil })
 	if err != nil {

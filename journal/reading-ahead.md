@@ -47,4 +47,7 @@ The fourth survived until several steps could pass between two reads.
 ## What still waits
 
 The API promises that every later row follows a `SchemaChange`, and that a checkpoint just below comes before it. So a DDL holds all rows of the streams that follow its table until their watermark passes it, and a subscription with DDLs every second gains nothing.
-Holding only that table's rows would break batches, sinks and consumers that were written to the promise. It would have to be asked for.
+Holding only that table's rows would break batches, sinks and consumers that were written to the promise.
+
+So a consumer must ask for that, with `order_by_table`. The puller then lists the altered tables in place of stopping at the first, and their rows wait in a sorter of their own. A DDL that brings a snapshot still starts all pieces again, so rows that have passed it are rewound.
+One sorter would not do: a row that is put back lands behind its key's later rows. And the list is of tables, not of physical ids, since a truncation and a later DDL of the new id can both be unresolved.

@@ -34,6 +34,7 @@ type schemaReader struct {
 	backlog  backlog
 	// pausedTS is where the next leg begins.
 	pausedTS uint64
+	byTable  bool
 
 	mu    sync.Mutex
 	fresh schemaNews
@@ -86,7 +87,7 @@ func (r *schemaReader) run(ctx context.Context, rows merge.Config) (err error) {
 			Plan: &pullerv1.Plan{
 				Reader: plan.Reader, Ranges: keys.Set{schema.Keys}.Proto(), ResumeTs: r.pausedTS, Layout: plan.Layout, Established: true, ProbeRestMs: plan.ProbeRestMs,
 			},
-			Selection: &pullerv1.Selection{Schemas: true, FromTs: r.startTS, Unchanged: true},
+			Selection: &pullerv1.Selection{Schemas: true, FromTs: r.startTS, Unchanged: true, ByTable: r.byTable},
 			Cluster:   unchangedTaker{rows.Cluster, r}, Memory: rows.Memory, Changes: r.collect, Event: r.handle,
 		})
 		if errors.Is(err, errBacklogFull) {

@@ -16,11 +16,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-var errUnannounced = errors.New("TiDB has changed a table without a schema diff")
+var errTakenBack = errors.New("they must wait for a schema change that they had passed")
 
 // sequencer finds each schema change its place among a merge's changes, for tables and for their raw keys alike.
 //
@@ -53,10 +54,14 @@ type sequencer struct {
 	// unchanged is the latest word on what follows resolved. misled says that one has proved false, so none counts any more.
 	unchanged *pullerv1.Unchanged
 	misled    bool
+	// byTable is nil if every schema change holds back all rows.
+	byTable *byTable
 	// limit is how far the position may go, and passTo how far changes are passed on. None above passedTS has been.
 	limit, passTo, passedTS uint64
 	// scanning says that the position owes rows. No rewind takes back those, so none goes beyond limit.
 	scanning bool
+	// overtakes says that rows may now pass the schema changes of other tables.
+	overtakes bool
 	// started says that the merge has had a course, and uncovered that something has been passed on since the last checkpoint.
 	started, uncovered bool
 
@@ -100,7 +105,7 @@ func (s *sequencer) HoldsUp(ts uint64) <-chan struct{} { return s.gate.holdsUp(t
 // plot begins a guide's Next. It returns the schema change that is due, if any.
 func (s *sequencer) plot(at position.Position, inExactSnapshot bool) (_ merge.Course, due *schemaChange, _ error) {
 	ts := at.TS
-	s.scanning = len(at.Unscanned) > 0
+	s.scanning, s.overtakes = len(at.Unscanned) > 0, s.byTable != nil && tso.Sub(s.resolved, ts) < maxOvertaking
 	if err := s.takeNews(); err != nil || !s.started {
 		s.started = true
 		return merge.Course{Restart: true}, nil, err
@@ -128,22 +133,47 @@ func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
 		s.held.DropAll()
 		s.overflow = nil
 	}
-	limit, passTo := s.resolved, s.resolved
+	limit := s.resolved
 	if len(s.pending) > 0 {
-		limit, passTo = s.pending[0].ts-1, s.pending[0].ts-1
-	} else if !s.misled && !s.scanning && !course.Restart && s.unchanged.GetAfterTs() <= s.resolved {
-		passTo = max(passTo, s.unchanged.GetToTs())
+		limit = s.pending[0].ts - 1
 	}
-	if passTo > s.passTo && s.overflow == nil {
+	passTo := s.passTo
+	if s.overflow == nil {
+		passTo = max(passTo, limit)
+		if !s.misled && !s.scanning && !course.Restart {
+			passTo = max(passTo, s.reach())
+		}
+	}
+	if limit = min(limit, passTo); limit > s.limit {
+		if s.limit = limit; s.byTable != nil {
+			err = s.byTable.review(limit, s.passChanges)
+		}
+	}
+	if passTo > s.passTo && err == nil {
 		s.passTo = passTo
 		err = s.release()
 	}
-	s.limit = max(s.limit, min(limit, s.passTo))
 	s.gate.set(s.overflow != nil || s.held.Spilled() || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit)
 	if course.Limit, course.WaitingFor = s.limit, s.waitingFor; s.overflow != nil {
 		course.WaitingFor += "; later changes will be read again, since they cannot be held: " + s.overflow.Error()
 	}
 	return course, err
+}
+
+// reach returns how far rows may go ahead of the position.
+func (s *sequencer) reach() uint64 {
+	for _, c := range s.pending {
+		if !s.overtakes || c.concernsAll() {
+			return c.ts - 1
+		}
+	}
+	if s.unchanged == nil || s.unchanged.AfterTs > s.resolved {
+		return s.resolved
+	}
+	for id, ts := range s.unchanged.Altered {
+		s.byTable.altered[id] = max(s.byTable.altered[id], ts)
+	}
+	return s.unchanged.ToTs
 }
 
 // sift holds the changes of tables above passTo, and returns the others.
@@ -188,25 +218,45 @@ func (s *sequencer) takeNews() error {
 	if s.waitingFor = "TiDB's definitions of its tables"; news.waitingFor != "" {
 		s.waitingFor += ", which wait for " + news.waitingFor
 	}
-	if s.unchanged = news.unchanged; news.err == nil && len(s.pending) > 0 && s.pending[0].ts > s.limit && s.pending[0].ts <= s.passTo {
-		return s.takeBack(s.pending[0].ts - 1)
+	back := s.passTo
+	for _, c := range news.changes {
+		if c.ts <= s.limit { // It lists the tables that the stream begins with.
+			continue
+		}
+		if awaited := s.byTable.note(c); c.ts <= s.passTo && (!awaited || c.concernsAll()) {
+			back, s.misled = min(back, c.ts-1), s.misled || !awaited
+		}
+	}
+	if s.byTable != nil && s.byTable.waiting.InMemory() > 0 && s.memory.Free() < 0 {
+		back = s.limit
+	}
+	if s.unchanged = news.unchanged; news.err == nil && back < s.passTo {
+		return s.takeBack(back)
 	}
 	return news.err
 }
 
-// takeBack makes room above ts for a schema change that no diff has announced.
+// takeBack has the changes above ts come again, if any have gone: a schema change that they should have waited for
+// has had no diff or concerns all tables, or there is no memory for the rows that do wait.
 func (s *sequencer) takeBack(ts uint64) error {
-	if s.misled, s.passTo = true, ts; s.passedTS <= ts {
+	if s.passTo = ts; s.passedTS <= ts {
 		return nil
 	}
 	s.held.DropAll()
-	s.overflow, s.passedTS = errUnannounced, ts
-	rewind := &fairfeedv1.Rewind{Ranges: s.part.Clip(schema.TableKeys).Proto(), Ts: ts}
+	s.overflow, s.passedTS = errTakenBack, ts
+	return s.rewind(&fairfeedv1.Rewind{Ranges: s.part.Clip(schema.TableKeys).Proto(), Ts: ts})
+}
+
+func (s *sequencer) rewind(rewind *fairfeedv1.Rewind) error {
+	ranges := keys.SetFromProto(rewind.Ranges)
+	if s.held.Rewind(ranges, rewind.Ts); s.byTable != nil {
+		s.byTable.waiting.Rewind(ranges, rewind.Ts)
+	}
 	return s.out.Event(&fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_Rewind{Rewind: rewind}})
 }
 
 func (s *sequencer) passChanges(encoded []byte) error {
-	if encoded = s.filter(encoded); len(encoded) == 0 {
+	if encoded = s.filter(s.byTable.sift(encoded, s.limit)); len(encoded) == 0 {
 		return nil
 	}
 	s.uncovered = true
@@ -223,7 +273,7 @@ func (s *sequencer) takeEvent(ctx context.Context, event *fairfeedv1.SubscribeRe
 	case *fairfeedv1.SubscribeResponse_Checkpoint:
 		return s.passCheckpoint(event)
 	case *fairfeedv1.SubscribeResponse_Rewind:
-		s.held.Rewind(keys.SetFromProto(e.Rewind.Ranges), e.Rewind.Ts)
+		return s.rewind(e.Rewind)
 	case *fairfeedv1.SubscribeResponse_Clear, *fairfeedv1.SubscribeResponse_ClearOwn:
 		s.uncovered = true
 	}

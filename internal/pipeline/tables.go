@@ -16,14 +16,19 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // mergeTables is merge.Run for a subscription to tables.
-func mergeTables(ctx context.Context, config merge.Config, s *sequencer, narrow Narrow) error {
-	t := &tableStream{sequencer: s, ids: make(map[int64]bool), shows: func(int64) bool { return true }, stopped: func(uint64, string) {}}
+func mergeTables(ctx context.Context, config merge.Config, s *sequencer, narrow Narrow, orderByTable bool) error {
+	t := &tableStream{sequencer: s, ids: make(map[int64]int64), shows: func(int64) bool { return true }, stopped: func(uint64, string) {}}
 	t.filter, t.begin = t.followed, t.listTables
+	if s.schemas.byTable = orderByTable; orderByTable {
+		s.byTable = &byTable{tables: t.ids, altered: make(map[int64]uint64), waiting: sorter.New(s.memory, nil)}
+		defer s.byTable.waiting.DropAll()
+	}
 	holdings := s.schemas.holdings
 	defer holdings.release()
 	t.out.Event = holdings.counting(func(event *fairfeedv1.SubscribeResponse) error { return config.Event(t.withIDs(event)) })
@@ -43,8 +48,8 @@ func mergeTables(ctx context.Context, config merge.Config, s *sequencer, narrow 
 // tableStream passes on the schema changes of a subscription's tables, and gives the merge their keys.
 type tableStream struct {
 	*sequencer
-	// ids has the physical ids as of schemaTS.
-	ids map[int64]bool
+	// ids has the physical ids as of schemaTS, each with its table's.
+	ids map[int64]int64
 	// renewed has those whose rows the schema change at schemaTS brings anew. A flashback's changes of them were made under another definition.
 	renewed map[int64]bool
 	// narrow returns what the consumer may see of a schema change.
@@ -138,7 +143,7 @@ func (t *tableStream) reselect(from uint64, course *merge.Course) {
 		to = c.ts
 		for _, table := range c.tables {
 			for _, id := range schema.PhysicalIDs(table.After) {
-				if !t.ids[id] {
+				if t.ids[id] == 0 {
 					added[id] = cmp.Or(added[id], c.ts-1)
 				}
 			}
@@ -169,7 +174,7 @@ func (t *tableStream) followed(encoded []byte) []byte {
 	lastID, followed := int64(0), false
 	return change.Filter(encoded, func(c *change.Change) bool {
 		if id, _, _ := row.SplitKey(c.Key); id != lastID {
-			lastID, followed = id, t.ids[id]
+			lastID, followed = id, t.ids[id] != 0
 		}
 		if c.CommitTS == t.schemaTS && c.Op != fairfeedv1.Change_SNAPSHOT && t.renewed[lastID] {
 			return false
@@ -212,10 +217,10 @@ func (t *tableStream) apply(next *schemaChange) {
 	}
 	for _, table := range next.tables {
 		for _, id := range schema.PhysicalIDs(table.After) {
-			t.ids[id] = true
+			t.ids[id] = table.After.Id
 		}
 	}
-	t.leaving = append(t.leaving, slices.DeleteFunc(before, func(id int64) bool { return t.ids[id] })...)
+	t.leaving = append(t.leaving, slices.DeleteFunc(before, func(id int64) bool { return t.ids[id] != 0 })...)
 }
 
 // listTables passes on the tables that the stream begins with.

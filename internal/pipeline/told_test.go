@@ -54,7 +54,7 @@ func TestRawKeysFollowTheListAtTheEndOfARestore(t *testing.T) {
 
 func TestAScanStandsInForTheChangesOfAFlashback(t *testing.T) {
 	replaced, returned, altered := &fairfeedv1.Table{Id: 1}, &fairfeedv1.Table{Id: 2}, &fairfeedv1.Table{Id: 3}
-	s := &tableStream{sequencer: &sequencer{schemaTS: 5}, ids: map[int64]bool{1: true, 2: true, 3: true}}
+	s := &tableStream{sequencer: &sequencer{schemaTS: 5}, ids: map[int64]int64{1: 1, 2: 2, 3: 3}}
 	s.renewed = renewedBy(&schemaChange{tables: []*fairfeedv1.TableChange{
 		replacement(replaced, replaced), replacement(nil, returned), {Before: altered, After: altered, Emptied: true, Snapshot: true},
 	}})

@@ -29,6 +29,8 @@ type Config struct {
 	Snapshot, Rolling bool
 	// KeysOnly is whether every value must be left out.
 	KeysOnly bool
+	// OrderByTable is whether a row may come before another table's schema change.
+	OrderByTable bool
 	// FirstReceipt is told of each change when it first arrives.
 	FirstReceipt func(commitTS, receivedTS uint64)
 	// Editions is set if the subscription will be changed in place. A part that a change adds starts with no keys.

@@ -194,7 +194,7 @@ func (c *Checker) placeRows(b *Batch) {
 	for _, d := range b.background {
 		switch {
 		case d.version&hasSnapshot != 0:
-		case d.ts >= nextTS:
+		case d.ts >= nextTS && (!c.config.OrderByTable || c.isAlteredBy(d.slot, d.ts)):
 			c.ledger.violate(d.slot, d.ts, "came before the schema change at %d", nextTS)
 		case d.ts < c.schemaTS:
 			c.ledger.violate(d.slot, d.ts, "came after the schemas of %d", c.schemaTS)
@@ -207,6 +207,13 @@ func (c *Checker) placeRows(b *Batch) {
 			c.Violate("a row of %s with %d added columns, where its stream's schema has %d", s.Table, seen.added, s.Added)
 		}
 	}
+}
+
+// isAlteredBy reports whether a row's table has a DDL up to ts that the stream has yet to announce.
+func (c *Checker) isAlteredBy(slot uint32, ts uint64) bool {
+	w := c.config.Workload
+	table := w.PhysicalOf(c.rows.row(slot)).Table
+	return w.SchemaAt(table, ts) != w.SchemaAt(table, c.schemaTS)
 }
 
 // placeCheckpoint checks that a position covers just the schema changes that have come.

@@ -21,6 +21,7 @@ const addColumn, truncate, addPartition = 0, 1, 2
 type tableStream struct {
 	*workload.Workload
 	rolling  bool
+	byTable  bool
 	tables   []*fairfeedv1.Table
 	snapshot []client.Change
 	eras     [4]era
@@ -85,7 +86,7 @@ func (s *tableStream) row(h *workload.History, n int64, snapshot bool) client.Ch
 func (s *tableStream) newChecker() *Checker {
 	return New(Config{
 		Workload: s.Workload, Tables: s.Tables(), Keys: Keys{Ranges: []*fairfeedv1.KeyRange{{Start: []byte("t")}}},
-		StartTS: start, Snapshot: true, Rolling: s.rolling, FirstReceipt: func(uint64, uint64) {},
+		StartTS: start, Snapshot: true, Rolling: s.rolling, OrderByTable: s.byTable, FirstReceipt: func(uint64, uint64) {},
 	})
 }
 
@@ -193,6 +194,22 @@ func TestBrokenStreamsOfTablesAreCaught(t *testing.T) {
 		damage(s)
 		if got := s.verdict(); !strings.Contains(got, want) {
 			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+func TestOrderedByTableARowMayPassOnlyAnotherTablesSchemaChange(t *testing.T) {
+	for _, own := range []bool{true, false} {
+		s := newTableStream(t)
+		before, after := &s.eras[addPartition], &s.eras[addPartition+1]
+		i := slices.IndexFunc(after.rows, func(c client.Change) bool {
+			h, _ := s.Find(c.Key)
+			return (h.Physical().Table == s.DDL[addPartition].Table) == own
+		})
+		s.byTable, before.rows = true, append(before.rows, after.rows[i])
+		after.rows = slices.Delete(after.rows, i, i+1)
+		if got := s.verdict(); strings.Contains(got, "came before the schema change") != own || !own && got != "" {
+			t.Errorf("for a row of its own table (%v) it says %q", own, got)
 		}
 	}
 }

@@ -28,6 +28,8 @@ type Config struct {
 	Name    string
 	Part    int
 	Gateway bool
+	// OrderByTable is the request's.
+	OrderByTable bool
 	// Relay, if set, returns the command that runs ServeRelay: the consumer then has a process of its own.
 	Relay func() *exec.Cmd
 	// Confinements apply to that process.
@@ -78,7 +80,7 @@ func New(config Config) *Consumer {
 		config:  config,
 		checker: config.Checker,
 		limiter: rate.NewLimiter(rate.Inf, 1),
-		saved:   target{Pullers: config.Pullers, Far: config.Far, Name: config.Name, Part: uint32(config.Part), Gateway: config.Gateway},
+		saved:   target{Pullers: config.Pullers, Far: config.Far, Name: config.Name, Part: uint32(config.Part), Gateway: config.Gateway, OrderByTable: config.OrderByTable},
 	}
 }
 

@@ -47,6 +47,7 @@ type gateway struct {
 
 func openGateway(ctx context.Context, t target, transport grpc.DialOption) (source, error) {
 	g := &gateway{pullers: t.Pullers, transport: transport, request: &fairfeedv1.SubscribeRequest{Name: t.Name, Part: t.Part, Position: t.Position, LastWatermark: t.Watermark}}
+	g.request.OrderByTable = t.OrderByTable
 	g.request.ReplacesSession = new(uint64)
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	g.acking.Go(func() { clock.Every(g.ctx, ackGap, func() { g.sendAck(t.Name) }) })

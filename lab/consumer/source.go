@@ -17,6 +17,7 @@ type target struct {
 	Name         string
 	Part         uint32
 	Gateway      bool
+	OrderByTable bool
 	// Position and Watermark are the last that the consumer saved.
 	Position  []byte
 	Watermark uint64
@@ -62,7 +63,7 @@ func openDirect(ctx context.Context, t target, transport grpc.DialOption) (sourc
 	if err != nil {
 		return nil, err
 	}
-	stream, err := c.Subscribe(ctx, t.Name, client.Options{Part: t.Part, Position: t.Position, LastWatermark: t.Watermark})
+	stream, err := c.Subscribe(ctx, t.Name, client.Options{Part: t.Part, Position: t.Position, LastWatermark: t.Watermark, OrderByTable: t.OrderByTable})
 	if err != nil {
 		_ = c.Close()
 		return nil, err

@@ -155,6 +155,7 @@ func (r *consumerRole) create(ctx context.Context, s *subscription) (err error) 
 		s.editions = check.NewEditions(parts)
 	}
 	s.checking = check.Config{Workload: r.workload, Tables: selected.tables, StartTS: created.StartTs, Snapshot: s.snapshot(), Rolling: s.rolling(), Editions: s.editions, KeysOnly: s.KeysOnly}
+	s.checking.OrderByTable = r.scenario.OrderByTable
 	for _, c := range s.readers[:min(len(s.readers), s.Parts)] {
 		config := s.checking
 		config.Keys = parts[c.trace.Part]
@@ -202,7 +203,7 @@ func (r *consumerRole) open(c *reader, checking check.Config, created *fairfeedv
 	c.checker = check.New(checking)
 	config := consumer.Config{
 		Pullers: r.pullersFor(c), Far: r.farPullers(c), Name: c.trace.ID, Part: c.trace.Part, Gateway: c.trace.Gateway,
-		Confinements: r.homeOf(c).confinements, Checker: c.checker, Clock: r.clock,
+		Confinements: r.homeOf(c).confinements, Checker: c.checker, Clock: r.clock, OrderByTable: r.scenario.OrderByTable,
 	}
 	if c.sidecar != nil {
 		config.Pullers, config.Gateway = []string{c.sidecar.address}, true

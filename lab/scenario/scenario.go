@@ -12,6 +12,7 @@ type Scenario struct {
 	Duration      Seconds        `yaml:"duration_s"`
 	Drain         Seconds        `yaml:"drain_s"`
 	WallLimit     Seconds        `yaml:"wall_limit_s"`
+	OrderByTable  bool           `yaml:"order_by_table"`
 	Store         Store          `yaml:"store"`
 	Pullers       Pullers        `yaml:"pullers"`
 	Machines      []Machine      `yaml:"machines"`

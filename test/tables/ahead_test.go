@@ -2,10 +2,14 @@ package tables
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tikv/client-go/v2/txnkv/transaction"
+	"golang.org/x/sync/errgroup"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
@@ -109,4 +113,39 @@ func TestRowsComeAgainAfterADefinitionThatHasNoDiff(t *testing.T) {
 		return
 	}
 	t.Error("no row came before the definitions were resolved")
+}
+
+func TestOrderedByTableRowsPassOnlyOtherTablesSchemaChanges(t *testing.T) {
+	t.Parallel()
+	lab := startLab(t)
+	source := newSource(t, lab.store, *seed)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	consumers, ctx := errgroup.WithContext(ctx)
+	var end atomic.Uint64
+	end.Store(math.MaxUint64)
+	var overtaken atomic.Int64
+	replicas := []*replica{{byTable: true}, {byTable: true}, {byTable: true}}
+	for i, options := range []client.Options{{}, {Gateway: true}, {MemoryBytes: 1}} {
+		spec, r := &fairfeedv1.SubscriptionSpec{Name: fmt.Sprint("s", i), Tables: []string{"shop.*"}, Renames: dropRenamed}, replicas[i]
+		must(lab.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
+		options.OrderByTable = true
+		consumers.Go(func() error {
+			return consume(ctx, lab.api, spec.Name, options, r, func() bool {
+				overtaken.Add(int64(r.overtaken))
+				r.overtaken = 0
+				return len(r.seen) > 0 && r.seen[len(r.seen)-1].ts >= end.Load()
+			})
+		})
+	}
+	for steps := 0; (steps < 250 || overtaken.Load() < 10) && ctx.Err() == nil; steps++ {
+		source.step()
+		time.Sleep(40 * time.Millisecond)
+	}
+	end.Store(source.states[len(source.states)-1].ts)
+	check(t, consumers.Wait())
+	t.Logf("rows passed %d schema changes", overtaken.Load())
+	for i, r := range replicas {
+		source.mustMatch(fmt.Sprint("s", i), r)
+	}
 }

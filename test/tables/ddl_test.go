@@ -70,12 +70,17 @@ func TestCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 	check(t, consumers.Wait())
 
 	for name, r := range replicas {
-		t.Logf("%s had %d watermarks", name, len(r.seen))
-		for _, got := range r.seen {
-			want := source.states[sort.Search(len(source.states), func(i int) bool { return source.states[i].ts > got.ts })-1]
-			if got.text != want.text {
-				t.Fatalf("at %d the copy of %s was\n%s\nand the tables were\n%s", got.ts, name, got.text, want.text)
-			}
+		source.mustMatch(name, r)
+	}
+}
+
+// mustMatch checks a copy at each of its watermarks.
+func (s *source) mustMatch(name string, r *replica) {
+	s.t.Logf("%s had %d watermarks", name, len(r.seen))
+	for _, got := range r.seen {
+		want := s.states[sort.Search(len(s.states), func(i int) bool { return s.states[i].ts > got.ts })-1]
+		if got.text != want.text {
+			s.t.Fatalf("at %d the copy of %s was\n%s\nand the tables were\n%s", got.ts, name, got.text, want.text)
 		}
 	}
 }

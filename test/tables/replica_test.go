@@ -20,6 +20,9 @@ type replica struct {
 	change []*fairfeedv1.TableChange
 	ts     uint64
 	seen   []state
+	// byTable lets the rows of other tables wait at a schema change, and overtaken counts those at which some did.
+	byTable   bool
+	overtaken int
 }
 
 type rowID struct {
@@ -50,16 +53,26 @@ func (r *replica) handle(event client.Event) error {
 			maps.DeleteFunc(rows, func(id rowID, _ map[string]string) bool { return slices.Contains(event.ClearedIDs, id.physical) })
 		}
 	case client.SchemaChange:
-		if event.TS != r.ts+1 || len(r.waiting) > 0 {
+		if r.overtaken += min(len(r.waiting), 1); event.TS != r.ts+1 || slices.ContainsFunc(r.waiting, func(row replicaRow) bool { return r.mustFollow(row, event) }) {
 			return fmt.Errorf("a schema change at %d follows a checkpoint at %d, and %d later rows", event.TS, r.ts, len(r.waiting))
 		}
 		r.change = event.TableChanges
+	case client.Rewind:
+		if r.byTable {
+			r.waiting = slices.DeleteFunc(r.waiting, func(row replicaRow) bool { return row.ts > event.TS })
+		}
 	case client.Rows:
 		return r.hold(event)
 	case client.Checkpoint:
 		r.commit(event)
 	}
 	return nil
+}
+
+func (r *replica) mustFollow(row replicaRow, change client.Event) bool {
+	return !r.byTable || row.ts < change.TS || slices.ContainsFunc(change.TableChanges, func(c *fairfeedv1.TableChange) bool {
+		return c.Before.GetName() == row.table || c.After.GetName() == row.table
+	})
 }
 
 func (r *replica) hold(event client.Event) error {

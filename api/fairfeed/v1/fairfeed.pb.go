@@ -4915,7 +4915,9 @@ type SubscribeRequest struct {
 	Transactions bool `protobuf:"varint,10,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	// In place of part: takes one that has no consumer, from its acknowledged position. Until one is free, only heartbeats come.
 	// It means nothing beside a session, so reconnect with the part and session from Opened. After ABORTED, ask anew.
-	AnyPart       bool `protobuf:"varint,11,opt,name=any_part,json=anyPart,proto3" json:"any_part,omitempty"`
+	AnyPart bool `protobuf:"varint,11,opt,name=any_part,json=anyPart,proto3" json:"any_part,omitempty"`
+	// Lets the rows of other tables come before a schema change that they follow, so that a DDL delays only its own tables' rows.
+	OrderByTable  bool `protobuf:"varint,12,opt,name=order_by_table,json=orderByTable,proto3" json:"order_by_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5023,6 +5025,13 @@ func (x *SubscribeRequest) GetTransactions() bool {
 func (x *SubscribeRequest) GetAnyPart() bool {
 	if x != nil {
 		return x.AnyPart
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetOrderByTable() bool {
+	if x != nil {
+		return x.OrderByTable
 	}
 	return false
 }
@@ -6235,6 +6244,7 @@ func (x *Tables) GetMore() bool {
 
 // What one commit did to the tables' definitions. Apply it as a whole, since tables can swap names.
 // All changes from before ts have come before it, with a checkpoint at ts - 1, and all others follow it.
+// With order_by_table, the last is true only of its own tables' changes.
 type SchemaChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ts     uint64                 `protobuf:"fixed64,1,opt,name=ts,proto3" json:"ts,omitempty"`
@@ -8503,7 +8513,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12#\n" +
 	"\rsnapshot_rows\x18\x05 \x01(\x04R\fsnapshotRows\x12%\n" +
 	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\x12\x18\n" +
-	"\aedition\x18\a \x01(\x04R\aedition\"\xf6\x02\n" +
+	"\aedition\x18\a \x01(\x04R\aedition\"\x9c\x03\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1a\n" +
@@ -8516,7 +8526,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bprotocol\x18\t \x01(\rR\bprotocol\x12\"\n" +
 	"\ftransactions\x18\n" +
 	" \x01(\bR\ftransactions\x12\x19\n" +
-	"\bany_part\x18\v \x01(\bR\aanyPartB\x13\n" +
+	"\bany_part\x18\v \x01(\bR\aanyPart\x12$\n" +
+	"\x0eorder_by_table\x18\f \x01(\bR\forderByTableB\x13\n" +
 	"\x11_replaces_session\"\xe6\x05\n" +
 	"\x11SubscribeResponse\x12-\n" +
 	"\x06opened\x18\x01 \x01(\v2\x13.fairfeed.v1.OpenedH\x00R\x06opened\x120\n" +

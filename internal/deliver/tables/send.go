@@ -118,7 +118,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		if w.view = rules; w.importing == nil {
 			w.importing = importing
 			if a := w.audience; leg.Selection.Unchanged {
-				ahead.Go(func() { s.sendUnchanged(ctx, a, send) })
+				ahead.Go(func() { s.sendUnchanged(ctx, a, leg.Selection.ByTable, send) })
 			}
 			// An earlier leg may have heard of an import sooner or later than this one.
 			w.ts, w.awaited = sent+1, w.importing.awaited(w.audience)

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -91,22 +92,31 @@ func (s *Service) playRound(ctx context.Context, v *versions) error {
 }
 
 // unchangedTo returns how far a's stream has no step above the round's resolved. It is known to have none up to from.
-func (r *round) unchangedTo(a audience, from uint64) uint64 {
+// If altered is not nil, the steps of single tables are noted there, and do not count.
+func (r *round) unchangedTo(a audience, from uint64, altered map[int64]uint64) uint64 {
+	maps.DeleteFunc(altered, func(_ int64, ts uint64) bool { return ts <= r.resolved })
 	for _, w := range between(r.writes, max(from, r.resolved), r.completeTo) {
-		if a.raw || slices.ContainsFunc(w.tables, a.wanted.Has) {
+		switch concerned := a.raw || altered[w.table] != 0 || slices.ContainsFunc(w.tables, a.wanted.Has); {
+		case concerned && (altered == nil || w.table == 0):
 			return w.ts - 1
+		case concerned:
+			altered[w.table] = max(altered[w.table], w.ts)
 		}
 	}
 	return r.completeTo
 }
 
 // sendUnchanged tells a stream of each round, until ctx ends or send fails.
-func (s *Service) sendUnchanged(ctx context.Context, a audience, send func(*pullerv1.ReadResponse) error) {
+func (s *Service) sendUnchanged(ctx context.Context, a audience, byTable bool, send func(*pullerv1.ReadResponse) error) {
 	s.ahead.streams.Add(1)
 	defer s.ahead.streams.Add(-1)
 	s.ahead.wanted.Raise()
 	var sent, checkedAt uint64
 	var importing bool
+	var altered map[int64]uint64
+	if byTable {
+		altered = make(map[int64]uint64)
+	}
 	for r := s.ahead.latest.Load(); ; {
 		select {
 		case <-r.replaced:
@@ -117,8 +127,9 @@ func (s *Service) sendUnchanged(ctx context.Context, a audience, send func(*pull
 		if checkedAt != r.resolved { // The end of IMPORT INTO is a schema change, and has no diff.
 			checkedAt, importing = r.resolved, r.importing.concerns(a)
 		}
-		if to := r.unchangedTo(a, sent); !importing && to > max(sent, r.resolved) {
-			if sent = to; send(&pullerv1.ReadResponse{Unchanged: &pullerv1.Unchanged{AfterTs: r.resolved, ToTs: to}}) != nil {
+		if to := r.unchangedTo(a, sent, altered); !importing && to > max(sent, r.resolved) {
+			unchanged := &pullerv1.Unchanged{AfterTs: r.resolved, ToTs: to, Altered: maps.Clone(altered)}
+			if sent = to; send(&pullerv1.ReadResponse{Unchanged: unchanged}) != nil {
 				return // The leg's next message fails too.
 			}
 		}

@@ -10,11 +10,16 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tikv/client-go/v2/util/codec"
+
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
-	"github.com/fairfeed/fairfeed/lab/tidbenc"
 )
+
+func hashField(hash, field string) []byte {
+	return codec.EncodeBytes(codec.EncodeUint(codec.EncodeBytes([]byte("m"), []byte(hash)), 'h'), []byte(field))
+}
 
 // modelStore has TiKV's rules for locks and timestamps, with each key on a node of its own, which is the worst case.
 type modelStore struct {
@@ -30,6 +35,7 @@ type modelStore struct {
 	unshown []change.Change
 	// concerned has the names that each commit concerns, or "" if all.
 	concerned map[uint64][]string
+	tables    map[uint64][]int64
 	// turn lets another actor take a step.
 	turn func()
 }
@@ -67,7 +73,7 @@ func (m *modelStore) commit(yield func(struct{}) bool, writes map[string]string,
 func (m *modelStore) write(key, value string, ts uint64, names []string) {
 	c := change.Change{Key: []byte(key), Value: []byte(value), CommitTS: ts}
 	if m.stored[key] = append(m.stored[key], c); schema.Keys.Contains(key) {
-		m.unshown, m.concerned[ts] = append(m.unshown, c), names
+		m.unshown, m.concerned[ts], m.tables[ts] = append(m.unshown, c), names, append(m.tables[ts], schema.TableAt(key))
 	}
 }
 
@@ -90,6 +96,11 @@ func (m *modelStore) get(_ context.Context, wanted []string, ts uint64) (map[str
 	return values, 0, nil
 }
 
+// isAmong reports whether altered has each table that was written at ts, until then at least.
+func (m *modelStore) isAmong(ts uint64, altered map[int64]uint64) bool {
+	return !slices.ContainsFunc(m.tables[ts], func(id int64) bool { return altered[id] < ts })
+}
+
 // resolved is as far as a feed could say.
 func (m *modelStore) resolved() uint64 {
 	ts := m.timestamp()
@@ -105,7 +116,7 @@ func (m *modelStore) resolved() uint64 {
 // runDDLs is TiDB's owner. It creates, alters, renames, truncates and drops tables of five names, and flashes back.
 func (m *modelStore) runDDLs(yield func(struct{}) bool) {
 	ids, lastID, version := make(map[string]int64), int64(10), int64(1000)
-	key := func(id int64) string { return string(tidbenc.TableKey(2, id)) }
+	key := func(id int64) string { return string(hashField("DB:2", fmt.Sprint("Table:", id))) }
 	define := func(id int64, name string) string {
 		return fmt.Sprintf(`{"id":%d,"name":{"O":%q},"state":5,"comment":"%d"}`, id, name, version)
 	}
@@ -156,17 +167,18 @@ func TestNoStreamIsToldUnchangedOverAWriteThatConcernsIt(t *testing.T) {
 	type claim struct {
 		name      string
 		after, to uint64
+		altered   map[int64]uint64
 	}
 	pastOthers := 0
 	for seed := range uint64(150) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m := &modelStore{
 			random: random, now: 1 << 50, maxTS: make(map[string]uint64), locks: make(map[string]uint64), open: make(map[uint64]bool),
-			stored: make(map[string][]change.Change), concerned: make(map[uint64][]string),
+			stored: make(map[string][]change.Change), concerned: make(map[uint64][]string), tables: make(map[uint64][]int64),
 		}
 		m.write(schema.VersionKey, "1000", 1, nil)
 		f := &follower{service: New(Config{Now: func() uint64 { return m.now }}), schema: schema.New()}
-		f.schema.Load(tidbenc.DatabaseKey(2), []byte(`{"id":2,"db_name":{"O":"shop"},"state":5}`))
+		f.schema.Load(hashField("DBs", "DB:2"), []byte(`{"id":2,"db_name":{"O":"shop"},"state":5}`))
 		next, stop := iter.Pull(m.runDDLs)
 		resolved, shown := m.timestamp(), make(map[uint64][]change.Change)
 		f.showWrites(resolved)
@@ -195,6 +207,7 @@ func TestNoStreamIsToldUnchangedOverAWriteThatConcernsIt(t *testing.T) {
 		}
 		var claims []claim
 		v, sent := &versions{get: m.get}, make(map[string]uint64)
+		altered := map[string]map[int64]uint64{"0": nil, "1": {}} // The second is ordered by table.
 		for range 300 / (1 + seed%3*2) {
 			for range random.IntN(1 + int(seed%3)*150) { // Several steps may pass between two reads.
 				m.turn()
@@ -205,8 +218,8 @@ func TestNoStreamIsToldUnchangedOverAWriteThatConcernsIt(t *testing.T) {
 			r := &round{recentWrites: *f.recent.Load()}
 			r.completeTo = v.completeTo(r.resolved, r.writes)
 			for _, name := range []string{"0", "1"} {
-				if to := r.unchangedTo(audience{wanted: func(_, table string) bool { return table == name }}, sent[name]); to > sent[name] {
-					claims, sent[name] = append(claims, claim{name, r.resolved, to}), to
+				if to := r.unchangedTo(audience{wanted: func(_, table string) bool { return table == name }}, sent[name], altered[name]); to > sent[name] {
+					claims, sent[name] = append(claims, claim{name, r.resolved, to, maps.Clone(altered[name])}), to
 				}
 			}
 		}
@@ -216,7 +229,7 @@ func TestNoStreamIsToldUnchangedOverAWriteThatConcernsIt(t *testing.T) {
 				if ts <= c.after || ts > c.to {
 					continue
 				}
-				if pastOthers++; slices.Contains(names, c.name) || slices.Contains(names, "") {
+				if pastOthers++; (slices.Contains(names, c.name) || slices.Contains(names, "")) && !m.isAmong(ts, c.altered) {
 					t.Fatalf("seed %d: table %s was said to be unchanged over a write of %q", seed, c.name, names)
 				}
 			}

@@ -19,6 +19,8 @@ const maxWrites = 4096
 type write struct {
 	ts  uint64
 	key string
+	// table is 0 unless it is a table's definition.
+	table int64
 	// name is nil for a delete. tables is what it concerns, as of the end of the history.
 	name   *string
 	tables []*schema.Definition
@@ -42,7 +44,7 @@ func (f *follower) noteWrite(c change.Change) {
 	if tso.Sub(f.service.config.Now(), c.CommitTS) > upcomingWithin {
 		return
 	}
-	w := write{ts: c.CommitTS, key: string(c.Key)}
+	w := write{ts: c.CommitTS, key: string(c.Key), table: schema.TableAt(string(c.Key))}
 	if len(c.Value) > 0 {
 		w.name = new(schema.NameIn(c.Value))
 	}

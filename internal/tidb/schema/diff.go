@@ -72,6 +72,12 @@ func NameIn(definition []byte) string {
 	return stored.Name.O
 }
 
+// TableAt returns the id of the table whose definition has that key, or 0.
+func TableAt(key string) int64 {
+	p, _ := parseKey([]byte(key))
+	return p.table
+}
+
 // Concerned returns the tables that a write would concern if it were applied now, with at least their names. name is
 // NameIn of its value, or nil for a delete. Every Wanted has one of the result, unless key is a table's in a known database.
 func (s *Schema) Concerned(key []byte, name *string) []*Definition {

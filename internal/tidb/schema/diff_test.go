@@ -3,12 +3,10 @@ package schema
 import (
 	"slices"
 	"testing"
-
-	"github.com/fairfeed/fairfeed/lab/tidbenc"
 )
 
 func TestADiffNamesEveryDefinitionThatItsStepWrote(t *testing.T) {
-	key := func(database, table int64) string { return string(tidbenc.TableKey(database, table)) }
+	key := definitionKey
 	for diff, want := range map[string][]string{
 		// This one is from a real cluster, in github.com/pingcap/tiflash/issues/8578.
 		`{"version":259,"type":31,"schema_id":2,"table_id":295,"old_table_id":0,"old_schema_id":0,"regenerate_schema_map":false,"affected_options":null}`: {key(2, 295)},
@@ -24,7 +22,7 @@ func TestADiffNamesEveryDefinitionThatItsStepWrote(t *testing.T) {
 			t.Errorf("%s names %q", diff, got)
 		}
 	}
-	if VersionKey != string(tidbenc.SchemaVersionKey()) || DiffKey(12) != string(tidbenc.DiffKey(12)) {
-		t.Error("the keys are not the lab's")
+	if p, _ := parseKey([]byte(key(2, 295))); p != (place{2, 295}) || plainKey("NextGlobalID") != string(lastIDKey) {
+		t.Error("the keys are not spelt as the definitions' are")
 	}
 }

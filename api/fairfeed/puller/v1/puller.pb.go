@@ -736,7 +736,9 @@ type Selection struct {
 	// Each is a change of its own key, whose value is a SchemaStep.
 	Schemas bool `protobuf:"varint,3,opt,name=schemas,proto3" json:"schemas,omitempty"`
 	// Its reader wants to be sent Unchanged too.
-	Unchanged     bool `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Unchanged bool `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// Those may have altered tables.
+	ByTable       bool `protobuf:"varint,5,opt,name=by_table,json=byTable,proto3" json:"by_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,12 +801,21 @@ func (x *Selection) GetUnchanged() bool {
 	return false
 }
 
+func (x *Selection) GetByTable() bool {
+	if x != nil {
+		return x.ByTable
+	}
+	return false
+}
+
 // By TiDB's schema diffs, a leg of schemas has no step above after_ts and up to to_ts. That is ahead of resolved_ts.
 // The reader may pass on rows up to there, but no position: if a step comes after all, it must rewind.
 type Unchanged struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterTs       uint64                 `protobuf:"fixed64,1,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
-	ToTs          uint64                 `protobuf:"fixed64,2,opt,name=to_ts,json=toTs,proto3" json:"to_ts,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	AfterTs uint64                 `protobuf:"fixed64,1,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
+	ToTs    uint64                 `protobuf:"fixed64,2,opt,name=to_ts,json=toTs,proto3" json:"to_ts,omitempty"`
+	// The exceptions: the ids of tables that may have steps, each with the timestamp of its last.
+	Altered       map[int64]uint64 `protobuf:"bytes,3,rep,name=altered,proto3" json:"altered,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +862,13 @@ func (x *Unchanged) GetToTs() uint64 {
 		return x.ToTs
 	}
 	return 0
+}
+
+func (x *Unchanged) GetAltered() map[int64]uint64 {
+	if x != nil {
+		return x.Altered
+	}
+	return nil
 }
 
 // One thing that a DDL or an import does to a stream.
@@ -1576,15 +1594,20 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x05spans\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spans\x12\x18\n" +
 	"\ainsists\x18\x10 \x01(\bR\ainsists\x12\x16\n" +
 	"\x06outrun\x18\x11 \x01(\bR\x06outrun\x12\x12\n" +
-	"\x04away\x18\x12 \x01(\bR\x04awayJ\x04\b\x04\x10\x05\"q\n" +
+	"\x04away\x18\x12 \x01(\bR\x04awayJ\x04\b\x04\x10\x05\"\x8c\x01\n" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
 	"\aschemas\x18\x03 \x01(\bR\aschemas\x12\x1c\n" +
-	"\tunchanged\x18\x04 \x01(\bR\tunchanged\";\n" +
+	"\tunchanged\x18\x04 \x01(\bR\tunchanged\x12\x19\n" +
+	"\bby_table\x18\x05 \x01(\bR\abyTable\"\xbd\x01\n" +
 	"\tUnchanged\x12\x19\n" +
 	"\bafter_ts\x18\x01 \x01(\x06R\aafterTs\x12\x13\n" +
-	"\x05to_ts\x18\x02 \x01(\x06R\x04toTs\"\xb9\x02\n" +
+	"\x05to_ts\x18\x02 \x01(\x06R\x04toTs\x12D\n" +
+	"\aaltered\x18\x03 \x03(\v2*.fairfeed.puller.v1.Unchanged.AlteredEntryR\aaltered\x1a:\n" +
+	"\fAlteredEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb9\x02\n" +
 	"\n" +
 	"SchemaStep\x120\n" +
 	"\x05table\x18\x01 \x01(\v2\x18.fairfeed.v1.TableChangeH\x00R\x05table\x12\x16\n" +
@@ -1664,7 +1687,7 @@ func file_fairfeed_puller_v1_puller_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_puller_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*Reader)(nil),               // 0: fairfeed.puller.v1.Reader
 	(*Plan)(nil),                 // 1: fairfeed.puller.v1.Plan
@@ -1680,53 +1703,55 @@ var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
 	(*ReadRequest)(nil),          // 11: fairfeed.puller.v1.ReadRequest
 	(*ReadResponse)(nil),         // 12: fairfeed.puller.v1.ReadResponse
 	(*ProbeResponse)(nil),        // 13: fairfeed.puller.v1.ProbeResponse
-	(*v1.KeyRange)(nil),          // 14: fairfeed.v1.KeyRange
-	(*v1.SubscribeResponse)(nil), // 15: fairfeed.v1.SubscribeResponse
-	(*v1.PartKeys)(nil),          // 16: fairfeed.v1.PartKeys
-	(*v1.Slice)(nil),             // 17: fairfeed.v1.Slice
-	(*v1.TableChange)(nil),       // 18: fairfeed.v1.TableChange
-	(*v1.Table)(nil),             // 19: fairfeed.v1.Table
-	(*v1.SubscribeRequest)(nil),  // 20: fairfeed.v1.SubscribeRequest
+	nil,                          // 14: fairfeed.puller.v1.Unchanged.AlteredEntry
+	(*v1.KeyRange)(nil),          // 15: fairfeed.v1.KeyRange
+	(*v1.SubscribeResponse)(nil), // 16: fairfeed.v1.SubscribeResponse
+	(*v1.PartKeys)(nil),          // 17: fairfeed.v1.PartKeys
+	(*v1.Slice)(nil),             // 18: fairfeed.v1.Slice
+	(*v1.TableChange)(nil),       // 19: fairfeed.v1.TableChange
+	(*v1.Table)(nil),             // 20: fairfeed.v1.Table
+	(*v1.SubscribeRequest)(nil),  // 21: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
 	0,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
-	14, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
-	14, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
+	15, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
+	15, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
 	4,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
-	15, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
+	16, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
 	5,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
-	16, // 6: fairfeed.puller.v1.Plan.keys:type_name -> fairfeed.v1.PartKeys
-	16, // 7: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
+	17, // 6: fairfeed.puller.v1.Plan.keys:type_name -> fairfeed.v1.PartKeys
+	17, // 7: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
 	2,  // 8: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
-	16, // 9: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
-	17, // 10: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	17, // 9: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
+	18, // 10: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
 	0,  // 11: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	14, // 12: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	15, // 12: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
 	5,  // 13: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
 	7,  // 14: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
-	14, // 15: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
-	18, // 16: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
-	19, // 17: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
-	14, // 18: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 19: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	14, // 20: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	10, // 21: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 22: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	14, // 23: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	8,  // 24: fairfeed.puller.v1.ReadResponse.unchanged:type_name -> fairfeed.puller.v1.Unchanged
-	20, // 25: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 26: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	11, // 27: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 28: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 29: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 30: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	12, // 31: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	13, // 32: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	29, // [29:33] is the sub-list for method output_type
-	25, // [25:29] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 15: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
+	14, // 16: fairfeed.puller.v1.Unchanged.altered:type_name -> fairfeed.puller.v1.Unchanged.AlteredEntry
+	19, // 17: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
+	20, // 18: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
+	15, // 19: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	6,  // 20: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	15, // 21: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	10, // 22: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	5,  // 23: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	15, // 24: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	8,  // 25: fairfeed.puller.v1.ReadResponse.unchanged:type_name -> fairfeed.puller.v1.Unchanged
+	21, // 26: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	3,  // 27: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	11, // 28: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	6,  // 29: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	1,  // 30: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	4,  // 31: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	12, // 32: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	13, // 33: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	30, // [30:34] is the sub-list for method output_type
+	26, // [26:30] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1752,7 +1777,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_puller_proto_rawDesc), len(file_fairfeed_puller_v1_puller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
