@@ -31,4 +31,6 @@ The first plan had the pullers repeat those clears. The sink can work them out f
 
 ## Checks
 
-`TestAReloadTakesOnlyTheStaleRowsWhateverInterruptsIt` plays 500 seeds of crashes and epochs, and the conformance suite counts a receiver's rows at each request. The receiver of the older tests applied a clear to rows of any version. It now goes by version, but for whole transactions.
+`TestAReloadTakesOnlyTheStaleRowsWhateverInterruptsIt` plays 500 seeds of crashes and epochs, and the conformance suite counts a receiver's rows at each request.
+The suite did not notice when the new owner's clears were taken out: its table is so small that the DDL is not acknowledged before its rows. `TestAWebhooksReloadOutlastsATakeover` does.
+The receiver of the older tests applied a clear to rows of any version. It now goes by version, but for whole transactions.

@@ -48,8 +48,6 @@ func (d *delivery) newSweeper(ctx context.Context, part destination.Part) *sweep
 	}}
 }
 
-func outside(set keys.Set) keys.Set { return keys.Set{keys.Everything}.Subtract(set) }
-
 // postpone returns what is left of a clear, which must be made at once.
 func (s *sweeper) postpone(cleared keys.Share, beforeTS uint64) (keys.Share, error) {
 	if s == nil {
@@ -57,7 +55,7 @@ func (s *sweeper) postpone(cleared keys.Share, beforeTS uint64) (keys.Share, err
 	}
 	late, _, err := s.postponable()
 	s.add(cleared.Intersect(late), beforeTS)
-	return cleared.Intersect(outside(late)), err
+	return cleared.Subtract(late), err
 }
 
 func (s *sweeper) add(cleared keys.Share, beforeTS uint64) {
@@ -66,7 +64,7 @@ func (s *sweeper) add(cleared keys.Share, beforeTS uint64) {
 	}
 	for i, earlier := range s.waiting {
 		if earlier.beforeTS <= beforeTS {
-			s.waiting[i].cleared = earlier.cleared.Intersect(outside(cleared.Bounds()))
+			s.waiting[i].cleared = earlier.cleared.Subtract(cleared.Bounds())
 		}
 	}
 	s.waiting = append(s.waiting, clearing{cleared, beforeTS})
@@ -123,7 +121,7 @@ func (s *sweeper) sweep(checkpoint destination.Checkpoint, makeClear func(keys.S
 	owed := checkpoint.Owed()
 	var left []clearing
 	for _, c := range s.waiting[:s.told] {
-		if done := c.cleared.Intersect(outside(owed)); len(done.Bounds()) > 0 {
+		if done := c.cleared.Subtract(owed); len(done.Bounds()) > 0 {
 			if err := makeClear(done, c.beforeTS); err != nil {
 				return err
 			}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/cli"
@@ -213,8 +214,22 @@ func (r *trial) playDDLs() {
 	}
 }
 
+// deleteUnfed takes a row from the source so that no change says so. The store has lost it by the time that SQL deletes it.
+func (r *trial) deleteUnfed(name string, id int64) {
+	stream := must(r.api.Subscribe(r.t.Context(), r.database, client.Options{Peek: true}))
+	defer stream.Close()
+	var tables []*fairfeedv1.Table
+	for tables == nil {
+		tables = must(stream.Next(r.t.Context())).Tables
+	}
+	table := tables[slices.IndexFunc(tables, func(t *fairfeedv1.Table) bool { return t.Name == name })].Id
+	must(r.store.DeleteRange(r.t.Context(), []byte(rowKey([2]int64{table, id})), []byte(rowKey([2]int64{table, id + 1})), 1))
+	r.run(fmt.Sprintf("DELETE FROM %s WHERE id = %d", name, id))
+}
+
 // playReloads also demands that a live copy keeps its rows meanwhile.
 func (r *trial) playReloads() {
+	r.step("INSERT a (id) VALUES (99)")
 	var mu sync.Mutex
 	fewest := rowsOfA
 	if r.count != nil {
@@ -224,11 +239,21 @@ func (r *trial) playReloads() {
 			fewest = min(fewest, r.count())
 		})
 	}
-	r.step("ALTER TABLE a MODIFY price DECIMAL(12,3)")
+	// Only the reload takes the row that has gone, as after a bulk import. Its first owner gets no row through.
+	r.deleteUnfed("a", 99)
+	r.failCallsWith("1.500")
+	r.run("ALTER TABLE a MODIFY price DECIMAL(12,3)")
+	for began := time.Now(); r.failures() == 0 && time.Since(began) < 3*time.Second; { // Not every call shows its rows.
+		time.Sleep(50 * time.Millisecond)
+	}
+	r.pause()
+	r.failCallsWith("")
+	r.ask("resume", "")
+	r.judge("a conversion")
 	r.ask("change", "--force --rescan-table "+r.database+".a")
 	r.judge("a rescan")
 	r.pause()
-	r.run("INSERT a (id) VALUES (99); DELETE FROM b WHERE id > 20")
+	r.run("INSERT a (id) VALUES (98); DELETE FROM b WHERE id > 20")
 	r.ask("seek", "--force --to now --snapshot=rolling")
 	r.ask("resume", "")
 	r.judge("a seek with a snapshot")

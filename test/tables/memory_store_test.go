@@ -225,9 +225,9 @@ func (s *memoryStore) Apply(_ context.Context, given []keyed.Op) (refusals []key
 			refusals = append(refusals, keyed.Refusal{Op: i, Reason: errors.New("it is too long")})
 		}
 	}
-	what := fmt.Sprintf("applying table_%s %tly", given[0].Place, given[0].Row == nil)
-	if slices.ContainsFunc(ops, func(op keyed.Op) bool { return bytes.Contains(op.Row, []byte("tardy")) }) {
-		what += " tardy"
+	what := fmt.Sprintf("applying table_%s %tly ", given[0].Place, given[0].Row == nil)
+	for _, op := range ops {
+		what += string(op.Row)
 	}
 	err := s.call(what, func() error {
 		for _, op := range ops {

@@ -19,8 +19,9 @@ type tripwire struct {
 	// tripped counts the failures of each kind of call. It is nil while none fail.
 	tripped map[string]int
 	failed  int
-	marker  []byte
-	held    []func()
+	// Calls with the text blocked fail, and some with marker are held.
+	blocked, marker []byte
+	held            []func()
 }
 
 type fate int
@@ -46,6 +47,7 @@ func (w *tripwire) locked(do func()) {
 
 func (w *tripwire) observe(observer func()) { w.locked(func() { w.observer = observer }) }
 func (w *tripwire) failEachCall()           { w.locked(func() { w.tripped = map[string]int{} }) }
+func (w *tripwire) failCallsWith(s string)  { w.locked(func() { w.blocked = []byte(s) }) }
 func (w *tripwire) holdCallsWith(s string)  { w.locked(func() { w.marker = []byte(s) }) }
 
 func (w *tripwire) failures() (count int) {
@@ -68,6 +70,10 @@ func (w *tripwire) meet(call []byte, deliver func()) fate {
 	defer w.mu.Unlock()
 	if w.observer != nil {
 		w.observer()
+	}
+	if len(w.blocked) > 0 && bytes.Contains(call, w.blocked) {
+		w.failed++
+		return failsBefore
 	}
 	if w.marker != nil && deliver != nil && len(w.held) < mostHeld && bytes.Contains(call, w.marker) {
 		w.held = append(w.held, deliver)

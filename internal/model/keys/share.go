@@ -53,3 +53,6 @@ func (s Share) EventSized() (pieces []*fairfeedv1.PartKeys) {
 	}
 	return pieces
 }
+
+// Subtract returns the keys of s that are not in set.
+func (s Share) Subtract(set Set) Share { return s.Intersect(Set{Everything}.Subtract(set)) }

@@ -1,6 +1,8 @@
 package destination
 
 import (
+	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -42,4 +44,16 @@ func (e Environment) Transport(files TLS, conns int) (*http.Transport, error) {
 		DialContext: Dialer().DialContext, TLSClientConfig: config, TLSHandshakeTimeout: dialTimeout,
 		MaxIdleConnsPerHost: conns, IdleConnTimeout: idleTimeout, DisableCompression: true,
 	}, nil
+}
+
+// DialFunc opens a connection.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Dial returns Dialer's function, within TLS if that is asked for.
+func (e Environment) Dial(withTLS bool, files TLS) (DialFunc, error) {
+	if !withTLS {
+		return Dialer().DialContext, nil
+	}
+	config, err := e.LoadTLS(files)
+	return (&tls.Dialer{NetDialer: Dialer(), Config: config}).DialContext, err
 }

@@ -76,7 +76,7 @@ func (w *writer) clear(c clearing) error {
 	if err != nil {
 		return cmp.Or(w.failure(), err)
 	}
-	c.Cleared = without(c.Cleared, others.Subtract(followed))
+	c.Cleared = c.Cleared.Subtract(others.Subtract(followed))
 	if len(c.Cleared.Bounds()) == 0 {
 		return nil
 	}
@@ -94,10 +94,6 @@ func (w *writer) clear(c clearing) error {
 		w.saveProgress() // It is repeated until the rows that follow it are acknowledged.
 		return nil
 	})
-}
-
-func without(share keys.Share, set keys.Set) keys.Share {
-	return share.Intersect(keys.Set{keys.Everything}.Subtract(set))
 }
 
 func (s *sweep) run() error {
@@ -244,12 +240,15 @@ func (s *sweep) noteNotice(value []byte) {
 func (s *sweep) announce() error {
 	cleared := s.Cleared
 	if !s.OwnOnly {
-		cleared = without(cleared, s.Spared)
+		cleared = cleared.Subtract(s.Spared)
 	}
 	s.records.setTime(time.Now())
 	for partition := range int32(len(s.reader.ends)) {
-		for _, notice := range s.notice.Clearing(without(cleared, s.Announced[partition]), s.BeforeTS) {
-			if err := s.addNotice(notice.Clear, partition); err != nil {
+		for _, notice := range s.notice.Clearing(cleared.Subtract(s.Announced[partition]), s.BeforeTS) {
+			if s.OwnOnly {
+				notice.Clear, notice.ClearOwn = nil, notice.Clear
+			}
+			if err := s.addNotice(notice, partition); err != nil {
 				return err
 			}
 		}
@@ -257,24 +256,17 @@ func (s *sweep) announce() error {
 	return s.commit()
 }
 
-// addNotice takes as many notices for ranges as the topic's limit on size demands.
-func (s *sweep) addNotice(ranges []encoding.Range, partition int32) error {
-	notice := s.notice
-	if s.OwnOnly {
-		notice.ClearOwn = ranges
-	} else {
-		notice.Clear = ranges
-	}
-	record, err := s.records.ofNotice(clearOp, notice, partition)
-	switch half := len(ranges) / 2; {
-	case err == nil && (half == 0 || limitedBytes(record) <= s.batchBytes):
+// addNotice divides a notice as often as the topic's limit on size demands.
+func (s *sweep) addNotice(notice encoding.Notice, partition int32) error {
+	switch record, err := s.records.ofNotice(clearOp, notice, partition); {
+	case err == nil && (notice.Items() == 1 || limitedBytes(record) <= s.batchBytes):
 		return s.add(record)
-	case half == 0:
+	case notice.Items() == 1:
 		return err
-	default:
-		if err := s.addNotice(ranges[:half], partition); err != nil {
-			return err
-		}
-		return s.addNotice(ranges[half:], partition)
 	}
+	halves := notice.Halves()
+	if err := s.addNotice(halves[0], partition); err != nil {
+		return err
+	}
+	return s.addNotice(halves[1], partition)
 }

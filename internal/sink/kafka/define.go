@@ -124,13 +124,9 @@ func (w *tableWriter) vacate(ids, defined []int64) error {
 			w.register.vacated[entry.Topic] = w.tables.TS
 		}
 		if (b.Met[id] || w.eventsOnly) && !w.register.spreads[entry.Name].Used {
-			if err := w.putSpread(entry.Name, w.usedSpread(entry)); err != nil {
-				return err
-			}
+			w.putSpread(entry.Name, w.usedSpread(entry))
 		}
-		if err := w.removeTable(id); err != nil {
-			return err
-		}
+		w.removeTable(id)
 	}
 	if err := w.commit(); err != nil {
 		return err

@@ -32,11 +32,8 @@ func (w *tableWriter) enter(ids []int64) error {
 		if !known {
 			entry = tableEntry{Topic: t.topic, From: starts[t.topic], Unseen: new(w.mayLackRows && w.unscanned.Overlaps(row.Range(id)))}
 		}
-		if !w.tables.Enter(id, &entry.Entry) {
-			continue
-		}
-		if err := w.putTable(id, entry); err != nil {
-			return err
+		if w.tables.Enter(id, &entry.Entry) {
+			w.putTable(id, entry)
 		}
 	}
 	return w.commit()
@@ -97,9 +94,7 @@ func (w *tableWriter) adopt(topics []*description) (map[string][]int64, error) {
 		if w.eventsOnly {
 			entry.EventsBy = w.part.ID
 		}
-		if err := w.putTopic(name, entry); err != nil {
-			return nil, err
-		}
+		w.putTopic(name, entry)
 	}
 	return starts, nil
 }
@@ -110,9 +105,7 @@ func (w *tableWriter) forgetTablesIn(topics []*description) error {
 		if entry := w.register.tables[id]; entry.SubscriptionID == w.part.ID {
 			return fmt.Errorf("looking for %s: %w", entry.Topic, errMadeAgain) // The next writer says what to do.
 		}
-		if err := w.removeTable(id); err != nil {
-			return err
-		}
+		w.removeTable(id)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -250,17 +249,11 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	return w, nil
 }
 
-type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
-
 // connection returns the options that reach the brokers, but for their addresses, and the dialer that is among them.
-func (k *kafka) connection(env destination.Environment) (dialFunc, []kgo.Opt, error) {
-	dial := destination.Dialer().DialContext
-	if k.enableTLS {
-		config, err := env.LoadTLS(k.tls)
-		if err != nil {
-			return nil, nil, err
-		}
-		dial = (&tls.Dialer{NetDialer: destination.Dialer(), Config: config}).DialContext
+func (k *kafka) connection(env destination.Environment) (destination.DialFunc, []kgo.Opt, error) {
+	dial, err := env.Dial(k.enableTLS, k.tls)
+	if err != nil {
+		return nil, nil, err
 	}
 	options := []kgo.Opt{kgo.ClientID(k.clientID), kgo.Dialer(dial), kgo.DisableClientMetrics()}
 	if k.mechanism == "" {

@@ -9,6 +9,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // Tables' topics have no notices. So while one lacks a skipped change, each of its watermarks says so: compaction keeps only the last.
@@ -23,26 +24,26 @@ func (w *tableWriter) skip(c *change.Change, reason error) error {
 		return err
 	}
 	if id, entry := w.entryOf(c); entry.LeftOut.Add(c, w.mostLeftOut()) {
-		return w.putTable(id, entry)
+		w.putTable(id, entry)
 	}
 	return nil
 }
 
-// forgetLeftOut follows a change that was written. Only the leading part may write the register.
-func (w *tableWriter) forgetLeftOut(c *change.Change) error {
-	if id, entry := w.entryOf(c); w.part.Count == 1 && entry.LeftOut.Forget(c) {
-		return w.putTable(id, entry)
+// noteWritten mends what the register says of c's row. Only the leading part may write that.
+func (w *tableWriter) noteWritten(t *table, c *change.Change, values []row.Value) {
+	if t.Wanders {
+		w.forgetStranded(t, c, values)
 	}
-	return nil
+	if id, entry := w.entryOf(c); w.part.Count == 1 && entry.LeftOut.Forget(c) {
+		w.putTable(id, entry)
+	}
 }
 
 // clearLeftOut follows a purge.
 func (w *tableWriter) clearLeftOut(ids []int64, cleared keys.Share, beforeTS uint64) error {
 	for _, id := range ids {
 		if entry := w.register.tables[id]; w.part.Count == 1 && entry.LeftOut.Clear(id, cleared, beforeTS) {
-			if err := w.putTable(id, entry); err != nil {
-				return err
-			}
+			w.putTable(id, entry)
 		}
 	}
 	return w.commit()

@@ -45,9 +45,7 @@ func (w *tableWriter) lookBack(topic *description, ends []int64, entry *topicEnt
 		if err := w.checkSpread(name, s, *entry); err != nil {
 			return err
 		}
-		if err := w.putSpread(name, s); err != nil {
-			return err
-		}
+		w.putSpread(name, s)
 	}
 	return w.commit()
 }

@@ -76,7 +76,11 @@ func TestAfterALostRegisterKeysKeepTheirSchemas(t *testing.T) {
 			must(t, w.list(table))
 			entry := w.register.topics[f.orders]
 			entry.PlainKeys = plain
-			must(t, w.withTimeout(func() error { return w.putTopic(f.orders, entry) }), w.Flush(nowhere), w.deliverRows(table, 1))
+			put := func() error {
+				w.putTopic(f.orders, entry)
+				return nil
+			}
+			must(t, w.withTimeout(put), w.Flush(nowhere), w.deliverRows(table, 1))
 			must(t, f.deleteTopic(f.register("orders")), f.openTables(uri).deliverRows(table, 1))
 			if all := f.records(); len(all) != 2 || string(all[0].Key) != string(all[1].Key) {
 				t.Errorf("the key %s was followed by %s, in %d records", all[0].Key, all[1].Key, len(all))

@@ -65,9 +65,7 @@ func (w *tableWriter) emptyEventTopics(topics []*description, unscanned []int64)
 			return err
 		}
 		entry.EventsBy = 0
-		if err := w.putTopic(topic.name, entry); err != nil {
-			return err
-		}
+		w.putTopic(topic.name, entry)
 	}
 	if err := w.commit(); err != nil {
 		return err
@@ -100,9 +98,7 @@ func (w *tableWriter) replaceLost(unasked keys.Set) error {
 		return err
 	}
 	for _, id := range w.lost {
-		if err := w.removeTable(id); err != nil {
-			return err
-		}
+		w.removeTable(id)
 	}
 	w.lost, w.unscanned = nil, w.unscanned.Subtract(row.Ranges(w.lost))
 	return w.enter(slices.Sorted(maps.Keys(w.tables.ByID)))

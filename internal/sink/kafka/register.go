@@ -168,50 +168,43 @@ func (w *tableWriter) migrate() error {
 	}
 	for id, entry := range unmigrated {
 		if topic := w.register.topics[entry.Topic]; topic.Format == 1 {
-			if err := w.putTopic(entry.Topic, topic); err != nil {
-				return err
-			}
+			w.putTopic(entry.Topic, topic)
 		}
 		key := fmt.Sprint(tableKind, "/", id)
 		delete(w.register.others, key)
-		if err := w.putTable(id, entry); err != nil {
-			return err
-		}
-		if err := w.addEntry(key, nil); err != nil {
-			return err
-		}
+		w.putTable(id, entry)
+		w.addEntry(key, nil)
 	}
 	return w.commit()
 }
 
-func (w *tableWriter) putTopic(name string, entry topicEntry) error {
-	if entry.Format, entry.Store = registerFormat, w.register.store; entry == w.register.topics[name] {
-		return nil
+func (w *tableWriter) putTopic(name string, entry topicEntry) {
+	if entry.Format, entry.Store = registerFormat, w.register.store; entry != w.register.topics[name] {
+		w.register.topics[name] = entry
+		w.addEntry(topicKind+"/"+name, entry)
 	}
-	w.register.topics[name] = entry
-	return w.addEntry(topicKind+"/"+name, entry)
 }
 
-func (w *tableWriter) putTable(id int64, entry tableEntry) error {
+func (w *tableWriter) putTable(id int64, entry tableEntry) {
 	if former, known := w.register.tables[id]; known {
 		w.register.tablesIn[former.Topic]--
 	}
 	w.register.tablesIn[entry.Topic]++
 	entry.Format = registerFormat
 	w.register.tables[id] = entry
-	return w.addEntry(w.register.keyOf(tableKind, id), entry)
+	w.addEntry(w.register.keyOf(tableKind, id), entry)
 }
 
-func (w *tableWriter) removeTable(id int64) error {
+func (w *tableWriter) removeTable(id int64) {
 	w.register.tablesIn[w.register.tables[id].Topic]--
 	delete(w.register.tables, id)
-	return w.addEntry(w.register.keyOf(tableKind, id), nil)
+	w.addEntry(w.register.keyOf(tableKind, id), nil)
 }
 
-func (w *tableWriter) putSpread(name addressed.Name, entry spread) error {
+func (w *tableWriter) putSpread(name addressed.Name, entry spread) {
 	entry.Format = registerFormat
 	w.register.spreads[name] = entry
-	return w.addEntry(w.register.keyOf(spreadKind, name), entry)
+	w.addEntry(w.register.keyOf(spreadKind, name), entry)
 }
 
 func (r *register) keyOf(kind string, subject any) string {
@@ -219,18 +212,15 @@ func (r *register) keyOf(kind string, subject any) string {
 	return kind + "/" + r.store + "/" + string(text)
 }
 
-func (w *tableWriter) addEntry(key string, entry any) error {
-	record, err := w.newEntry(key, entry)
-	if err != nil {
-		return err
-	}
-	return w.add(record)
-}
-
-func (w *tableWriter) newEntry(key string, entry any) (record *kgo.Record, err error) {
-	record = w.records.newRecord([]byte(key), nil, registerOp, 0)
+// addEntry fails the writer if it cannot, which the commit that follows reports.
+func (w *tableWriter) addEntry(key string, entry any) {
+	record := w.records.newRecord([]byte(key), nil, registerOp, 0)
 	if record.Partition = 0; entry != nil {
-		record.Value, err = json.Marshal(entry)
+		record.Value, _ = json.Marshal(entry) // It has only text, bytes and numbers.
 	}
-	return record, err
+	if w.ctx.Err() == nil {
+		if err := w.add(record); err != nil {
+			w.fail(err)
+		}
+	}
 }

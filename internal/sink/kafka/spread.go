@@ -138,13 +138,10 @@ func (w *tableWriter) findRekeyed(ids, defined []int64) map[int64]error {
 func (w *tableWriter) enterSpread(t *table) error {
 	former := w.register.spreads[t.FullName()]
 	next, err := w.nextSpread(former, t)
-	if err != nil {
-		return err
+	if err == nil && (next.Format == 0 || next.TableID != former.TableID || next.Everywhere != former.Everywhere || !slices.Equal(next.Columns, former.Columns)) {
+		w.putSpread(t.FullName(), next)
 	}
-	if next.Format != 0 && next.TableID == former.TableID && next.Everywhere == former.Everywhere && slices.Equal(next.Columns, former.Columns) {
-		return nil
-	}
-	return w.putSpread(t.FullName(), next)
+	return err
 }
 
 // usedSpread takes the entry of an id that has had records. One of format 1 has no spread yet, and tells only its address.

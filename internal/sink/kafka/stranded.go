@@ -56,7 +56,8 @@ func (w *tableWriter) refuseRow(t *table, c *change.Change, previous, values []r
 		size += len(s.StoreKey) + len(s.RecordKey) + len(s.Columns)
 	}
 	if t.Wanders && size <= min(strandedBytes, w.batchBytes/4) { // Such a table has only the leading part.
-		return w.putTable(id, entry)
+		w.putTable(id, entry)
+		return nil
 	}
 	return w.refuseIfLarge(c, w.deleteAndInsert(t, c, previous, nil))
 }
@@ -90,10 +91,7 @@ func (w *tableWriter) asReadersHaveIt(t *table, c *change.Change, previous, valu
 }
 
 // forgetStranded follows a change that was written. That has deleted its row's former key, and may have taken over another row's.
-func (w *tableWriter) forgetStranded(t *table, c *change.Change, values []row.Value) error {
-	if !t.Wanders {
-		return nil
-	}
+func (w *tableWriter) forgetStranded(t *table, c *change.Change, values []row.Value) {
 	id, entry := w.entryOf(c)
 	count := len(entry.Stranded)
 	var taken []byte
@@ -103,8 +101,7 @@ func (w *tableWriter) forgetStranded(t *table, c *change.Change, values []row.Va
 	entry.Stranded = slices.DeleteFunc(entry.Stranded, func(s stranded) bool {
 		return s.precedes(c) || bytes.Equal(s.RecordKey, taken) && s.CommitTS <= c.CommitTS
 	})
-	if len(entry.Stranded) == count {
-		return nil
+	if len(entry.Stranded) < count {
+		w.putTable(id, entry)
 	}
-	return w.putTable(id, entry)
 }

@@ -141,20 +141,13 @@ func (w *tableWriter) write(c *change.Change) error {
 	default:
 		err = w.addWhole(w.appendInsert(w.group[:0], t, c, values)...)
 	}
-	switch {
-	case isTooLarge(err):
+	if isTooLarge(err) {
 		return w.refuseRow(t, c, previous, values, err)
-	case err != nil:
-		return err
 	}
-	return w.noteWritten(t, c, values)
-}
-
-func (w *tableWriter) noteWritten(t *table, c *change.Change, values []row.Value) error {
-	if err := w.forgetStranded(t, c, values); err != nil {
-		return err
+	if err == nil {
+		w.noteWritten(t, c, values)
 	}
-	return w.forgetLeftOut(c)
+	return err
 }
 
 // update writes a delete and an insert if the key has changed, or if the two rows do not fit in one record.
@@ -211,7 +204,8 @@ func (w *tableWriter) insert(c *change.Change) error {
 	} else if err != nil {
 		return err
 	}
-	return w.noteWritten(t, c, values) // Its transaction may have stranded a row since it was postponed.
+	w.noteWritten(t, c, values) // Its transaction may have stranded a row since it was postponed.
+	return nil
 }
 
 // deleteAndInsert inserts nothing if values is nil. The delete makes do with the key's columns

@@ -24,9 +24,7 @@ func (w *tableWriter) settleUnseen() error {
 		scanned := entry.SubscriptionID == w.part.ID && !w.mayLackRows && entry.Skipped == nil
 		if entry.mayBeUnseen() && (noCopies || scanned) {
 			entry.Unseen, entry.Skipped = new(false), nil
-			if err := w.putTable(id, entry); err != nil {
-				return err
-			}
+			w.putTable(id, entry)
 		}
 	}
 	return w.commit()

@@ -49,7 +49,7 @@ type writer struct {
 	identity   destination.Identity
 	// foundMark is the latest that was read, if the topic has no id.
 	foundMark       string
-	dial            dialFunc
+	dial            destination.DialFunc
 	connection      []kgo.Opt
 	client          *kgo.Client
 	fetcher         *fetcher
@@ -354,7 +354,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 func (w *writer) commit() error {
 	open := w.transaction
 	if open == nil {
-		return nil
+		return context.Cause(w.ctx)
 	}
 	if err := w.send(); err != nil {
 		return err

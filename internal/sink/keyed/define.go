@@ -1,7 +1,6 @@
 package keyed
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -60,11 +59,16 @@ func (w *Writer) Define(s destination.Schema) error {
 			w.entries[id], w.unsavedIDs[id] = entry, true
 		}
 	}
-	if err := w.save(); err != nil {
-		return err
+	return w.saveAndSweep()
+}
+
+// saveAndSweep starts the sweeps that wait for no rows.
+func (w *Writer) saveAndSweep() error {
+	err := w.save()
+	if err == nil {
+		w.startSweeps(func(s *sweep, _ string) bool { return !s.Late })
 	}
-	w.startSweeps(func(s *sweep, _ string) bool { return !s.Late })
-	return nil
+	return err
 }
 
 func (w *Writer) version(ts uint64) destination.Version {
@@ -173,12 +177,8 @@ func (w *Writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) err
 		}
 		tables[w.tables.ByID[id]] = true
 	}
-	for t := range maps.Keys(tables) {
+	for t := range tables {
 		w.addSweep(t.place, t.keys().Intersect(bounds), beforeTS, !scope.NewlyWithholds)
 	}
-	if err := w.save(); err != nil {
-		return err
-	}
-	w.startSweeps(func(s *sweep, _ string) bool { return !s.Late })
-	return nil
+	return w.saveAndSweep()
 }

@@ -107,7 +107,7 @@ func (w *Writer) sweep(checkpoint destination.Checkpoint, caughtUp bool) error {
 		case <-current.done:
 		}
 		if w.sweeping = nil; current.err != nil {
-			return w.failure(current.err)
+			return current.err
 		}
 		for place, made := range current.byPlace {
 			w.unsavedPlaces[place] = true

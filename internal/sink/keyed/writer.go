@@ -1,7 +1,6 @@
 package keyed
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"sync"
@@ -141,5 +140,3 @@ func (w *Writer) Close() {
 		<-w.sweeping.done
 	}
 }
-
-func (w *Writer) failure(err error) error { return cmp.Or(context.Cause(w.ctx), err) }

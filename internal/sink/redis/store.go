@@ -2,7 +2,6 @@ package redis
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -53,13 +52,9 @@ func (s *server) Connect(ctx context.Context, env destination.Environment, sourc
 }
 
 func (s *server) options(env destination.Environment, timeout time.Duration) ([]redigo.DialOption, error) {
-	dial := destination.Dialer().DialContext
-	if s.enableTLS {
-		config, err := env.LoadTLS(s.tls)
-		if err != nil {
-			return nil, err
-		}
-		dial = (&tls.Dialer{NetDialer: destination.Dialer(), Config: config}).DialContext
+	dial, err := env.Dial(s.enableTLS, s.tls)
+	if err != nil {
+		return nil, err
 	}
 	password, err := env.Read(s.password)
 	return []redigo.DialOption{
