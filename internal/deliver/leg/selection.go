@@ -23,6 +23,8 @@ type Selector interface {
 	SendSchemas(ctx context.Context, sub *catalog.Subscription, leg *pullerv1.Leg, send func(*pullerv1.ReadResponse) error) error
 	// ProbeSchemas corrects what the feed has answered for such a leg.
 	ProbeSchemas(leg *pullerv1.Leg, answer *pullerv1.ProbeResponse)
+	// Loading says what the puller is reading, if such a leg waits for that.
+	Loading(leg *pullerv1.Leg) string
 	// TableKeys returns where DDLs and imports may change the keys of set, if anywhere.
 	TableKeys(ctx context.Context, set keys.Set) keys.Set
 	// WithoutTables returns a context that ends once they may.

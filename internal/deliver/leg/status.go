@@ -205,6 +205,11 @@ func (l *leg) waitingFor() string {
 	if obstacle, _ := l.obstacle(); obstacle != "" {
 		return obstacle
 	}
+	if config := &l.service.config; l.request.Leg.GetSelection().GetSchemas() {
+		if what := config.Selector.Loading(l.request.Leg); what != "" {
+			return "puller " + config.Self + " to read " + what
+		}
+	}
 	for _, shard := range l.service.config.Feed.Slowest(l.ranges, 1) {
 		return fmt.Sprintf("%s, in shard %d on node %d", shard.WaitingFor, shard.ShardId, shard.NodeId)
 	}

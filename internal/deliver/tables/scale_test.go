@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
@@ -177,6 +178,32 @@ func TestAStatusFollowsTheDDLsOfItsTables(t *testing.T) {
 			t.Errorf("after step %d it says %q, want %q", i, got, step.want)
 		}
 	}
+}
+
+func TestALegThatGoesFurtherBackSaysThatItWaitsForTheDefinitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, resume := &commenter{tables: 3}, make(chan struct{})
+		s := store.serve(t, 1000)
+		expectComments(t, s, lastDDL, store.tables)
+		s.config.Read = func(ctx context.Context, set keys.Set, ts uint64, snapshot bool, take func(*pullerv1.ReadResponse) error) error {
+			return store.read(ctx, set, ts, snapshot, func(message *pullerv1.ReadResponse) error {
+				if len(message.Pages) > 0 {
+					<-resume
+				}
+				return take(message)
+			})
+		}
+		go func() { _, _ = s.Definitions(t.Context(), nil, 1) }()
+		synctest.Wait()
+		early, late := &pullerv1.Leg{ProgressTs: 1}, &pullerv1.Leg{ProgressTs: lastDDL}
+		if !strings.Contains(s.Loading(early), "it has 30 KiB") || s.Loading(late) != "" {
+			t.Errorf("that leg waits for %q, and a later one for %q", s.Loading(early), s.Loading(late))
+		}
+		close(resume)
+		if _, err := s.Definitions(t.Context(), nil, 1); err != nil || s.Loading(early) != "" {
+			t.Errorf("it still waits for %q (%v)", s.Loading(early), err)
+		}
+	})
 }
 
 var storeSizes = []int{10_000, 100_000, 1_000_000}

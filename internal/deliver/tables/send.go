@@ -3,10 +3,12 @@ package tables
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/dustin/go-humanize"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -151,6 +153,23 @@ func (s *Service) ProbeSchemas(leg *pullerv1.Leg, answer *pullerv1.ProbeResponse
 		return f.loaded && f.history.From <= from && from <= tso.Add(f.history.To, feed.ResolvedSpread)
 	})
 	answer.Covers = answer.Abreast
+}
+
+// Loading implements leg.Selector. That takes many seconds in a large store, at a puller's start and for a stream that goes further back.
+func (s *Service) Loading(leg *pullerv1.Leg) (what string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from := max(leg.ProgressTs, leg.Selection.GetFromTs())
+	for _, f := range s.followers {
+		switch {
+		case f.history.From > from:
+		case f.loaded:
+			return ""
+		default:
+			what = fmt.Sprintf("all of the store's definitions, of which it has %s", humanize.IBytes(f.readBytes.Load()))
+		}
+	}
+	return what
 }
 
 // stepWriter makes the messages of a leg of schemas. It does nothing after its first error.
