@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -100,4 +101,23 @@ func TestAKnownShapeChangesNothingOfADefinition(t *testing.T) {
 	if shared < 1000 {
 		t.Errorf("only %d tables have shared their columns", shared)
 	}
+}
+
+func TestSharedTablesOfOneShapeHaveOneCopyOfIt(t *testing.T) {
+	share := func(edits ...string) *fairfeedv1.Table {
+		table, _ := ParseTable([]byte(strings.NewReplacer(edits...).Replace(busyTable)))
+		want := proto.CloneOf(table)
+		if table = Share(table, nil); !proto.Equal(table, want) {
+			t.Errorf("with %q it has become %v", edits, table)
+		}
+		return table
+	}
+	first := share()
+	if twin := share("Orders", "Twin", `"less_than":["10"]`, `"less_than":["20"]`); twin.Columns[0] != first.Columns[0] || twin.Indexes[0] != first.Indexes[0] {
+		t.Error("a twin has columns or indexes of its own")
+	}
+	share(`"Flen":9`, `"Flen":8`)
+	share("id + 3", "id + 4")
+	share(`"is_unique":true`, `"is_unique":false`)
+	runtime.KeepAlive(first)
 }
