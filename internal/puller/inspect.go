@@ -131,7 +131,7 @@ func (p *Puller) resolvedSlices(listed []*fairfeedv1.Slice) (resolved []*peerv1.
 	for _, slice := range listed {
 		reach := &peerv1.Resolved{Slice: slice.Range, Ts: p.feed.Now()}
 		if within := subscribed.Clip(keys.FromProto(slice.Range)); len(within) > 0 {
-			reach.Ts, reach.CaughtUpTs, reach.Shards = p.feed.Resolved(within), p.feed.CaughtUp(within), p.feed.Count(within)
+			reach.Ts, reach.CaughtUpTs, reach.Shards = p.feed.Resolved(within), p.feed.CaughtUp(within), p.feed.Count(keys.Set{within.Span()})
 		}
 		if !knowsTables && !schema.TableKeys.Intersect(keys.FromProto(slice.Range)).Empty() {
 			reach.Ts, reach.CaughtUpTs = 0, 0

@@ -110,7 +110,8 @@ func (r rows) pick(set keys.Set, ts uint64, emit func(run []byte)) {
 		}
 		if i > from {
 			emit(r.data[r.starts[from]:r.starts[i]:r.starts[i]])
-		} else if i < r.count() && len(set) > 1 {
+		}
+		if i < r.count() && len(set) > 1 {
 			key := r.key(i)
 			set = set[sort.Search(len(set), func(j int) bool { return set[j].End > string(key) }):]
 		}

@@ -1,14 +1,13 @@
 package keyspace
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // A subscription to tables has a range for each, and yet often has keys in every shard of a leaf. Finding that out costs
-// a cache miss or more for each shard, so the leaf remembers such ranges, and later queries only compare theirs.
+// a cache miss or more for each shard, so the leaf remembers such ranges, and later counts only compare theirs.
 
 // Fewer ranges are quick to find. With more, it is quicker to leap through them by the entries.
 const leastCover, mostCover = 8, 4 * MaxLeafEntries
@@ -19,22 +18,10 @@ type cover struct {
 	shape  uint32
 }
 
-// touched is overlapping for a query of one moment. It also yields nil for a leaf whose entries all overlap set.
-func (t *Table[E]) touched(set keys.Set) iter.Seq2[*leaf[E], keys.Set] {
-	return func(yield func(*leaf[E], keys.Set) bool) {
-		for c, ranges := range t.overlapping(set) {
-			if leastCover <= len(ranges) && len(ranges) <= mostCover && covers(ranges, c) {
-				ranges = nil
-			}
-			if !yield(c, ranges) {
-				return
-			}
-		}
-	}
-}
-
 func covers[E Entry[E]](ranges keys.Set, c *leaf[E]) bool {
-	if c.cover.shape == c.shape && slices.Equal(c.cover.ranges, ranges) {
+	if len(ranges) < leastCover || len(ranges) > mostCover {
+		return false
+	} else if c.cover.shape == c.shape && slices.Equal(c.cover.ranges, ranges) {
 		return true
 	}
 	rest := ranges

@@ -1,10 +1,6 @@
 package keyspace
 
-import (
-	"iter"
-
-	"github.com/fairfeed/fairfeed/internal/model/keys"
-)
+import "github.com/fairfeed/fairfeed/internal/model/keys"
 
 // Minimum finds the lowest resolved timestamp of a fixed set of keys, many times
 // a second. It remembers where in the table they are, so that it compares no keys.
@@ -37,8 +33,7 @@ type slotRun struct{ from, to uint16 }
 // Compute is LowestResolved. Every call must pass the same table and set.
 func (m *Minimum[E]) Compute(t *Table[E], set keys.Set) uint64 {
 	if m.shape != t.shape {
-		m.shape = t.shape
-		m.locate(t.overlapping(set))
+		m.locate(t, set)
 	}
 	m.floor.reset()
 	for _, p := range m.parts {
@@ -46,6 +41,9 @@ func (m *Minimum[E]) Compute(t *Table[E], set keys.Set) uint64 {
 			m.floor.join(p.leaf.wholeFloor())
 		} else {
 			m.floor.join(p.partial.floorIn(p.leaf))
+		}
+		if m.floor.own == 0 { // While shards register, the later leaves are the ones that change.
+			return 0
 		}
 	}
 	lowest := m.floor.lowest(*t.clocks)
@@ -81,12 +79,22 @@ func (p *partialLeaf[E]) runsIn(c *leaf[E]) []slotRun {
 	return p.runs
 }
 
-func (m *Minimum[E]) locate(leaves iter.Seq2[*leaf[E], keys.Set]) {
-	m.parts = m.parts[:0]
-	for c, ranges := range leaves {
+// locate keeps what it knows of each leaf. That holds for one shape of the leaf, and so for one span.
+func (m *Minimum[E]) locate(t *Table[E], set keys.Set) {
+	known := make(map[*leaf[E]]*partialLeaf[E])
+	for _, p := range m.parts {
+		if p.partial != nil {
+			known[p.leaf] = p.partial
+		}
+	}
+	m.shape, m.parts = t.shape, m.parts[:0]
+	for c, ranges := range t.overlapping(set) {
 		part := leafPart[E]{leaf: c}
 		if ranges != nil {
-			part.partial = &partialLeaf[E]{ranges: ranges}
+			if part.partial = known[c]; part.partial == nil {
+				part.partial = new(partialLeaf[E])
+			}
+			part.partial.ranges = ranges
 		}
 		m.parts = append(m.parts, part)
 	}

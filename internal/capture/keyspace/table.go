@@ -123,7 +123,8 @@ func (t *Table[E]) overlapping(set keys.Set) iter.Seq2[*leaf[E], keys.Set] {
 			if t.leaves[i].inside(rest[0]) {
 				end = t.leafAt(rest[0].End)
 			} else {
-				ranges = rest[:1+len(rest[1:].Meeting(t.leaves[i].span))]
+				n := leap(len(rest), func(j int) bool { return rest[j].Start >= t.leaves[i].span.End })
+				ranges, rest = rest[:n], rest[n-1:]
 			}
 			for ; i < end; i++ {
 				if !yield(t.leaves[i], ranges) {
@@ -142,16 +143,23 @@ func runs[E Entry[E]](c *leaf[E], set keys.Set) iter.Seq2[int, int] {
 			yield(0, len(c.entries))
 		}
 		for next, rest := 0, set; len(rest) > 0 && next < len(c.entries); {
-			from, to := next, next+1
-			if span := c.entries[next].Span(); rest[0].Start >= span.End || rest[0].End > span.End { // Usually a table has the next shard.
-				from, to = slots(c, rest[0])
-			}
-			if !yield(max(from, next), to) {
+			from := next + leap(len(c.entries)-next, func(i int) bool { return c.entries[next+i].Span().End > rest[0].Start })
+			to := from + 1 + leap(len(c.entries)-from, func(i int) bool { return c.entries[from+i].Span().End >= rest[0].End })
+			if to = min(to, len(c.entries)); !yield(from, to) {
 				return
 			}
 			next, rest = to, rest[1:].From(c.entries[to-1].Span().End)
 		}
 	}
+}
+
+// leap is sort.Search for a result that is likely to be small.
+func leap(n int, reached func(int) bool) int {
+	from, to := 0, 0
+	for step := 1; to < n && !reached(to); step *= 2 {
+		from, to = to+1, min(to+step, n)
+	}
+	return from + sort.Search(to-from, func(i int) bool { return reached(from + i) })
 }
 
 // within yields each entry of c that overlaps set, once.

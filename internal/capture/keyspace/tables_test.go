@@ -1,0 +1,34 @@
+package keyspace
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// Until it has its route, each table is an entry, and so is each gap between two. Later each has one shard.
+func BenchmarkQueriesOfManyTables(b *testing.B) {
+	for name, cuts := range map[string][]string{"starting": {"_r", "_s"}, "live": {""}} {
+		last := &entry{keys: keys.Everything}
+		table, set := New(last), keys.Set(nil)
+		for id := range 300_000 {
+			prefix := fmt.Sprintf("t%08d", id)
+			set = append(set, span(prefix+"_r", prefix+"_s"))
+			for _, cut := range cuts {
+				right := &entry{keys: span(prefix+cut, keys.Infinity)}
+				last.keys.End = right.keys.Start
+				table.Split(last, right)
+				last = right
+				last.Publish(map[string]uint64{"_r": 0, "_s": Never, "": 1}[cut])
+			}
+		}
+		for query, run := range map[string]func(){"minimum": func() { table.LowestResolved(set) }, "count": func() { table.CountStates(set) }} {
+			b.Run(name+"/"+query, func(b *testing.B) {
+				for b.Loop() {
+					run()
+				}
+			})
+		}
+	}
+}
