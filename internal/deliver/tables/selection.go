@@ -83,14 +83,17 @@ func (s *selection) following(all *schema.History) *selection {
 }
 
 func (s *selection) concerns(change schema.Change) bool {
-	return s.scope.Wanted.Has(change.Before) || s.scope.Wanted.Has(change.After)
+	return s.scope.Wanted.Has(change.Before) || movesName(change) && s.scope.Wanted.Has(change.After)
+}
+
+func movesName(c schema.Change) bool {
+	return c.Before == nil || c.After == nil || c.Before.Name != c.After.Name || c.Before.Database != c.After.Database
 }
 
 // movesKeys reports whether a commit may give some rules other keys, or another number of tables.
 func movesKeys(commit schema.Commit) bool {
 	return slices.ContainsFunc(commit.Changes, func(c schema.Change) bool {
-		return c.Before == nil || c.After == nil || c.Before.Name != c.After.Name || c.Before.Database != c.After.Database ||
-			!slices.Equal(schema.PhysicalIDs(c.Before.Table), schema.PhysicalIDs(c.After.Table))
+		return movesName(c) || !slices.Equal(schema.PhysicalIDs(c.Before.Table), schema.PhysicalIDs(c.After.Table))
 	})
 }
 
