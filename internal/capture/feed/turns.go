@@ -8,9 +8,10 @@ import (
 	"time"
 )
 
-// yieldAfter is how long a turn passes from reader to reader before other goroutines get its processor. Go runs a goroutine that
-// was just woken ahead of those that the network woke, so without a yield those would wait for seconds.
-const yieldAfter = 2 * time.Millisecond
+// yieldAfter is how much work is done with one turn before other goroutines get its processor. Go runs a goroutine that was just
+// woken ahead of those that the network woke, so without a yield those would wait for seconds. It is short, since a leg
+// gets only 64 KiB through gRPC each time that it runs.
+const yieldAfter = 400 * time.Microsecond
 
 // turns lets one node's reader for each processor apply a message at a time. See journal/being-late.md.
 //
@@ -18,8 +19,9 @@ const yieldAfter = 2 * time.Millisecond
 // legs, heartbeats and statuses would wait behind them all. Those take no turn, so what has been read is delivered before more is read.
 // The stream that is furthest behind goes first, since a watermark is the slowest node's.
 type turns struct {
-	mu   sync.Mutex
-	free int
+	mu sync.Mutex
+	// free has the work that was done with each free turn since it last yielded. That goes with a turn from reader to reader.
+	free []time.Duration
 	// line has the latest timestamp first, and no turn has been free since fullSince. Both are empty while one is.
 	line      []*place
 	fullSince time.Time
@@ -27,42 +29,49 @@ type turns struct {
 
 // place is one reader's. Its stream has come as far as ts.
 type place struct {
-	ts uint64
-	// given brings a turn, with the time at which its holders last yielded. That is in yielded meanwhile.
-	given   chan time.Time
-	yielded time.Time
+	ts    uint64
+	given chan time.Duration
+	// The turn that it has would have last yielded at since, had it been in use throughout.
+	since time.Time
 }
 
-func newPlace() *place { return &place{given: make(chan time.Time, 1)} }
+func newPlace() *place { return &place{given: make(chan time.Duration, 1)} }
 
 // take waits for a turn. Whoever has one waits only for mutexes and for the log, so no context is needed.
 func (t *turns) take(p *place) {
+	worked := t.await(p)
+	if worked >= yieldAfter {
+		runtime.Gosched()
+		worked = 0
+	}
+	p.since = time.Now().Add(-worked)
+}
+
+func (t *turns) await(p *place) (worked time.Duration) {
 	t.mu.Lock()
-	if t.free > 0 {
-		t.free--
-		t.mu.Unlock()
-		return
+	if last := len(t.free) - 1; last >= 0 {
+		defer t.mu.Unlock()
+		worked, t.free = t.free[last], t.free[:last]
+		return worked
 	}
 	if t.fullSince.IsZero() {
 		t.fullSince = time.Now()
 	}
 	t.line = slices.Insert(t.line, sort.Search(len(t.line), func(i int) bool { return t.line[i].ts <= p.ts }), p)
 	t.mu.Unlock()
-	if p.yielded = <-p.given; time.Since(p.yielded) >= yieldAfter {
-		runtime.Gosched()
-		p.yielded = time.Now()
-	}
+	return <-p.given
 }
 
 func (t *turns) end(p *place) {
+	worked := time.Since(p.since)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := len(t.line) - 1
 	if last < 0 {
-		t.free, t.fullSince = t.free+1, time.Time{}
+		t.free, t.fullSince = append(t.free, worked), time.Time{}
 		return
 	}
-	t.line[last].given <- p.yielded
+	t.line[last].given <- worked
 	t.line = t.line[:last]
 }
 

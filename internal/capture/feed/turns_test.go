@@ -11,7 +11,7 @@ import (
 
 func TestTheLatestStreamHasTheNextTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &Feed{turns: turns{free: 1}}
+		f := &Feed{turns: turns{free: make([]time.Duration, 1)}}
 		f.turns.take(newPlace())
 		var order []uint64
 		for _, ts := range []uint64{5, 9, 2, 7} {
@@ -31,8 +31,8 @@ func TestTheLatestStreamHasTheNextTurn(t *testing.T) {
 			t.Fatalf("a second later it is saturated for %s", f.Saturated())
 		}
 		f.turns.end(newPlace())
-		if synctest.Wait(); !slices.Equal(order, []uint64{2, 5, 7, 9}) || f.Saturated() != 0 || f.turns.free != 1 {
-			t.Fatalf("the order is %v, it is saturated for %s, and %d turns are free", order, f.Saturated(), f.turns.free)
+		if synctest.Wait(); !slices.Equal(order, []uint64{2, 5, 7, 9}) || f.Saturated() != 0 || len(f.turns.free) != 1 {
+			t.Fatalf("the order is %v, it is saturated for %s, and %d turns are free", order, f.Saturated(), len(f.turns.free))
 		}
 	})
 }
