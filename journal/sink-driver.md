@@ -22,6 +22,18 @@ Each sink worked out six things for itself, in about 5,000 lines: whether its co
 
 **A store must never dial again.** A pooled client would reconnect to a server that had restarted from a snapshot. The owner's entry would still match, and the next position would be saved over lost rows. So Redis is reached through redigo's plain connections, and not go-redis's pool.
 
+## Redis, measured
+
+All on three cores of a machine under other load, with the store, the pullers, MySQL and Redis 8.8 on the same ones.
+
+| | Three runs |
+|---|---|
+| `del=`, from MySQL's commit to the delete, 300 updates in turn | p50 19.7, 19.7, 19.7 ms. p99 24.1, 24.9, 25.4 ms |
+| `set=`, a snapshot of 300,000 rows of 185 bytes, two lanes | 82,000, 92,000 and 90,000 rows a second |
+| A bare pipeline of `SET` | 283,000, 336,000 and 436,000 |
+
+The script makes three or four calls for a row, where the bare writer makes one. That was not profiled. The versions took 94 bytes a row.
+
 ## What today's sinks share, and what they do not
 
 | Decision | Moved | Left, and why |
@@ -52,3 +64,8 @@ To fail "each call" of any protocol, a proxy tells requests apart by their first
 Kafka's calls fail only before their effect, on the stand-in broker, and none is held. A folder has no calls to fail, so its owners are only changed. Their own tests cover those.
 
 A fault is planted for each chapter, and the suite must find it. The first one for crashes, a store that confirms lost rows, was found only if no later failure had them sent again. It was replaced by one that cannot heal.
+
+## Left open
+
+- `verify` cannot read a keyed destination. It needs a copy that stands still at a watermark, and these rows run ahead. A comparison would have to leave out the keys of later versions on both sides.
+- A DDL that TiDB does not announce can have [rows go ahead of it](reading-ahead.md). If it also renamed their table, they would outlast the sweep of the former name. That was reasoned, and not seen.

@@ -9,6 +9,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 // A replica reads one stream, and shares the rows among its parts itself, since only it knows which must stay together.
@@ -75,7 +76,7 @@ func (s *Service) awaitReached(ctx context.Context, sub *catalog.Subscription, t
 }
 
 func (s *Service) warnOfSplits(out *fairfeedv1.Subscription) {
-	if parts := s.cfg.Sinks.OwnParts(out.Spec.Sink); parts > 1 {
+	if parts := s.cfg.Sinks.OwnParts(out.Spec.Sink); parts > 1 && sinkkind.Of(out.Spec.Sink).Mirrors {
 		if out.StateReason != "" {
 			out.StateReason += "; "
 		}

@@ -75,12 +75,22 @@ func (w *Writer) version(ts uint64) destination.Version {
 	return destination.Version{Epoch: w.epoch, CommitTS: ts}
 }
 
-// vacate puts a sweep in the place of an id's entry.
-func (w *Writer) vacate(id int64, beforeTS uint64, late bool) {
-	w.addSweep(w.entries[id].Place, keys.Set{row.Range(id)}, beforeTS, late)
-	delete(w.entries, id)
-	delete(w.leftOut, id)
-	w.unsavedIDs[id] = true
+// vacate puts sweeps in the place of some ids' entries. A table of thousands of partitions takes one.
+func (w *Writer) vacate(ids []int64, beforeTS uint64, isLate func(tableEntry) bool) {
+	type group struct {
+		place string
+		late  bool
+	}
+	groups := map[group][]int64{}
+	for _, id := range ids {
+		g := group{w.entries[id].Place, isLate(w.entries[id])}
+		groups[g], w.unsavedIDs[id] = append(groups[g], id), true
+		delete(w.entries, id)
+		delete(w.leftOut, id)
+	}
+	for g, ids := range groups {
+		w.addSweep(g.place, row.Ranges(ids), beforeTS, g.late)
+	}
 }
 
 // followChange lets old rows stay only where a scan is to overwrite them.
@@ -92,11 +102,9 @@ func (w *Writer) followChange(s destination.Schema, defined, vacated []int64) {
 			reloaded[w.tables.ByID[schema.PhysicalIDs(c.After)[0]].place] = true
 		}
 	}
-	for _, id := range vacated {
-		w.vacate(id, s.TS, reloaded[w.entries[id].Place])
-	}
+	w.vacate(vacated, s.TS, func(e tableEntry) bool { return reloaded[e.Place] })
 	if w.IsCache() { // It may have noted that there was no such row.
-		w.sweepAllOf(defined, s.TS)
+		w.sweepAllOf(defined, everything)
 	}
 }
 
@@ -107,7 +115,7 @@ func (w *Writer) matchList(listed, vacated []int64) error {
 		return err
 	}
 	if w.IsCache() && (isSought || w.lacking) { // Nobody knows which changes it has missed.
-		w.sweepAllOf(listed, w.tables.TS)
+		w.sweepAllOf(listed, everything)
 	}
 	if !w.IsCache() {
 		if err := w.arrangeRefills(listed, vacated); err != nil {
@@ -116,10 +124,7 @@ func (w *Writer) matchList(listed, vacated []int64) error {
 	}
 	w.lacking, w.progress.Generation, w.progress.AheadTS = false, w.part.Generation, max(w.progress.AheadTS, w.progress.ResumeTS)
 	w.raiseSweeps()
-	for _, id := range vacated {
-		entry := w.entries[id]
-		w.vacate(id, w.tables.TS+1, w.places[entry.Place] != nil || w.tables.IsAhead(entry.Entry))
-	}
+	w.vacate(vacated, w.tables.TS+1, func(e tableEntry) bool { return w.places[e.Place] != nil || w.tables.IsAhead(e.Entry) })
 	return nil
 }
 
@@ -150,17 +155,27 @@ func (w *Writer) arrangeRefills(listed, vacated []int64) error {
 	}
 	owed, err := w.part.Owed(w.ctx)
 	if err == nil {
-		w.sweepAllOf(slices.DeleteFunc(unknown, func(id int64) bool { return len(w.tables.ByID[id].keys().Subtract(owed)) > 0 }), w.tables.TS)
+		w.sweepAllOf(unknown, owed)
 	}
 	return err
 }
 
 func (t *table) keys() keys.Set { return row.Ranges(schema.PhysicalIDs(t.Table.Table)) }
 
-// sweepAllOf sweeps the places of some present ids, whoever wrote their rows.
-func (w *Writer) sweepAllOf(ids []int64, beforeTS uint64) {
+func (w *Writer) tablesOf(ids []int64) map[*table]bool {
+	tables := map[*table]bool{}
 	for _, id := range ids {
-		w.addSweep(w.tables.ByID[id].place, everything, beforeTS, true)
+		tables[w.tables.ByID[id]] = true
+	}
+	return tables
+}
+
+// sweepAllOf sweeps the places of some present ids, whoever wrote their rows. It leaves out the tables that have keys beyond a set.
+func (w *Writer) sweepAllOf(ids []int64, within keys.Set) {
+	for t := range w.tablesOf(ids) {
+		if len(t.keys().Subtract(within)) == 0 {
+			w.addSweep(t.place, everything, w.tables.TS, true)
+		}
 	}
 }
 
@@ -170,14 +185,14 @@ func (w *Writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) err
 	if err != nil {
 		return err
 	}
-	bounds, tables := cleared.Bounds(), map[*table]bool{}
-	for _, id := range w.tables.Within(bounds) {
+	bounds := cleared.Bounds()
+	ids := w.tables.Within(bounds)
+	for _, id := range ids {
 		if entry := w.entries[id]; entry.LeftOut.Clear(id, cleared, beforeTS) {
 			w.updateLeftOut(id, entry)
 		}
-		tables[w.tables.ByID[id]] = true
 	}
-	for t := range tables {
+	for t := range w.tablesOf(ids) {
 		w.addSweep(t.place, t.keys().Intersect(bounds), beforeTS, !scope.NewlyWithholds)
 	}
 	return w.saveAndSweep()
