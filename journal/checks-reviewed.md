@@ -542,3 +542,18 @@ Each was read by someone who had not written it.
 
 A puller was built that ignores whom a write of a definition concerns. One seed of 20 s with `--extras tables` broke `schemas` in seven streams, although each was rewound afterwards.
 For that the history check's DDLs had to become TiDB's: a version raised in a transaction of its own, a diff, steps that fail and leave none, and import jobs that take no version.
+
+### Later changes
+
+| Change | Verdict |
+|---|---|
+| The tests' webhook applies a `clear` by version (`4246151c`) | It follows the readers' rule of the released manual, and `transactions=true` is still checked by order. The changelog warns receivers that ignore versions |
+| A sink goes on beside a process that lacks its mount | Stricter: it had stopped. That process's folder must still be empty |
+| The layout follows a threefold imbalance in three checks, and not seven | A new rule, with the same cases |
+| A sink's successor goes on once its predecessor has released its lease (`3efa2833`) | That is unsafe only if a session can take a lease again. Each attempt of a sink takes a new session |
+| The history check lets a rescan that got no answer, and was repeated, bring its rows twice | The check was wrong. Only rescanned keys may, in a later edition. Reviewed by another |
+| It counts what a part's batches stored before an import, after a later change of parts | The check was wrong: stored positions outlast an import, and the copy was whole |
+| The campaign on tables keeps 60 s of history, where its first draft kept 10 | Faults delayed a `create` by 9.5 s, and its start in the past was then rightly refused |
+
+Readers of events were also tried in 16 random runs, with partitions changing in mid-snapshot, one to three parts, and pauses. No row was lost. Rows repeated only after a change of parts in an unfinished snapshot, as the manual says.
+A first version of that test reported a loss, since it waited for the checkpoint and not for the end of a rolling snapshot.
