@@ -28,7 +28,7 @@ type backlog struct {
 	// steady measures all live rows. A slow puller takes many times three seconds to read its periods, so sudden has short ones.
 	// It leaves out the transactions that began over a period before its own, lest a large one fill all three.
 	steady, sudden meter
-	// reachedTS is how far the stream has come, and startedTS the latest transaction of which it has brought a row.
+	// reachedTS is how far the stream has come, and startedTS the latest transaction of which it has brought a live row.
 	reachedTS, startedTS uint64
 	// last outlasts the stream, since the head of the next one shows only the few shards that were registered first.
 	last steadyRate
@@ -84,7 +84,7 @@ func (m *meter) rate() float64 { return slices.Min(m.rates[:]) }
 
 // count notes a live row.
 func (b *backlog) count(bytes int64, startTS uint64) {
-	b.steady.bytes, b.startedTS = b.steady.bytes+bytes, max(b.startedTS, startTS)
+	b.steady.bytes += bytes
 	if tso.Sub(b.sudden.sinceTS, startTS) < suddenPeriod {
 		b.sudden.bytes += bytes
 	}

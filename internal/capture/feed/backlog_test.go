@@ -97,10 +97,12 @@ func TestASuddenRateIsBelievedWithinHalfASecondUnlessItIsOneTransaction(t *testi
 func TestRowsOfAShardThatWasGivenUpCountInTheBacklog(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		r.startLive(left)
-		r.resolve(r.Now(), left)
 		r.send(right, committed("x", "value", r.Now()))
 		if r.nodes[1].backlog.steady.bytes == 0 {
 			r.t.Error("they are left out")
+		}
+		if r.nodes[1].backlog.reachedTS != 0 {
+			r.t.Error("they may be a catch-up's, and yet say how far the stream has come")
 		}
 	})
 }
