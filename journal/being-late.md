@@ -76,3 +76,8 @@ A window that holds could send heavier catch-ups than it was sized for. The work
 | Cutting large blocks into several | With turns a block is cut at 2 MiB or at the next tick |
 | Fast paths for decoding a change | They saved under 20 ns a delivery, and the benchmark's noise was as much |
 | Running on fewer processors while the load is light | A prototype saved a tenth. But the governor, the second copies and the turns all measure against the number of processors |
+
+## The steady price
+
+Larkspur's pullers used 3.9 cores when steady. Reading the nodes took 40%, legs 10%, gRPC's writers 12%, Go's scheduler 9%, the sorter 5% and statuses 4%. No function but `memmove` had over 4% by itself.
+Counting a leaf whose shards are all alike without a visit to each took `BenchmarkCountOfScatteredRanges` from 3.2, 3.8 and 3.7 ms to 2.1, 2.6 and 2.3. That is about 1% of a puller. Nothing else was gained, so the goal of 600 s stands far off.

@@ -32,3 +32,29 @@ func BenchmarkQueriesOfManyTables(b *testing.B) {
 		}
 	}
 }
+
+// A subscription with 500 pieces of 80 shards each, as Larkspur's risk teams have. No entry is in the cache.
+func BenchmarkCountOfScatteredRanges(b *testing.B) {
+	const shards, pieces, sets = 1_000_000, 500, 25
+	key := func(i int) string { return fmt.Sprintf("k%08d", i) }
+	last := &entry{keys: keys.Everything}
+	table := New(last)
+	for i := range shards {
+		right := &struct {
+			entry
+			rest [256]byte
+		}{entry: entry{keys: span(key(i), keys.Infinity)}}
+		last.keys.End = right.keys.Start
+		table.Split(last, &right.entry)
+		last = &right.entry
+	}
+	var all [sets]keys.Set
+	for i := 0; i < shards; i += 80 {
+		all[i/80%sets] = append(all[i/80%sets], span(key(i), key(i+80)))
+	}
+	for i := 0; b.Loop(); i++ {
+		if counted := table.CountStates(all[i%sets])[0]; counted != 80*pieces {
+			b.Fatalf("counted %d", counted)
+		}
+	}
+}
